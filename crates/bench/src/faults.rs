@@ -24,6 +24,10 @@ pub struct FaultState {
     pub isolated_groups: Vec<Vec<usize>>,
     /// The round-trip times that differ from the topology's, by pair of regions in ascending order.
     pub rtts_ms: BTreeMap<(String, String), f64>,
+    /// The shares of lost packets, by pair of regions in ascending order.
+    pub loss_percents: BTreeMap<(String, String), f64>,
+    /// The duration of each sync of the nodes with a slow disk.
+    pub syncs_ms: BTreeMap<usize, f64>,
 }
 
 /// A period in which a fault has one effect.
@@ -84,24 +88,23 @@ fn list_episodes(
 
 impl FaultState {
     fn add_episode(&mut self, episode: &Episode, node_regions: &[String]) {
-        let Fault { action, region, node_count, peer_region, .. } = episode.fault;
-        let region_nodes = (0..node_regions.len()).filter(|&node| node_regions[node] == *region);
-        let nodes = region_nodes.take(node_count.unwrap_or(usize::MAX));
-        let process_fault = match action {
+        let fault = episode.fault;
+        let region_nodes = (0..node_regions.len())
+            .filter(|&node| Some(&node_regions[node]) == fault.region.as_ref());
+        let nodes = region_nodes.take(fault.node_count.unwrap_or(usize::MAX));
+        let links = list_links(fault, node_regions).into_iter();
+        let process_fault = match fault.action {
             FaultAction::Pause => ProcessFault::Paused,
             FaultAction::Kill => ProcessFault::Killed,
             FaultAction::Wipe => ProcessFault::Wiped,
             FaultAction::Isolate => return self.isolated_groups.push(nodes.collect()),
             FaultAction::Delay => {
-                let peers: BTreeSet<_> = match peer_region {
-                    Some(peer) => [peer].into(),
-                    None => node_regions.iter().filter(|&peer| peer != region).collect(),
-                };
-                let links = peers
-                    .into_iter()
-                    .map(|peer| (region.min(peer).clone(), region.max(peer).clone()));
                 return self.rtts_ms.extend(links.map(|link| (link, episode.rtt_ms)));
             }
+            FaultAction::Loss => {
+                return raise_values(&mut self.loss_percents, links, fault.loss_percent);
+            }
+            FaultAction::SlowDisk => return raise_values(&mut self.syncs_ms, nodes, fault.sync_ms),
         };
         for node in nodes {
             let current = self.processes.entry(node).or_insert(process_fault);
@@ -110,9 +113,58 @@ impl FaultState {
     }
 }
 
+/// Returns the pairs of regions that `fault` selects, each in ascending order. An omitted region stands for all others.
+fn list_links(fault: &Fault, node_regions: &[String]) -> BTreeSet<(String, String)> {
+    let list_regions = |region: &Option<String>| match region {
+        Some(region) => BTreeSet::from([region.clone()]),
+        None => node_regions.iter().cloned().collect(),
+    };
+    let mut links = BTreeSet::new();
+    for first in list_regions(&fault.region) {
+        let peers = list_regions(&fault.peer_region).into_iter();
+        for second in peers.filter(|peer| *peer != first || fault.peer_region.is_some()) {
+            links.insert((first.clone().min(second.clone()), first.clone().max(second)));
+        }
+    }
+    links
+}
+
+/// Raises the value of each of `keys` to `value`, so that the worse of two overlapping faults holds.
+fn raise_values<K: Ord>(
+    values: &mut BTreeMap<K, f64>,
+    keys: impl Iterator<Item = K>,
+    value: Option<f64>,
+) {
+    for key in keys {
+        let current = values.entry(key).or_default();
+        *current = current.max(value.unwrap_or_default());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn loss_without_a_region_applies_to_every_link_and_the_worse_one_holds() {
+        let text = r#"
+            name = "faults"
+            keyset = [{ name = "a", prefix = "a", count = 1, kind = "counter" }]
+            [[phase]]
+            name = "only"
+            duration_s = 6
+            stream = []
+            fault = [
+                { at_s = 0, duration_s = 4, action = "loss", loss_percent = 2, region = "c", peer_region = "a" },
+                { at_s = 0, duration_s = 4, action = "loss", loss_percent = 0.1 },
+                { at_s = 0, duration_s = 4, action = "slow_disk", sync_ms = 100, region = "b" },
+            ]"#;
+        let timeline =
+            compute_timeline(&Workload::parse(text).unwrap(), &["a", "b", "c"].map(String::from));
+        let state = &timeline[0].1;
+        assert_eq!(state.loss_percents.values().collect::<Vec<_>>(), [&0.1, &2.0, &0.1]);
+        assert_eq!(state.syncs_ms, [(1, 100.0)].into());
+    }
 
     #[test]
     fn overlapping_faults_are_undone_separately() {

@@ -203,10 +203,10 @@ impl PhaseReport {
             .map(|index| StreamReport::new(phase, index, workers))
             .collect();
         let is_faulted = |region: &str| {
-            phase
-                .faults
-                .iter()
-                .any(|fault| fault.region == region && fault.action != FaultAction::Delay)
+            phase.faults.iter().any(|fault| {
+                fault.region.as_deref() == Some(region)
+                    && !matches!(fault.action, FaultAction::Delay | FaultAction::Loss)
+            })
         };
         let stalls_ms =
             regions.iter().filter(|entry| !is_faulted(entry.0)).map(|entry| entry.1.write.max_ms);

@@ -137,7 +137,7 @@ impl LocalCluster {
             Some(previous) => resume_state(previous, options)?,
             None => self.create_state(options)?,
         };
-        state.network = Network::new(state.topology.clone());
+        state.clear_faults();
         render_config(&state, &self.layout, NodeId(1))?;
         if let Some(port) = find_used_port(state.base_port, get_port_count(state.node_count)) {
             let reason = format!(
@@ -206,6 +206,7 @@ impl LocalCluster {
             has_tls: options.has_tls,
             overrides: options.overrides,
             network: Network::new(topology.clone()),
+            slow_syncs_us: Default::default(),
             topology,
             is_initialized: false,
             processes: Default::default(),

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use epochkv_client::{AdminClient, ClientOptions, ClusterFile, NodeClient, TlsOptions};
 use epochkv_consensus::NodeId;
+use epochkv_server::FaultRules;
 use fs_err::{self as fs, File};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustix::process::Signal;
 
 use crate::error::{Error, Result};
 use crate::initialize::{MAX_CONCURRENT_CALLS, retry_call};
-use crate::network::Network;
 use crate::node_config::render_config;
 use crate::process::{Process, ProcessState, create_exit_error};
 use crate::state::{ClusterState, POLL_INTERVAL, acquire_lock, remove_path};
@@ -26,6 +26,8 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The time between two checks that a node which has not answered still runs.
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(200);
+
+const MAX_SYNC_MS: f64 = 60_000.0;
 
 /// Injects faults into a running local cluster.
 ///
@@ -148,7 +150,7 @@ impl ClusterController {
 
     /// Cuts `nodes`, as one group, from the other nodes. Clients still reach them.
     pub async fn isolate_nodes(&self, nodes: &[NodeId]) -> Result<()> {
-        self.change_network(nodes, |state| {
+        self.change_faults(nodes, |state| {
             state.network.isolated_groups.insert(nodes.iter().copied().collect());
             Ok(())
         })
@@ -157,7 +159,7 @@ impl ClusterController {
 
     /// Undoes [`Self::isolate_nodes`] for the same group, and leaves the other faults.
     pub async fn end_isolation(&self, nodes: &[NodeId]) -> Result<()> {
-        self.change_network(nodes, |state| {
+        self.change_faults(nodes, |state| {
             state.network.isolated_groups.remove(&nodes.iter().copied().collect::<BTreeSet<_>>());
             Ok(())
         })
@@ -166,7 +168,7 @@ impl ClusterController {
 
     /// Drops the frames from `sender` to `receiver`, and none in the other direction.
     pub async fn cut_link(&self, sender: NodeId, receiver: NodeId) -> Result<()> {
-        self.change_network(&[sender, receiver], |state| {
+        self.change_faults(&[sender, receiver], |state| {
             state.network.cut_links.insert((sender, receiver));
             Ok(())
         })
@@ -176,7 +178,7 @@ impl ClusterController {
     /// Sets the round-trip time of each `(region, region, rtt_ms)`, in one step. To undo it, pass
     /// the times of [`Self::load_topology`].
     pub async fn set_delays(&self, links: &[(&str, &str, f64)]) -> Result<()> {
-        self.change_network(&[], |state| {
+        self.change_faults(&[], |state| {
             let topology = &mut state.network.topology;
             links
                 .iter()
@@ -185,16 +187,41 @@ impl ClusterController {
         .await
     }
 
-    /// Ends every isolation and cut, and restores the topology's delays. Processes stay as they are.
-    pub async fn heal_network(&self) -> Result<()> {
-        self.change_network(&[], |state| {
-            state.network = Network::new(state.topology.clone());
+    /// Sets the share of lost packets of each `(region, region, loss_percent)`, in one step.
+    pub async fn set_losses(&self, links: &[(&str, &str, f64)]) -> Result<()> {
+        self.change_faults(&[], |state| {
+            links
+                .iter()
+                .try_for_each(|&(first, second, loss)| state.network.set_loss(first, second, loss))
+        })
+        .await
+    }
+
+    /// Makes each sync of `nodes` take `sync_ms`. 0 ends the fault.
+    pub async fn slow_disks(&self, nodes: &[NodeId], sync_ms: f64) -> Result<()> {
+        if !(0.0..=MAX_SYNC_MS).contains(&sync_ms) {
+            return Err(Error::Invalid(format!(
+                "sync_ms {sync_ms} must be from 0 to {MAX_SYNC_MS}"
+            )));
+        }
+        self.change_faults(nodes, |state| {
+            state.slow_syncs_us.extend(nodes.iter().map(|&node| (node, (sync_ms * 1e3) as u64)));
+            state.slow_syncs_us.retain(|_, sync_us| *sync_us > 0);
             Ok(())
         })
         .await
     }
 
-    async fn change_network(
+    /// Ends every isolation, cut, loss and slow disk, and restores the topology's delays. Processes stay as they are.
+    pub async fn heal_network(&self) -> Result<()> {
+        self.change_faults(&[], |state| {
+            state.clear_faults();
+            Ok(())
+        })
+        .await
+    }
+
+    async fn change_faults(
         &self,
         nodes: &[NodeId],
         change: impl FnOnce(&mut ClusterState) -> Result<()>,
@@ -280,9 +307,11 @@ impl ClusterController {
     /// when it is resumed.
     async fn send_rules(&self, state: &ClusterState, nodes: &[NodeId]) -> Result<()> {
         let call = |node, client: NodeClient| async move {
-            let rules = state.get_rules(node);
-            let blocked_nodes = rules.blocked_nodes.iter().map(|node| node.0).collect();
-            let rules = epochkv_client::FaultRules { blocked_nodes, delays_us: rules.delays_us };
+            let FaultRules { blocked_nodes, delays_us, losses_ppm, sync_us } =
+                state.get_rules(node);
+            let blocked_nodes = blocked_nodes.iter().map(|node| node.0).collect();
+            let rules =
+                epochkv_client::FaultRules { blocked_nodes, delays_us, losses_ppm, sync_us };
             client.set_fault_rules(rules).await
         };
         self.call_running_nodes(state, nodes, CHANGE_TIMEOUT, call, |_, _| Ok(())).await

@@ -38,6 +38,9 @@ pub struct ClusterState {
     /// False until every node has the genesis. No client has been given the addresses by then.
     pub is_initialized: bool,
     pub network: Network,
+    /// The injected duration of each sync, for the nodes with a slow disk.
+    #[serde(default)]
+    pub slow_syncs_us: BTreeMap<NodeId, u64>,
     /// The latest process of each node that has not been stopped through this crate.
     pub processes: BTreeMap<NodeId, Process>,
 }
@@ -81,7 +84,14 @@ impl ClusterState {
     }
 
     pub fn get_rules(&self, node: NodeId) -> FaultRules {
-        self.network.get_rules(node, self.get_region(node), self.node_count)
+        let rules = self.network.get_rules(node, self.get_region(node), self.node_count);
+        FaultRules { sync_us: self.slow_syncs_us.get(&node).copied(), ..rules }
+    }
+
+    /// Ends the faults of the network and of the disks.
+    pub fn clear_faults(&mut self) {
+        self.network = Network::new(self.topology.clone());
+        self.slow_syncs_us.clear();
     }
 
     pub fn get_process_state(&self, node: NodeId) -> ProcessState {

@@ -114,11 +114,16 @@ impl Topology {
         self.regions.iter().any(|region| region == name)
     }
 
-    fn check_link(&self, first: &str, second: &str, rtt_ms: f64) -> Result<()> {
-        if let Some(unknown) = [first, second].into_iter().find(|name| !self.has_region(name)) {
+    pub(crate) fn check_regions(&self, names: [&str; 2]) -> Result<()> {
+        if let Some(unknown) = names.into_iter().find(|name| !self.has_region(name)) {
             let regions = self.regions.join(", ");
             return Err(Error::Invalid(format!("region {unknown:?} is not one of {regions}")));
         }
+        Ok(())
+    }
+
+    fn check_link(&self, first: &str, second: &str, rtt_ms: f64) -> Result<()> {
+        self.check_regions([first, second])?;
         check_rtt(&format!("rtt_ms.{first}.{second}"), rtt_ms)
     }
 }

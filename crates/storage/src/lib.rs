@@ -17,7 +17,7 @@ pub use atomic_file::{replace_file, replace_file_with_mode};
 pub use erase::erase_all;
 pub use error::StorageError;
 pub use file_system::{
-    Caching, FileHandle, FileSystem, MemoryFile, MemoryFileSystem, OsFile, OsFileSystem,
+    Caching, FileHandle, FileSystem, MemoryFile, MemoryFileSystem, OsFile, OsFileSystem, SyncDelay,
 };
 pub use log::{Log, RecoveredBatches, RecoveredLog};
 pub use marker::{MarkedPosition, Marker};

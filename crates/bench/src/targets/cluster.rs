@@ -85,12 +85,8 @@ impl ClusterTarget {
         if current.rtts_ms != next.rtts_ms {
             let topology = controller.load_topology()?;
             let mut delays = Vec::new();
-            for link in current.rtts_ms.keys().chain(next.rtts_ms.keys()).collect::<BTreeSet<_>>() {
-                let rtt_ms = next
-                    .rtts_ms
-                    .get(link)
-                    .copied()
-                    .or_else(|| topology.get_rtt_ms(&link.0, &link.1));
+            for (link, rtt_ms) in iter_changes(&current.rtts_ms, &next.rtts_ms) {
+                let rtt_ms = rtt_ms.or_else(|| topology.get_rtt_ms(&link.0, &link.1));
                 delays.push((
                     &*link.0,
                     &*link.1,
@@ -98,6 +94,21 @@ impl ClusterTarget {
                 ));
             }
             controller.set_delays(&delays).await?;
+        }
+        let losses: Vec<_> = iter_changes(&current.loss_percents, &next.loss_percents)
+            .map(|(link, loss_percent)| (&*link.0, &*link.1, loss_percent.unwrap_or(0.0)))
+            .collect();
+        if !losses.is_empty() {
+            controller.set_losses(&losses).await?;
+        }
+        Ok(())
+    }
+
+    async fn change_disks(&self, current: &FaultState, next: &FaultState) -> Result<()> {
+        for (&node, sync_ms) in iter_changes(&current.syncs_ms, &next.syncs_ms) {
+            self.get_controller()?
+                .slow_disks(&[self.node_ids[node]], sync_ms.unwrap_or(0.0))
+                .await?;
         }
         Ok(())
     }
@@ -133,6 +144,17 @@ impl ClusterTarget {
         let node = self.node_ids.iter().position(|&id| id == epoch.get_member(leader).node);
         node.map_or(name.into(), |node| format!("{name}@{}", self.node_regions[node]))
     }
+}
+
+/// Iterates over the keys whose value differs between `current` and `next`, with the value in `next`.
+fn iter_changes<'a, K: Ord>(
+    current: &'a BTreeMap<K, f64>,
+    next: &'a BTreeMap<K, f64>,
+) -> impl Iterator<Item = (&'a K, Option<f64>)> {
+    let keys: BTreeSet<_> = current.keys().chain(next.keys()).collect();
+    keys.into_iter()
+        .filter(|key| current.get(key) != next.get(key))
+        .map(|key| (key, next.get(key).copied()))
 }
 
 impl Driver for Client {
@@ -219,6 +241,7 @@ impl Target for ClusterTarget {
     ) -> BoxFuture<'a, Result<()>> {
         async move {
             self.change_network(current, next).await?;
+            self.change_disks(current, next).await?;
             self.change_processes(current, next).await
         }
         .boxed()

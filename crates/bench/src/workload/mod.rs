@@ -10,13 +10,14 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 /// The name and the text of each workload in `workloads/`.
-pub const BUILT_IN_WORKLOADS: [(&str, &str); 7] = [
+pub const BUILT_IN_WORKLOADS: [(&str, &str); 8] = [
     ("conflict-30", include_str!("../../../../workloads/conflict-30.toml")),
     ("delay-swings", include_str!("../../../../workloads/delay-swings.toml")),
     ("delmora-day", include_str!("../../../../workloads/delmora-day.toml")),
     ("demo", include_str!("../../../../workloads/demo.toml")),
     ("failures-at-peak", include_str!("../../../../workloads/failures-at-peak.toml")),
     ("opening-contiguous", include_str!("../../../../workloads/opening-contiguous.toml")),
+    ("opening-imperfect", include_str!("../../../../workloads/opening-imperfect.toml")),
     ("overload", include_str!("../../../../workloads/overload.toml")),
 ];
 
@@ -174,16 +175,20 @@ pub struct Fault {
     pub duration_s: f64,
     /// What happens.
     pub action: FaultAction,
-    /// The affected region.
-    pub region: String,
+    /// The affected region. Only a loss may omit it, and then applies between all regions.
+    pub region: Option<String>,
     /// The count of affected nodes; the whole region if omitted.
     pub node_count: Option<usize>,
-    /// For a delay: the other end of the link; all of the region's links if omitted.
+    /// For a delay or a loss: the other end of the link; all of the region's links if omitted.
     pub peer_region: Option<String>,
     /// For a delay: the two round-trip times that alternate.
     pub rtt_ms: Option<[f64; 2]>,
     /// For a delay: the time for both round-trip times; the fault's duration if omitted.
     pub period_s: Option<f64>,
+    /// For a loss: the share of lost packets, each way.
+    pub loss_percent: Option<f64>,
+    /// For a slow disk: the duration of each sync.
+    pub sync_ms: Option<f64>,
 }
 
 /// The kind of a [`Fault`].
@@ -200,6 +205,11 @@ pub enum FaultAction {
     Isolate,
     /// Changes round-trip times.
     Delay,
+    /// Loses packets between regions.
+    Loss,
+    /// Makes each sync of the nodes take a given time.
+    #[serde(rename = "slow_disk")]
+    SlowDisk,
 }
 
 /// Changes to a workload from the command line.

@@ -32,10 +32,8 @@ impl Workload {
     pub(crate) fn validate_regions(&self, regions: &[String]) -> Result<(), WorkloadError> {
         for phase in &self.phases {
             let weights = phase.streams.iter().flat_map(|stream| stream.regions.iter().flatten());
-            let faulted = phase
-                .faults
-                .iter()
-                .flat_map(|fault| fault.peer_region.iter().chain([&fault.region]));
+            let faulted =
+                phase.faults.iter().flat_map(|fault| fault.peer_region.iter().chain(&fault.region));
             let mut used =
                 weights.filter(|entry| *entry.1 > 0.0).map(|entry| entry.0).chain(faulted);
             if let Some(region) = used.find(|region| !regions.contains(region)) {
@@ -155,6 +153,18 @@ fn validate_fault(fault: &Fault) -> Result<(), String> {
         let period_s = fault.period_s.unwrap_or(fault.duration_s);
         require!(period_s >= MIN_PERIOD_S, "period_s {period_s} must be at least {MIN_PERIOD_S}");
     }
+    if fault.action == FaultAction::SlowDisk {
+        require_positive("sync_ms", fault.sync_ms.ok_or("action \"slow_disk\" requires sync_ms")?)?;
+    }
+    if fault.action == FaultAction::Loss {
+        let loss_percent = fault.loss_percent.ok_or("action \"loss\" requires loss_percent")?;
+        require!(
+            (0.0..=100.0).contains(&loss_percent),
+            "loss_percent {loss_percent} must be 0 to 100"
+        );
+    }
+    let applies_everywhere = fault.action == FaultAction::Loss && fault.peer_region.is_none();
+    require!(fault.region.is_some() || applies_everywhere, "region is missing");
     Ok(())
 }
 

@@ -29,7 +29,7 @@ const ETCD_WORKERS_PER_REGION: usize = 2;
 /// The arguments of `epochkv bench`.
 #[derive(Debug, clap::Args)]
 pub struct BenchArguments {
-    /// A workload file, or a built-in workload: delmora-day, opening-contiguous, conflict-30, delay-swings,
+    /// A workload file, or a built-in workload: delmora-day, opening-contiguous, opening-imperfect, conflict-30, delay-swings,
     /// failures-at-peak or demo
     workload: PathBuf,
     /// Multiply the rates

@@ -43,7 +43,26 @@ pub enum Command {
         /// The round-trip time in milliseconds
         rtt_ms: f64,
     },
-    /// End every isolation and cut, and restore the topology's delays
+    /// Lose a share of the packets between two regions, each way
+    Loss {
+        /// One region
+        #[arg(value_name = "REGION")]
+        first_region: String,
+        /// The other region, or the same one
+        #[arg(value_name = "REGION")]
+        second_region: String,
+        /// The share of lost packets, from 0 to 100
+        #[arg(value_name = "PERCENT")]
+        loss_percent: f64,
+    },
+    /// Make each sync of a node take a given time
+    SlowDisk {
+        /// A node ID, or a region for all of its nodes
+        node: String,
+        /// The duration of each sync in milliseconds; 0 ends the fault
+        sync_ms: f64,
+    },
+    /// End every isolation, cut, loss and slow disk, and restore the topology's delays
     Heal,
 }
 
@@ -84,6 +103,12 @@ async fn inject_fault(command: Command, cluster: &ClusterController) -> Result<(
         }
         Command::Delay { first_region, second_region, rtt_ms } => {
             cluster.set_delays(&[(&first_region, &second_region, rtt_ms)]).await
+        }
+        Command::Loss { first_region, second_region, loss_percent } => {
+            cluster.set_losses(&[(&first_region, &second_region, loss_percent)]).await
+        }
+        Command::SlowDisk { node, sync_ms } => {
+            cluster.slow_disks(&Nodes { names: vec![node] }.resolve_names(file)?, sync_ms).await
         }
         Command::Heal => cluster.heal_network().await,
     }

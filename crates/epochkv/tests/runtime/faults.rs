@@ -53,6 +53,23 @@ async fn delay_reaches_nodes_that_were_killed_or_paused() {
 }
 
 #[tokio::test]
+async fn loss_and_slow_disk_last_until_heal() {
+    let cluster = common::start_cluster(1).await;
+    inject_fault(&cluster, "loss sydney virginia 0.1");
+    inject_fault(&cluster, "slow-disk 1 300");
+    let admin = cluster.create_admin_client().unwrap();
+    let node = &admin.get_endpoints()[0];
+    assert_eq!(node.get_fault_rules().await.unwrap().losses_ppm["sydney"], 1_000);
+    let start = std::time::Instant::now();
+    write_value(&cluster, "synced slowly").await;
+    assert!(start.elapsed().as_millis() >= 300);
+
+    inject_fault(&cluster, "heal");
+    let rules = node.get_fault_rules().await.unwrap();
+    assert_eq!((rules.losses_ppm.len(), rules.sync_us), (0, None));
+}
+
+#[tokio::test]
 async fn paused_and_wiped_nodes_catch_up() {
     let cluster = common::start_cluster(5).await;
     inject_fault(&cluster, "pause 4");
@@ -75,6 +92,8 @@ async fn errors_name_the_argument() {
         ("kill 1 9", "node 9 does not exist"),
         ("pause atlantis", "\"atlantis\" is neither"),
         ("delay virginia atlantis 5", "region \"atlantis\""),
+        ("loss virginia sydney 101", "loss_percent 101"),
+        ("slow-disk 1 nan", "sync_ms NaN"),
     ] {
         let mut command = common::create_client_command(&cluster);
         check_failure(command.arg("fault").args(arguments.split(' ')), 2, expected);

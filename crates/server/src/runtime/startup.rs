@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 
 use epochkv_consensus::BootId;
 use epochkv_node::{Node, SnapshotWorker, Storage};
-use epochkv_storage::OsFileSystem;
+use epochkv_storage::{OsFileSystem, SyncDelay};
 use futures::FutureExt;
 use mio::net::TcpListener;
 use mio::{Poll, Waker};
@@ -29,8 +29,10 @@ pub fn start_runtime(
     listener: TcpListener,
     tls: Option<Tls>,
 ) -> Result<(NodeHandle, impl Future<Output = ServerError> + use<>), ServerError> {
-    let (node, storage, mut worker) = recover_node(config)?;
-    let (poll, transport, handle) = create_transport(config, listener, tls)
+    let faults = config.fault_injection.clone().map(FaultInjector::new);
+    let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
+    let (node, storage, mut worker) = recover_node(config, sync_delay)?;
+    let (poll, transport, handle) = create_transport(config, listener, tls, faults)
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
     let (jobs, job_receiver) = mpsc::channel();
     let settings = &config.runtime;
@@ -57,9 +59,9 @@ pub fn start_runtime(
     Ok((handle, failure.map(|either| either.factor_first().0)))
 }
 
-fn recover_node(config: &ServerConfig) -> Result<OpenedNode, ServerError> {
+fn recover_node(config: &ServerConfig, sync_delay: SyncDelay) -> Result<OpenedNode, ServerError> {
     let convert_error = |cause| ServerError::System { action: "prepare the marker", cause };
-    let data = OsFileSystem::open(&config.data_directory)?;
+    let data = OsFileSystem::open(&config.data_directory)?.with_sync_delay(sync_delay);
     let marker_directory = match &config.marker_directory {
         Some(directory) => directory.clone(),
         None => machine::create_default_marker_directory().map_err(convert_error)?,
@@ -80,6 +82,7 @@ fn create_transport(
     config: &ServerConfig,
     listener: TcpListener,
     tls: Option<Tls>,
+    faults: Option<FaultInjector>,
 ) -> io::Result<(Poll, Transport, NodeHandle)> {
     // Loopback has no round-trip time for the kernel's limits to matter.
     if !config.listen.peer.ip().is_loopback() {
@@ -87,11 +90,6 @@ fn create_transport(
             tracing::warn!("{message}");
         }
     }
-    let faults = config.fault_injection.clone().map(|rules| {
-        let faults = FaultInjector::default();
-        faults.set_rules(rules);
-        faults
-    });
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), WAKE_TOKEN)?);
     let endpoint = Endpoint {

@@ -3,9 +3,11 @@
 mod memory;
 mod memory_inode;
 mod os;
+mod sync_delay;
 
 pub use memory::{MemoryFile, MemoryFileSystem};
 pub use os::{OsFile, OsFileSystem};
+pub use sync_delay::SyncDelay;
 
 use crate::error::Result;
 

@@ -7,7 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::{Caching, FileHandle, FileSystem};
+use super::{Caching, FileHandle, FileSystem, SyncDelay};
 use crate::StorageError;
 use crate::error::Result;
 
@@ -20,6 +20,7 @@ const MAX_DIRECT_WRITE_SIZE: usize = 1 << 20;
 pub struct OsFileSystem {
     path: PathBuf,
     directory: Arc<File>,
+    sync_delay: SyncDelay,
 }
 
 impl OsFileSystem {
@@ -39,9 +40,18 @@ impl OsFileSystem {
         let open_directory = || {
             let path = std::path::absolute(path)?;
             create_directory(&path)?;
-            Ok(Self { directory: Arc::new(File::open(&path)?), path })
+            Ok(Self {
+                directory: Arc::new(File::open(&path)?),
+                path,
+                sync_delay: SyncDelay::default(),
+            })
         };
         open_directory().map_err(|error| convert_error("open", path, error))
+    }
+
+    /// Makes the syncs of the directory, and of the files opened afterwards, last at least `sync_delay`.
+    pub fn with_sync_delay(self, sync_delay: SyncDelay) -> Self {
+        Self { sync_delay, ..self }
     }
 
     fn open_with(&self, name: &str, caching: Caching, may_create: bool) -> Result<OsFile> {
@@ -51,7 +61,12 @@ impl OsFileSystem {
         let file = options.open(&path).map_err(|error| convert_error("open", &path, error))?;
         let is_direct = caching == Caching::Direct && enable_direct_io(&file);
         let name = path.display().to_string();
-        Ok(OsFile { file, name, aligned_buffer: is_direct.then(Vec::new) })
+        Ok(OsFile {
+            file,
+            name,
+            aligned_buffer: is_direct.then(Vec::new),
+            sync_delay: self.sync_delay.clone(),
+        })
     }
 }
 
@@ -119,7 +134,9 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self) -> Result<()> {
-        self.directory.sync_all().map_err(|error| convert_error("sync", &self.path, error))
+        self.sync_delay
+            .run_sync(|| self.directory.sync_all())
+            .map_err(|error| convert_error("sync", &self.path, error))
     }
 
     fn generate_salt(&self) -> u64 {
@@ -134,6 +151,7 @@ pub struct OsFile {
     name: String,
     /// Present if the file has `O_DIRECT`, which requires a sector-aligned source address.
     aligned_buffer: Option<Vec<u8>>,
+    sync_delay: SyncDelay,
 }
 
 impl FileHandle for OsFile {
@@ -160,7 +178,9 @@ impl FileHandle for OsFile {
     }
 
     fn sync_data(&mut self) -> Result<()> {
-        self.file.sync_data().map_err(|error| StorageError::from_io("sync", &self.name, error))
+        self.sync_delay
+            .run_sync(|| self.file.sync_data())
+            .map_err(|error| StorageError::from_io("sync", &self.name, error))
     }
 }
 

@@ -120,6 +120,8 @@ impl Admin for AdminService {
         self.get_faults()?.set_rules(FaultRules {
             blocked_nodes: rules.blocked_nodes.into_iter().map(NodeId).collect(),
             delays_us: rules.delays_us,
+            losses_ppm: rules.losses_ppm,
+            sync_us: rules.sync_us,
         });
         Ok(Response::new(Empty {}))
     }
@@ -130,6 +132,8 @@ impl Admin for AdminService {
         Ok(Response::new(proto::FaultRules {
             blocked_nodes: rules.blocked_nodes.iter().map(|node| node.0).collect(),
             delays_us: rules.delays_us.clone(),
+            losses_ppm: rules.losses_ppm.clone(),
+            sync_us: rules.sync_us,
         }))
     }
 

@@ -13,6 +13,16 @@ use crate::runtime::{FaultInjector, FaultRules};
 /// The total size of the queued frames above which further delayed frames are dropped.
 const MAX_DELAYED_BYTES: usize = 512 << 20;
 
+/// The payload of a TCP segment at an MTU of 1,500 bytes.
+const SEGMENT_SIZE: usize = 1_448;
+
+/// A sender retransmits a segment this long after sending it, in one-way delays: the round trip until a later segment
+/// is acknowledged, and the quarter of a round trip that RACK allows for reordering (RFC 8985).
+const RETRANSMISSION_DELAY_FACTOR: f64 = 2.5;
+
+/// TCP gives up after this many retransmissions of one segment.
+const MAX_RETRANSMISSION_COUNT: usize = 15;
+
 /// The sender and channel of a connection.
 pub type Source = (NodeId, Channel);
 
@@ -41,9 +51,17 @@ impl DeliveryQueue {
         }
     }
 
-    /// Returns the injected delay of the connection that `hello` opened.
-    fn get_delay_us(&self, hello: &Hello) -> u64 {
-        self.rules.delays_us.get(&hello.region).copied().unwrap_or(0)
+    /// Returns the injected delay of a frame of `size` bytes from `region`, with the retransmissions of its segments.
+    fn draw_delay_us(&self, region: &str, size: usize) -> u64 {
+        let delay_us = self.rules.delays_us.get(region).copied().unwrap_or(0);
+        let Some(&loss_ppm) = self.rules.losses_ppm.get(region) else { return delay_us };
+        let draw_loss_count = |_| {
+            (0..MAX_RETRANSMISSION_COUNT)
+                .take_while(|_| rand::random_range(0..1_000_000) < loss_ppm)
+                .count()
+        };
+        let loss_count = (0..size.div_ceil(SEGMENT_SIZE)).map(draw_loss_count).max().unwrap_or(0);
+        (delay_us as f64 * (1.0 + loss_count as f64 * RETRANSMISSION_DELAY_FACTOR)) as u64
     }
 
     /// Queues a frame of the connection that `hello` opened, unless a rule drops it.
@@ -57,7 +75,7 @@ impl DeliveryQueue {
                 return;
             }
             // Counting from the send time keeps this node's own scheduling out of the delay.
-            let delay_us = self.get_delay_us(hello);
+            let delay_us = self.draw_delay_us(&hello.region, frame.payload.len());
             let last_us = self.last_delivery_us.entry(source).or_default();
             delivery_us = frame.send_time_us.min(now_us).saturating_add(delay_us).max(*last_us);
             *last_us = delivery_us;
@@ -88,6 +106,7 @@ mod tests {
         queue.faults.as_ref().unwrap().set_rules(FaultRules {
             blocked_nodes: blocked_nodes.iter().copied().map(NodeId).collect(),
             delays_us: [("region-1".to_owned(), delay_us)].into(),
+            ..FaultRules::default()
         });
         queue.refresh_rules();
     }
@@ -119,6 +138,23 @@ mod tests {
         assert_eq!(pop_payloads(&mut queue, 1_499), [3]);
         assert_eq!(queue.get_next_delivery_us(), 1_500);
         assert_eq!(pop_payloads(&mut queue, 1_500), [1, 2]);
+    }
+
+    #[test]
+    fn lost_segment_holds_the_later_frames_until_its_retransmission() {
+        let injector = FaultInjector::new(FaultRules {
+            delays_us: [("region-1".to_owned(), 1_000)].into(),
+            losses_ppm: [("region-1".to_owned(), 10_000)].into(),
+            ..FaultRules::default()
+        });
+        let mut queue = DeliveryQueue::new(Some(injector));
+        queue.refresh_rules();
+        let expected: Vec<_> = (0..=u8::MAX).cycle().take(5_000).collect();
+        expected.iter().for_each(|&payload| push_frame(&mut queue, 1, 0, payload));
+        let mut actual = pop_payloads(&mut queue, 3_499);
+        assert!(actual.len() < expected.len());
+        actual.extend(pop_payloads(&mut queue, u64::MAX));
+        assert_eq!(actual, expected);
     }
 
     #[test]
