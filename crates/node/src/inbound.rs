@@ -1,6 +1,6 @@
 //! Handles the frames of other nodes.
 
-use epochkv_consensus::{BootId, Epoch, Label, NodeId, RangeId};
+use epochkv_consensus::{Epoch, NodeId, RangeId};
 
 use crate::encoding::decode_next;
 use crate::network::{FrameHeader, FrameKind, LinkHeader, PeerMessage, WIRE_VERSION};
@@ -167,32 +167,6 @@ impl Node {
         let peer = self.shared.network.get_peer_mut(sender);
         let boot = peer.get_boot().expect("the link is established");
         self.start_request(request, Caller::Peer { node: sender, boot, ticket });
-    }
-
-    /// Marks what is unverified as unusable if `sender` saw an earlier `boot` of this node at a later `log_position`.
-    ///
-    /// A peer that was cut off can report a rollback that is long repaired. The marker vouches for a trusted replica
-    /// since the boot that its epoch names, so that one keeps its label.
-    fn detect_rollback(&mut self, sender: NodeId, boot: BootId, log_position: u64) {
-        // Otherwise a late report of the same loss would reject the rebuilt log after a reboot.
-        self.shared.log.raise_min_position(log_position);
-        if boot == self.shared.boot || !(1..log_position).contains(&self.recovered_position) {
-            return;
-        }
-        tracing::error!(
-            peer = sender.0,
-            log_position,
-            self.recovered_position,
-            "the data directory was rolled back"
-        );
-        self.shared.count_event("rollback_detected_by_peer");
-        self.shared.metadata.reject_unverified_boots();
-        self.shared.log_metadata();
-        for range in
-            self.ranges.iter_mut().filter(|range| range.replica.get_label() == Label::Unverified)
-        {
-            range.lower_label(Label::Unusable, &mut self.shared);
-        }
     }
 
     fn handle_learn(&mut self, coordinator: NodeId, epoch: &Epoch) {

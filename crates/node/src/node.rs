@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, Label, RangeId};
+use epochkv_consensus::{BootId, RangeId};
 
 use crate::configuration::{ConfigurationLeader, DirectorySync, Recorder};
 use crate::durability::{Checkpointer, DigestJobs, JobOutcome, LogWriter, Metadata};
@@ -96,15 +96,6 @@ impl Node {
                 .map(|entry| (entry.info.id, entry.info.peer_address.clone())),
         );
         self.recorder.must_report_start = true;
-    }
-
-    /// Applies `label` to the node, and to every replica whose epoch does not name the running boot.
-    pub(crate) fn lower_labels(&mut self, label: Label) {
-        self.shared.metadata.lower_labels(self.shared.boot, label);
-        self.shared.log_metadata();
-        for range in self.ranges.iter_mut().filter(|range| range.data.named_index.is_none()) {
-            range.lower_label(label, &mut self.shared);
-        }
     }
 
     /// Advances the clocks. Call it after reading inputs and before handling them.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use epochkv_consensus::RangeId;
-use epochkv_storage::{FileSystem, Log, MarkedPosition, Marker, Snapshots, StorageError};
+use epochkv_storage::{FileSystem, Log, Snapshots, StorageError};
 
 use super::record::SnapshotChunk;
+use super::trust::LogMarker;
 use crate::encoding::encode_value;
 use crate::range::{ImageParts, StateMachine};
 use crate::{Batch, StateDigest};
@@ -13,8 +14,7 @@ use crate::{Batch, StateDigest};
 /// The write-ahead log, and the marker that proves that it was not rolled back.
 pub struct Storage<F: FileSystem> {
     pub(super) log: Log<F>,
-    pub(super) marker: Marker<F>,
-    pub(super) log_id: u64,
+    pub(super) marker: LogMarker<F>,
 }
 
 impl<F: FileSystem> Storage<F> {
@@ -23,8 +23,7 @@ impl<F: FileSystem> Storage<F> {
         if !batch.log.is_empty() {
             self.log.append(batch.log_position, &batch.log)?;
             self.log.sync()?;
-            self.marker
-                .write(MarkedPosition { log_id: self.log_id, position: batch.log_position })?;
+            self.marker.write_position(batch.log_position)?;
         }
         if let Some(position) = batch.truncate_before {
             self.log.truncate_before(position);

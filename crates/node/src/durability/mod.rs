@@ -8,6 +8,7 @@ mod digests;
 mod disk;
 mod record;
 mod recovery;
+mod trust;
 
 pub(crate) use checkpoint::Checkpointer;
 pub(crate) use digests::DigestJobs;

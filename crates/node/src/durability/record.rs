@@ -13,9 +13,6 @@ use crate::range::ImagePart;
 /// The version of the encodings in this module, and of everything that they contain.
 pub(super) const FORMAT_VERSION: u32 = 1;
 
-/// The count of earlier boots whose labels are kept.
-const MAX_BOOT_COUNT: usize = 16;
-
 /// The node's own durable state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Metadata {
@@ -31,31 +28,6 @@ pub(crate) struct Metadata {
     pub lost_nodes: BTreeSet<NodeId>,
     /// The node list, without which a cold start could not find its peers.
     pub directory: Directory,
-}
-
-impl Metadata {
-    /// Returns the label for an epoch that names `named_boot` or follows one that does, if that is one of the latest
-    /// boots. Nothing that the node lost before that boot started can concern the epoch.
-    pub fn find_label(&self, named_boot: BootId) -> Option<Label> {
-        self.boots.iter().find(|&&(boot, _)| boot == named_boot).map(|&(_, label)| label)
-    }
-
-    /// Applies the `label` of the running `boot` to the node and to its earlier boots.
-    pub fn lower_labels(&mut self, boot: BootId, label: Label) {
-        self.label = self.label.max(label);
-        self.boots.retain(|&(other, _)| other != boot);
-        self.boots.drain(..self.boots.len().saturating_sub(MAX_BOOT_COUNT));
-        self.boots.iter_mut().for_each(|(_, worst)| *worst = label.max(*worst));
-        self.boots.push((boot, Label::Trusted));
-    }
-
-    /// Turns every unverified label into an unusable one.
-    pub fn reject_unverified_boots(&mut self) {
-        let labels = self.boots.iter_mut().map(|(_, label)| label).chain([&mut self.label]);
-        labels
-            .filter(|label| **label == Label::Unverified)
-            .for_each(|label| *label = Label::Unusable);
-    }
 }
 
 /// One record of the write-ahead log. The parameter lets the most frequent one be encoded from a reference.

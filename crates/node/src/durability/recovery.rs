@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, Label, NodeId, RangeId};
-use epochkv_storage::{FileSystem, Log, MarkedPosition, Marker, Snapshots, StorageError};
+use epochkv_storage::{FileSystem, Log, Snapshots, StorageError};
 
 use super::record::{FORMAT_VERSION, SnapshotChunk};
+use super::trust::label_boot;
 use super::{LogRecord, LogWriter, Metadata, SnapshotWorker, Storage};
 use crate::encoding::decode_next;
 use crate::range::{ImageBuilder, ImageError, ImagePart, RemovedRange};
@@ -64,7 +65,6 @@ pub fn open_node<F: FileSystem>(
     marker: (F, &str, &str),
     now: Time,
 ) -> Result<(Node, Storage<F>, SnapshotWorker<F>), OpenError> {
-    let (mut marker, marked_position) = Marker::open(marker.0, marker.1, marker.2)?;
     let (mut node, log) = match load_node(config.clone(), boot, &data, now) {
         Err(error) if error.is_damage() => {
             tracing::error!(%error, "the data directory is damaged; the node is rebuilt from its peers");
@@ -75,30 +75,9 @@ pub fn open_node<F: FileSystem>(
         }
         result => result?,
     };
-    node.recovered_position = node.shared.log.get_last_position();
-    let log_id = node.shared.metadata.log_id;
-    let (label, event) = match marked_position {
-        _ if node.recovered_position == 0 => (Label::Unusable, "boot_empty"),
-        Some(marked) if marked.log_id != log_id || marked.position > node.recovered_position => {
-            (Label::Unusable, "boot_rolled_back")
-        }
-        // A crash leaves at most one batch beyond the marker. A longer log is another copy of the data directory.
-        Some(marked) if node.recovered_position <= marked.position + 1 => {
-            marker.write(MarkedPosition { log_id, position: node.recovered_position })?;
-            (Label::Trusted, "boot_trusted")
-        }
-        _ => (Label::Unverified, "boot_unverified"),
-    };
-    tracing::info!(?label, log_position = node.recovered_position, "recovered");
-    node.shared.count_event(event);
-    // The log may now repeat positions of a copy from before a rollback, so the marker must not match that copy.
-    let log_id = if label == Label::Trusted { log_id } else { boot.0 };
-    node.shared.metadata.log_id = log_id;
-    node.shared.log.skip_to(marked_position.map_or(0, |marked| marked.position));
-    // The labels are in the first batch, so they are durable before the marker says that the log is current.
-    node.lower_labels(label);
+    let marker = label_boot(&mut node, marker)?;
     node.finish_recovery();
-    Ok((node, Storage { log, marker, log_id }, SnapshotWorker { snapshots: Snapshots::new(data) }))
+    Ok((node, Storage { log, marker }, SnapshotWorker { snapshots: Snapshots::new(data) }))
 }
 
 fn load_node<F: FileSystem>(
