@@ -6,6 +6,8 @@ use epochkv_consensus::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::ClusterVersion;
+
 /// A node's location and addresses, from its configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
@@ -67,6 +69,9 @@ pub struct Genesis {
     pub replica_count: u8,
     /// The Unix time of the initialization.
     pub created_at_ms: u64,
+    /// The highest version that all of `nodes` support.
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
 }
 
 /// A switch that the configuration log has approved.
@@ -176,6 +181,8 @@ pub enum ConfigCommand {
         /// Its new state.
         state: NodeState,
     },
+    /// From the configuration leader: every node supports this version.
+    RaiseClusterVersion(ClusterVersion),
 }
 
 /// The outcome of a [`ConfigCommand`]. The error names the cause for the operator.

@@ -8,17 +8,21 @@
 
 mod commands;
 mod directory;
+mod extension;
 mod interval_map;
 mod load;
 mod placement;
 mod policy;
 mod state;
+mod version;
 
 pub use commands::*;
 pub use directory::{Directory, DirectoryDelta};
+pub use extension::Extension;
 pub use interval_map::IntervalMap;
 pub use load::LoadSampler;
 pub use policy::{
     Decision, Observation, PolicySettings, RangePolicy, RoundTrips, choose_coordinator,
 };
 pub use state::{ConfigState, InvalidGenesis};
+pub use version::ClusterVersion;

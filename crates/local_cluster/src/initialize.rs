@@ -35,12 +35,14 @@ pub async fn initialize_cluster(admin: &AdminClient, replica_count: Option<u8>) 
         let node = status.info.id;
         return Err(Error::Refused(format!("node {node} already belongs to a cluster")));
     }
+    let cluster_version = statuses.iter().map(|status| status.supported_version).min();
     let genesis = Genesis {
         // Below 2^53, so that JSON readers with floating-point numbers keep it exact.
         cluster_id: rand::random_range(1..1 << 53),
         nodes: statuses.into_iter().map(|status| (status.info, status.boot)).collect(),
         replica_count,
         created_at_ms: epochkv_client::get_unix_ms(),
+        cluster_version: cluster_version.unwrap_or_default(),
     };
     send_genesis(admin, &genesis).await?;
     Ok(genesis)

@@ -34,10 +34,18 @@ impl Node {
                 "created_at_ms {created_at_ms} is ahead of node {own_id}'s clock {wall_ms}; synchronize the clocks"
             ));
         }
+        let (version, supported_version) =
+            (genesis.cluster_version, self.shared.config.supported_version);
+        if version > supported_version {
+            return Err(format!(
+                "cluster_version {version} is above node {own_id}'s supported version {supported_version}"
+            ));
+        }
         genesis.validate().map_err(|error| error.to_string())?;
         (self.shared.metadata.cluster_id, self.shared.metadata.label) =
             (Some(genesis.cluster_id), Label::Trusted);
         self.shared.log_metadata();
+        self.shared.adopt_cluster_version(version);
         self.recorder.must_report_start = false;
         let (configuration, epochs) = ConfigState::from_genesis(genesis);
         self.apply_directory_delta(configuration.get_directory().get_delta(0));
@@ -128,6 +136,8 @@ impl Node {
             info: shared.config.info.clone(),
             boot: shared.boot,
             cluster_id: shared.metadata.cluster_id,
+            cluster_version: shared.get_cluster_version(),
+            supported_version: shared.config.supported_version,
             is_ready: self.is_ready(),
             replica_count: self.ranges.iter().count() as u32,
             voting_replica_count: self

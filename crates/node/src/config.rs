@@ -1,7 +1,7 @@
 //! The settings of a node.
 
 use epochkv_consensus::NodeId;
-use epochkv_control::{NodeInfo, PolicySettings};
+use epochkv_control::{ClusterVersion, NodeInfo, PolicySettings};
 use serde::{Deserialize, Serialize};
 
 /// A node's identity and settings.
@@ -13,6 +13,8 @@ pub struct NodeConfig {
     pub seeds: Vec<NodeId>,
     /// Timeouts and limits.
     pub settings: Settings,
+    /// [`ClusterVersion::LATEST`], unless a simulation runs the node as an earlier release.
+    pub supported_version: ClusterVersion,
 }
 
 /// How a Multi-Paxos leader confirms a read.

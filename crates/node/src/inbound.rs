@@ -3,19 +3,20 @@
 use epochkv_consensus::{Epoch, NodeId, RangeId};
 
 use crate::encoding::decode_next;
-use crate::network::{FrameHeader, FrameKind, LinkHeader, PeerMessage, WIRE_VERSION};
+use crate::network::{FrameHeader, FrameKind, LinkHeader, PeerMessage};
 use crate::requests::Caller;
-use crate::{FrameError, Node, Request, StateDigest};
+use crate::{ClusterVersion, FrameError, Node, Request, StateDigest};
 
 impl Node {
     /// Handles a frame from another node. After an error the transport should close the connection.
     pub fn handle_frame(&mut self, mut frame: &[u8]) -> Result<(), FrameError> {
-        match decode_next(&mut frame)? {
-            WIRE_VERSION => {}
-            version => return Err(FrameError::Version(version)),
+        let (version, supported) = (decode_next(&mut frame)?, self.shared.config.supported_version);
+        if !(ClusterVersion::V1..=supported).contains(&version) {
+            return Err(FrameError::Version { actual: version, supported });
         }
         let FrameHeader { cluster_id, sender, kind } = decode_next(&mut frame)?;
         self.check_sender(sender, cluster_id)?;
+        self.shared.adopt_cluster_version(version);
         let (network, now_us) = (&mut self.shared.network, self.shared.now_us);
         match kind {
             FrameKind::Link(header) => return self.handle_link_frame(sender, &header, frame),

@@ -14,6 +14,7 @@
 //! | `transfer` | Copies state to replicas that are behind |
 //! | `configuration` | The leader of the configuration log, and the spread of the directory |
 //! | `durability` | Log records, snapshots and recovery |
+//! | `version` | The cluster version, and the version that each message and record needs |
 
 mod admin;
 mod api;
@@ -32,10 +33,12 @@ mod status;
 mod tick;
 mod transfer;
 mod transitions;
+mod version;
 
 pub use api::*;
 pub use config::*;
 pub use durability::{Job, JobResult, OpenError, SnapshotWorker, Storage, open_node};
+pub use epochkv_control::ClusterVersion;
 pub use network::FrameError;
 pub use node::Node;
 pub use status::*;

@@ -76,6 +76,9 @@ impl Shared {
     }
 
     pub fn log_metadata(&mut self) {
+        // Each boot and each rise of the version passes here before it produces a record or a frame.
+        self.log.set_cluster_version(self.get_cluster_version());
+        self.network.set_cluster_version(self.get_cluster_version());
         self.log.append_record(&LogRecord::Metadata(Box::new(self.metadata.clone())));
     }
 }

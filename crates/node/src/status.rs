@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use epochkv_consensus::{BootId, Epoch, Label, NodeId};
-use epochkv_control::NodeInfo;
+use epochkv_control::{ClusterVersion, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 /// The state of one node.
@@ -16,6 +16,12 @@ pub struct NodeStatus {
     pub boot: BootId,
     /// The cluster's identity, once the node is initialized or has joined.
     pub cluster_id: Option<u64>,
+    /// The cluster version as far as the node knows it.
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
+    /// The highest cluster version that the node's release supports.
+    #[serde(default)]
+    pub supported_version: ClusterVersion,
     /// Whether the node votes in every range that the node list and the routes assign to it.
     pub is_ready: bool,
     /// The count of replicas.

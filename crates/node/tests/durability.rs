@@ -25,6 +25,7 @@ impl Process {
     /// Starts from `data`. A new `marker` stands for a reboot of the machine.
     fn start(boot: u64, data: &MemoryFileSystem, marker: &MemoryFileSystem) -> Self {
         let config = NodeConfig {
+            supported_version: epochkv_control::ClusterVersion::LATEST,
             info: create_node_info(),
             seeds: Vec::new(),
             settings: Default::default(),
@@ -40,6 +41,7 @@ impl Process {
     fn initialize(data: &MemoryFileSystem, marker: &MemoryFileSystem) -> Self {
         let mut process = Self::start(1, data, marker);
         let genesis = Genesis {
+            cluster_version: epochkv_control::ClusterVersion::LATEST,
             cluster_id: 1,
             nodes: vec![(create_node_info(), BootId(1))],
             replica_count: 1,

@@ -39,14 +39,19 @@ impl Cluster {
     fn start() -> Self {
         let members = (1..=NODE_COUNT).map(|id| (create_info(id), BootId(id.into()))).collect();
         let genesis = Genesis {
+            cluster_version: epochkv_control::ClusterVersion::LATEST,
             cluster_id: 7,
             nodes: members,
             replica_count: NODE_COUNT as u8,
             created_at_ms: START_WALL_MS,
         };
         let start_node = |(info, boot): &(NodeInfo, BootId)| {
-            let config =
-                NodeConfig { info: info.clone(), seeds: Vec::new(), settings: Settings::default() };
+            let config = NodeConfig {
+                supported_version: epochkv_control::ClusterVersion::LATEST,
+                info: info.clone(),
+                seeds: Vec::new(),
+                settings: Settings::default(),
+            };
             let marker = (MemoryFileSystem::new(), "marker", "kernel");
             let now = Time { monotonic_us: STEP_US, wall_ms: START_WALL_MS };
             let mut node =

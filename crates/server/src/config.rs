@@ -260,6 +260,7 @@ impl ServerConfig {
             advertised.clone().unwrap_or_else(|| bound.to_string())
         };
         NodeConfig {
+            supported_version: epochkv_control::ClusterVersion::LATEST,
             info: NodeInfo {
                 id: self.id,
                 region: self.region.clone(),

@@ -69,7 +69,12 @@ impl Machine {
         let wall_offset_ms =
             random.draw_uniform(0..=2 * scenario.max_skew_ms) as i64 - scenario.max_skew_ms as i64;
         Self {
-            config: NodeConfig { info, seeds, settings: scenario.settings.clone() },
+            config: NodeConfig {
+                supported_version: epochkv_control::ClusterVersion::LATEST,
+                info,
+                seeds,
+                settings: scenario.settings.clone(),
+            },
             clock: Clock::new(rate_ppm, wall_offset_ms),
             disk: Disk::default(),
             process: None,

@@ -67,6 +67,7 @@ impl ConfigState {
             placement: Placement::new(infos.clone(), genesis.replica_count.into()),
             ..ConfigState::default()
         };
+        state.raise_cluster_version(genesis.cluster_version);
         for info in infos {
             state.directory.set_node(NodeEntry { info: info.clone(), state: NodeState::Active });
         }

@@ -22,7 +22,9 @@ use self::history::History;
 use self::planner::RateLimiter;
 use self::queue::QueuedChanges;
 use crate::placement::Placement;
-use crate::{ConfigCommand, ConfigResult, Directory, NodeState, PlannedChange};
+use crate::{
+    ClusterVersion, ConfigCommand, ConfigResult, Directory, Extension, NodeState, PlannedChange,
+};
 
 /// Why a [`ConfigCommand`] had no effect.
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +80,16 @@ pub struct ConfigState {
     /// The [`RateLimiter`] time before which an abandoned move is not planned again.
     move_retry_times_ms: BTreeMap<RangeId, u64>,
     has_plannable_work: bool,
+    /// [`Self::encode`] appends it, unless it is empty.
+    #[serde(skip)]
+    extension: Extension<ConfigExtension>,
+}
+
+/// The fields that cluster version 1 lacks. Append new ones, and change them only from their cluster version on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct ConfigExtension {
+    /// `None` stands for version 1.
+    cluster_version: Option<ClusterVersion>,
 }
 
 impl ConfigState {
@@ -116,7 +128,37 @@ impl ConfigState {
     /// Returns a hash of the whole state.
     pub fn compute_digest(&self) -> u128 {
         let hasher = postcard::to_io(self, xxhash_rust::xxh3::Xxh3::new());
-        hasher.expect("every field has a postcard encoding").digest128()
+        let mut hasher = hasher.expect("every field has a postcard encoding");
+        hasher.update(&self.extension.encode_canonical());
+        hasher.digest128()
+    }
+
+    /// Returns the cluster version at this entry of the log, which is the same on every replica.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.extension.cluster_version.unwrap_or_default()
+    }
+
+    /// Returns the state's encoding in snapshots and transfers.
+    pub fn encode(&self) -> Vec<u8> {
+        let result = match self.extension.is_empty() {
+            true => postcard::to_stdvec(self),
+            false => postcard::to_stdvec(&(self, &self.extension)),
+        };
+        result.expect("every field has a postcard encoding")
+    }
+
+    /// Reverses [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        match postcard::take_from_bytes(bytes)? {
+            (state, []) => Ok(state),
+            (state, rest) => Ok(Self { extension: postcard::from_bytes(rest)?, ..state }),
+        }
+    }
+
+    fn raise_cluster_version(&mut self, version: ClusterVersion) {
+        if version > self.get_cluster_version() {
+            self.extension.cluster_version = Some(version);
+        }
     }
 
     fn apply_command(&mut self, command: &ConfigCommand) -> Result<(), Rejection> {
@@ -137,6 +179,7 @@ impl ConfigState {
             ConfigCommand::Verify => self.queue_verification(),
             ConfigCommand::AddNode(info) => self.add_node(info)?,
             ConfigCommand::SetNodeState { node, state } => self.set_node_state(*node, *state)?,
+            ConfigCommand::RaiseClusterVersion(version) => self.raise_cluster_version(*version),
         }
         Ok(())
     }

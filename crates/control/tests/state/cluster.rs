@@ -33,7 +33,13 @@ pub fn make_node(id: u32, region: usize) -> NodeInfo {
 pub fn make_genesis(region_sizes: &[usize], replica_count: u8) -> Genesis {
     let regions = region_sizes.iter().enumerate().flat_map(|(region, &size)| vec![region; size]);
     let nodes = regions.zip(1..).map(|(region, id)| (make_node(id, region), BootId(id.into())));
-    Genesis { cluster_id: 7, nodes: nodes.collect(), replica_count, created_at_ms: 1 }
+    Genesis {
+        cluster_version: epochkv_control::ClusterVersion::LATEST,
+        cluster_id: 7,
+        nodes: nodes.collect(),
+        replica_count,
+        created_at_ms: 1,
+    }
 }
 
 pub fn make_key(index: usize) -> Bytes {

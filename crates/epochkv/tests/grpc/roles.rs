@@ -92,7 +92,13 @@ async fn admin_calls_need_their_role() {
         assert_access(admin.configure(&ConfigCommand::Verify).await, role, Role::Admin);
         if role < Role::Admin {
             let nodes = Vec::new();
-            let genesis = Genesis { cluster_id: 1, nodes, replica_count: 1, created_at_ms: 0 };
+            let genesis = Genesis {
+                cluster_version: epochkv_control::ClusterVersion::LATEST,
+                cluster_id: 1,
+                nodes,
+                replica_count: 1,
+                created_at_ms: 0,
+            };
             assert_access(node.initialize(&genesis).await, role, Role::Admin);
             assert_access(node.declare_lost(NodeId(2)).await, role, Role::Admin);
         }

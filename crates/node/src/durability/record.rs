@@ -4,19 +4,20 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use epochkv_consensus::{BootId, Closing, Label, NodeId, RangeId, Record};
-use epochkv_control::Directory;
-use serde::{Deserialize, Serialize};
+use epochkv_control::{ClusterVersion, Directory, Extension};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encoding::encode_into;
 use crate::range::ImagePart;
-
-/// The version of the encodings in this module, and of everything that they contain.
-pub(super) const FORMAT_VERSION: u32 = 1;
+use crate::version::VersionedContent;
 
 /// The node's own durable state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Metadata {
-    pub format_version: u32,
+    /// The cluster version. A release that does not support it refuses the data directory.
+    pub format_version: ClusterVersion,
     pub node: NodeId,
     /// The ID of the latest boot that could not trust the data directory. Log positions may repeat from there on.
     pub log_id: u64,
@@ -28,6 +29,52 @@ pub(crate) struct Metadata {
     pub lost_nodes: BTreeSet<NodeId>,
     /// The node list, without which a cold start could not find its peers.
     pub directory: Directory,
+    /// It follows the other fields from `format_version` 2 on. Before that, it does not survive a restart.
+    #[serde(skip)]
+    pub extension: Extension<MetadataExtension>,
+}
+
+/// The fields of [`Metadata`] that cluster version 1 lacks. Append new ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MetadataExtension {}
+
+/// [`Metadata`] without its extension.
+#[derive(Serialize, Deserialize)]
+struct MetadataBase(#[serde(with = "Metadata")] Metadata);
+
+impl Serialize for Metadata {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.format_version {
+            ClusterVersion::V1 => Self::serialize(self, serializer),
+            _ => (MetadataBase(self.clone()), &self.extension).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Metadata {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, MetadataVisitor)
+    }
+}
+
+struct MetadataVisitor;
+
+impl<'de> Visitor<'de> for MetadataVisitor {
+    type Value = Metadata;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the metadata and its extension")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Metadata, A::Error> {
+        let create_error = |length| A::Error::invalid_length(length, &self);
+        let MetadataBase(mut metadata) = parts.next_element()?.ok_or_else(|| create_error(0))?;
+        // Recovery refuses a later version by its number, which is clearer than an error about its extension.
+        if (ClusterVersion::V2..=ClusterVersion::LATEST).contains(&metadata.format_version) {
+            metadata.extension = parts.next_element()?.ok_or_else(|| create_error(1))?;
+        }
+        Ok(metadata)
+    }
 }
 
 /// One record of the write-ahead log. The parameter lets the most frequent one be encoded from a reference.
@@ -83,6 +130,7 @@ pub(super) enum SnapshotChunk {
 pub(crate) struct LogWriter {
     /// Each batch takes whole sectors, which at a low write rate is most of the log's size.
     sector_size: usize,
+    cluster_version: ClusterVersion,
     buffer: Vec<u8>,
     last_position: u64,
     /// The lowest position that the next batch may take.
@@ -96,6 +144,7 @@ impl LogWriter {
     pub(super) fn new(sector_size: usize) -> Self {
         Self {
             sector_size,
+            cluster_version: ClusterVersion::V1,
             buffer: Vec::new(),
             last_position: 0,
             min_position: 0,
@@ -123,7 +172,12 @@ impl LogWriter {
         self.offsets.front().map_or(0, |&(_, offset)| self.total_bytes - offset)
     }
 
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = version;
+    }
+
     pub fn append_record(&mut self, record: &LogRecord<&Record>) {
+        record.assert_supported(self.cluster_version);
         encode_into(record, &mut self.buffer);
     }
 

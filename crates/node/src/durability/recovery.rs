@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{BootId, Label, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, Snapshots, StorageError};
 
-use super::record::{FORMAT_VERSION, SnapshotChunk};
+use super::record::SnapshotChunk;
 use super::trust::label_boot;
 use super::{LogRecord, LogWriter, Metadata, SnapshotWorker, Storage};
 use crate::encoding::decode_next;
@@ -29,7 +29,7 @@ pub enum OpenError {
         actual: NodeId,
     },
     /// The data passes its checksums, but this release cannot read it. It is left untouched.
-    #[error("the data directory does not have format_version {FORMAT_VERSION}: {0}")]
+    #[error("this release cannot read the data directory: {0}")]
     Format(String),
     /// A snapshot file is missing, or older than the log requires.
     #[error("the snapshot of range {0} is missing or outdated")]
@@ -87,7 +87,7 @@ fn load_node<F: FileSystem>(
     now: Time,
 ) -> Result<(Node, Log<F>), OpenError> {
     let metadata = Metadata {
-        format_version: FORMAT_VERSION,
+        format_version: Default::default(),
         node: config.info.id,
         log_id: boot.0,
         cluster_id: None,
@@ -95,6 +95,7 @@ fn load_node<F: FileSystem>(
         boots: Vec::new(),
         lost_nodes: Default::default(),
         directory: Default::default(),
+        extension: Default::default(),
     };
     let mut replay = Replay {
         node: Node::new(config, boot, now, metadata, LogWriter::new(F::SECTOR_SIZE)),
@@ -231,9 +232,10 @@ impl Replay {
 
     fn load_metadata(&mut self, metadata: &Metadata) -> Result<(), OpenError> {
         let expected = self.node.shared.get_own_id();
-        if metadata.format_version != FORMAT_VERSION {
+        let supported_version = self.node.shared.config.supported_version;
+        if metadata.format_version > supported_version {
             return Err(OpenError::Format(format!(
-                "it has format_version {}",
+                "it has format_version {}, above the supported version {supported_version}",
                 metadata.format_version
             )));
         }

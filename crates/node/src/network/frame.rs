@@ -3,21 +3,23 @@
 use std::sync::Arc;
 
 use epochkv_consensus::{BootId, Closing, Epoch, Frontier, Message, NodeId, RangeId, Record};
-use epochkv_control::{DirectoryDelta, PlannedChange};
+use epochkv_control::{ClusterVersion, DirectoryDelta, PlannedChange};
 use serde::{Deserialize, Serialize};
 
 use crate::range::ImagePart;
 use crate::{Channel, Request, Response, StateDigest};
 
-/// The first byte of every frame.
-pub(crate) const WIRE_VERSION: u8 = 1;
-
 /// Why a frame was rejected.
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
-    /// The sender runs an incompatible release.
-    #[error("wire_version {0} is not the supported version {WIRE_VERSION}")]
-    Version(u8),
+    /// The sender's cluster version is not one that this release supports.
+    #[error("the sender has cluster version {actual}, and this node supports 1 to {supported}")]
+    Version {
+        /// The sender's cluster version.
+        actual: ClusterVersion,
+        /// This node's highest.
+        supported: ClusterVersion,
+    },
     /// The sender belongs to another cluster.
     #[error("node {sender} has cluster_id {actual:x}, and this node has {expected:x}")]
     ForeignCluster {
@@ -36,7 +38,8 @@ pub enum FrameError {
     Malformed(#[from] postcard::Error),
 }
 
-/// What follows the version byte. A link frame's body, a sequence of [`PeerMessage`] values, follows in turn.
+/// What follows the sender's cluster version, which is the first byte of every frame.
+/// A link frame's body, a sequence of [`PeerMessage`] values, follows in turn.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FrameHeader {
     pub cluster_id: Option<u64>,

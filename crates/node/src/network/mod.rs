@@ -18,7 +18,8 @@ use self::peer::Handshake;
 pub(crate) use self::peer::Peer;
 pub(crate) use self::second_clock::{GRANT_DURATION_US, SecondClock};
 use crate::encoding::{encode_into, encode_value};
-use crate::{Batch, Channel, OutgoingFrame, Settings};
+use crate::version::VersionedContent;
+use crate::{Batch, Channel, ClusterVersion, OutgoingFrame, Settings};
 
 /// The time between frames to a peer that waits for promises and gets no other frames.
 const PROMISE_INTERVAL_US: u64 = 4_000;
@@ -52,6 +53,7 @@ pub(crate) struct LinkEvents {
 pub(crate) struct Network {
     own_id: NodeId,
     boot: BootId,
+    cluster_version: ClusterVersion,
     failure_timeout_us: u64,
     peers: FxHashMap<NodeId, Peer>,
     pub clock: ProtocolClock,
@@ -71,6 +73,7 @@ impl Network {
         Self {
             own_id,
             boot,
+            cluster_version: ClusterVersion::V1,
             failure_timeout_us,
             peers,
             clock,
@@ -80,6 +83,11 @@ impl Network {
             next_promise_us: u64::MAX,
             processing_delay_ms: 0,
         }
+    }
+
+    /// Sets the version that marks the frames from now on, retransmissions included.
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = version;
     }
 
     pub fn find_peer(&self, node: NodeId) -> Option<&Peer> {
@@ -128,6 +136,7 @@ impl Network {
     }
 
     pub fn send_message(&mut self, node: NodeId, message: &PeerMessage) {
+        message.assert_supported(self.cluster_version);
         encode_into(message, self.get_body(node, Channel::Control));
     }
 
@@ -262,7 +271,13 @@ impl Network {
             .map(|node| (node, FrameKind::ClockProbe { boot: self.boot, sent_at_us: now_us }));
         for (node, kind) in self.clock_replies.drain(..).chain(probe) {
             let header = FrameHeader { cluster_id, sender: self.own_id, kind };
-            batch.early_frames.push(build_frame(node, Channel::Control, &header, Bytes::new()));
+            batch.early_frames.push(build_frame(
+                self.cluster_version,
+                node,
+                Channel::Control,
+                &header,
+                Bytes::new(),
+            ));
             self.probing_until_us = now_us + PROBING_DURATION_US;
         }
     }
@@ -290,7 +305,13 @@ impl Network {
                         sender: self.own_id,
                         kind: FrameKind::Link(header),
                     };
-                    batch.frames.push(build_frame(node, channel, &header, body));
+                    batch.frames.push(build_frame(
+                        self.cluster_version,
+                        node,
+                        channel,
+                        &header,
+                        body,
+                    ));
                 }
             }
             if is_promising {
@@ -302,6 +323,13 @@ impl Network {
     }
 }
 
-fn build_frame(node: NodeId, channel: Channel, header: &FrameHeader, body: Bytes) -> OutgoingFrame {
-    OutgoingFrame { node, channel, header: encode_value(&(WIRE_VERSION, header)), body }
+fn build_frame(
+    version: ClusterVersion,
+    node: NodeId,
+    channel: Channel,
+    header: &FrameHeader,
+    body: Bytes,
+) -> OutgoingFrame {
+    header.kind.assert_supported(version);
+    OutgoingFrame { node, channel, header: encode_value(&(version, header)), body }
 }

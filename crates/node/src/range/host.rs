@@ -12,6 +12,7 @@ use crate::durability::LogRecord;
 use crate::encoding::encode_into;
 use crate::network::{PeerMessage, StreamItem};
 use crate::shared::Shared;
+use crate::version::VersionedContent;
 
 pub(crate) struct RangeHost<'a> {
     pub data: &'a mut RangeData,
@@ -72,6 +73,7 @@ impl Host for RangeHost<'_> {
         if receivers.is_empty() {
             return;
         }
+        message.assert_supported(self.shared.get_cluster_version());
         let Shared { scratch, network, .. } = self.shared;
         scratch.clear();
         encode_into(

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use epochkv_consensus::{BootId, EpochLog, Label, LogHeader, NodeId, RangeId, Record};
-use epochkv_control::EpochRecord;
+use epochkv_control::{ConfigState, EpochRecord, Extension};
 use epochkv_kv::Store;
 use serde::{Deserialize, Serialize};
 
 use super::{Contents, DurableState, Range, StateMachine};
-use crate::encoding::encode_value;
 
 const PART_TARGET_BYTES: usize = 128 << 10;
 
@@ -26,13 +25,22 @@ pub(crate) struct ImageHeader {
     pub named_boots: BTreeMap<NodeId, BootId>,
     /// The state parts hold only what changed since the receiver's horizon floor.
     pub is_delta: bool,
+    /// It follows the header as a part of its own, unless it is empty.
+    #[serde(skip)]
+    pub extension: Extension<ImageExtension>,
 }
+
+/// The fields of [`ImageHeader`] that cluster version 1 lacks. Append new ones, and leave them at their defaults
+/// before their cluster version.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ImageExtension {}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ImagePart {
     Header(Box<ImageHeader>),
     Entries(Vec<Record>),
     State(Bytes),
+    HeaderExtension(Extension<ImageExtension>),
 }
 
 /// For whom an image is made.
@@ -65,6 +73,7 @@ impl Range {
             is_copy: durable.is_copy,
             named_boots: durable.named_boots.clone(),
             is_delta: false,
+            extension: Extension(ImageExtension {}),
         };
         let (records, since_s): (Vec<_>, _) = match recipient {
             Recipient::Snapshot => (log.iter_records().collect(), None),
@@ -77,14 +86,13 @@ impl Range {
         let state: Box<dyn Iterator<Item = Vec<u8>> + Send> = match durable.state.contents.clone() {
             Contents::Keys(store) => Box::new(store.into_chunks(since_s)),
             Contents::Configuration(state) => Box::new(std::iter::once(state).flat_map(|state| {
-                encode_value(&state)
-                    .chunks(PART_TARGET_BYTES)
-                    .map(<[u8]>::to_vec)
-                    .collect::<Vec<_>>()
+                state.encode().chunks(PART_TARGET_BYTES).map(<[u8]>::to_vec).collect::<Vec<_>>()
             })),
         };
-        let parts =
-            std::iter::once(ImagePart::Header(Box::new(header))).chain(group_entries(records));
+        let extension = Some(header.extension.clone()).filter(|extension| !extension.is_empty());
+        let parts = std::iter::once(ImagePart::Header(Box::new(header)))
+            .chain(extension.map(ImagePart::HeaderExtension))
+            .chain(group_entries(records));
         Box::new(parts.chain(state.map(|chunk| ImagePart::State(chunk.into()))))
     }
 }
@@ -134,6 +142,7 @@ impl ImageBuilder {
     pub fn add_part(&mut self, part: ImagePart) -> Result<(), ImageError> {
         match part {
             ImagePart::Header(_) => return Err(ImageError::Incomplete),
+            ImagePart::HeaderExtension(extension) => self.header.extension = extension,
             ImagePart::Entries(records) => {
                 for record in records {
                     self.log.apply(record);
@@ -149,7 +158,7 @@ impl ImageBuilder {
 
     pub fn finish(self) -> Result<(EpochLog, DurableState), ImageError> {
         let contents = match self.is_configuration() {
-            true => Contents::Configuration(postcard::from_bytes(&self.configuration)?),
+            true => Contents::Configuration(Box::new(ConfigState::decode(&self.configuration)?)),
             false => Contents::Keys(self.store),
         };
         let state = StateMachine { contents, horizon_s: self.header.horizon_s };

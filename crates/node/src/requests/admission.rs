@@ -28,6 +28,7 @@ impl Shared {
         if self.metadata.cluster_id.is_none() {
             return Err(Refusal::Uninitialized);
         }
+        self.check_request_version(request)?;
         let settings = &self.config.settings;
         let is_overloaded = self.requests.get_count() >= settings.max_pending_requests
             || self.requests.pending.get_bytes() >= settings.max_pending_bytes

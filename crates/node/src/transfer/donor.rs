@@ -8,6 +8,7 @@ use crate::encoding::encode_into;
 use crate::network::{HeldState, IMAGE_WINDOW_BYTES, PeerMessage, StreamItem};
 use crate::range::{ImageParts, Range, RangeData, Recipient};
 use crate::shared::Shared;
+use crate::version::VersionedContent;
 use crate::{Channel, Node};
 
 /// The most image bytes per flush, which bounds the delay that a transfer adds to votes.
@@ -62,6 +63,7 @@ fn send_item(
     item: StreamItem,
     shared: &mut Shared,
 ) -> usize {
+    item.assert_supported(shared.get_cluster_version());
     let body = shared.network.get_body(node, Channel::Bulk);
     let start = body.len();
     encode_into(&PeerMessage::<()>::Stream { range, stream, item: Box::new(item) }, body);

@@ -1,0 +1,32 @@
+//! The cluster version, which selects the formats that nodes may use.
+
+use serde::{Deserialize, Serialize};
+
+/// The newest set of commands, log records, snapshot parts and frames that every node of a cluster can read.
+///
+/// It never falls, and the content of every earlier version stays valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ClusterVersion(pub u8);
+
+impl ClusterVersion {
+    /// The formats of commit `d8188ae`.
+    pub const V1: Self = Self(1);
+    /// The first version whose nodes know of cluster versions.
+    pub const V2: Self = Self(2);
+    /// The highest version that this release supports.
+    pub const LATEST: Self = Self::V2;
+}
+
+/// Version 1 is the default, because its encodings have no field for the version.
+impl Default for ClusterVersion {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl std::fmt::Display for ClusterVersion {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

@@ -1,0 +1,253 @@
+//! The lowest cluster version at which each variant may leave the node or reach its disk.
+//!
+//! No match here has a wildcard, so a new variant does not compile until it names its version.
+
+use epochkv_consensus::{DependencyMessage, Message, Record, SwitchMessage};
+use epochkv_control::{Change, ClusterVersion, ConfigAnswer, ConfigCommand, ConfigQuery};
+use epochkv_kv::{Condition, Operation, RestoredRecord, WriteStatus};
+
+use crate::durability::LogRecord;
+use crate::network::{FrameKind, PeerMessage, StreamItem};
+use crate::range::ImagePart;
+use crate::{Refusal, Request, Response};
+
+const V1: ClusterVersion = ClusterVersion::V1;
+const V2: ClusterVersion = ClusterVersion::V2;
+
+/// A value that is sent to peers or written to the disk.
+pub(crate) trait VersionedContent {
+    /// Returns the lowest cluster version whose nodes can decode the value and everything in it.
+    fn get_min_version(&self) -> ClusterVersion;
+
+    /// Panics if the value needs more than `cluster_version`, which means that its producer lacks a version check.
+    #[track_caller]
+    fn assert_supported(&self, cluster_version: ClusterVersion) {
+        if cluster_version < ClusterVersion::LATEST {
+            let min_version = self.get_min_version();
+            assert!(
+                min_version <= cluster_version,
+                "a {} needs cluster version {min_version}, and this node has {cluster_version}",
+                std::any::type_name::<Self>()
+            );
+        }
+    }
+}
+
+impl<T: VersionedContent> VersionedContent for &T {
+    fn get_min_version(&self) -> ClusterVersion {
+        T::get_min_version(self)
+    }
+}
+
+impl VersionedContent for FrameKind {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Link(_) | Self::ClockProbe { .. } | Self::ClockReading { .. } => V1,
+        }
+    }
+}
+
+impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Consensus { message, .. } => message.get_min_version(),
+            Self::Plan(planned) => planned.change.get_min_version(),
+            Self::Forward { request, .. } => request.get_min_version(),
+            Self::Reply { response, .. } => response.get_min_version(),
+            Self::Stream { item, .. } => item.get_min_version(),
+            Self::Holds { .. }
+            | Self::QueryHolding(_)
+            | Self::Recorded { .. }
+            | Self::Learn(_)
+            | Self::Digest { .. }
+            | Self::Redirect { .. }
+            | Self::Follow { .. }
+            | Self::Unfollow { .. }
+            | Self::Gossip(_)
+            | Self::FetchDirectory { .. }
+            | Self::Directory(_)
+            | Self::PreviousPosition { .. } => V1,
+        }
+    }
+}
+
+impl VersionedContent for StreamItem {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Image(part) => part.get_min_version(),
+            Self::Record(_, record) => record.get_min_version(),
+            Self::ImageEnd | Self::Close(..) | Self::CaughtUp | Self::End => V1,
+        }
+    }
+}
+
+impl VersionedContent for ImagePart {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Header(_) | Self::Entries(_) | Self::State(_) => V1,
+            Self::HeaderExtension(_) => V2,
+        }
+    }
+}
+
+impl<R: VersionedContent> VersionedContent for LogRecord<R> {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Consensus { record, .. } => record.get_min_version(),
+            Self::ImagePart { part, .. } => part.get_min_version(),
+            Self::Metadata(metadata) => metadata.format_version,
+            Self::Close { .. }
+            | Self::Install { .. }
+            | Self::LowerLabel { .. }
+            | Self::Remove { .. }
+            | Self::Checkpoint(_) => V1,
+        }
+    }
+}
+
+impl VersionedContent for Record {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Append(..)
+            | Self::Decide(..)
+            | Self::Execute(_)
+            | Self::Collect { .. }
+            | Self::Promise(_)
+            | Self::Accept(..) => V1,
+        }
+    }
+}
+
+impl VersionedContent for Message {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Opened
+            | Self::Submit(_)
+            | Self::Propose { .. }
+            | Self::Acknowledge(_)
+            | Self::Progress { .. }
+            | Self::Sealed
+            | Self::Dependency(
+                DependencyMessage::Disagree { .. }
+                | DependencyMessage::Accept { .. }
+                | DependencyMessage::Accepted { .. }
+                | DependencyMessage::Commit { .. },
+            )
+            | Self::Switch(
+                SwitchMessage::Seal(_)
+                | SwitchMessage::Report { .. }
+                | SwitchMessage::Reject(_)
+                | SwitchMessage::Close { .. }
+                | SwitchMessage::Accepted { .. }
+                | SwitchMessage::Chosen(_)
+                | SwitchMessage::Closed(_)
+                | SwitchMessage::Fetch { .. }
+                | SwitchMessage::Supply(..),
+            ) => V1,
+        }
+    }
+}
+
+impl VersionedContent for Request {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Write(command) => command.operation.get_min_version(),
+            Self::Configure(command) => command.get_min_version(),
+            Self::Get(_)
+            | Self::Scan(_)
+            | Self::Query(
+                ConfigQuery::Summary
+                | ConfigQuery::Ranges
+                | ConfigQuery::History(_)
+                | ConfigQuery::Events(_),
+            ) => V1,
+        }
+    }
+}
+
+impl VersionedContent for Response {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Write(result) => result.status.get_min_version(),
+            Self::Query(answer) => match **answer {
+                ConfigAnswer::Summary(_) | ConfigAnswer::Ranges(_) | ConfigAnswer::Epochs(_) => V1,
+            },
+            Self::Get(_)
+            | Self::Scan(_)
+            | Self::Configure(_)
+            | Self::Unknown
+            | Self::Refused(
+                Refusal::Invalid(_)
+                | Refusal::Overloaded
+                | Refusal::Full(_)
+                | Refusal::Unavailable
+                | Refusal::Uninitialized,
+            ) => V1,
+        }
+    }
+}
+
+impl VersionedContent for Operation {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Put { condition, .. } | Self::Delete { condition } => match condition {
+                Condition::Always
+                | Condition::Absent
+                | Condition::Present
+                | Condition::ValueEquals(_)
+                | Condition::VersionEquals(_) => V1,
+            },
+            Self::Add { .. } | Self::Resolve => V1,
+            Self::Restore(record) => match &**record {
+                RestoredRecord::Request { result, .. } => result.status.get_min_version(),
+                RestoredRecord::Key { .. } | RestoredRecord::VersionFloor(_) => V1,
+            },
+        }
+    }
+}
+
+impl VersionedContent for WriteStatus {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Applied
+            | Self::ConditionFailed
+            | Self::NotFound
+            | Self::OutOfBounds
+            | Self::NotAnInteger
+            | Self::Overflow
+            | Self::Cancelled
+            | Self::IdExpired
+            | Self::IdMismatch => V1,
+        }
+    }
+}
+
+impl VersionedContent for ConfigCommand {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::RecordEpochs(_)
+            | Self::RequestProtocol { .. }
+            | Self::AbandonChange { .. }
+            | Self::ReportUnreachable { .. }
+            | Self::ReportStarted(_)
+            | Self::Split { .. }
+            | Self::Pin { .. }
+            | Self::Verify
+            | Self::AddNode(_)
+            | Self::SetNodeState { .. } => V1,
+            Self::RaiseClusterVersion(version) => V2.max(*version),
+        }
+    }
+}
+
+impl VersionedContent for Change {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Protocol { .. }
+            | Self::Pin(_)
+            | Self::Split { .. }
+            | Self::Move { .. }
+            | Self::Verify => V1,
+        }
+    }
+}
