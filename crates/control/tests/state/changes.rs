@@ -265,8 +265,7 @@ fn decoded_snapshot_continues_like_the_original() {
         ConfigCommand::AddNode(make_node(50, 2)),
         ConfigCommand::Verify,
     ]);
-    let state: ConfigState =
-        postcard::from_bytes(&postcard::to_stdvec(&original.state).unwrap()).unwrap();
+    let state = ConfigState::decode(&original.state.encode()).unwrap();
     let digest = state.compute_digest();
     let mut copy = Cluster { state, move_links: Default::default(), ..original };
     assert_eq!(original.finish_changes(), copy.finish_changes());
