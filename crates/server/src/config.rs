@@ -320,6 +320,7 @@ impl ServerConfig {
                 1,
                 max_count,
             ),
+            ("limits.first_message_timeout_ms", limits.first_message_timeout_ms, 1, max_count),
             ("limits.max_batch_requests", limits.max_batch_requests as u64, 1, max_count),
             ("limits.max_message_bytes", limits.max_message_bytes as u64, 1 << 10, max_count),
             ("runtime.flush_interval_us", runtime.flush_interval_us, 0, 50_000),

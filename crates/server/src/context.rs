@@ -18,6 +18,8 @@ use crate::security::{Authenticator, Tls};
 pub struct Limits {
     /// The largest count of open connections on each interface.
     pub max_connections: usize,
+    /// The time after which a connection that has sent no complete message is closed.
+    pub first_message_timeout_ms: u64,
     /// The largest count of requests on one connection whose response has not been sent.
     pub max_requests_per_connection: usize,
     /// The largest count of requests in one gRPC batch.
@@ -30,24 +32,11 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             max_connections: 4_096,
+            first_message_timeout_ms: 30_000,
             max_requests_per_connection: 32_768,
             max_batch_requests: 4_096,
             max_message_bytes: 8 << 20,
         }
-    }
-}
-
-impl Limits {
-    /// Lowers `max_connections` so that clients cannot take the file descriptors that the log, the
-    /// snapshots and the peers need.
-    pub(crate) fn fit_open_file_limit(mut self, open_file_limit: u64) -> Self {
-        // A quarter for each of the three interfaces, and one for the rest.
-        let available = usize::try_from(open_file_limit / 4).unwrap_or(usize::MAX);
-        if self.max_connections > available {
-            tracing::warn!(open_file_limit, "lowering limits.max_connections to {available}");
-            self.max_connections = available;
-        }
-        self
     }
 }
 

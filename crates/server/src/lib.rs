@@ -6,6 +6,7 @@
 
 pub mod config;
 mod context;
+mod descriptor_budget;
 pub mod frontend;
 pub mod machine;
 pub mod request_metrics;

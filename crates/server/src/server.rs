@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::ServerConfig;
+use crate::descriptor_budget::DescriptorBudget;
 use crate::runtime::{bind_listener, bind_peer_listener, start_runtime};
 use crate::security::{Authenticator, CredentialError, Tls};
 use crate::{FrontendContext, NodeHandle, frontend, machine};
@@ -104,7 +105,13 @@ fn start_server(
     config: &ServerConfig,
 ) -> Result<(FrontendContext, JoinSet<()>, impl Future<Output = ServerError> + use<>), ServerError>
 {
-    let open_file_limit = machine::raise_open_file_limit();
+    machine::raise_open_file_limit();
+    let budget = DescriptorBudget::read_current();
+    let (open_file_limit, max_count) =
+        (budget.get_open_file_limit(), budget.get_max_client_count());
+    if max_count < config.limits.max_connections {
+        tracing::warn!(open_file_limit, "lowering limits.max_connections to {max_count}");
+    }
     let tls = config.tls.as_ref().map(Tls::load).transpose()?;
     let authenticator = Authenticator::default();
     config.token_file.iter().try_for_each(|path| authenticator.load_file(path))?;
@@ -125,7 +132,7 @@ fn start_server(
         info: Arc::new(config.get_node_config().info),
         authenticator,
         tls,
-        limits: config.limits.clone().fit_open_file_limit(open_file_limit),
+        limits: config.limits.clone(),
         allows_counters_without_id: config.allow_counters_without_id,
         max_data_bytes: config.settings.max_data_bytes,
         shutdown: CancellationToken::new(),

@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod connections;
 mod dev;
 mod faults;
 mod file_modes;
@@ -52,6 +53,16 @@ fn check_failure(command: &mut Command, status: i32, expected: &str) {
     let output = command.output().unwrap();
     assert_eq!(output.status.code(), Some(status), "{command:?}: {output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{command:?}: {output:?}");
+}
+
+/// Writes an executable shell script, for a cluster to start in place of `epochkv`.
+fn create_wrapper_script(directory: &std::path::Path, script: &str) -> std::path::PathBuf {
+    // A child writes the file: a descriptor of this process could leak into a concurrent fork, and fail the `exec`.
+    let path = directory.join("epochkv.sh");
+    let mut command = Command::new("sh");
+    command.args(["-c", "printf '#!/bin/sh\\n%s\\n' \"$1\" >\"$0\" && chmod +x \"$0\""]);
+    assert!(command.arg(&path).arg(script).status().unwrap().success());
+    path
 }
 
 fn read_log(cluster: &ClusterController, node: u32) -> String {

@@ -2,16 +2,16 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use super::grpc;
+use super::connection_table::ConnectionTable;
+use super::{ConnectionActivity, grpc};
+use crate::descriptor_budget::DescriptorBudget;
 use crate::{ClientConnection, FrontendContext, Interface};
 
 /// The time that a client has for the TLS handshake, and for reading a refusal.
@@ -20,50 +20,55 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// The largest count of connections above the limit that are being sent a refusal.
-const MAX_CONCURRENT_REFUSALS: usize = 64;
-
 /// The first byte that a TLS client sends: the content type of a handshake record.
 const TLS_HANDSHAKE_TYPE: u8 = 22;
 
 impl FrontendContext {
-    /// Accepts connections until the shutdown, and runs `serve_connection` on each in its own task.
+    /// Accepts connections, and runs `serve_connection` on each in its own task.
     ///
-    /// A connection counts towards [`Limits::max_connections`] until its future ends. One above the
-    /// limit gets a refusal in the protocol of `interface`.
+    /// A connection counts towards [`crate::Limits::max_connections`] until its future ends. One above the limit
+    /// replaces a provisional connection, or else gets a refusal in the protocol of `interface`.
+    ///
+    /// The Redis listener closes at the shutdown. The others answer health checks until the process exits.
     pub async fn accept_connections<F>(
         &self,
         listener: TcpListener,
         interface: Interface,
-        serve_connection: impl Fn(ClientConnection, SocketAddr) -> F + Clone + Send + 'static,
+        serve_connection: impl Fn(ClientConnection, SocketAddr, ConnectionActivity) -> F
+        + Clone
+        + Send
+        + 'static,
     ) where
         F: Future<Output = ()> + Send + 'static,
     {
-        let max_connections = self.limits.max_connections;
-        let connections = Arc::new(Semaphore::new(max_connections));
-        let refusals = Arc::new(Semaphore::new(MAX_CONCURRENT_REFUSALS));
-        while let Some((socket, address)) =
-            self.shutdown.run_until_cancelled(accept_socket(&listener)).await
+        let silence_timeout = Duration::from_millis(self.limits.first_message_timeout_ms);
+        let (mut connections, mut refusals) = <(ConnectionTable, ConnectionTable)>::default();
+        let stop =
+            if interface == Interface::Resp { self.shutdown.clone() } else { <_>::default() };
+        while let Some((socket, address)) = stop.run_until_cancelled(accept_socket(&listener)).await
         {
+            let budget = DescriptorBudget::read_current();
+            let max_connections = self.limits.max_connections.min(budget.get_max_client_count());
+            let has_slot = connections.free_slot(max_connections).await;
             let handshake = self.start_session(socket, interface);
-            if let Ok(permit) = connections.clone().try_acquire_owned() {
+            if has_slot {
                 let serve_connection = serve_connection.clone();
-                tokio::spawn(async move {
-                    match handshake.await {
-                        Ok(connection) => serve_connection(connection, address).await,
+                connections.spawn_connection(
+                    silence_timeout,
+                    async move |activity| match handshake.await {
+                        Ok(connection) => serve_connection(connection, address, activity).await,
                         Err(error) => tracing::debug!(%address, %error, "client handshake failed"),
-                    }
-                    drop(permit);
-                });
-            } else if let Ok(permit) = refusals.clone().try_acquire_owned() {
-                tokio::spawn(async move {
+                    },
+                );
+            } else if refusals.free_slot(budget.get_max_refusal_count()).await {
+                refusals.spawn_connection(HANDSHAKE_TIMEOUT, async move |_| {
                     let bytes = encode_limit_refusal(interface, max_connections);
-                    let refusal = async { send_refusal(handshake.await?, &bytes).await };
-                    let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, refusal).await;
+                    let result = async { send_refusal(handshake.await?, &bytes).await }.await;
                     tracing::debug!(%address, ?result, "refused a connection above the limit");
-                    drop(permit);
                 });
             }
+            // A request that has already arrived confirms its connection before later connections can replace it.
+            tokio::task::yield_now().await;
         }
     }
 
@@ -86,7 +91,10 @@ impl FrontendContext {
 
 async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
-        match listener.accept().await {
+        let check_descriptor = |accepted: (TcpStream, SocketAddr)| {
+            DescriptorBudget::read_current().check_socket(&accepted.0).map(|()| accepted)
+        };
+        match listener.accept().await.and_then(check_descriptor) {
             Ok(accepted) => return accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client connection");

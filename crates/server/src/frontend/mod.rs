@@ -1,6 +1,9 @@
 //! The client protocols. Each exports `serve(listener, context)`, and all share one thread.
 
 mod accept;
+mod connection_table;
 pub mod grpc;
 pub mod http;
 pub mod resp;
+
+pub use connection_table::ConnectionActivity;

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
 
@@ -73,13 +74,14 @@ type RolesByDigest = HashMap<[u8; 32], Role>;
 #[derive(Clone, Default)]
 pub struct Authenticator {
     roles: Arc<RwLock<Option<RolesByDigest>>>,
+    failure_counts: Arc<[AtomicU64; 2]>,
 }
 
 impl Authenticator {
     /// Creates an authenticator that accepts exactly `tokens`.
     pub fn from_tokens<'a>(tokens: impl IntoIterator<Item = (Role, &'a str)>) -> Self {
         let roles = tokens.into_iter().map(|(role, token)| (hash_token(token.as_bytes()), role));
-        Self { roles: Arc::new(RwLock::new(Some(roles.collect()))) }
+        Self { roles: Arc::new(RwLock::new(Some(roles.collect()))), ..Self::default() }
     }
 
     /// Replaces the tokens with those of a file of `ROLE TOKEN` lines. An error changes nothing.
@@ -97,8 +99,29 @@ impl Authenticator {
         self.roles.read().is_some()
     }
 
-    /// Returns the role of `token`.
+    /// Returns the role of the `token` that a client presents, and counts a failure.
     pub fn authenticate(&self, token: Option<&[u8]>) -> Result<Role, AccessError> {
+        self.find_role(token).inspect_err(|&error| self.record_failure(error))
+    }
+
+    /// Counts a request that was refused for its token.
+    pub fn record_failure(&self, error: AccessError) {
+        let index = match error {
+            AccessError::MissingToken => 0,
+            AccessError::InvalidToken => 1,
+            AccessError::Forbidden { .. } => return,
+        };
+        self.failure_counts[index].fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns the count of failed authentications, by reason.
+    pub fn get_failure_counts(&self) -> [(&'static str, u64); 2] {
+        let get_count = |index: usize| self.failure_counts[index].load(Ordering::Relaxed);
+        [("missing-token", get_count(0)), ("invalid-token", get_count(1))]
+    }
+
+    /// Returns the role of `token`.
+    pub fn find_role(&self, token: Option<&[u8]>) -> Result<Role, AccessError> {
         let Some(roles) = &*self.roles.read() else { return Ok(Role::Admin) };
         let digest = hash_token(token.ok_or(AccessError::MissingToken)?);
         roles.get(&digest).copied().ok_or(AccessError::InvalidToken)

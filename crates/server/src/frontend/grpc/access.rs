@@ -42,10 +42,7 @@ impl Gate {
     /// Returns the role of the bearer token in `metadata`.
     pub fn authenticate(&self, metadata: &MetadataMap) -> Result<Role, Refusal> {
         let header = metadata.get("authorization").map(|value| value.as_bytes());
-        let token = header.and_then(|header| {
-            let (scheme, token) = header.split_at_checked("Bearer ".len())?;
-            scheme.eq_ignore_ascii_case(b"Bearer ").then_some(token)
-        });
+        let token = header.and_then(parse_bearer_token);
         Ok(self.context.authenticator.authenticate(token)?)
     }
 
@@ -65,6 +62,12 @@ impl Gate {
         let cluster_id = self.context.node.call(|node| node.get_status().cluster_id).await?;
         Some(*self.cluster_id.get_or_init(|| cluster_id))
     }
+}
+
+/// Returns the token of an `authorization` header with the `Bearer` scheme.
+pub fn parse_bearer_token(header: &[u8]) -> Option<&[u8]> {
+    let (scheme, token) = header.split_at_checked("Bearer ".len())?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then_some(token)
 }
 
 impl From<AccessError> for Refusal {

@@ -4,6 +4,7 @@
 //! [`Refusal`], whose status carries the trailer that tells it from an unknown outcome.
 
 mod access;
+mod activity;
 mod admin;
 mod backup;
 mod budget;
@@ -33,6 +34,7 @@ use tonic::{Code, Status};
 use tonic_health::pb::health_server::HealthServer;
 
 use self::access::Gate;
+use self::activity::ActivityMonitor;
 use self::budget::{ConnectionBudget, SharedReservation};
 pub(super) use self::plaintext::refuse_plaintext_calls;
 use self::request_body::{MessageMeter, MeteredBody};
@@ -52,8 +54,12 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let (routes, shutdown) = (create_routes(&context), context.shutdown.clone());
     let max_message_size = context.limits.max_message_bytes;
-    let serve = move |connection, _| {
-        serve_connection(connection, routes.clone(), max_message_size, shutdown.clone())
+    let authenticator = context.authenticator.clone();
+    let serve = move |connection, _, activity| {
+        let monitor = ActivityMonitor::new(activity, authenticator.clone());
+        // A connection that is opened during the handover stays open, for health checks.
+        let shutdown = if shutdown.is_cancelled() { <_>::default() } else { shutdown.clone() };
+        serve_connection(connection, routes.clone(), max_message_size, shutdown, monitor)
     };
     context.accept_connections(listener, Interface::Grpc, serve).await;
 }
@@ -81,9 +87,12 @@ async fn serve_connection(
     routes: Routes,
     max_message_size: usize,
     shutdown: CancellationToken,
+    monitor: ActivityMonitor,
 ) {
+    let socket = monitor.watch_preface(socket);
     let budget = ConnectionBudget::default();
     let service = hyper::service::service_fn(move |mut request: http::Request<Incoming>| {
+        monitor.record_call(request.headers());
         request.extensions_mut().insert(budget.clone());
         let meter = MessageMeter::new(budget.buffer_bytes.clone(), max_message_size);
         let response = routes.clone().call(request.map(|body| MeteredBody { body, meter }));

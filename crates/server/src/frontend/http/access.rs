@@ -1,8 +1,8 @@
 //! Checks the token of a request.
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -14,6 +14,17 @@ use crate::{AccessError, Authenticator, FrontendContext, Role};
 pub struct BearerToken(pub Option<String>);
 
 impl BearerToken {
+    /// Returns the token of the `Authorization` header.
+    pub fn from_headers(headers: &HeaderMap) -> Self {
+        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        Self(header.and_then(parse_authorization))
+    }
+
+    /// Returns whether the token is valid, and counts no failure.
+    pub fn has_role(&self, authenticator: &Authenticator) -> bool {
+        authenticator.find_role(self.0.as_deref().map(str::as_bytes)).is_ok()
+    }
+
     /// Checks that the token has at least the read role.
     pub fn authorize_read(&self, authenticator: &Authenticator) -> Result<(), AccessError> {
         authenticator.authorize(self.0.as_deref().map(str::as_bytes), Role::Read)
@@ -26,8 +37,7 @@ pub async fn require_read_role(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = BearerToken(header.and_then(parse_authorization));
+    let token = BearerToken::from_headers(request.headers());
     if let Err(error) = token.authorize_read(&context.authenticator) {
         // The challenge makes a browser ask for the token, as the password.
         let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="epochkv""#)];

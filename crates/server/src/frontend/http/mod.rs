@@ -19,7 +19,10 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router, middleware};
 use epochkv_node::Node;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
@@ -27,6 +30,7 @@ use tokio::time::timeout;
 
 use self::access::BearerToken;
 use self::poller::ClusterPoller;
+use crate::frontend::ConnectionActivity;
 use crate::{FrontendContext, Interface};
 
 /// The time after which a core thread that does not answer counts as stalled.
@@ -50,15 +54,22 @@ const SECURITY_HEADERS: [(HeaderName, &str); 3] = [
 /// A status code with a plain-text explanation.
 type HttpError = (StatusCode, String);
 
-/// Serves HTTP on `listener` until the shutdown.
+/// Serves HTTP on `listener`, also during the handover.
 pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let service = TowerToHyperService::new(create_router(&context));
-    let serve_connection = move |stream, address| {
+    let authenticator = context.authenticator.clone();
+    let serve_connection = move |stream, address, activity: ConnectionActivity| {
+        let (service, authenticator) = (service.clone(), authenticator.clone());
+        let service = service_fn(move |request: Request<Incoming>| {
+            let has_role = || BearerToken::from_headers(request.headers()).has_role(&authenticator);
+            activity.record_request(has_role);
+            service.call(request)
+        });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
             .max_buf_size(MAX_HEADER_SIZE)
-            .serve_connection(TokioIo::new(stream), service.clone());
+            .serve_connection(TokioIo::new(stream), service);
         async move {
             let mut connection = std::pin::pin!(connection);
             let mut result = timeout(MAX_CONNECTION_AGE, &mut connection).await;

@@ -17,6 +17,7 @@ use super::memory::{CONNECTION_ALLOWANCE, MemoryCharge};
 use super::pipeline::Pipeline;
 use super::reply::Reply;
 use super::session::{Action, Session};
+use crate::frontend::ConnectionActivity;
 use crate::runtime::Submitter;
 use crate::{ClientConnection, NodeHandle};
 
@@ -34,6 +35,7 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Connection<'a> {
     shared: &'a Shared,
+    activity: ConnectionActivity,
     session: Session<'a>,
     decoder: Decoder,
     pipeline: Pipeline,
@@ -45,13 +47,17 @@ struct Connection<'a> {
 }
 
 /// Serves one client until it disconnects or the node shuts down.
-pub async fn serve_connection(stream: ClientConnection, shared: &Shared) -> io::Result<()> {
+pub async fn serve_connection(
+    stream: ClientConnection,
+    shared: &Shared,
+    activity: ConnectionActivity,
+) -> io::Result<()> {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let (sink, mut receiver) = NodeHandle::create_response_channel();
     let mut submitter =
         Submitter::new(shared.context.node.clone(), sink, shared.context.shutdown.clone());
     let mut shutdown = std::pin::pin!(shared.context.shutdown.cancelled());
-    let mut connection = Connection::new(shared);
+    let mut connection = Connection::new(shared, activity);
     let mut needs_flush = false;
     loop {
         let needs_input = connection.process_commands();
@@ -103,9 +109,10 @@ async fn write_output(
 }
 
 impl<'a> Connection<'a> {
-    fn new(shared: &'a Shared) -> Self {
+    fn new(shared: &'a Shared, activity: ConnectionActivity) -> Self {
         Self {
             shared,
+            activity,
             session: Session::new(shared),
             decoder: Decoder::default(),
             pipeline: Pipeline::default(),
@@ -127,6 +134,7 @@ impl<'a> Connection<'a> {
                 return false;
             }
             let Some(action) = self.decode_action() else { break };
+            self.activity.record_request(|| self.session.is_authenticated());
             let version = self.session.get_version();
             self.is_closing = matches!(action, Action::Close(_));
             match action {

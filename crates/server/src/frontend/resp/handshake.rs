@@ -59,7 +59,7 @@ impl ClientState {
 
     /// Sets `role` to the token's current role.
     pub fn refresh_role(&mut self, authenticator: &Authenticator) {
-        self.role = authenticator.authenticate(self.token.as_deref()).ok();
+        self.role = authenticator.find_role(self.token.as_deref()).ok();
     }
 
     /// Executes `command`. The caller has checked its arity and the client's role.

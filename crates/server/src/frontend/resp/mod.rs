@@ -43,10 +43,10 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
         memory: memory::MemoryBudget::default(),
         client_ids: 1.into(),
     });
-    let serve_connection = move |stream, address| {
+    let serve_connection = move |stream, address, activity| {
         let shared = shared.clone();
         async move {
-            if let Err(error) = connection::serve_connection(stream, &shared).await {
+            if let Err(error) = connection::serve_connection(stream, &shared, activity).await {
                 tracing::debug!(%address, %error, "a Redis connection failed");
             }
         }

@@ -16,9 +16,13 @@ use super::delivery::{DeliveryQueue, Source};
 use super::framing::{FrameDecoder, Hello, MAX_HELLO_SIZE};
 use super::stream::Stream;
 use super::{ConnectionError, Endpoint, FIRST_INCOMING_TOKEN, HANDSHAKE_TIMEOUT_US};
+use crate::descriptor_budget::DescriptorBudget;
 
 /// The largest count of connections, with and without an accepted [`Hello`].
 const MAX_CONNECTIONS: usize = 8_192;
+
+/// The connections accepted in one cycle, which bound the cycle's duration.
+const MAX_ACCEPT_BATCH_LENGTH: usize = 64;
 
 /// The bytes read from one connection in one cycle, which bound the cycle's duration.
 const CONTROL_READ_BUDGET: usize = 4 << 20;
@@ -47,6 +51,8 @@ pub struct IncomingConnections {
     listener: TcpListener,
     connections: Slab<Connection>,
     accept_count: u64,
+    /// Whether the listener may have further connections.
+    is_listener_readable: bool,
     /// The connections that may have unread bytes. Events are edge-triggered and do not repeat.
     readable_indexes: Vec<usize>,
     next_warning_us: u64,
@@ -59,6 +65,7 @@ impl IncomingConnections {
             listener,
             connections: Slab::new(),
             accept_count: 0,
+            is_listener_readable: false,
             readable_indexes: Vec::new(),
             next_warning_us: 0,
         })
@@ -66,18 +73,51 @@ impl IncomingConnections {
 
     /// Returns the time by which [`Self::read_frames`] must run even without an event.
     pub fn get_next_deadline_us(&self) -> u64 {
-        if self.readable_indexes.is_empty() { u64::MAX } else { 0 }
+        if self.readable_indexes.is_empty() && !self.is_listener_readable { u64::MAX } else { 0 }
     }
 
-    pub fn accept_connections(&mut self, now_us: u64) {
-        loop {
-            let result = self.listener.accept();
-            match result.map(|(socket, address)| (self.add(socket, address, now_us), address)) {
-                Ok((Ok(()), _)) => {}
-                Ok((Err(error), address)) => self.log_failure(address, &error, now_us),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
-                // `close_expired` calls this function again.
-                Err(error) => return tracing::warn!(%error, "cannot accept a peer connection"),
+    /// Makes the next [`Self::read_frames`] accept connections.
+    pub fn handle_listener_event(&mut self) {
+        self.is_listener_readable = true;
+    }
+
+    /// Accepts at most half of the limit on anonymous connections, so that each is read before a later one replaces it.
+    fn accept_batch(&mut self, now_us: u64) {
+        let budget = DescriptorBudget::read_current();
+        for _ in 0..(budget.get_max_anonymous_peer_count() / 2).min(MAX_ACCEPT_BATCH_LENGTH) {
+            let (socket, address) = match self.listener.accept() {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    // After another error, `close_expired` causes the next attempt.
+                    if error.kind() != ErrorKind::WouldBlock {
+                        tracing::warn!(%error, "cannot accept a peer connection");
+                    }
+                    self.is_listener_readable = false;
+                    return;
+                }
+            };
+            self.close_oldest_anonymous(budget.get_max_anonymous_peer_count() - 1);
+            let result = budget.check_socket(&socket).map_err(ConnectionError::from);
+            if let Err(error) = result.and_then(|()| self.add(socket, address, now_us)) {
+                self.log_failure(address, &error, now_us);
+            }
+        }
+    }
+
+    /// Closes connections without a [`Hello`], oldest first, until at most `max_count` remain.
+    fn close_oldest_anonymous(&mut self, max_count: usize) {
+        if self.connections.len() <= max_count {
+            return;
+        }
+        let anonymous =
+            self.connections.iter().filter(|(_, connection)| connection.hello.is_none());
+        let mut candidates: Vec<_> =
+            anonymous.map(|(index, connection)| (connection.sequence_number, index)).collect();
+        let excess_count = candidates.len().saturating_sub(max_count);
+        if excess_count > 0 {
+            candidates.select_nth_unstable(excess_count - 1);
+            for &(_, index) in &candidates[..excess_count] {
+                self.connections.remove(index);
             }
         }
     }
@@ -96,6 +136,7 @@ impl IncomingConnections {
         let token = Token(FIRST_INCOMING_TOKEN + self.connections.vacant_key());
         self.endpoint.registry.register(&mut socket, token, INTEREST)?;
         self.accept_count += 1;
+        self.readable_indexes.push(self.connections.vacant_key());
         self.connections.insert(Connection {
             stream: Stream::new(socket, session),
             remote_address,
@@ -120,6 +161,9 @@ impl IncomingConnections {
         now_us: u64,
     ) -> Vec<(NodeId, String)> {
         queue.refresh_rules();
+        if self.is_listener_readable {
+            self.accept_batch(now_us);
+        }
         let mut addresses = Vec::new();
         let mut indexes = std::mem::take(&mut self.readable_indexes);
         indexes.sort_unstable();
@@ -160,7 +204,7 @@ impl IncomingConnections {
         self.connections.retain(|_, connection| {
             connection.hello.is_some() || now_us < connection.accepted_at_us + HANDSHAKE_TIMEOUT_US
         });
-        self.accept_connections(now_us);
+        self.is_listener_readable = true;
     }
 
     fn log_failure(&mut self, address: SocketAddr, error: &ConnectionError, now_us: u64) {

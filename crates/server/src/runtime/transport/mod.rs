@@ -143,7 +143,7 @@ impl Transport {
         for event in events {
             match event.token() {
                 WAKE_TOKEN => {}
-                LISTENER_TOKEN => self.incoming.accept_connections(now_us),
+                LISTENER_TOKEN => self.incoming.handle_listener_event(),
                 Token(token @ FIRST_OUTGOING_TOKEN..) => {
                     let index = token - FIRST_OUTGOING_TOKEN;
                     self.outgoing.handle_event(index, event, &mut self.read_buffer, now_us);

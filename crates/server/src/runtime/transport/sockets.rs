@@ -7,6 +7,7 @@ use std::time::Duration;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::config::RuntimeSettings;
+use crate::descriptor_budget::DescriptorBudget;
 
 /// A connection is closed when sent bytes stay unacknowledged for this long. A new
 /// connection then recovers from a partition sooner than TCP's exponential backoff would.
@@ -41,6 +42,7 @@ pub fn bind_peer_listener(
 /// Starts a connection to a peer.
 pub fn connect(address: SocketAddr, settings: &RuntimeSettings) -> io::Result<mio::net::TcpStream> {
     let socket = create_socket(address)?;
+    DescriptorBudget::read_current().check_socket(&socket)?;
     if settings.socket_buffer_bytes > 0 {
         socket.set_send_buffer_size(settings.socket_buffer_bytes)?;
     }
