@@ -33,41 +33,50 @@ pub enum Release {
     AfterSync,
 }
 
-/// The node, as one replica sees it.
-///
-/// No message leaves the node before every record appended before the end of the same [`crate::Replica::poll`] is
-/// synced, and those records are synced before the next poll.
-pub trait Host {
+/// The node's clocks, and what it knows about the other members.
+pub trait Environment {
     /// Returns the local monotonic time. It is strictly higher after each poll.
     fn get_time_us(&self) -> u64;
     /// Returns a timestamp that is at least every promise given so far, and below every later stamp.
     fn get_clock(&self) -> u64;
     /// Returns a stamp for a new command.
     fn take_timestamp(&mut self) -> u64;
-    /// Returns the state machine's expiry horizon.
-    fn get_horizon_s(&self) -> u32;
     /// Returns the state of the link to `member`.
     fn get_link(&self, member: MemberIndex) -> LinkState;
     /// Returns the latest lease proof, if lease reads are enabled.
     fn get_lease(&self) -> Option<Lease>;
     /// Returns the members that an operator has declared lost.
     fn get_lost_members(&self) -> MemberSet;
+}
 
+/// The node's disk, links and counters.
+///
+/// No message leaves the node before every record appended before the end of the same [`crate::Replica::poll`] is
+/// synced, and those records are synced before the next poll.
+pub trait Outputs {
     /// Appends `record` to the write-ahead log.
     fn append_record(&mut self, record: &Record);
     /// Sends `message` to `receivers`, which never include this replica.
     fn send_message(&mut self, receivers: MemberSet, message: &Message);
+    /// Counts one occurrence of a rare branch.
+    fn count_event(&mut self, _name: &'static str) {}
+}
+
+/// What the replica replicates: the state machine, and the choice of its next epochs.
+pub trait Application {
+    /// Returns the state machine's expiry horizon.
+    fn get_horizon_s(&self) -> u32;
     /// Applies a command to the state machine.
     fn execute_instance(&mut self, instance: &Instance, release: Release);
     /// Answers the read `ticket` from the current state.
     fn finish_read(&mut self, ticket: u64, release: Release);
     /// Returns the successors for a new closing of `epoch`. `reporters` have shown that they hold it.
     fn plan_successors(&mut self, epoch: &Epoch, reporters: MemberSet) -> Vec<Epoch>;
-
-    /// Observes a command that a voter has received.
-    fn observe_instance(&mut self, instance: &Instance);
     /// Observes reads that `member` has started.
-    fn observe_reads(&mut self, member: MemberIndex, read_count: u32);
-    /// Counts one occurrence of a rare branch.
-    fn count_event(&mut self, name: &'static str);
+    fn observe_reads(&mut self, _member: MemberIndex, _read_count: u32) {}
 }
+
+/// The node, as one replica sees it.
+pub trait Host: Environment + Outputs + Application {}
+
+impl<T: Environment + Outputs + Application> Host for T {}

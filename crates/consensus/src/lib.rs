@@ -18,6 +18,7 @@ mod message;
 mod multi_paxos;
 mod protocol;
 mod replica;
+mod role;
 mod voter;
 
 pub use descriptor::*;

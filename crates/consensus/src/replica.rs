@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::epoch::{Switch, SwitchContext};
+use crate::role::Role;
 use crate::voter::Voter;
 use crate::{
     BootId, Closing, Entry, EpochLog, Host, Instance, InstanceId, Label, MemberIndex, MemberSet,
@@ -24,11 +25,8 @@ pub struct Wakeup {
 #[derive(Clone, Debug)]
 pub struct Replica {
     log: EpochLog,
-    /// `None` on a node that only copies the state.
-    own_index: Option<MemberIndex>,
     label: Label,
-    voter: Option<Voter>,
-    switch: Option<Box<Switch>>,
+    role: Role,
     /// The end of every lease that this member may have granted in this epoch.
     grant_expiry_us: u64,
     has_leader_sealed: bool,
@@ -43,22 +41,13 @@ impl Replica {
         label: Label,
         grant_expiry_us: u64,
     ) -> Self {
-        Self {
-            log,
-            own_index,
-            label,
-            voter: None,
-            switch: None,
-            grant_expiry_us,
-            has_leader_sealed: false,
-        }
+        Self { log, label, role: Role::new(own_index), grant_expiry_us, has_leader_sealed: false }
     }
 
     /// Starts voting. The epoch must name the running boot, and the replica must be new and hold the state before it.
     pub fn start_voting(&mut self, host: &mut dyn Host) {
-        let own_index = self.own_index.expect("a voter is a member");
         assert_eq!(self.log.get_end(), Default::default(), "a voter starts with empty lanes");
-        self.voter = Some(Voter::open(&self.log, own_index, host));
+        self.role.start_voting(|own_index| Voter::open(&self.log, own_index, host));
     }
 
     /// Returns the durable state.
@@ -73,7 +62,7 @@ impl Replica {
 
     /// Returns this replica's position among the members.
     pub fn get_own_index(&self) -> Option<MemberIndex> {
-        self.own_index
+        self.role.find_own_index()
     }
 
     /// Returns the evidence about this replica's disk.
@@ -88,38 +77,38 @@ impl Replica {
 
     /// Returns whether the replica proposes and votes.
     pub fn is_voting(&self) -> bool {
-        self.voter.is_some()
+        self.role.find_voter().is_some()
     }
 
     /// Returns whether a switch of this epoch has reached the replica.
     pub fn is_switching(&self) -> bool {
-        self.switch.is_some()
+        self.role.find_switch().is_some()
     }
 
     /// Returns the members known to be voting, with no gap in their messages. It includes a voter itself.
     pub fn get_connected_members(&self) -> MemberSet {
-        self.voter.as_ref().map_or_else(MemberSet::default, |voter| voter.votes.connected)
+        self.role.find_voter().map_or_else(MemberSet::default, |voter| voter.votes.connected)
     }
 
     /// Returns the members that have answered this replica's latest attempt to close the epoch.
     pub fn get_answered_members(&self) -> Option<MemberSet> {
-        self.switch.as_ref()?.get_answered()
+        self.role.find_switch()?.get_answered()
     }
 
     /// Returns the count of unanswered reads.
     pub fn get_read_count(&self) -> usize {
-        self.voter.as_ref().map_or(0, Voter::get_read_count)
+        self.role.find_voter().map_or(0, Voter::get_read_count)
     }
 
     /// Returns whether a closing needs executions that only a copy of another replica's state can provide.
     pub fn lacks_base(&self) -> bool {
-        let base = self.switch.as_ref().and_then(|switch| switch.get_missing_base());
+        let base = self.role.find_switch().and_then(|switch| switch.get_missing_base());
         base.is_some_and(|base| !self.log.get_executed().covers_all(&base))
     }
 
     /// Returns the closing that this replica knows to be chosen.
     pub fn get_chosen_closing(&self) -> Option<&Arc<Closing>> {
-        self.switch.as_ref()?.get_chosen()
+        self.role.find_switch()?.get_chosen()
     }
 
     /// Returns the chosen closing, once this replica can execute it.
@@ -129,7 +118,7 @@ impl Replica {
 
     /// Applies a record from the write-ahead log or from a donor. See [`EpochLog::apply`].
     pub fn replay_record(&mut self, record: Record) -> Option<&Instance> {
-        assert!(self.voter.is_none(), "a voter takes no outside record");
+        assert!(self.role.find_voter().is_none(), "a voter takes no outside record");
         self.log.apply(record)
     }
 
@@ -140,7 +129,7 @@ impl Replica {
         proposer: MemberIndex,
         host: &mut dyn Host,
     ) {
-        let voter = self.voter.as_mut().expect("only a voter takes commands");
+        let voter = self.role.find_voter_mut().expect("only a voter takes commands");
         if proposer == voter.votes.own_index {
             voter.propose(proposal, &mut self.log, host);
         } else {
@@ -150,7 +139,7 @@ impl Replica {
 
     /// Starts a read of one key, or of all keys for `None`. The replica must be voting. A seal abandons the read.
     pub fn start_read(&mut self, ticket: u64, key_hash: Option<u64>, host: &mut dyn Host) {
-        self.voter.as_mut().expect("only a voter takes reads").start_read(
+        self.role.find_voter_mut().expect("only a voter takes reads").start_read(
             ticket,
             key_hash,
             &mut self.log,
@@ -160,14 +149,14 @@ impl Replica {
 
     /// Notes that messages from `member` were lost. Its later votes and promises no longer count in this epoch.
     pub fn disconnect_member(&mut self, member: MemberIndex) {
-        if let Some(voter) = &mut self.voter {
+        if let Some(voter) = self.role.find_voter_mut() {
             voter.votes.connected.remove(member);
         }
     }
 
     /// Handles a message from another member.
     pub fn handle_message(&mut self, sender: MemberIndex, message: Message, host: &mut dyn Host) {
-        match (message, &mut self.voter) {
+        match (message, &mut self.role) {
             (Message::Switch(message), _) => {
                 self.run_switch(host, |switch, context| {
                     switch.handle_message(sender, message, context)
@@ -177,14 +166,15 @@ impl Replica {
                 self.has_leader_sealed |= self.get_leader() == Some(sender);
                 self.disconnect_member(sender);
             }
-            (Message::Opened, Some(voter)) => voter.votes.connected.insert(sender),
-            (message, Some(voter)) if voter.votes.connected.contains(sender) => {
+            (Message::Opened, Role::Voter(voter)) => voter.votes.connected.insert(sender),
+            (message, Role::Voter(voter)) if voter.votes.connected.contains(sender) => {
                 voter.handle_message(sender, message, &mut self.log, host);
             }
             // A copy saves a fetch if the closing carries the instance.
-            (Message::Propose { index, instance }, None)
-                if self.log.is_next(InstanceId { lane: sender, index }) =>
-            {
+            (
+                Message::Propose { index, instance },
+                Role::Learner | Role::Standby(_) | Role::Sealed(..),
+            ) if self.log.is_next(InstanceId { lane: sender, index }) => {
                 let id = InstanceId { lane: sender, index };
                 self.log.write(Record::Append(id, Entry::new(instance, Status::Copied)), host);
             }
@@ -199,10 +189,10 @@ impl Replica {
 
     /// Does the work that the inputs since the last call permit.
     pub fn poll(&mut self, host: &mut dyn Host) -> Wakeup {
-        if let Some(voter) = &mut self.voter {
+        if let Some(voter) = self.role.find_voter_mut() {
             return voter.poll(&mut self.log, host);
         }
-        if self.switch.is_none() {
+        if self.role.find_switch().is_none() {
             return Wakeup::default();
         }
         let may_report = self.get_leader().is_none()
@@ -210,14 +200,14 @@ impl Replica {
             || host.get_time_us() >= self.grant_expiry_us;
         self.run_switch(host, |switch, context| switch.advance_phases(may_report, context));
         let is_withholding =
-            self.switch.as_ref().is_some_and(|switch| switch.is_withholding_report());
+            self.role.find_switch().is_some_and(|switch| switch.is_withholding_report());
         Wakeup { at_us: is_withholding.then_some(self.grant_expiry_us), ..Wakeup::default() }
     }
 
     /// Executes commands and answers reads between two polls. The records of the last [`Self::poll`] must be synced; later
     /// ones need not be, because their votes do not count yet. The host's time must be strictly higher afterwards.
     pub fn poll_early(&mut self, host: &mut dyn Host) {
-        if let Some(voter) = &mut self.voter {
+        if let Some(voter) = self.role.find_voter_mut() {
             voter.poll_early(&mut self.log, host);
         }
     }
@@ -234,15 +224,16 @@ impl Replica {
         host: &mut dyn Host,
         step: impl FnOnce(&mut Switch, &mut SwitchContext),
     ) {
-        let Some(own_index) = self.own_index else { return };
-        self.stop_voting(host);
+        self.seal_replica(host);
+        let Role::Sealed(own_index, switch) = &mut self.role else { return };
+        let own_index = *own_index;
         let context = &mut SwitchContext { own_index, label: self.label, log: &mut self.log, host };
-        step(self.switch.get_or_insert_default(), context);
+        step(switch, context);
     }
 
     /// Needs no record: a restart ends the voting as well.
-    fn stop_voting(&mut self, host: &mut dyn Host) {
-        let Some(voter) = self.voter.take() else { return };
+    fn seal_replica(&mut self, host: &mut dyn Host) {
+        let Some(voter) = self.role.seal() else { return };
         // The notice precedes every later echo on the link, so those confirm no read and renew no lease in this epoch.
         host.send_message(voter.votes.peers, &Message::Sealed);
         match self.get_leader() {

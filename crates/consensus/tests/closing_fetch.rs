@@ -13,7 +13,33 @@ struct RecordingHost {
     messages: Vec<SwitchMessage>,
 }
 
-impl Host for RecordingHost {
+impl Environment for RecordingHost {
+    fn get_time_us(&self) -> u64 {
+        0
+    }
+
+    fn get_clock(&self) -> u64 {
+        0
+    }
+
+    fn take_timestamp(&mut self) -> u64 {
+        0
+    }
+
+    fn get_link(&self, _: MemberIndex) -> LinkState {
+        LinkState::default()
+    }
+
+    fn get_lease(&self) -> Option<Lease> {
+        None
+    }
+
+    fn get_lost_members(&self) -> MemberSet {
+        MemberSet::default()
+    }
+}
+
+impl Outputs for RecordingHost {
     fn send_message(&mut self, receivers: MemberSet, message: &Message) {
         if let Message::Switch(message) = message
             && receivers.contains(SEALER)
@@ -22,36 +48,21 @@ impl Host for RecordingHost {
         }
     }
 
-    fn get_time_us(&self) -> u64 {
-        0
-    }
-    fn get_clock(&self) -> u64 {
-        0
-    }
-    fn take_timestamp(&mut self) -> u64 {
-        0
-    }
+    fn append_record(&mut self, _: &Record) {}
+}
+
+impl Application for RecordingHost {
     fn get_horizon_s(&self) -> u32 {
         0
     }
-    fn get_link(&self, _: MemberIndex) -> LinkState {
-        LinkState::default()
-    }
-    fn get_lease(&self) -> Option<Lease> {
-        None
-    }
-    fn get_lost_members(&self) -> MemberSet {
-        MemberSet::default()
-    }
+
     fn plan_successors(&mut self, _: &Epoch, _: MemberSet) -> Vec<Epoch> {
         unreachable!("the replica is not the sealer")
     }
-    fn append_record(&mut self, _: &Record) {}
+
     fn execute_instance(&mut self, _: &Instance, _: Release) {}
+
     fn finish_read(&mut self, _: u64, _: Release) {}
-    fn observe_instance(&mut self, _: &Instance) {}
-    fn observe_reads(&mut self, _: MemberIndex, _: u32) {}
-    fn count_event(&mut self, _: &'static str) {}
 }
 
 /// Delivers `message` from [`SEALER`], and returns the replies.

@@ -1,8 +1,8 @@
 //! The node under a replica: a disk, a clock and an outbox.
 
 use epochkv_consensus::{
-    Epoch, EpochLog, Host, Instance, Lease, LinkState, MemberIndex, MemberSet, Message, Record,
-    Release,
+    Application, Environment, Epoch, EpochLog, Instance, Lease, LinkState, MemberIndex, MemberSet,
+    Message, Outputs, Record, Release,
 };
 
 use crate::MEMBER_COUNT;
@@ -63,7 +63,7 @@ impl ModelHost {
     }
 }
 
-impl Host for ModelHost {
+impl Environment for ModelHost {
     fn get_time_us(&self) -> u64 {
         TIME_US
     }
@@ -77,10 +77,6 @@ impl Host for ModelHost {
         self.clock
     }
 
-    fn get_horizon_s(&self) -> u32 {
-        0
-    }
-
     fn get_link(&self, member: MemberIndex) -> LinkState {
         self.links[usize::from(member)]
     }
@@ -92,13 +88,21 @@ impl Host for ModelHost {
     fn get_lost_members(&self) -> MemberSet {
         MemberSet::default()
     }
+}
 
+impl Outputs for ModelHost {
     fn append_record(&mut self, record: &Record) {
         self.observation.log.apply(record.clone());
     }
 
     fn send_message(&mut self, receivers: MemberSet, message: &Message) {
         self.outbox.push((receivers, Input::Message(message.clone())));
+    }
+}
+
+impl Application for ModelHost {
+    fn get_horizon_s(&self) -> u32 {
+        0
     }
 
     fn execute_instance(&mut self, instance: &Instance, _release: Release) {
@@ -114,10 +118,4 @@ impl Host for ModelHost {
         let reason = format!("member {} in boot {}", self.own_index, self.boot_count);
         vec![Epoch { number: epoch.number + 1, members: Vec::new(), reason, ..epoch.clone() }]
     }
-
-    fn observe_instance(&mut self, _instance: &Instance) {}
-
-    fn observe_reads(&mut self, _member: MemberIndex, _read_count: u32) {}
-
-    fn count_event(&mut self, _name: &'static str) {}
 }

@@ -185,7 +185,6 @@ impl Voter {
         log: &mut EpochLog,
         host: &mut dyn Host,
     ) {
-        host.observe_instance(&instance);
         let status = self.protocol.get_mut().vote_on_instance(
             id,
             &instance,

@@ -1,7 +1,8 @@
 //! The node, as the consensus replica of one range sees it.
 
 use epochkv_consensus::{
-    Epoch, Host, Instance, Lease, LinkState, MemberIndex, MemberSet, Message, Record, Release,
+    Application, Entry, Environment, Epoch, Instance, Lease, LinkState, MemberIndex, MemberSet,
+    Message, Outputs, Record, Release, Status,
 };
 use epochkv_kv::prefetch_value;
 
@@ -19,7 +20,23 @@ pub(crate) struct RangeHost<'a> {
     pub shared: &'a mut Shared,
 }
 
-impl Host for RangeHost<'_> {
+impl RangeHost<'_> {
+    /// Tells the policy of a command on which this replica votes.
+    fn observe_vote(&mut self, instance: &Instance) {
+        if find_command(instance).is_some() {
+            let (activity, now_us) = (&mut self.data.activity, self.shared.now_us);
+            activity.last_request_us = now_us;
+            activity.coordination.horizon.has_new_writes = true;
+            activity.policy.record_write(
+                now_us,
+                instance.proposal.origin,
+                instance.proposal.key_hash,
+            );
+        }
+    }
+}
+
+impl Environment for RangeHost<'_> {
     fn get_time_us(&self) -> u64 {
         self.shared.now_us
     }
@@ -30,10 +47,6 @@ impl Host for RangeHost<'_> {
 
     fn take_timestamp(&mut self) -> u64 {
         self.shared.network.clock.take_stamp(self.shared.now_us)
-    }
-
-    fn get_horizon_s(&self) -> u32 {
-        self.data.durable.state.horizon_s
     }
 
     fn get_link(&self, member: MemberIndex) -> LinkState {
@@ -55,8 +68,15 @@ impl Host for RangeHost<'_> {
             .map(|(index, _)| index)
             .collect()
     }
+}
 
+impl Outputs for RangeHost<'_> {
     fn append_record(&mut self, record: &Record) {
+        if let Record::Append(_, Entry { instance, status, .. }) = record
+            && matches!(status, Status::Agreed | Status::Disagreed)
+        {
+            self.observe_vote(instance);
+        }
         let (range, epoch_number) = (self.data.id, self.data.epoch_number);
         self.data.log_record(&LogRecord::Consensus { range, epoch_number, record }, self.shared);
         if !self.data.activity.streams.is_empty()
@@ -91,6 +111,16 @@ impl Host for RangeHost<'_> {
         }
     }
 
+    fn count_event(&mut self, name: &'static str) {
+        self.shared.count_event(name);
+    }
+}
+
+impl Application for RangeHost<'_> {
+    fn get_horizon_s(&self) -> u32 {
+        self.data.durable.state.horizon_s
+    }
+
     fn execute_instance(&mut self, instance: &Instance, release: Release) {
         // The replica reads the horizon in the same poll, and nothing else of the state.
         if instance.proposal.ticket == HORIZON_TICKET {
@@ -120,27 +150,10 @@ impl Host for RangeHost<'_> {
         self.data.plan_successors(epoch, reporters, self.shared)
     }
 
-    fn observe_instance(&mut self, instance: &Instance) {
-        if find_command(instance).is_some() {
-            let (activity, now_us) = (&mut self.data.activity, self.shared.now_us);
-            activity.last_request_us = now_us;
-            activity.coordination.horizon.has_new_writes = true;
-            activity.policy.record_write(
-                now_us,
-                instance.proposal.origin,
-                instance.proposal.key_hash,
-            );
-        }
-    }
-
     fn observe_reads(&mut self, member: MemberIndex, read_count: u32) {
         if read_count > 0 {
             self.data.activity.last_request_us = self.shared.now_us;
             self.data.activity.policy.record_reads(self.shared.now_us, member, read_count);
         }
-    }
-
-    fn count_event(&mut self, name: &'static str) {
-        self.shared.count_event(name);
     }
 }

@@ -1,6 +1,6 @@
 //! The receiving side of catch-up.
 
-use epochkv_consensus::{Epoch, Host, Label, NodeId, RangeId, Record};
+use epochkv_consensus::{Epoch, Label, NodeId, Outputs, RangeId, Record};
 
 use crate::Node;
 use crate::durability::LogRecord;
