@@ -139,7 +139,37 @@ fn the_median_divides_by_size_and_is_never_the_first_key() {
         apply(&mut store, &create_put(format!("c{index:04}"), "id", 100), 0);
     }
     let median_key = store.find_median_key().unwrap();
-    assert!((&b"c0950"[..]..b"c1100").contains(&&median_key[..]), "{median_key:?}");
+    assert!((&b"c1100"[..]..b"c1250").contains(&&median_key[..]), "{median_key:?}");
+}
+
+#[test]
+fn tombstones_and_expiring_records_count_as_memory_and_move_the_median() {
+    let mut store = Store::new(0);
+    let create_id = |number| format_request_id(u64::from(UUID_TIME_S) * 1000, number);
+    for (number, key) in (0..).zip(["a", "b", "c", "d", "e"]) {
+        apply(&mut store, &create_put(key, create_id(number), 10_000), 0);
+    }
+    assert_eq!(store.find_median_key().unwrap(), "c");
+    let operation = Operation::Put {
+        value: Bytes::new(),
+        condition: Condition::Absent,
+        returns_previous: true,
+    };
+    for number in 10..30 {
+        let command =
+            Command { operation: operation.clone(), ..create_put("e", create_id(number), 0) };
+        apply(&mut store, &command, 0);
+    }
+    assert!((250_000..252_000).contains(&store.get_memory_use().stored_bytes));
+    assert_eq!(store.find_median_key().unwrap(), "e");
+
+    for (number, key) in (30..).zip(["a", "b", "c", "d", "e"]) {
+        apply(&mut store, &Command { request_id: create_id(number), ..create_delete(key) }, 0);
+    }
+    store.remove_expired_requests(UUID_TIME_S + 61);
+    assert!((50..100).contains(&store.get_memory_use().stored_bytes));
+    store.purge_tombstones(1);
+    assert_eq!(store.get_memory_use(), MemoryUse::default());
 }
 
 #[test]

@@ -16,8 +16,8 @@ use smallvec::SmallVec;
 use entry::compute_separator;
 pub(crate) use entry::{Entry, KeyBuffer};
 use index::{INLINE_CHILD_COUNT, Index};
-use page::MAX_ENTRY_COUNT;
 pub(crate) use page::Page;
+use page::{ENTRY_OVERHEAD_SIZE, MAX_ENTRY_COUNT};
 pub use prefetch::prefetch_value;
 pub(crate) use prefetch::{PREFETCH_GROUP_SIZE, prefetch_paths};
 
@@ -46,9 +46,21 @@ pub(crate) struct Position {
 #[derive(Clone, Default)]
 pub(crate) struct PackedMap {
     root: Option<Arc<Root>>,
+    /// The sum of [`measure_entry`] over the entries.
+    size: u64,
+}
+
+/// Returns the size that `entry` counts for. It does not depend on the page layout.
+fn measure_entry(entry: Entry) -> u64 {
+    (entry.get_key_size() + entry.value.len() + ENTRY_OVERHEAD_SIZE) as u64
 }
 
 impl PackedMap {
+    /// Returns the size of the keys and values, with a fixed overhead per entry.
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
+
     pub fn find_position(&self, key: &[u8]) -> Position {
         let Some(root) = &self.root else {
             return Position { cursor: PageCursor::default(), slot: Err(0) };
@@ -107,6 +119,8 @@ impl PackedMap {
         let Position { cursor, slot } = position;
         let branch = Arc::make_mut(&mut Arc::make_mut(root).children[cursor.branch]);
         let page = &mut branch.children[cursor.page];
+        self.size += measure_entry(new_entry);
+        self.size -= slot.map_or(0, |slot| measure_entry(page.get_entry(slot)));
         if page.try_put(slot, key, value) {
             return;
         }
@@ -150,6 +164,7 @@ impl PackedMap {
     }
 
     fn append_page(&mut self, page: Page) {
+        self.size += page.iter_entries().map(measure_entry).sum::<u64>();
         let Some(root) = &mut self.root else {
             self.root = Some(Arc::new(Root::new([Arc::new(Branch::new([page]))])));
             return;
@@ -206,13 +221,20 @@ impl PackedMap {
         *self = self.partition_entries(1, |entry| (!is_selected(entry)).then_some(0)).remove(0);
     }
 
-    /// Removes the entries whose keys are below `key`, without reading them.
+    /// Removes the entries whose keys are below `key`.
     pub fn remove_before(&mut self, key: &[u8]) {
         let Position { mut cursor, slot: Ok(mut slot) | Err(mut slot) } = self.find_position(key);
         if self.get_page(cursor).is_some_and(|page| slot == page.get_entry_count()) {
             self.read_page(&mut cursor);
             slot = 0;
         }
+        let mut next = PageCursor::default();
+        let is_before = |next: PageCursor| (next.branch, next.page) < (cursor.branch, cursor.page);
+        let pages = std::iter::from_fn(|| is_before(next).then(|| self.read_page(&mut next))?);
+        let last_entries =
+            self.get_page(cursor).into_iter().flat_map(Page::iter_entries).take(slot);
+        let removed_entries = pages.flat_map(Page::iter_entries).chain(last_entries);
+        self.size -= removed_entries.map(measure_entry).sum::<u64>();
         if self.get_page(cursor).is_none() {
             self.root = None;
         }

@@ -28,6 +28,8 @@ const SEARCH_AREA_SIZE: usize = 6 * CACHE_LINE_SIZE;
 const HEADER_SIZE: usize = 12;
 const HEAD_SIZE: usize = size_of::<u32>();
 const OFFSET_SIZE: usize = size_of::<u16>();
+/// What an entry takes beside its key and value: its slot, and usually one byte for each of the two sizes.
+pub(super) const ENTRY_OVERHEAD_SIZE: usize = HEAD_SIZE + OFFSET_SIZE + 2;
 
 #[derive(Clone, Copy)]
 struct Header {
@@ -162,9 +164,16 @@ impl Page {
     }
 
     /// Returns the size of the entries, without the prefix.
-    pub fn get_live_size(&self) -> usize {
+    fn get_live_size(&self) -> usize {
         let header = Header::read(&self.0);
         header.heap_size - header.garbage_size
+    }
+
+    /// Returns the entries' part of the map's size, to within a few bytes each, without reading them.
+    pub fn estimate_size(&self) -> u64 {
+        let header = Header::read(&self.0);
+        let fixed_size = header.prefix_size + HEAD_SIZE + OFFSET_SIZE;
+        (self.get_live_size() + header.entry_count * fixed_size) as u64
     }
 
     /// Returns whether this page is one entry that exceeds [`MAX_HEAP_SIZE`].

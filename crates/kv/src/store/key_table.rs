@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::StoreStats;
 use crate::codec::Scratch;
-use crate::packed_map::{Entry, PackedMap, Page, Position};
+use crate::packed_map::{Entry, PackedMap, Position};
 use crate::records::KeyRecord;
 
 /// The size that a tombstone counts for, beside its key.
@@ -88,12 +88,17 @@ impl KeyTable {
         }
     }
 
+    /// Returns whether a purge with `before_s` may remove anything.
+    pub fn has_tombstones_before(&self, before_s: u32) -> bool {
+        self.stats.tombstone_bytes > 0 && self.oldest_tombstone_s < Some(before_s)
+    }
+
     pub fn purge_tombstones(&mut self, before_s: u32) {
-        let state = &mut self.purge_state;
-        state.purged_before_s = state.purged_before_s.max(before_s);
-        if self.stats.tombstone_bytes == 0 || self.oldest_tombstone_s >= Some(before_s) {
+        self.purge_state.purged_before_s = self.purge_state.purged_before_s.max(before_s);
+        if !self.has_tombstones_before(before_s) {
             return;
         }
+        let state = &mut self.purge_state;
         let mut oldest_kept_s = u32::MAX;
         self.map.remove_entries(|entry| {
             let record = KeyRecord::decode_stored(entry.value);
@@ -132,18 +137,6 @@ impl KeyTable {
             Some(index)
         });
         maps.into_iter().zip(stats).map(|(map, stats)| Self { map, stats, ..*self })
-    }
-
-    pub fn find_median_key(&self) -> Option<Bytes> {
-        let mut remaining_size = self.map.iter_pages().map(Page::get_live_size).sum::<usize>() / 2;
-        let page = self.map.iter_pages().find(|page| {
-            let rest = remaining_size.checked_sub(page.get_live_size());
-            remaining_size = rest.unwrap_or(remaining_size);
-            rest.is_none()
-        })?;
-        let slot = page.get_entry_count() * remaining_size / page.get_live_size();
-        let second_key = self.map.iter_entries().nth(1)?.copy_key();
-        Some(Bytes::copy_from_slice(&page.get_entry(slot).copy_key().max(second_key)))
     }
 }
 

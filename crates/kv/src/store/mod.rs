@@ -3,6 +3,7 @@
 mod chunks;
 mod execution;
 mod key_table;
+mod median;
 mod prefetch;
 mod request_table;
 
@@ -33,6 +34,15 @@ pub struct StoreStats {
     pub data_bytes: u64,
     /// The size of the tombstones.
     pub tombstone_bytes: u64,
+}
+
+/// The size of everything in a [`Store`]. Replicas differ in it until each has removed the expired request records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MemoryUse {
+    /// The size of keys, values, tombstones and request records, with the overhead of each.
+    pub stored_bytes: u64,
+    /// The size of the tombstones and request records alone.
+    pub record_bytes: u64,
 }
 
 /// The key records and request records of one range.
@@ -112,6 +122,11 @@ impl Store {
         self.requests.has_expiring_records()
     }
 
+    /// Returns whether [`Self::purge_tombstones`] may remove anything.
+    pub fn has_tombstones_before(&self, before_s: u32) -> bool {
+        self.keys.has_tombstones_before(before_s)
+    }
+
     /// Removes the tombstones stamped before `before_s`, and raises the version floor over them.
     ///
     /// Every replica must call this at the same point in the order of commands.
@@ -135,9 +150,13 @@ impl Store {
         parts.map(|(keys, requests)| Store { keys, requests }).collect()
     }
 
-    /// Returns a key that divides the key records into halves by size; never the first key.
-    pub fn find_median_key(&self) -> Option<Bytes> {
-        self.keys.find_median_key()
+    /// Returns the size that counts towards the limits of a node and of a range, in constant time.
+    pub fn get_memory_use(&self) -> MemoryUse {
+        let request_bytes = self.requests.get_map().get_size();
+        MemoryUse {
+            stored_bytes: self.keys.get_map().get_size() + request_bytes,
+            record_bytes: self.keys.get_stats().tombstone_bytes + request_bytes,
+        }
     }
 
     /// Returns the logical size, in constant time.

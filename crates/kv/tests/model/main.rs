@@ -76,6 +76,8 @@ fn assert_matches_reference(store: &Store, reference: &Reference, generator: &mu
         (expected.key_count, expected.tombstone_bytes)
     );
     assert!(stats.data_bytes >= expected.data_bytes);
+    // A split counts every entry anew.
+    assert_eq!(store.get_memory_use(), store.split_at_keys(&[])[0].get_memory_use());
 }
 
 proptest! {
