@@ -3,6 +3,7 @@
 
 use std::io::{self, Seek, Write};
 
+use bytes::Bytes;
 use epochkv_client::{AdminClient, Client, Scan};
 use epochkv_consensus::KeyInterval;
 use epochkv_control::Directory;
@@ -42,8 +43,16 @@ pub async fn export_records(
 }
 
 /// Cuts `interval` at the starts of ranges. The parts cover it even if `directory` is stale.
-pub(crate) fn divide_interval(interval: &KeyInterval, directory: &Directory) -> Vec<KeyInterval> {
-    let starts = directory.iter_overlapping_routes(interval).map(|route| &route.interval.start);
+fn divide_interval(interval: &KeyInterval, directory: &Directory) -> Vec<KeyInterval> {
+    let routes = directory.iter_overlapping_routes(interval);
+    cut_interval(interval, routes.map(|route| &route.interval.start))
+}
+
+/// Cuts `interval` at the ascending `starts`, which precede its end.
+pub(crate) fn cut_interval<'a>(
+    interval: &KeyInterval,
+    starts: impl Iterator<Item = &'a Bytes>,
+) -> Vec<KeyInterval> {
     let mut parts = Vec::new();
     let mut start = interval.start.clone();
     for cut in starts.filter(|&cut| *cut > interval.start) {

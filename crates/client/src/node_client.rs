@@ -113,12 +113,20 @@ impl NodeClient {
     }
 
     /// Starts a copy of `range` that holds every write acknowledged before this call. It is refused
-    /// as unavailable unless the node votes in the range.
+    /// as unavailable unless a majority confirms the node's own replica.
     pub async fn open_backup(&self, range: RangeId) -> Result<BackupStream, Error> {
         let request = proto::BackupRequest { range_id: range.0 };
         let mut chunks = self.read(|mut stub| async move { stub.backup(request).await }).await?;
         let timeout = self.connector.options.timeout;
         let header = receive_chunk(&mut chunks, timeout).await?;
+        if !header.is_confirmed {
+            let message = format!(
+                "{} runs a release whose copies can lack acknowledged writes; upgrade it, or use \
+                 that release's executable",
+                self.address
+            );
+            return Err(Refusal::new(crate::RefusalReason::Unavailable, message).into());
+        }
         let epoch = decode_json(&header.epoch)?;
         Ok(BackupStream { epoch, version_floor: header.version_floor, chunks, timeout })
     }

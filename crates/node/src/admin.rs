@@ -114,12 +114,6 @@ impl Node {
         &self.shared.directory
     }
 
-    /// Returns a copy-on-write clone of a voting replica. It holds every write that a read through this node has seen.
-    pub fn copy_store(&self, range: RangeId) -> Option<(Epoch, Store)> {
-        let range = self.ranges.find(range).filter(|range| range.replica.is_voting())?;
-        Some((range.get_epoch().clone(), range.data.durable.state.find_store()?.clone()))
-    }
-
     /// Returns the state of the node.
     pub fn get_status(&self) -> NodeStatus {
         let shared = &self.shared;

@@ -1,12 +1,13 @@
 //! The inputs and outputs of a node.
 
 use bytes::Bytes;
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{NodeId, RangeId};
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, ConfigResult};
 use epochkv_kv::{Command, Operation, ReadResult, Scan, ScanPage, WriteResult};
 use serde::{Deserialize, Serialize};
 
-use crate::Job;
+use crate::range_copy::reject_encoding;
+use crate::{Job, RangeCopy};
 
 /// The largest frame that a node sends or accepts, in bytes.
 pub const MAX_FRAME_SIZE: usize = 64 << 20;
@@ -33,6 +34,9 @@ pub enum Request {
     Configure(ConfigCommand),
     /// Reads the configuration.
     Query(ConfigQuery),
+    /// Reads a whole key range. It is refused unless this node's own replica can confirm the read.
+    #[serde(skip_serializing, deserialize_with = "reject_encoding")]
+    Copy(RangeId),
 }
 
 impl Request {
@@ -42,7 +46,7 @@ impl Request {
             Self::Write(command) => command.get_size(),
             Self::Get(key) => key.len(),
             Self::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
-            Self::Configure(_) | Self::Query(_) => 0,
+            Self::Configure(_) | Self::Query(_) | Self::Copy(_) => 0,
         }
     }
 
@@ -80,6 +84,9 @@ pub enum Response {
     Refused(Refusal),
     /// The write may have executed, or may still execute. Retry it with the same request ID.
     Unknown,
+    /// Answers [`Request::Copy`].
+    #[serde(skip_serializing, deserialize_with = "reject_encoding")]
+    Copy(Box<RangeCopy>),
 }
 
 /// Why an attempt had no effect.

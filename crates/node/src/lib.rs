@@ -27,6 +27,7 @@ mod inbound;
 mod network;
 mod node;
 mod range;
+mod range_copy;
 mod requests;
 mod shared;
 mod status;
@@ -41,4 +42,5 @@ pub use durability::{Job, JobResult, OpenError, SnapshotWorker, Storage, open_no
 pub use epochkv_control::ClusterVersion;
 pub use network::FrameError;
 pub use node::Node;
+pub use range_copy::RangeCopy;
 pub use status::*;

@@ -133,7 +133,7 @@ impl Windows {
             Response::Get(_) => return self.record_latency(0, latency),
             Response::Write(_) => return self.record_latency(1, latency),
             Response::Scan(_) => return self.record_latency(2, latency),
-            Response::Configure(_) | Response::Query(_) => return,
+            Response::Configure(_) | Response::Query(_) | Response::Copy(_) => return,
             Response::Refused(Refusal::Invalid(_)) => 0,
             Response::Refused(Refusal::Overloaded) => 1,
             Response::Refused(Refusal::Full(_)) => 2,

@@ -95,7 +95,7 @@ impl Clients {
                     checker::Event::from_command(command, outcome, attempt.invoked_us, now_us);
                 self.history.record(&command.key, &event);
             }
-            Request::Scan(_) | Request::Configure(_) | Request::Query(_) => {}
+            Request::Scan(_) | Request::Configure(_) | Request::Query(_) | Request::Copy(_) => {}
         }
     }
 
@@ -359,6 +359,7 @@ fn get_counter_name(response: &Response) -> &'static str {
     match response {
         Response::Get(_) => "sim_response_get",
         Response::Scan(_) => "sim_response_scan",
+        Response::Copy(_) => "sim_response_copy",
         Response::Write(result) => match result.status {
             WriteStatus::Applied => "sim_response_write_applied",
             WriteStatus::Cancelled => "sim_response_write_cancelled",

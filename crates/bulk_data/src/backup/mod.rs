@@ -2,6 +2,7 @@
 
 mod create;
 mod manifest;
+mod range_copies;
 mod range_file;
 mod restore;
 mod target;

@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::BackupSummary;
 use super::manifest::Manifest;
 use super::range_file::read_items;
-use super::target::prepare_target;
+use super::target::Target;
 use crate::load::{KeySample, LoadObserver, split_ranges, write_commands};
 use crate::{Error, ProgressReporter, Result};
 
@@ -29,7 +29,7 @@ pub struct RestoreSummary {
 /// Checks the manifest and every file of the backup in `directory`, without a cluster.
 pub fn check_backup(directory: &Path, progress: &dyn ProgressReporter) -> Result<BackupSummary> {
     let manifest = Manifest::load(directory)?;
-    visit_items(directory, &manifest, progress, |_| {})?;
+    visit_items(directory, &manifest, progress, |_| Ok(()))?;
     Ok(manifest.get_summary())
 }
 
@@ -37,10 +37,10 @@ fn visit_items(
     directory: &Path,
     manifest: &Manifest,
     progress: &dyn ProgressReporter,
-    mut visit: impl FnMut(&BackupItem),
+    mut visit: impl FnMut(&BackupItem) -> Result<()>,
 ) -> Result<()> {
     for (entry, checked_count) in manifest.ranges.iter().zip(1..) {
-        read_items(directory, entry)?.iter().for_each(&mut visit);
+        read_items(directory, entry)?.iter().try_for_each(&mut visit)?;
         progress.report_progress("checking files", checked_count, manifest.ranges.len() as u64);
     }
     Ok(())
@@ -54,14 +54,17 @@ pub async fn restore_backup(
 ) -> Result<RestoreSummary> {
     let manifest = Manifest::load(directory)?;
     let horizon_ms = manifest.finished_at_ms.max(get_unix_ms().saturating_sub(HORIZON_LAG_MS));
+    // A damaged backup is reported before a wrong target.
+    let target = Target::open(admin, &manifest, progress).await;
     let (mut sample, mut total_count) = (KeySample::default(), 0);
     visit_items(directory, &manifest, progress, |item| {
         total_count += u64::from(!is_expired(item, horizon_ms));
         if let RestoredRecord::Key { value: Some(value), .. } = &item.record {
             sample.add_record(&item.key, value.len());
         }
+        target.as_ref().map_or(Ok(()), |target| target.check_item(item))
     })?;
-    let version_floor = prepare_target(admin, &manifest, horizon_ms).await?;
+    let version_floor = target?.prepare_ranges(&manifest, horizon_ms).await?;
     split_ranges(admin, sample, progress).await;
     let (backup, directory) = (manifest.get_summary(), directory.to_owned());
     let commands = manifest.ranges.into_iter().flat_map(move |entry| {

@@ -4,17 +4,19 @@
 //! IDs whose records had expired before it. So every range needs a version floor above the former
 //! and an expiry horizon past the latter.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus, get_unix_ms};
 use epochkv_control::ConfigCommand;
-use epochkv_kv::RestoredRecord;
+use epochkv_kv::{BackupItem, RestoredRecord};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::manifest::Manifest;
+use super::range_copies::read_range_copies;
 use crate::load::connect_bulk_client;
-use crate::{Error, Result};
+use crate::{Error, ProgressReporter, Result};
 
 /// More than the changes per millisecond that one key can have.
 const VERSIONS_PER_MS: u64 = 1_000;
@@ -25,26 +27,114 @@ const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Checks that the cluster is new and empty, and advances its ranges past `horizon_ms`.
-/// Returns their new version floor.
-pub(super) async fn prepare_target(
+/// A cluster without keys, and what earlier clients have left in it.
+pub(super) struct Target<'a> {
+    admin: &'a AdminClient,
+    client: Client,
+    progress: &'a dyn ProgressReporter,
+    contents: TargetContents,
+}
+
+#[derive(Default)]
+struct TargetContents {
+    /// The lowest version floor of any range.
+    version_floor: u64,
+    deleted_keys: Vec<Bytes>,
+    /// The key and the ID of each request record.
+    requests: HashSet<(Bytes, Bytes)>,
+}
+
+impl<'a> Target<'a> {
+    /// Checks that the cluster has no key, and is not the source of `manifest`.
+    pub async fn open(
+        admin: &'a AdminClient,
+        manifest: &Manifest,
+        progress: &'a dyn ProgressReporter,
+    ) -> Result<Self> {
+        let cluster_id = manifest.cluster_id;
+        if admin.get_cluster_id().await? == cluster_id {
+            return Err(create_target_error(format!(
+                "the backup is of this cluster, {cluster_id}"
+            )));
+        }
+        let contents = read_contents(admin, progress).await?;
+        Ok(Self { admin, client: connect_bulk_client(admin).await?, progress, contents })
+    }
+
+    /// Refuses a request record that the cluster has too: a retry would get the cluster's result.
+    pub fn check_item(&self, BackupItem { key, record }: &BackupItem) -> Result<()> {
+        match record {
+            RestoredRecord::Request { request_id, .. }
+                if self.contents.requests.contains(&(key.clone(), request_id.clone())) =>
+            {
+                let (key, id) = (String::from_utf8_lossy(key), String::from_utf8_lossy(request_id));
+                Err(create_target_error(format!("request ID {id:?} was used on key {key:?}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Advances the ranges past `horizon_ms`, and returns their new version floor.
+    pub async fn prepare_ranges(mut self, manifest: &Manifest, horizon_ms: u64) -> Result<u64> {
+        let version_floor = choose_version_floor(manifest, get_unix_ms());
+        self.raise_version_floor(version_floor).await?;
+        // A tombstone keeps its own version, whatever the floor is.
+        let tombstone = RestoredRecord::Key { value: None, version: version_floor };
+        let operation = Operation::Restore(Box::new(tombstone));
+        write_keys(&self.client, self.contents.deleted_keys, &operation, "restore".into()).await?;
+        wait_for_horizon(self.admin, &self.client, horizon_ms).await?;
+        Ok(version_floor)
+    }
+
+    /// Requests the floor in every range. It takes effect at a verification, which is the same point
+    /// on every replica.
+    async fn raise_version_floor(&mut self, floor: u64) -> Result<()> {
+        let operation = Operation::Restore(Box::new(RestoredRecord::VersionFloor(floor)));
+        let started_at = Instant::now();
+        while self.contents.version_floor < floor {
+            if started_at.elapsed() >= TIMEOUT {
+                let cause = format!("a range has not reached version floor {floor}");
+                return Err(create_target_error(cause));
+            }
+            write_every_range(self.admin, &self.client, &operation, "restore".into()).await?;
+            self.admin.configure(&ConfigCommand::Verify).await?;
+            self.admin.wait_until_settled(TIMEOUT).await?;
+            self.contents = read_contents(self.admin, self.progress).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Reads every range, and fails at the first present key.
+async fn read_contents(
     admin: &AdminClient,
-    manifest: &Manifest,
-    horizon_ms: u64,
-) -> Result<u64> {
-    let client = &connect_bulk_client(admin).await?;
-    let cluster_id = manifest.cluster_id;
-    if admin.get_cluster_id().await? == cluster_id {
-        return Err(create_target_error(format!("the backup is of this cluster, {cluster_id}")));
+    progress: &dyn ProgressReporter,
+) -> Result<TargetContents> {
+    let parts = read_range_copies(admin, progress, async |mut stream, _| {
+        let mut part = TargetContents { version_floor: stream.version_floor, ..Default::default() };
+        while let Some(items) = stream.receive_items().await? {
+            for BackupItem { key, record } in items {
+                match record {
+                    RestoredRecord::Key { value: Some(_), .. } => {
+                        let key = String::from_utf8_lossy(&key);
+                        return Err(create_target_error(format!("key {key:?} exists")));
+                    }
+                    RestoredRecord::Request { request_id, .. } => {
+                        part.requests.insert((key, request_id));
+                    }
+                    _ => part.deleted_keys.push(key),
+                }
+            }
+        }
+        Ok(part)
+    });
+    let mut contents = TargetContents { version_floor: u64::MAX, ..Default::default() };
+    for part in parts.await? {
+        contents.version_floor = contents.version_floor.min(part.version_floor);
+        contents.deleted_keys.extend(part.deleted_keys);
+        contents.requests.extend(part.requests);
     }
-    if let Some(entry) = std::pin::pin!(client.scan_prefix(b"")).try_next().await? {
-        let key = String::from_utf8_lossy(&entry.key);
-        return Err(create_target_error(format!("key {key:?} exists")));
-    }
-    let version_floor = choose_version_floor(manifest, get_unix_ms());
-    raise_version_floor(admin, client, version_floor).await?;
-    wait_for_horizon(admin, client, horizon_ms).await?;
-    Ok(version_floor)
+    Ok(contents)
 }
 
 fn create_target_error(cause: String) -> Error {
@@ -56,22 +146,6 @@ fn choose_version_floor(manifest: &Manifest, now_ms: u64) -> u64 {
     let max_version = manifest.ranges.iter().map(|range| range.max_version).max().unwrap_or(0);
     let age_ms = now_ms.saturating_sub(manifest.started_at_ms);
     max_version + age_ms * VERSIONS_PER_MS + VERSION_MARGIN
-}
-
-/// Requests the floor in every range. It takes effect at a verification, which is the same point
-/// on every replica.
-async fn raise_version_floor(admin: &AdminClient, client: &Client, floor: u64) -> Result<()> {
-    let operation = Operation::Restore(Box::new(RestoredRecord::VersionFloor(floor)));
-    let started_at = Instant::now();
-    while started_at.elapsed() < TIMEOUT {
-        let results = write_every_range(admin, client, &operation, "restore".into()).await?;
-        if results.iter().all(|result| result.version >= floor) {
-            return Ok(());
-        }
-        admin.configure(&ConfigCommand::Verify).await?;
-        admin.wait_until_settled(TIMEOUT).await?;
-    }
-    Err(create_target_error(format!("a range has not reached version floor {floor}")))
 }
 
 /// Waits until every range treats a request ID that expires at `unix_ms` as expired. Only a written
@@ -100,8 +174,18 @@ async fn write_every_range(
     operation: &Operation,
     request_id: Bytes,
 ) -> Result<Vec<WriteResult>> {
-    let writes = admin.list_ranges().await?.into_iter().map(|epoch| {
-        let key = epoch.interval.start.max(Bytes::from_static(b"\0"));
+    let ranges = admin.list_ranges().await?.into_iter();
+    let keys = ranges.map(|epoch| epoch.interval.start.max(Bytes::from_static(b"\0")));
+    write_keys(client, keys, operation, request_id).await
+}
+
+async fn write_keys(
+    client: &Client,
+    keys: impl IntoIterator<Item = Bytes>,
+    operation: &Operation,
+    request_id: Bytes,
+) -> Result<Vec<WriteResult>> {
+    let writes = keys.into_iter().map(|key| {
         client.write(key, operation.clone()).with_request_id(request_id.clone()).into_future()
     });
     Ok(stream::iter(writes).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await?)

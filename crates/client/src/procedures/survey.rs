@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochkv_consensus::{Epoch, KeyInterval, NodeId, RangeId};
-use epochkv_control::{Directory, IntervalMap, NodeEntry, NodeState, Route};
+use epochkv_control::{Directory, DirectoryDelta, IntervalMap, NodeEntry, NodeState, Route};
 use epochkv_node::{NodeStatus, ReplicaState, ReplicaStatus};
 use futures::{StreamExt, stream};
 
-use crate::{AdminClient, Error, Refusal, RefusalReason};
+use crate::proto::decode_json;
+use crate::{AdminClient, Error, NodeClient, Refusal, RefusalReason};
 
 /// The time after which a node counts as unreachable.
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -39,6 +40,33 @@ pub struct RangeReport {
     pub route: Route,
     /// The status of each member that reported a replica.
     pub replicas: BTreeMap<NodeId, ReplicaStatus>,
+}
+
+impl Survey {
+    /// Iterates over the routes of the key ranges.
+    pub fn iter_key_routes(&self) -> impl Iterator<Item = &Route> {
+        let routes = self.ranges.iter().map(|range| &range.route);
+        routes.filter(|route| route.range != RangeId::CONFIGURATION)
+    }
+
+    /// Returns whether a majority of `range` votes without `stopped_nodes`, and all of it reaches each other. A
+    /// replica that is cut off still reports that it votes.
+    pub fn has_connected_majority(&self, range: &RangeReport, stopped_nodes: &[NodeId]) -> bool {
+        let mut voters = range.list_voters();
+        voters.retain(|voter| !stopped_nodes.contains(voter));
+        let reaches = |source: NodeId, target: NodeId| {
+            let index = self.nodes.binary_search_by_key(&source, |node| node.entry.info.id);
+            let status = index.ok().and_then(|index| self.nodes[index].status.as_ref().ok());
+            let mut peers = status.into_iter().flat_map(|status| &status.peers);
+            source == target || peers.any(|peer| peer.node == target && peer.is_reachable)
+        };
+        let mut subsets = (0..1_u32 << voters.len())
+            .filter(|subset| subset.count_ones() as usize == range.get_quorum_size());
+        subsets.any(|subset| {
+            let members = || (0..).zip(&voters).filter(|(bit, _)| subset >> bit & 1 == 1);
+            members().all(|(_, &source)| members().all(|(_, &target)| reaches(source, target)))
+        })
+    }
 }
 
 impl RangeReport {
@@ -73,21 +101,51 @@ impl RangeReport {
 
 impl AdminClient {
     /// Asks every node for its status and its replicas.
+    ///
+    /// The endpoint that gives the first node list may be cut off, so the newest directory of any node replaces it.
     pub async fn survey_cluster(&self) -> Result<Survey, Error> {
-        let directory = self.get_directory().await?;
+        let mut directory = self.get_directory().await?;
         if directory.iter_nodes().next().is_none() {
             return Err(Refusal::from(epochkv_node::Refusal::Uninitialized).into());
         }
-        let entries = directory.iter_nodes().filter(|entry| entry.state != NodeState::Removed);
-        let calls: Vec<_> = entries.map(|entry| self.survey_node(entry.clone())).collect();
-        let (nodes, replicas): (Vec<_>, Vec<_>) =
-            stream::iter(calls).buffered(MAX_CONCURRENT_NODE_COUNT).unzip().await;
+        let (nodes, replicas): (Vec<_>, Vec<_>) = loop {
+            let entries = list_entries(&directory);
+            let calls: Vec<_> =
+                entries.iter().map(|entry| self.survey_node(entry.clone())).collect();
+            let answers = stream::iter(calls).buffered(MAX_CONCURRENT_NODE_COUNT).unzip();
+            let (answers, newer) =
+                tokio::join!(answers, self.find_newer_directory(&directory, &entries));
+            directory = newer.unwrap_or(directory);
+            if list_entries(&directory) == entries {
+                break answers;
+            }
+        };
         let replicas = nodes.iter().zip(replicas).flat_map(|(node, replicas)| {
             let id = node.entry.info.id;
             replicas.into_iter().map(move |replica| ((replica.epoch.range, id), replica))
         });
         let ranges = group_replicas(&directory, replicas.collect());
         Ok(Survey { nodes, ranges })
+    }
+
+    /// Returns the newest directory of the nodes of `entries`, if it is newer than `known`.
+    async fn find_newer_directory(
+        &self,
+        known: &Directory,
+        entries: &[NodeEntry],
+    ) -> Option<Directory> {
+        let fetch_version = |node: NodeClient| async move {
+            let call = tokio::time::timeout(NODE_TIMEOUT, node.get_directory_delta(u64::MAX));
+            let delta: DirectoryDelta = decode_json(&call.await.ok()?.ok()?.delta).ok()?;
+            Some((delta.get_version(), node))
+        };
+        let live = entries.iter().filter(|entry| entry.state != NodeState::Lost);
+        let calls: Vec<_> =
+            live.map(|entry| fetch_version(self.get_node(&entry.info.grpc_address))).collect();
+        let versions: Vec<_> =
+            stream::iter(calls).buffer_unordered(MAX_CONCURRENT_NODE_COUNT).collect().await;
+        let newer = versions.into_iter().flatten().filter(|answer| answer.0 > known.get_version());
+        newer.max_by_key(|answer| answer.0)?.1.get_directory().await.ok()
     }
 
     async fn survey_node(&self, entry: NodeEntry) -> (NodeReport, Vec<ReplicaStatus>) {
@@ -116,6 +174,10 @@ impl AdminClient {
         }
         Ok((status, replicas))
     }
+}
+
+fn list_entries(directory: &Directory) -> Vec<NodeEntry> {
+    directory.iter_nodes().filter(|entry| entry.state != NodeState::Removed).cloned().collect()
 }
 
 /// Finds the current ranges. The directory may be stale, so the replicas' own epochs override it.

@@ -1,6 +1,7 @@
 //! The client commands, run as processes against clusters of real processes.
 
 mod backup;
+mod backup_faults;
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;

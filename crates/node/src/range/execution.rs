@@ -7,9 +7,9 @@ use bytes::Bytes;
 use epochkv_consensus::{Instance, RangeId, Release};
 use epochkv_kv::{ACCESS_GROUP_SIZE, Access, Scan, Store, prefetch_accesses, prefetch_value};
 
-use super::{Contents, Outcome, RangeData, RangeTable, find_command};
+use super::{Contents, Outcome, Range, RangeData, RangeTable, find_command};
 use crate::shared::Shared;
-use crate::{Request, Response};
+use crate::{RangeCopy, Refusal, Request, Response};
 
 #[derive(Debug)]
 pub(super) enum Work {
@@ -36,13 +36,12 @@ impl RangeTable {
                 .for_each(|(_, Access::Get(bytes) | Access::Apply(bytes))| prefetch_value(bytes));
             prefetch_accesses(accesses());
             for Execution { range, work, release } in group {
-                let data = &mut self
-                    .find_mut(*range)
-                    .expect("no range ends between its poll and here")
-                    .data;
+                let range = self.find_mut(*range).expect("no range ends between its poll and here");
                 match work {
-                    Work::Command(instance) => data.execute_instance(instance, *release, shared),
-                    Work::Read { ticket } => data.answer_read(*ticket, *release, shared),
+                    Work::Command(instance) => {
+                        range.data.execute_instance(instance, *release, shared)
+                    }
+                    Work::Read { ticket } => range.answer_read(*ticket, *release, shared),
                 }
             }
         }
@@ -96,9 +95,12 @@ impl RangeData {
             Outcome::Horizon => activity.coordination.horizon.record_advance(now_us),
         }
     }
+}
 
+impl Range {
     fn answer_read(&self, ticket: u64, release: Release, shared: &mut Shared) {
-        let response = match (shared.requests.find_request(ticket), &self.durable.state.contents) {
+        let contents = &self.data.durable.state.contents;
+        let response = match (shared.requests.find_request(ticket), contents) {
             (Some(Request::Get(key)), Contents::Keys(store)) => Response::Get(store.get(key)),
             (Some(Request::Scan(scan)), Contents::Keys(store)) => {
                 let mut page = store.scan(scan);
@@ -108,13 +110,21 @@ impl RangeData {
             (Some(Request::Query(query)), Contents::Configuration(state)) => {
                 Response::Query(Box::new(state.query(query)))
             }
+            (Some(Request::Copy(_)), Contents::Keys(store)) => {
+                let copy = RangeCopy { epoch: self.get_epoch().clone(), store: store.clone() };
+                Response::Copy(Box::new(copy))
+            }
+            (Some(Request::Copy(_)), Contents::Configuration(_)) => {
+                Response::Refused(Refusal::Invalid("the configuration log has no keys".into()))
+            }
             _ => return,
         };
         shared.finish_request(ticket, response, release);
     }
 
     fn find_next_range_start(&self, scan: &Scan) -> Option<Bytes> {
-        self.interval
+        self.data
+            .interval
             .end
             .clone()
             .filter(|next_start| scan.end.as_ref().is_none_or(|end| next_start < end))

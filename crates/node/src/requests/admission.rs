@@ -23,6 +23,7 @@ impl Shared {
             Request::Write(command) => command.validate(self.wall_ms),
             Request::Get(key) => epochkv_kv::validate_key(key),
             Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),
+            Request::Copy(_) => Ok(()),
         };
         validity.map_err(|error| Refusal::Invalid(error.to_string()))?;
         if self.metadata.cluster_id.is_none() {
@@ -83,6 +84,7 @@ impl Range {
             Request::Configure(_) => shared.requests.configuration_batch.push(ticket),
             Request::Get(key) => self.start_read(ticket, Some(xxh3_64(key)), shared)?,
             Request::Scan(_) | Request::Query(_) => self.start_read(ticket, None, shared)?,
+            Request::Copy(_) => self.start_read(ticket, None, shared)?,
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ fn find_routing_key(request: &Request) -> Option<&[u8]> {
         Request::Get(key) => Some(key),
         Request::Write(command) => Some(&command.key),
         Request::Scan(scan) => Some(&scan.start),
-        Request::Configure(_) | Request::Query(_) => None,
+        Request::Configure(_) | Request::Query(_) | Request::Copy(_) => None,
     }
 }
 
@@ -78,6 +78,9 @@ impl Node {
     }
 
     fn find_local_range(&self, request: &Request) -> Option<RangeId> {
+        if let Request::Copy(id) = *request {
+            return Some(id);
+        }
         find_routing_key(request)
             .map_or(Some(RangeId::CONFIGURATION), |key| self.ranges.find_id_by_key(key))
     }
@@ -112,6 +115,9 @@ impl Node {
     }
 
     fn forward_request(&mut self, ticket: u64, mut pending: PendingRequest) {
+        if matches!(pending.request, Request::Copy(_)) {
+            return self.refuse_request(pending, Refusal::Unavailable);
+        }
         let local = self.find_local_range(&pending.request).and_then(|id| self.ranges.find(id));
         if let Caller::Peer { node, boot, ticket: peer_ticket } = pending.caller {
             let hint = local

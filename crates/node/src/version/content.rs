@@ -151,6 +151,8 @@ impl VersionedContent for Message {
 impl VersionedContent for Request {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
+            // It never leaves the node.
+            Self::Copy(_) => V1,
             Self::Write(command) => command.operation.get_min_version(),
             Self::Configure(command) => command.get_min_version(),
             Self::Get(_)
@@ -168,6 +170,8 @@ impl VersionedContent for Request {
 impl VersionedContent for Response {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
+            // It never leaves the node.
+            Self::Copy(_) => V1,
             Self::Write(result) => result.status.get_min_version(),
             Self::Query(answer) => match **answer {
                 ConfigAnswer::Summary(_) | ConfigAnswer::Ranges(_) | ConfigAnswer::Epochs(_) => V1,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use epochkv_client::{NodeReport, RangeReport, Survey};
-use epochkv_consensus::{NodeId, RangeId};
+use epochkv_consensus::RangeId;
 use epochkv_control::NodeState;
 
 use crate::output::{format_count, join_items};
@@ -20,10 +20,9 @@ pub enum Health {
 }
 
 impl Health {
-    /// Judges `range` as if `stopped_nodes` did not vote.
-    pub fn from_range(range: &RangeReport, stopped_nodes: &[NodeId]) -> Self {
-        let voters = range.list_voters();
-        match voters.iter().filter(|node| !stopped_nodes.contains(node)).count() {
+    /// Judges `range` by the count of its voters.
+    pub fn from_range(range: &RangeReport) -> Self {
+        match range.list_voters().len() {
             count if count == range.route.nodes.len() => Self::Healthy,
             count if count >= range.get_quorum_size() => Self::Degraded,
             _ => Self::Stalled,
@@ -34,7 +33,7 @@ impl Health {
     pub fn from_survey(survey: &Survey) -> Self {
         let has_node_problem = survey.nodes.iter().any(|node| describe_node(node).is_some());
         let node_health = if has_node_problem { Self::Degraded } else { Self::Healthy };
-        survey.ranges.iter().map(|range| Self::from_range(range, &[])).fold(node_health, Self::max)
+        survey.ranges.iter().map(Self::from_range).fold(node_health, Self::max)
     }
 
     /// Returns the name that the output uses.
@@ -54,7 +53,7 @@ pub fn list_problems(survey: &Survey) -> Vec<String> {
         problems.push("no reachable node knows a key range".into());
     }
     for health in [Health::Stalled, Health::Degraded] {
-        let ranges = survey.ranges.iter().filter(|range| Health::from_range(range, &[]) == health);
+        let ranges = survey.ranges.iter().filter(|range| Health::from_range(range) == health);
         problems.extend(describe_ranges(ranges, health.get_name()));
     }
     problems.extend(describe_undecidable_closing(survey));
@@ -63,8 +62,7 @@ pub fn list_problems(survey: &Survey) -> Vec<String> {
 
 /// Explains the one stall that does not end by itself, if a range is stalled and some node has met it.
 fn describe_undecidable_closing(survey: &Survey) -> Option<String> {
-    let is_stalled =
-        survey.ranges.iter().any(|range| Health::from_range(range, &[]) == Health::Stalled);
+    let is_stalled = survey.ranges.iter().any(|range| Health::from_range(range) == Health::Stalled);
     let mut statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
     let status = statuses
         .find(|status| is_stalled && status.counters.contains_key("closing_undecidable"))?;

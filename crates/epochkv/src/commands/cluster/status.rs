@@ -122,7 +122,7 @@ impl StatusReport {
 
     fn convert_report(&self) -> Value {
         let ranges = self.survey.ranges.iter();
-        let unhealthy = ranges.filter(|range| Health::from_range(range, &[]) != Health::Healthy);
+        let unhealthy = ranges.filter(|range| Health::from_range(range) != Health::Healthy);
         json!({
             "health": self.health.get_name(),
             "cluster_id": self.find_cluster_id(),
@@ -210,7 +210,7 @@ fn convert_node(node: &NodeReport) -> Value {
 fn convert_range(range: &RangeReport) -> Value {
     json!({
         "range_id": range.route.range,
-        "health": Health::from_range(range, &[]).get_name(),
+        "health": Health::from_range(range).get_name(),
         "members": range.route.nodes,
         "voters": range.list_voters(),
         "awaited_nodes": range.list_awaited_nodes(),
@@ -248,7 +248,7 @@ pub(super) async fn run_can_stop(
 fn list_endangered_ranges<'a>(survey: &'a Survey, nodes: &[NodeId]) -> Vec<&'a RangeReport> {
     let is_endangered = |range: &&RangeReport| {
         range.route.nodes.iter().any(|node| nodes.contains(node))
-            && Health::from_range(range, nodes) == Health::Stalled
+            && !survey.has_connected_majority(range, nodes)
     };
     survey.ranges.iter().filter(is_endangered).collect()
 }

@@ -8,17 +8,22 @@ use epochkv_control::{ConfigCommand, Genesis};
 use tonic::{Request, Response, Status};
 
 use super::access::Gate;
-use super::backup::{ChunkStream, start_backup};
+use super::backup::{ChunkStream, CopyBudget, start_backup};
 use super::data::create_unknown_status;
 use crate::{FaultInjector, FaultRules, NodeHandle, Role, machine};
 
 type CallResult<T> = Result<Response<T>, Status>;
 
 pub struct AdminService {
-    pub gate: Gate,
+    gate: Gate,
+    copy_budget: CopyBudget,
 }
 
 impl AdminService {
+    pub fn new(gate: Gate) -> Self {
+        Self { copy_budget: CopyBudget::new(gate.context.max_data_bytes), gate }
+    }
+
     /// Returns the message of `request` if the caller has the role `required`.
     async fn admit_call<T>(&self, request: Request<T>, required: Role) -> Result<T, Refusal> {
         self.gate.admit_call(request.metadata(), required).await?;
@@ -141,7 +146,7 @@ impl Admin for AdminService {
 
     async fn backup(&self, request: Request<proto::BackupRequest>) -> CallResult<ChunkStream> {
         let range = RangeId(self.admit_call(request, Role::Admin).await?.range_id);
-        Ok(Response::new(start_backup(self.get_node(), range).await?))
+        Ok(Response::new(start_backup(self.get_node(), &self.copy_budget, range).await?))
     }
 }
 

@@ -1,37 +1,71 @@
 //! Streams a consistent copy of one range.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochkv_client::proto::{BackupChunk, encode_json};
 use epochkv_client::{Refusal, RefusalReason};
-use epochkv_consensus::{Epoch, KeyInterval, RangeId};
-use epochkv_kv::{Scan, Store};
-use epochkv_node::{Request, Response};
-use tokio::sync::mpsc;
+use epochkv_consensus::{Epoch, RangeId};
+use epochkv_kv::Store;
+use epochkv_node::{RangeCopy, Request, Response};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use crate::NodeHandle;
 
 const CHUNK_SIZE: usize = 128 << 10;
+const MAX_COPY_BYTES: u64 = 512 << 20;
 /// The time after which a client that does not read loses its copy, which holds memory.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub type ChunkStream = ReceiverStream<Result<BackupChunk, Status>>;
 
-/// Copies `range` with every write that was acknowledged before this call.
-pub async fn start_backup(node: &NodeHandle, range: RangeId) -> Result<ChunkStream, Refusal> {
-    // A linearizable scan returns only after this replica has executed those writes.
-    let KeyInterval { start, end } = copy_store(node, range).await?.0.interval;
-    let scan = Scan { start, end, limit: 1, omits_values: true };
-    match node.execute(Request::Scan(scan)).await {
-        Response::Scan(_) => {}
-        Response::Refused(refusal) => return Err(refusal.into()),
-        _ => return Err(epochkv_node::Refusal::Unavailable.into()),
+/// Bounds the total size of the copies that are being sent. Each keeps the pages that later writes replace.
+pub struct CopyBudget {
+    /// One permit per KiB.
+    permits: Arc<Semaphore>,
+    permit_count: u64,
+}
+
+impl CopyBudget {
+    pub fn new(max_data_bytes: u64) -> Self {
+        let permit_count = ((max_data_bytes / 4).min(MAX_COPY_BYTES) >> 10).max(1);
+        Self { permits: Arc::new(Semaphore::new(permit_count as usize)), permit_count }
     }
-    let (epoch, store) = copy_store(node, range).await?;
+
+    /// A store that is larger than the budget takes all of it.
+    fn reserve_store(&self, store: &Store) -> Result<OwnedSemaphorePermit, Refusal> {
+        let stats = store.get_stats();
+        let size = stats.data_bytes + stats.tombstone_bytes + CHUNK_SIZE as u64;
+        let count = (size >> 10).min(self.permit_count) as u32;
+        self.permits.clone().try_acquire_many_owned(count).map_err(|_| {
+            Refusal::new(RefusalReason::Overloaded, "the node is sending too many other copies")
+        })
+    }
+}
+
+/// Copies `range` with every write that was acknowledged before this call.
+pub async fn start_backup(
+    node: &NodeHandle,
+    budget: &CopyBudget,
+    range: RangeId,
+) -> Result<ChunkStream, Refusal> {
+    let RangeCopy { epoch, store } = match node.execute(Request::Copy(range)).await {
+        Response::Copy(copy) => *copy,
+        Response::Refused(refusal) if refusal != epochkv_node::Refusal::Unavailable => {
+            return Err(refusal.into());
+        }
+        _ => {
+            let message =
+                format!("the node has no replica of range {range} that a majority confirms");
+            return Err(Refusal::new(RefusalReason::Unavailable, message));
+        }
+    };
+    let permit = budget.reserve_store(&store)?;
     let (sender, receiver) = mpsc::channel(1);
     tokio::spawn(async move {
+        let _permit = permit;
         for chunk in iter_chunks(&epoch, &store) {
             if sender.send_timeout(Ok(chunk), SEND_TIMEOUT).await.is_err() {
                 return;
@@ -43,16 +77,11 @@ pub async fn start_backup(node: &NodeHandle, range: RangeId) -> Result<ChunkStre
     Ok(ReceiverStream::new(receiver))
 }
 
-async fn copy_store(node: &NodeHandle, range: RangeId) -> Result<(Epoch, Store), Refusal> {
-    node.call(move |node| node.copy_store(range)).await.ok_or_else(|| {
-        Refusal::new(RefusalReason::Unavailable, format!("the node does not vote in range {range}"))
-    })
-}
-
 fn iter_chunks(epoch: &Epoch, store: &Store) -> impl Iterator<Item = BackupChunk> {
     let header = BackupChunk {
         epoch: encode_json(epoch).text,
         version_floor: store.get_version_floor(),
+        is_confirmed: true,
         ..Default::default()
     };
     let mut items = store.iter_backup_items();

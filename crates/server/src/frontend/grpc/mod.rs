@@ -73,7 +73,7 @@ fn create_routes(context: &FrontendContext) -> Routes {
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let data = KeyValueServer::new(data::DataService { gate: gate.clone() });
-    let admin = AdminServer::new(admin::AdminService { gate });
+    let admin = AdminServer::new(admin::AdminService::new(gate));
     Routes::new(data.max_decoding_message_size(max_size))
         .add_service(admin.max_decoding_message_size(max_size))
         .add_service(HealthServer::new(health::HealthService { context: context.clone() }))

@@ -1,0 +1,85 @@
+//! `backup`, `restore` and `cluster can-stop` while a node has stale state.
+
+use epochkv_client::{AdminClient, Client, ClientOptions};
+use epochkv_consensus::NodeId;
+
+use crate::common::{TIMEOUT, wait_until};
+use crate::runner::{Runner, create_counter_csv};
+
+fn get_address(runner: &Runner, node: usize) -> String {
+    runner.cluster.load_cluster_file().unwrap().nodes[node - 1].grpc.clone()
+}
+
+async fn wait_until_node_1_suspects(runner: &Runner, peer_count: usize) {
+    let admin = AdminClient::new(ClientOptions::new([get_address(runner, 1)])).unwrap();
+    wait_until("node 1 suspects its peers", async || {
+        let peers = admin.get_endpoints()[0].get_status().await.unwrap().peers;
+        peers.iter().filter(|peer| !peer.is_reachable).count() == peer_count
+    })
+    .await;
+}
+
+/// Node 1 can forward a read to node 2, but executes no further write itself.
+#[tokio::test]
+async fn backup_through_a_stale_replica_has_every_acknowledged_write() {
+    let runner = Runner::start(5).await;
+    runner.run_line("range pin --all --protocol multi-paxos --leader singapore", 0);
+    runner.run_line("put cap/000000 old", 0);
+    for peer in [3, 4, 5].map(NodeId) {
+        runner.cluster.cut_link(NodeId(1), peer).await.unwrap();
+        runner.cluster.cut_link(peer, NodeId(1)).await.unwrap();
+    }
+    wait_until_node_1_suspects(&runner, 3).await;
+    let options = ClientOptions::new([get_address(&runner, 3)]);
+    let client = Client::connect(ClientOptions { timeout: TIMEOUT, ..options }).await.unwrap();
+    for index in 0..51 {
+        client.put(format!("cap/{index:06}"), "500").await.unwrap();
+    }
+    let summary = runner.run_json("backup backup --region virginia --timeout 1m", 0);
+    assert_eq!(summary["key_count"], 51);
+
+    let target = Runner::start(1).await;
+    target.run_line(format!("restore {}", runner.get_path("backup").display()), 0);
+    assert_eq!(target.run_line("export", 0).stdout, create_counter_csv(51).as_bytes());
+}
+
+#[tokio::test]
+async fn backup_through_an_isolated_endpoint_follows_splits_and_moves() {
+    let runner = Runner::start(10).await;
+    runner.run_line("fault isolate 1", 0);
+    let majority = format!("--endpoints {} --timeout 1m", get_address(&runner, 3));
+    runner.write_file("capacity.csv", create_counter_csv(300));
+    runner.run_line(format!("import capacity.csv {majority}"), 0);
+    runner.run_line(format!("range split cap/000100 cap/000200 {majority}"), 0);
+    runner.run_line(format!("cluster drain 2 3 4 5 {majority}"), 0);
+    let backup = format!("backup backup --endpoints {}", get_address(&runner, 1));
+    assert_eq!(runner.run_json(backup, 0)["key_count"], 300);
+}
+
+#[tokio::test]
+async fn can_stop_does_not_count_an_isolated_replica() {
+    let runner = Runner::start(5).await;
+    runner.run_line("range pin --all --protocol multi-paxos --leader singapore", 0);
+    runner.run_line("fault isolate 2", 0);
+    wait_until_node_1_suspects(&runner, 1).await;
+    runner.run_line("cluster can-stop 4 --wait 1m", 0);
+    runner.run_line("cluster can-stop 4 5", 1);
+}
+
+#[tokio::test]
+async fn restore_leaves_no_old_version_or_result_of_a_used_target() {
+    let source = Runner::start(1).await;
+    source.run_line("put a 1 --request-id first", 0);
+    source.run_line("backup backup", 0);
+    let restore = format!("restore {}", source.get_path("backup").display());
+
+    let target = Runner::start(1).await;
+    target.run_line("put deleted 1", 0);
+    let version = &target.run_json("del deleted", 0)["version"];
+    target.run_line(&restore, 0);
+    target.run_line(format!("put deleted 2 --if-version {version}"), 1);
+
+    let target = Runner::start(1).await;
+    target.run_line("resolve a first", 1);
+    target.run_line(&restore, 3).assert_error_contains("request ID \"first\"");
+}

@@ -1,0 +1,31 @@
+//! The copy of one range that a backup takes.
+//!
+//! A copy is a read of every key. The replica that confirms the read clones its own store, and the request is never
+//! forwarded: a read that another replica has confirmed says nothing about the state of this one.
+
+use epochkv_consensus::Epoch;
+use epochkv_kv::Store;
+use serde::Deserializer;
+
+/// The state of one range, with every write that was acknowledged before the request arrived.
+#[derive(Clone, Debug)]
+pub struct RangeCopy {
+    /// The epoch that confirmed the read. Its interval is that of `store`.
+    pub epoch: Epoch,
+    /// A copy-on-write clone of the replica.
+    pub store: Store,
+}
+
+impl PartialEq for RangeCopy {
+    fn eq(&self, other: &Self) -> bool {
+        self.epoch == other.epoch
+            && self.store.iter_backup_items().eq(other.store.iter_backup_items())
+    }
+}
+
+impl Eq for RangeCopy {}
+
+/// Rejects a copy's request or response in a frame. `#[serde(skip)]` would renumber the later variants when decoding.
+pub(crate) fn reject_encoding<'de, D: Deserializer<'de>, T>(_: D) -> Result<T, D::Error> {
+    Err(serde::de::Error::custom("a range copy is never sent between nodes"))
+}
