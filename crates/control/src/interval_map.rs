@@ -63,9 +63,15 @@ impl<T: Clone> IntervalMap<T> {
         self.find_segment(key).map(|segment| &segment.value)
     }
 
-    /// Removes the segments whose value fails `is_kept`.
-    pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {
-        self.segments.retain(|_, segment| is_kept(&segment.value));
+    /// Removes the segments that overlap `interval` and have `value`.
+    pub fn remove_value(&mut self, interval: &KeyInterval, value: &T)
+    where
+        T: PartialEq,
+    {
+        let selected = self.iter_segments(interval).filter(|segment| segment.value == *value);
+        for start in selected.map(|segment| segment.interval.start.clone()).collect::<Vec<_>>() {
+            self.segments.remove(&*start);
+        }
     }
 
     /// Iterates over all segments in key order.
@@ -182,11 +188,11 @@ mod tests {
     }
 
     #[test]
-    fn retain_removes_every_segment_of_a_value() {
+    fn remove_value_removes_every_segment_of_the_value() {
         let mut map = IntervalMap::default();
         map.insert(&KeyInterval::default(), 1, "parent");
         map.insert(&make_interval(3, 5), 2, "part");
-        map.retain(|&value| value != "parent");
+        map.remove_value(&KeyInterval::default(), &"parent");
         assert_eq!([2, 3, 5].map(|key| map.find(&[key])), [None, Some(&"part"), None]);
     }
 }

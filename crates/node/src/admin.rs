@@ -126,6 +126,7 @@ impl Node {
             })
             .collect();
         peers.sort_by_key(|peer| peer.node);
+        let totals = self.ranges.get_totals();
         NodeStatus {
             info: shared.config.info.clone(),
             boot: shared.boot,
@@ -133,17 +134,9 @@ impl Node {
             cluster_version: shared.get_cluster_version(),
             supported_version: shared.config.supported_version,
             is_ready: self.is_ready(),
-            replica_count: self.ranges.iter().count() as u32,
-            voting_replica_count: self
-                .ranges
-                .iter()
-                .filter(|range| range.replica.is_voting())
-                .count() as u32,
-            data_bytes: self
-                .ranges
-                .iter()
-                .map(|range| range.data.durable.state.get_stats().data_bytes)
-                .sum(),
+            replica_count: totals.replica_count as u32,
+            voting_replica_count: totals.voting_count as u32,
+            data_bytes: totals.data_bytes,
             log_bytes: shared.log.get_retained_bytes(),
             pending_request_count: shared.requests.get_count() as u64,
             peers,
@@ -156,16 +149,10 @@ impl Node {
     }
 
     fn is_ready(&self) -> bool {
-        // A planned switch does not make a node unready, and neither does a route that is not yet recorded.
-        let is_named = |range: &Range| {
-            range.data.named_index.is_some()
-                && !range.data.durable.is_copy
-                && !range.data.supervision.is_cut_off
-        };
-        let is_member = |range: &&Range| range.replica.get_own_index().is_some();
+        // A route that is not yet recorded does not make a node unready.
         self.shared.directory.get_version() > 0
             && !self.shared.is_leaving
-            && self.ranges.iter().filter(is_member).all(is_named)
+            && self.ranges.get_totals().unready_count == 0
             && self.holds_assigned_ranges()
     }
 
@@ -182,7 +169,7 @@ impl Node {
             (self.shared.now_us, range.get_epoch(), &range.data.activity);
         let state = match range.replica.get_own_index() {
             _ if range.replica.is_voting() => ReplicaState::Voting,
-            _ if self.catch_ups.contains_key(&epoch.range) && !range.replica.is_switching() => {
+            _ if self.catch_ups.contains(epoch.range) && !range.replica.is_switching() => {
                 ReplicaState::CatchingUp
             }
             Some(_) => ReplicaState::Sealed,

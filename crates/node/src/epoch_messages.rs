@@ -1,6 +1,6 @@
 //! Delivers each consensus message to its epoch, and deals with senders that are in an earlier or a later one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use epochkv_consensus::{Closing, Epoch, EpochLog, Message, NodeId, RangeId, SwitchMessage};
@@ -10,6 +10,9 @@ use crate::network::PeerMessage;
 
 /// How long messages for an unopened epoch, and the log of a closed one, are kept.
 const RETENTION_US: u64 = 5_000_000;
+
+/// A range and an epoch number.
+type EpochKey = (RangeId, u64);
 
 /// The messages for an epoch that has not opened here yet. They are kept or dropped as a whole per sender, and start with
 /// [`Message::Opened`], so dropping them only leaves that sender unconnected.
@@ -23,13 +26,43 @@ struct EarlyMessages {
 /// What a node keeps of the epochs next to its current ones, for members that are a little ahead or behind.
 #[derive(Debug, Default)]
 pub(crate) struct AdjacentEpochs {
-    early: BTreeMap<(RangeId, u64), EarlyMessages>,
-    closed: BTreeMap<(RangeId, u64), (u64, Arc<Closing>, EpochLog)>,
+    early: BTreeMap<EpochKey, EarlyMessages>,
+    early_bytes: usize,
+    closed: BTreeMap<EpochKey, Box<(Arc<Closing>, EpochLog)>>,
+    /// The keys of `early` and of `closed` with the time of their insertion, oldest first.
+    early_order: VecDeque<(u64, EpochKey)>,
+    closed_order: VecDeque<(u64, EpochKey)>,
 }
 
 impl AdjacentEpochs {
     pub fn insert_closed(&mut self, log: EpochLog, closing: Arc<Closing>, now_us: u64) {
-        self.closed.insert((log.get_epoch().range, log.get_epoch().number), (now_us, closing, log));
+        let key = (log.get_epoch().range, log.get_epoch().number);
+        self.closed.insert(key, Box::new((closing, log)));
+        self.closed_order.push_back((now_us, key));
+    }
+
+    /// Keeps a message of `size` for later. Not even an emptied node answers a seal before it holds the epoch: only the
+    /// epoch's members show whether it can have lost a vote there.
+    fn insert_early(
+        &mut self,
+        key: EpochKey,
+        message: (NodeId, Message),
+        size: usize,
+        now_us: u64,
+    ) {
+        let early = self.early.entry(key).or_insert_with(|| {
+            self.early_order.push_back((now_us, key));
+            EarlyMessages { first_at_us: now_us, ..Default::default() }
+        });
+        early.size += size + size_of::<Message>();
+        self.early_bytes += size + size_of::<Message>();
+        early.messages.push(message);
+    }
+
+    fn take_early(&mut self, key: EpochKey) -> Vec<(NodeId, Message)> {
+        let early = self.early.remove(&key).unwrap_or_default();
+        self.early_bytes -= early.size;
+        early.messages
     }
 
     pub fn remove_sender(&mut self, node: NodeId) {
@@ -39,12 +72,17 @@ impl AdjacentEpochs {
     }
 
     pub fn remove_old(&mut self, now_us: u64, max_early_bytes: usize) {
-        self.closed.retain(|_, (closed_at_us, ..)| now_us < *closed_at_us + RETENTION_US);
-        let mut total_bytes = 0;
-        self.early.retain(|_, early| {
-            total_bytes += early.size;
-            now_us < early.first_at_us + RETENTION_US && total_bytes <= max_early_bytes
-        });
+        let is_expired = |at_us: u64| now_us >= at_us + RETENTION_US;
+        while let Some((_, key)) = self.closed_order.pop_front_if(|(at_us, _)| is_expired(*at_us)) {
+            self.closed.remove(&key);
+        }
+        while let Some((at_us, key)) = (self.early_order)
+            .pop_front_if(|(at_us, _)| is_expired(*at_us) || self.early_bytes > max_early_bytes)
+        {
+            if self.early.get(&key).is_some_and(|early| early.first_at_us == at_us) {
+                self.take_early(key);
+            }
+        }
     }
 }
 
@@ -65,7 +103,12 @@ impl Node {
                     self.ranges.removed.get(&id).map(|removed| removed.epoch_number);
                 return match held_number.or(removed_number) >= Some(epoch_number) {
                     true => self.handle_late_message(sender, id, epoch_number, &message),
-                    false => self.handle_early_message(sender, (id, epoch_number), message, size),
+                    false => self.adjacent_epochs.insert_early(
+                        (id, epoch_number),
+                        (sender, message),
+                        size,
+                        self.shared.now_us,
+                    ),
                 };
             }
         };
@@ -80,33 +123,12 @@ impl Node {
         range.run(&mut self.shared, |replica, host| replica.handle_message(member, message, host));
     }
 
-    /// Keeps a message for later. Not even an emptied node answers a seal before it holds the epoch: only the epoch's
-    /// members show whether it can have lost a vote there.
-    fn handle_early_message(
-        &mut self,
-        sender: NodeId,
-        key: (RangeId, u64),
-        message: Message,
-        size: usize,
-    ) {
-        let first_at_us = self.shared.now_us;
-        let early = self
-            .adjacent_epochs
-            .early
-            .entry(key)
-            .or_insert_with(|| EarlyMessages { first_at_us, ..Default::default() });
-        early.size += size + size_of::<Message>();
-        early.messages.push((sender, message));
-    }
-
     /// Delivers the messages that arrived for the range's current epoch before it opened here.
     pub(crate) fn replay_early_messages(&mut self, id: RangeId) {
         let Some(epoch_number) = self.ranges.find(id).map(|range| range.data.epoch_number) else {
             return;
         };
-        for (sender, message) in
-            self.adjacent_epochs.early.remove(&(id, epoch_number)).unwrap_or_default().messages
-        {
+        for (sender, message) in self.adjacent_epochs.take_early((id, epoch_number)) {
             self.handle_consensus_message(sender, id, epoch_number, message, 0);
         }
     }
@@ -125,7 +147,7 @@ impl Node {
             }
             &Message::Switch(SwitchMessage::Fetch { start, end }) => {
                 let log =
-                    self.adjacent_epochs.closed.get(&(id, epoch_number)).map(|(_, _, log)| log);
+                    self.adjacent_epochs.closed.get(&(id, epoch_number)).map(|closed| &closed.1);
                 for supply in log
                     .into_iter()
                     .flat_map(|log| log.iter_supplies(start, end))
@@ -140,7 +162,9 @@ impl Node {
 
     /// Tells `node` that an epoch is closed: with the closing if it is still at hand, and with the latest epoch.
     fn announce_closed(&mut self, node: NodeId, id: RangeId, epoch_number: u64) {
-        if let Some((_, closing, _)) = self.adjacent_epochs.closed.get(&(id, epoch_number)) {
+        if let Some((closing, _)) =
+            self.adjacent_epochs.closed.get(&(id, epoch_number)).map(Box::as_ref)
+        {
             self.send_switch_message(
                 node,
                 id,
@@ -188,7 +212,8 @@ impl Node {
                     self.shared.network.send_message(sender, &range.describe_holding());
                 }
                 if epoch.find_member(self.shared.get_own_id()).is_some() {
-                    self.start_catch_up(epoch, Some(sender), false);
+                    let now_us = self.shared.now_us;
+                    self.catch_ups.start_as_member(epoch, Some(sender), &self.ranges, now_us);
                 }
             }
         }

@@ -3,8 +3,9 @@
 use epochkv_consensus::{Epoch, NodeId, RangeId};
 
 use crate::encoding::decode_next;
-use crate::network::{FrameHeader, FrameKind, LinkHeader, PeerMessage};
+use crate::network::{FrameHeader, FrameKind, LinkHeader, PeerMessage, StreamItem};
 use crate::requests::Caller;
+use crate::transfer::{FollowRequest, StreamEvent};
 use crate::{ClusterVersion, FrameError, Node, Request, StateDigest};
 
 impl Node {
@@ -86,16 +87,10 @@ impl Node {
     /// Handles the loss of messages from and to `node`.
     pub(crate) fn handle_link_reset(&mut self, node: NodeId) {
         self.shared.count_event("link_reset");
-        for range in self.ranges.iter_mut() {
-            range.data.supervision.ready_learners.retain(|&learner| learner != node);
-            if let Some(member) = range.get_epoch().find_member(node) {
-                range.replica.disconnect_member(member);
-                range.data.supervision.holders.remove(member);
-            }
-        }
+        self.ranges.record_link_reset(node);
         self.adjacent_epochs.remove_sender(node);
-        self.remove_streams(|follower, _, _| follower == node);
-        self.drop_streams_from(node);
+        self.donor.record_link_reset(node);
+        self.catch_ups.record_link_reset(node);
         self.restart_forwarded_requests(node);
         self.handle_reachability_change(node);
     }
@@ -106,9 +101,7 @@ impl Node {
         if self.shared.network.is_suspected(node) {
             return self.restart_forwarded_requests(node);
         }
-        for range in self.ranges.iter().filter(|range| range.data.nodes.contains(&node)) {
-            self.shared.network.send_message(node, &range.describe_holding());
-        }
+        self.ranges.record_peer_return(node);
     }
 
     pub(crate) fn handle_message(&mut self, sender: NodeId, message: PeerMessage) {
@@ -142,10 +135,17 @@ impl Node {
                 self.handle_redirect(sender, ticket, may_have_effect, hint)
             }
             PeerMessage::Follow { range, stream, epoch_number, held } => {
-                self.handle_follow(sender, range, stream, epoch_number, held)
+                let request = FollowRequest { node: sender, range, stream, epoch_number, held };
+                let is_catching_up = self.catch_ups.contains(range);
+                self.donor.handle_follow(
+                    request,
+                    is_catching_up,
+                    &mut self.ranges,
+                    &mut self.shared,
+                )
             }
             PeerMessage::Unfollow { range, stream } => {
-                self.remove_streams(|node, id, other| (node, id, other) == (sender, range, stream))
+                self.donor.remove_stream(sender, range, |other| other == stream, &mut self.ranges)
             }
             PeerMessage::Stream { range, stream, item } => {
                 self.handle_stream_item(sender, range, stream, *item)
@@ -170,10 +170,20 @@ impl Node {
         self.start_request(request, Caller::Peer { node: sender, boot, ticket });
     }
 
+    fn handle_stream_item(&mut self, donor: NodeId, id: RangeId, stream: u64, item: StreamItem) {
+        let (ranges, shared) = (&mut self.ranges, &mut self.shared);
+        match self.catch_ups.handle_item((donor, stream), id, item, ranges, shared) {
+            Some(StreamEvent::Installed { had_requests: true }) => self.ended_ranges.push(id),
+            Some(StreamEvent::Closed(closing)) => self.log_and_apply_closing(id, closing),
+            Some(StreamEvent::CaughtUp) => self.replay_early_messages(id),
+            Some(StreamEvent::Installed { had_requests: false }) | None => {}
+        }
+    }
+
     fn handle_learn(&mut self, coordinator: NodeId, epoch: &Epoch) {
-        self.start_catch_up(epoch, Some(coordinator), true);
+        self.catch_ups.start_as_learner(epoch, coordinator, self.shared.now_us);
         if let Some(range) =
-            self.ranges.find(epoch.range).filter(|_| self.is_following(epoch.range))
+            self.ranges.find(epoch.range).filter(|_| self.catch_ups.is_following(epoch.range))
         {
             self.shared.network.send_message(coordinator, &range.describe_holding());
         }

@@ -18,6 +18,7 @@
 
 mod admin;
 mod api;
+mod background_budget;
 mod config;
 mod configuration;
 mod durability;

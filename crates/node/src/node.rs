@@ -1,9 +1,8 @@
 //! The node, and the order of the work in one flush.
 
-use std::collections::BTreeMap;
-
 use epochkv_consensus::{BootId, RangeId};
 
+use crate::background_budget::BackgroundBudget;
 use crate::configuration::{ConfigurationLeader, DirectorySync, Recorder};
 use crate::durability::{Checkpointer, DigestJobs, JobOutcome, LogWriter, Metadata};
 use crate::epoch_messages::AdjacentEpochs;
@@ -11,7 +10,7 @@ use crate::network::{Network, PeerMessage};
 use crate::range::RangeTable;
 use crate::shared::Shared;
 use crate::tick::TICK_US;
-use crate::transfer::{CatchUp, Donor};
+use crate::transfer::{CatchUps, Donor};
 use crate::{Batch, JobResult, NodeConfig, Time};
 
 /// One node of a cluster. See the crate's documentation for how to drive it.
@@ -19,9 +18,10 @@ pub struct Node {
     pub(crate) shared: Shared,
     pub(crate) ranges: RangeTable,
     pub(crate) adjacent_epochs: AdjacentEpochs,
-    /// The ranges whose replica was replaced since the last flush, and whose requests must start again.
+    /// The ranges whose replica had requests and was replaced since the last flush. Those must start again.
     pub(crate) ended_ranges: Vec<RangeId>,
-    pub(crate) catch_ups: BTreeMap<RangeId, CatchUp>,
+    pub(crate) background_budget: BackgroundBudget,
+    pub(crate) catch_ups: CatchUps,
     pub(crate) donor: Donor,
     pub(crate) checkpointer: Checkpointer,
     pub(crate) digest_jobs: DigestJobs,
@@ -71,7 +71,8 @@ impl Node {
             ranges: Default::default(),
             adjacent_epochs: Default::default(),
             ended_ranges: Vec::new(),
-            catch_ups: BTreeMap::new(),
+            background_budget: Default::default(),
+            catch_ups: Default::default(),
             donor: Default::default(),
             checkpointer: Default::default(),
             digest_jobs: Default::default(),
@@ -121,13 +122,8 @@ impl Node {
     /// Returns whether the unexecuted commands are as few as those of one client that waits for each answer: its current
     /// write, and at a follower perhaps the previous one. Delaying the next flush would then collect no further write.
     pub fn has_sequential_writes(&self) -> bool {
-        const MAX_UNEXECUTED_COUNT: usize = 2;
-        let mut counts =
-            self.ranges.iter().map(|range| range.replica.get_log().get_unexecuted_count());
-        let total_count = counts.try_fold(0, |total, count| {
-            Some(total + count).filter(|&total| total <= MAX_UNEXECUTED_COUNT)
-        });
-        total_count.is_some_and(|total| total > 0)
+        const MAX_UNEXECUTED_COUNT: u64 = 2;
+        (1..=MAX_UNEXECUTED_COUNT).contains(&self.ranges.get_totals().unexecuted_count)
     }
 
     /// Returns the monotonic time by which [`Self::flush`] must be called, even without input.
@@ -135,18 +131,31 @@ impl Node {
         let deadline_us = self
             .next_tick_us
             .min(self.shared.network.next_promise_us)
+            .min(self.get_next_slice_us())
             .min(self.donor.get_next_deadline_us());
         if self.awaits_sync { 0 } else { deadline_us }
+    }
+
+    /// Returns when the round of visits continues.
+    fn get_next_slice_us(&self) -> u64 {
+        if self.ranges.is_round_finished() {
+            u64::MAX
+        } else {
+            self.background_budget.get_next_slice_us()
+        }
     }
 
     /// Does the work that the inputs since the last call permit. The batch must be synced before the next call.
     pub fn flush(&mut self) -> Batch {
         if self.shared.now_us >= self.next_tick_us {
             self.run_tick();
+        } else if self.shared.now_us >= self.get_next_slice_us() {
+            self.visit_background_ranges();
         }
         self.advance_switches();
         self.poll_voters();
-        self.send_images();
+        self.donor.send_images(&mut self.ranges, &mut self.shared);
+        self.ranges.refresh_totals();
         self.finish_checkpoint();
 
         self.shared.batch.log = self.shared.log.take_batch();
@@ -208,7 +217,7 @@ impl Node {
         for id in self.ranges.take_scheduled(|range| range.replica.is_voting()) {
             let range = self.ranges.find_mut(id).expect("the ID was just listed");
             let wakeup = range.run(&mut self.shared, |replica, host| replica.poll(host));
-            range.is_idle &= wakeup.at_us.is_none();
+
             let needs_echo = std::mem::take(&mut range.has_new_reads);
             let needs_promises =
                 wakeup.on_link_change && range.needs_frequent_promises(self.shared.now_us);
@@ -222,6 +231,8 @@ impl Node {
             self.awaits_sync |= wakeup.after_sync;
             if wakeup.after_sync || wakeup.on_link_change {
                 self.ranges.schedule(id);
+            } else if wakeup.at_us.is_some() {
+                self.ranges.request_visit(id);
             }
         }
         self.ranges.run_executions(&mut self.shared);

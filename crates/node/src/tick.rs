@@ -1,18 +1,22 @@
 //! The periodic work of a node.
 
+use epochkv_consensus::RangeId;
+
 use crate::Node;
+use crate::background_budget::{QUERY_COST, VISIT_COST};
+use crate::range::Visit;
 
 /// The period of the one timer that all ranges and peers share.
 pub(crate) const TICK_US: u64 = 100_000;
 /// The interval at which idle ranges get a tick too, for their maintenance timers.
 const TICKS_PER_SWEEP: u64 = 600;
-/// The interval at which a replica that was moved away reminds the new members that it holds their state.
-const TICKS_PER_REMINDER: u64 = 20;
+/// The age from which a request makes its range urgent at every tick, and not only at its arrival.
+const URGENT_REQUEST_AGE_US: u64 = 300_000;
 
 impl Node {
-    /// Makes the next tick look at every range.
+    /// Makes the next tick start a round of visits to all ranges.
     pub(crate) fn wake_ranges(&mut self) {
-        self.ranges.iter_mut().for_each(|range| range.is_idle = false);
+        self.ranges.request_full_round();
     }
 
     pub(crate) fn run_tick(&mut self) {
@@ -22,11 +26,9 @@ impl Node {
         if self.tick_count.is_multiple_of(TICKS_PER_SWEEP) {
             self.wake_ranges();
         }
-        if std::mem::take(&mut self.ranges.has_new_members) {
-            self.shared.network.set_range_peers(
-                self.ranges.iter().flat_map(|range| range.data.nodes.clone()),
-                now_us,
-            );
+        self.ranges.refresh_totals();
+        if let Some(members) = self.ranges.take_changed_members() {
+            self.shared.network.set_range_peers(members, now_us);
         }
         let events = self.shared.network.handle_tick(now_us, TICK_US, &self.shared.config.settings);
         events.reset.into_iter().for_each(|node| self.handle_link_reset(node));
@@ -38,8 +40,9 @@ impl Node {
 
         self.synchronize_directory();
         self.lead_configuration();
-        self.supervise_ranges();
-        self.advance_catch_ups();
+        let urgent = self.visit_urgent_ranges();
+        self.visit_background_ranges();
+        self.catch_ups.handle_tick(&urgent, &self.ranges, &mut self.shared);
         self.submit_internal_commands();
         self.expire_requests(TICK_US);
         self.check_capacity();
@@ -47,34 +50,68 @@ impl Node {
         self.send_gossip();
     }
 
-    fn supervise_ranges(&mut self) {
-        for id in self.ranges.collect_ids(|range| !range.is_idle) {
-            let range = self.ranges.schedule(id).expect("the ID was just listed");
-            range.remove_expired_requests();
-            range.is_idle = range.supervise_epoch(&mut self.shared)
-                && range.replica.get_log().get_unexecuted_count() == 0;
-            if !range.may_be_obsolete() {
-                continue;
+    /// Visits the ranges that requests wait for, whatever the budget, and returns them.
+    fn visit_urgent_ranges(&mut self) -> Vec<RangeId> {
+        let now_us = self.shared.now_us;
+        let arrived_before_us = now_us.saturating_sub(URGENT_REQUEST_AGE_US);
+        for id in self.shared.requests.iter_waiting_ranges(arrived_before_us) {
+            self.ranges.request_urgent_visit(id);
+        }
+        let urgent = self.ranges.advance_visits(now_us);
+        urgent.iter().for_each(|&id| self.visit_range(id, true));
+        urgent
+    }
+
+    /// Continues the round of visits for one slice.
+    pub(crate) fn visit_background_ranges(&mut self) {
+        let delay_ms = self.get_max_processing_delay_ms();
+        self.background_budget.begin_slice(&self.ranges, delay_ms, self.shared.now_us);
+        while self.background_budget.has_capacity()
+            && let Some(id) = self.ranges.draw_from_round(self.shared.get_own_id())
+        {
+            self.visit_range(id, false);
+        }
+    }
+
+    fn visit_range(&mut self, id: RangeId, is_urgent: bool) {
+        let (now_us, shared) = (self.shared.now_us, &mut self.shared);
+        let Some(Visit { range, due_at_us, mut returned_nodes }) =
+            self.ranges.begin_visit(id, is_urgent, now_us)
+        else {
+            return;
+        };
+        returned_nodes.retain(|&node| !shared.network.is_suspected(node));
+        for &node in &returned_nodes {
+            shared.network.send_message(node, &range.describe_holding());
+        }
+        range.remove_expired_requests();
+        let is_idle = range.supervise_epoch(due_at_us, shared)
+            && range.replica.get_log().get_unexecuted_count() == 0;
+        self.recorder.offer_range(range);
+
+        let query_count = range.data.supervision.take_query_count() + returned_nodes.len();
+        if !is_urgent {
+            let budget = &mut self.background_budget;
+            budget.charge_cost(VISIT_COST + QUERY_COST * query_count as i64);
+            if let Some(count) = range.data.supervision.find_started_successor_count(now_us) {
+                budget.charge_switch(id, range.data.epoch_number, count, now_us);
             }
-            if !self.catch_ups.contains_key(&id)
-                && self.shared.is_recorded_elsewhere(range.get_epoch())
-            {
-                self.remove_range(id);
-                continue;
+        }
+        if range.may_be_obsolete() {
+            if !self.catch_ups.contains(id) && shared.is_recorded_elsewhere(range.get_epoch()) {
+                return self.remove_range(id);
             }
-            if range.replica.get_own_index().is_none()
-                && self.tick_count.is_multiple_of(TICKS_PER_REMINDER)
-            {
-                range.broadcast_message(&range.describe_holding(), &mut self.shared);
-            }
-            self.follow_if_needed(id);
+            range.remind_members_if_due(shared);
+            self.catch_ups.follow_if_needed(id, &mut self.ranges, shared);
+        }
+        if !is_idle {
+            self.ranges.request_visit(id);
         }
     }
 
     fn check_capacity(&mut self) {
         let shared = &mut self.shared;
-        let data_bytes: u64 =
-            self.ranges.iter().map(|range| range.data.durable.state.get_stats().data_bytes).sum();
+        let data_bytes = self.ranges.get_totals().data_bytes;
         let (own_id, max_data_bytes) = (shared.get_own_id(), shared.config.settings.max_data_bytes);
         shared.full_reason = match data_bytes > max_data_bytes {
             true => Some(format!(

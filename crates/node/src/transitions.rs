@@ -21,10 +21,13 @@ impl Node {
                 else {
                     continue;
                 };
-                range.run(&mut self.shared, |replica, host| replica.poll(host));
+                let wakeup = range.run(&mut self.shared, |replica, host| replica.poll(host));
                 if let Some(closing) = range.replica.get_executable_closing().cloned() {
                     self.log_and_apply_closing(id, closing);
                     has_closed = true;
+                } else if wakeup.at_us.is_some() {
+                    // The sealer waits for a report that a lease withholds.
+                    self.ranges.request_urgent_visit(id);
                 }
             }
             if !has_closed {
@@ -32,14 +35,14 @@ impl Node {
             }
         }
         if !self.ended_ranges.is_empty() {
-            let ended_ranges = std::mem::take(&mut self.ended_ranges);
+            let ended_ranges = self.ended_ranges.drain(..).collect();
             self.restart_requests(&ended_ranges);
         }
     }
 
     /// Logs and executes the chosen `closing` of range `id`, and opens its successors.
     pub(crate) fn log_and_apply_closing(&mut self, id: RangeId, closing: Arc<Closing>) {
-        let (shared, was_following) = (&mut self.shared, self.catch_ups.contains_key(&id));
+        let (shared, was_following) = (&mut self.shared, self.catch_ups.contains(id));
         let range = self.ranges.find_mut(id).expect("the range to close exists");
         let (epoch_number, boot) = (range.data.epoch_number, shared.boot);
         let own_member =
@@ -52,6 +55,7 @@ impl Node {
             shared,
         );
         range.data.send_to_followers(|| StreamItem::Close(epoch_number, closing.clone()), shared);
+        self.ended_ranges.extend(range.has_routed_requests().then_some(id));
         let successor = &closing.successors[0];
         if successor.range != id
             || !successor.members.iter().any(|member| member.boot == Some(boot))
@@ -64,7 +68,6 @@ impl Node {
         let log = self.ranges.apply_closing(id, &closing, label, shared);
         self.adjacent_epochs.insert_closed(log, closing, shared.now_us);
         shared.count_event("epoch_closed");
-        self.ended_ranges.push(id);
         opened.into_iter().for_each(|id| self.open_range(id, was_caught_up));
     }
 
@@ -96,7 +99,8 @@ impl Node {
             {
                 shared.network.send_message(node, &range.describe_holding());
             }
-            self.stop_stream(id);
+            self.recorder.offer_range(range);
+            self.catch_ups.stop_stream(id, shared);
         } else {
             range.data.supervision.is_caught_up = is_caught_up;
             range.broadcast_message(&range.describe_holding(), shared);
@@ -107,12 +111,12 @@ impl Node {
     pub(crate) fn remove_range(&mut self, id: RangeId) {
         let range = self.ranges.find_mut(id).expect("the range to remove exists");
         range.data.end_streams(&mut self.shared);
+        self.ended_ranges.extend(range.has_routed_requests().then_some(id));
         // A member that learns of its removal from the directory was probably replaced as unreachable.
         self.recorder.must_report_start |= range.replica.get_own_index().is_some();
         let epoch_number = range.data.epoch_number;
         self.shared.log.append_record(&LogRecord::Remove { range: id, epoch_number });
         self.shared.count_event("replica_removed");
         self.ranges.remove_replica(id, epoch_number, self.shared.log.get_next_position());
-        self.ended_ranges.push(id);
     }
 }

@@ -5,6 +5,8 @@
 mod common;
 #[path = "../large_switch/mod.rs"]
 mod large_switch;
+#[path = "../many_ranges/mod.rs"]
+mod many_ranges;
 #[path = "../scenario/mod.rs"]
 mod scenario;
 
@@ -15,5 +17,6 @@ mod leaders;
 mod membership;
 mod partitions;
 mod quorums;
+mod range_count;
 mod switches;
 mod transfers;

@@ -99,7 +99,7 @@ impl Node {
         // The peers of a replica that has moved away send no gossip to this node, whether or not it knows of the move.
         let needs_poll =
             !shared.network.iter_peers().any(|(_, peer)| peer.shares_range && peer.is_reachable())
-                || self.ranges.iter().any(|range| !range.is_idle && range.may_be_obsolete());
+                || self.ranges.get_totals().possibly_obsolete_count > 0;
         let is_due = std::mem::take(&mut shared.is_directory_stale)
             || (needs_poll && shared.now_us >= sync.next_poll_us);
         if !is_due {

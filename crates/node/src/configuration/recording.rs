@@ -1,5 +1,7 @@
 //! Submits the node's own commands to the configuration log, above all the records of opened epochs.
 
+use std::collections::BTreeSet;
+
 use epochkv_consensus::RangeId;
 use epochkv_control::{ConfigCommand, NodeState};
 
@@ -10,9 +12,13 @@ use crate::{Node, Request};
 
 /// The most epochs in one command.
 const MAX_RECORD_COUNT: usize = 2_000;
+/// The most ranges that one tick examines.
+const MAX_CANDIDATE_COUNT: usize = 4 * MAX_RECORD_COUNT;
 
 #[derive(Debug, Default)]
 pub(crate) struct Recorder {
+    /// The ranges that this node coordinates and that had unrecorded epochs at their last visit or their opening.
+    candidates: BTreeSet<RangeId>,
     /// The ranges in the command that is in flight, with their last epoch in it.
     in_flight: Option<Vec<(RangeId, u64)>>,
     /// Whether the configuration log has yet to hear that this boot is running.
@@ -21,14 +27,25 @@ pub(crate) struct Recorder {
     next_start_report_us: Option<u64>,
 }
 
+impl Recorder {
+    /// Considers `range` for the next command.
+    pub fn offer_range(&mut self, range: &Range) {
+        if range.must_record_epochs() {
+            self.candidates.insert(range.data.id);
+        }
+    }
+}
+
 impl Range {
+    fn must_record_epochs(&self) -> bool {
+        !self.data.durable.unrecorded.is_empty()
+            && self.data.named_index == Some(self.get_epoch().coordinator)
+    }
     /// Returns whether this replica should record its epochs now. Removed members delete their data once the successor is
     /// recorded, so that waits until a majority of the successor holds it.
     fn may_record_epochs(&self) -> bool {
-        let epoch = self.get_epoch();
-        !self.data.durable.unrecorded.is_empty()
-            && self.data.named_index == Some(epoch.coordinator)
-            && self.replica.get_connected_members().len() >= epoch.get_quorum_size()
+        self.must_record_epochs()
+            && self.replica.get_connected_members().len() >= self.get_epoch().get_quorum_size()
     }
 
     pub fn forget_recorded_epochs(&mut self, epoch_number: u64) {
@@ -80,10 +97,13 @@ impl Node {
             return None;
         }
         let (mut records, mut ranges) = (Vec::new(), Vec::new());
-        for range in self.ranges.iter().filter(|range| !range.is_idle && range.may_record_epochs())
-        {
-            records.extend_from_slice(&range.data.durable.unrecorded);
-            ranges.push((range.data.id, range.data.epoch_number));
+        // A candidate that is passed over is not idle, so its next visit offers it again.
+        for _ in 0..MAX_CANDIDATE_COUNT {
+            let Some(id) = self.recorder.candidates.pop_first() else { break };
+            if let Some(range) = self.ranges.find(id).filter(|range| range.may_record_epochs()) {
+                records.extend_from_slice(&range.data.durable.unrecorded);
+                ranges.push((id, range.data.epoch_number));
+            }
             if records.len() >= MAX_RECORD_COUNT {
                 break;
             }

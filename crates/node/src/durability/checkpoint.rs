@@ -75,7 +75,7 @@ impl Node {
         };
         let replicas = self.ranges.iter().map(|range| range.data.dirty_since);
         let removed = self.ranges.removed.values().map(|removed| removed.dirty_since);
-        let images = self.catch_ups.values().map(|catch_up| catch_up.find_image_position());
+        let images = [self.catch_ups.find_oldest_image_position()];
         if replicas.chain(removed).chain(images).flatten().any(|position| position < target) {
             return;
         }
@@ -99,9 +99,7 @@ impl Node {
         let is_needed =
             |dirty_since: Option<u64>| dirty_since.is_some_and(|position| position < target);
         // A file written in the middle of an image would make replay skip the image's first parts.
-        let is_installing = |id| {
-            self.catch_ups.get(&id).is_some_and(|catch_up| catch_up.find_image_position().is_some())
-        };
+        let is_installing = |id| self.catch_ups.is_installing(id);
         let needed = self.ranges.collect_ids(|range| is_needed(range.data.dirty_since));
         let job = if let Some(range) =
             needed.iter().find(|&&id| !is_installing(id)).and_then(|&id| self.ranges.find_mut(id))

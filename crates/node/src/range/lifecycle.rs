@@ -35,6 +35,7 @@ impl RangeTable {
         let summary = closing.summarize(log.get_epoch());
         let mut activity = Some(data.activity).filter(|_| closing.successors[0].range == id);
         if activity.is_none() {
+            self.remove_keys(id, &data.interval);
             self.insert_removed(
                 id,
                 RemovedRange { epoch_number: data.epoch_number, dirty_since: data.dirty_since },

@@ -7,11 +7,14 @@ mod host;
 mod image;
 mod lifecycle;
 mod membership;
+mod peer_events;
 mod planned_changes;
 mod state_machine;
 mod successors;
 mod supervisor;
 mod table;
+mod totals;
+mod visits;
 
 use std::collections::BTreeMap;
 
@@ -28,7 +31,9 @@ pub(crate) use self::host::RangeHost;
 pub(crate) use self::image::*;
 pub(crate) use self::state_machine::*;
 pub(crate) use self::supervisor::Supervision;
-pub(crate) use self::table::{RangeTable, RemovedRange};
+use self::table::TableMarks;
+pub(crate) use self::table::{RangeTable, RemovedRange, Visit};
+pub(crate) use self::totals::RangeTotals;
 use crate::StateDigest;
 use crate::durability::LogRecord;
 use crate::network::{GRANT_DURATION_US, PeerMessage};
@@ -83,10 +88,7 @@ pub(crate) struct RangeData {
 pub(crate) struct Range {
     pub replica: Replica,
     pub data: RangeData,
-    /// Whether the range is in the table's list of ranges to poll.
-    is_scheduled: bool,
-    /// Whether ticks may pass over the range.
-    pub is_idle: bool,
+    marks: TableMarks,
     pub has_new_reads: bool,
     /// The floor below which request records have been removed.
     expired_before_s: u32,
@@ -140,8 +142,7 @@ impl Range {
         Self {
             replica,
             data,
-            is_scheduled: false,
-            is_idle: false,
+            marks: TableMarks::default(),
             has_new_reads: false,
             expired_before_s: 0,
         }

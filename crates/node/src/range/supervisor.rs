@@ -4,6 +4,7 @@
 //! in the order of their rank, and none acts unless a majority that all reach each other would answer: the pre-vote.
 
 use epochkv_consensus::{Cause, MemberIndex, MemberSet, NodeId};
+use epochkv_control::Change;
 
 use super::Range;
 use super::membership::OPENING_GRACE_US;
@@ -48,12 +49,30 @@ pub(crate) struct Supervision {
     pub proposer: Option<MemberIndex>,
     queried_at_us: u64,
     triggered_at_us: Option<u64>,
+    /// When this replica last started a switch.
+    sealed_at_us: u64,
+    /// The queries since [`Supervision::take_query_count`].
+    query_count: usize,
     attempt_count: u32,
 }
 
 impl Supervision {
     pub fn new(now_us: u64) -> Self {
         Self { opened_at_us: now_us, ..Self::default() }
+    }
+
+    /// Returns the count of members that were queried since the last call.
+    pub fn take_query_count(&mut self) -> usize {
+        std::mem::take(&mut self.query_count)
+    }
+
+    /// Returns the count of successors of the switch that this replica has started at `now_us`, if any.
+    pub fn find_started_successor_count(&self, now_us: u64) -> Option<usize> {
+        let intent = self.intent.as_ref().filter(|_| self.sealed_at_us == now_us)?;
+        Some(match intent.planned.as_ref().map(|planned| &planned.change) {
+            Some(Change::Split { keys, .. }) => keys.len() + 1,
+            _ => 1,
+        })
     }
 }
 
@@ -64,8 +83,11 @@ struct RecoveryTrigger {
 }
 
 impl Range {
-    /// Runs at each tick. Returns whether the range needs no further tick until its next input.
-    pub fn supervise_epoch(&mut self, shared: &mut Shared) -> bool {
+    /// Runs at each visit. Returns whether the range needs no further visit until its next input.
+    ///
+    /// The delay of a recovery counts from `due_at_us`, so a request does not wait for it again on a node whose round of
+    /// visits has not reached this range since the failure.
+    pub fn supervise_epoch(&mut self, due_at_us: u64, shared: &mut Shared) -> bool {
         let Some(own_index) = self.replica.get_own_index() else { return false };
         let epoch = self.replica.get_log().get_epoch();
         let selected = self.data.select_members(epoch, MemberSet::default(), shared);
@@ -85,6 +107,8 @@ impl Range {
 
         if let Some(trigger) = trigger.filter(|_| can_close) {
             let rank = self.get_rank(own_index, selected, shared);
+            let supervision = &mut self.data.supervision;
+            supervision.triggered_at_us.get_or_insert(due_at_us.max(supervision.opened_at_us));
             self.start_recovery_if_due(trigger, rank, shared);
             return false;
         }
@@ -101,7 +125,9 @@ impl Range {
     /// Seals the epoch once `trigger` has lasted for its own delay and that of `rank`, which double after a failed attempt.
     fn start_recovery_if_due(&mut self, trigger: RecoveryTrigger, rank: u64, shared: &mut Shared) {
         let supervision = &mut self.data.supervision;
-        let since_us = (*supervision.triggered_at_us.get_or_insert(shared.now_us))
+        let since_us = supervision
+            .triggered_at_us
+            .unwrap_or(shared.now_us)
             .max(supervision.last_switch_message_us);
         let min_delay_us = if supervision.is_superseded { SUPERSEDED_DELAY_US } else { 0 };
         let delay_us = (trigger.delay_us.max(min_delay_us) + RANK_DELAY_US * rank)
@@ -121,19 +147,36 @@ impl Range {
     /// Compares epochs with the members outside `selected`. What they sent before this replica opened may have been
     /// dropped, and they do not repeat it.
     fn query_holders(&mut self, selected: MemberSet, shared: &mut Shared) {
-        let supervision = &mut self.data.supervision;
-        if shared.now_us
-            < supervision.queried_at_us.max(supervision.opened_at_us) + QUERY_INTERVAL_US
-        {
+        if !self.restart_query_timer(shared.now_us) {
             return;
         }
-        supervision.queried_at_us = shared.now_us;
+        let mut query_count = 0;
         for node in self.iter_other_nodes(self.get_epoch().get_all_members().subtract(selected)) {
             if !shared.network.is_suspected(node) && !shared.is_lost(node) {
                 shared.network.send_message(node, &self.describe_holding());
                 shared.network.send_message(node, &PeerMessage::QueryHolding(self.data.id));
+                query_count += 1;
             }
         }
+        self.data.supervision.query_count += query_count;
+    }
+
+    /// Makes a replica that is no member, such as one that was moved away, tell the members that it holds their state.
+    pub fn remind_members_if_due(&mut self, shared: &mut Shared) {
+        if self.replica.get_own_index().is_none() && self.restart_query_timer(shared.now_us) {
+            self.broadcast_message(&self.describe_holding(), shared);
+        }
+    }
+
+    /// Returns whether [`QUERY_INTERVAL_US`] has passed, and then starts it again.
+    fn restart_query_timer(&mut self, now_us: u64) -> bool {
+        let supervision = &mut self.data.supervision;
+        let is_due =
+            now_us >= supervision.queried_at_us.max(supervision.opened_at_us) + QUERY_INTERVAL_US;
+        if is_due {
+            supervision.queried_at_us = now_us;
+        }
+        is_due
     }
 
     pub(super) fn start_switch(&mut self, intent: Intent, shared: &mut Shared) {
@@ -146,6 +189,7 @@ impl Range {
         let supervision = &mut self.data.supervision;
         supervision.attempt_count += u32::from(supervision.last_switch_message_us > 0);
         (supervision.intent, supervision.last_switch_message_us) = (Some(intent), shared.now_us);
+        supervision.sealed_at_us = shared.now_us;
         self.run(shared, |replica, host| replica.start_switch(host.shared.boot, host));
     }
 

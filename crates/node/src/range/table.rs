@@ -1,12 +1,17 @@
 //! The replicas of a node, by ID and by key.
+//!
+//! Every change to a replica goes through the table, which keeps the indexes and sums that make the cost of a flush or a
+//! tick independent of the count of idle replicas.
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{Epoch, NodeId, RangeId};
+use epochkv_consensus::{Epoch, KeyInterval, NodeId, RangeId};
 use epochkv_control::IntervalMap;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Range;
+use super::peer_events::PeerEvents;
+use super::visits::{VisitMarks, VisitSchedule};
+use super::{Range, RangeTotals};
 
 /// What remains of a replica that was split or moved away.
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +23,29 @@ pub(crate) struct RemovedRange {
     pub dirty_since: Option<u64>,
 }
 
+/// What the table stores in each replica.
+#[derive(Debug, Default)]
+pub(super) struct TableMarks {
+    is_scheduled: bool,
+    /// Whether `counted` may be outdated.
+    is_changed: bool,
+    has_routed_requests: bool,
+    reset_sequence: u64,
+    return_sequence: u64,
+    visits: VisitMarks,
+    /// The replica's terms in the table's totals.
+    counted: RangeTotals,
+}
+
+/// A replica whose turn for supervision has come.
+pub(crate) struct Visit<'a> {
+    pub range: &'a mut Range,
+    /// When the visit would have taken place on a node with few replicas.
+    pub due_at_us: u64,
+    /// The members that have become reachable, or whose link was reset, since the last visit.
+    pub returned_nodes: Vec<NodeId>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct RangeTable {
     ranges: FxHashMap<RangeId, Box<Range>>,
@@ -26,24 +54,78 @@ pub(crate) struct RangeTable {
     pub removed: BTreeMap<RangeId, RemovedRange>,
     /// The ranges to poll in the next flush.
     scheduled: Vec<RangeId>,
-    /// Whether the set of peers may have changed.
-    pub has_new_members: bool,
+    visits: VisitSchedule,
+    /// The ranges that were handed out for a change since [`Self::refresh_totals`].
+    changed: Vec<RangeId>,
+    totals: RangeTotals,
+    link_resets: PeerEvents,
+    peer_returns: PeerEvents,
+    /// For each node, the count of replicas whose epoch has it as a member.
+    member_counts: FxHashMap<NodeId, usize>,
+    has_new_members: bool,
+}
+
+impl Range {
+    /// Returns whether a request may be waiting at this replica.
+    pub fn has_routed_requests(&self) -> bool {
+        self.marks.has_routed_requests
+    }
+
+    /// Must precede every change. A replica that was polled before it had handled a link's reset would combine the
+    /// peer's new echoes and promises with a lane that has a gap.
+    fn prepare_mutation(&mut self, link_resets: &PeerEvents, changed: &mut Vec<RangeId>) {
+        if !std::mem::replace(&mut self.marks.is_changed, true) {
+            changed.push(self.data.id);
+        }
+        if self.marks.reset_sequence != link_resets.get_sequence() {
+            for node in link_resets.take_since(&mut self.marks.reset_sequence) {
+                self.disconnect_node(node);
+            }
+        }
+    }
+
+    fn disconnect_node(&mut self, node: NodeId) {
+        self.data.supervision.ready_learners.retain(|&learner| learner != node);
+        self.data.activity.streams.retain(|stream| stream.node != node);
+        if let Some(member) = self.data.find_member(node) {
+            self.replica.disconnect_member(member);
+            self.data.supervision.holders.remove(member);
+        }
+    }
 }
 
 impl RangeTable {
+    /// Returns a replica. Its connected members and holders may still include a node whose link has been reset.
     pub fn find(&self, id: RangeId) -> Option<&Range> {
         self.ranges.get(&id).map(Box::as_ref)
     }
 
     pub fn find_mut(&mut self, id: RangeId) -> Option<&mut Range> {
-        self.ranges.get_mut(&id).map(Box::as_mut)
+        let range = self.ranges.get_mut(&id)?;
+        range.prepare_mutation(&self.link_resets, &mut self.changed);
+        Some(range)
     }
 
-    /// Returns the range for an input, and schedules its poll.
+    /// Returns the range for an input, and schedules its poll and a visit.
     pub fn schedule(&mut self, id: RangeId) -> Option<&mut Range> {
+        self.schedule_input(id, false)
+    }
+
+    /// Like [`Self::schedule`], for a request that may wait at the replica. The visit is urgent.
+    pub fn schedule_request(&mut self, id: RangeId) -> Option<&mut Range> {
+        self.schedule_input(id, true)
+    }
+
+    fn schedule_input(&mut self, id: RangeId, is_request: bool) -> Option<&mut Range> {
         let range = self.ranges.get_mut(&id)?;
-        range.is_idle = false;
-        if !std::mem::replace(&mut range.is_scheduled, true) {
+        range.prepare_mutation(&self.link_resets, &mut self.changed);
+        let marks = &mut range.marks;
+        self.visits.request_visit(id, &mut marks.visits);
+        if is_request {
+            marks.has_routed_requests = true;
+            self.visits.request_urgent_visit(id, &mut marks.visits);
+        }
+        if !std::mem::replace(&mut marks.is_scheduled, true) {
             self.scheduled.push(id);
         }
         Some(range)
@@ -53,12 +135,13 @@ impl RangeTable {
     pub fn take_scheduled(&mut self, is_selected: impl Fn(&Range) -> bool) -> Vec<RangeId> {
         let mut selected = Vec::new();
         self.scheduled.retain(|id| {
-            let Some(range) = self.ranges.get_mut(id).filter(|range| range.is_scheduled) else {
+            let Some(range) = self.ranges.get_mut(id).filter(|range| range.marks.is_scheduled)
+            else {
                 return false;
             };
-            range.is_scheduled = !is_selected(range);
-            selected.extend((!range.is_scheduled).then_some(*id));
-            range.is_scheduled
+            range.marks.is_scheduled = !is_selected(range);
+            selected.extend((!range.marks.is_scheduled).then_some(*id));
+            range.marks.is_scheduled
         });
         selected
     }
@@ -67,24 +150,116 @@ impl RangeTable {
     pub fn visit_scheduled(&mut self, mut visit: impl FnMut(&mut Range)) {
         for id in &self.scheduled {
             if let Some(range) = self.ranges.get_mut(id) {
+                range.prepare_mutation(&self.link_resets, &mut self.changed);
                 visit(range);
             }
         }
+    }
+
+    /// Includes range `id` in the next round of visits.
+    pub fn request_visit(&mut self, id: RangeId) {
+        if let Some(range) = self.ranges.get_mut(&id) {
+            self.visits.request_visit(id, &mut range.marks.visits);
+        }
+    }
+
+    /// Makes the next tick visit range `id`.
+    pub fn request_urgent_visit(&mut self, id: RangeId) {
+        if let Some(range) = self.ranges.get_mut(&id) {
+            self.visits.request_urgent_visit(id, &mut range.marks.visits);
+        }
+    }
+
+    /// Makes the next tick start a round of all ranges.
+    pub fn request_full_round(&mut self) {
+        self.visits.request_full_round();
+    }
+
+    /// Runs at each tick: starts a round of visits if one is due, and returns the urgent ranges.
+    pub fn advance_visits(&mut self, now_us: u64) -> Vec<RangeId> {
+        self.request_urgent_visit(RangeId::CONFIGURATION);
+        self.visits.handle_tick(self.ranges.keys().copied(), now_us)
+    }
+
+    pub fn is_round_finished(&self) -> bool {
+        self.visits.is_round_finished()
+    }
+
+    /// Removes the next range from the round.
+    pub fn draw_from_round(&mut self, own_id: NodeId) -> Option<RangeId> {
+        self.visits.draw_from_round(own_id)
+    }
+
+    /// Starts the visit of range `id` and schedules its poll, unless it is gone or has just been visited.
+    pub fn begin_visit(&mut self, id: RangeId, is_urgent: bool, now_us: u64) -> Option<Visit<'_>> {
+        let range = self.ranges.get_mut(&id)?;
+        let due_at_us = self.visits.begin_visit(&mut range.marks.visits, is_urgent, now_us)?;
+        range.prepare_mutation(&self.link_resets, &mut self.changed);
+        if !std::mem::replace(&mut range.marks.is_scheduled, true) {
+            self.scheduled.push(id);
+        }
+        let returned = self.peer_returns.take_since(&mut range.marks.return_sequence);
+        let returned_nodes = returned.filter(|node| range.data.nodes.contains(node)).collect();
+        Some(Visit { range, due_at_us, returned_nodes })
+    }
+
+    /// Disconnects `node` from every replica, and ends the streams to it.
+    pub fn record_link_reset(&mut self, node: NodeId) {
+        self.link_resets.record_event(node);
+    }
+
+    /// Puts `node` in [`Visit::returned_nodes`] for each range that has it as a member.
+    pub fn record_peer_return(&mut self, node: NodeId) {
+        self.peer_returns.record_event(node);
+    }
+
+    /// Returns the sums over all replicas.
+    pub fn get_totals(&self) -> RangeTotals {
+        let mut totals = self.totals;
+        let changed: FxHashSet<_> = self.changed.iter().collect();
+        for range in changed.into_iter().filter_map(|id| self.ranges.get(id)) {
+            totals.replace_terms(&range.marks.counted, &RangeTotals::from_range(range));
+        }
+        totals
+    }
+
+    /// Runs at each flush: counts the changed ranges again, and makes those with new requests on any member urgent.
+    pub fn refresh_totals(&mut self) {
+        for id in self.changed.drain(..) {
+            let Some(range) = self.ranges.get_mut(&id) else { continue };
+            let (terms, marks) = (RangeTotals::from_range(range), &mut range.marks);
+            self.totals.replace_terms(&marks.counted, &terms);
+            (marks.counted, marks.is_changed) = (terms, false);
+            if range.data.activity.last_request_us > marks.visits.get_visit_time_us() {
+                self.visits.request_urgent_visit(id, &mut marks.visits);
+            }
+        }
+    }
+
+    /// Returns the members of all ranges, if they may have changed since the last call.
+    pub fn take_changed_members(&mut self) -> Option<impl Iterator<Item = NodeId>> {
+        self.member_counts.retain(|_, count| *count > 0);
+        std::mem::take(&mut self.has_new_members).then(|| self.member_counts.keys().copied())
     }
 
     pub fn find_id_by_key(&self, key: &[u8]) -> Option<RangeId> {
         self.by_key.find(key).copied()
     }
 
+    /// Iterates over all replicas, which is too slow for a message, a flush or a tick.
     pub fn iter(&self) -> impl Iterator<Item = &Range> {
         self.ranges.values().map(Box::as_ref)
     }
 
+    /// See [`Self::iter`].
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Range> {
-        self.ranges.values_mut().map(Box::as_mut)
+        self.ranges.values_mut().map(|range| {
+            range.prepare_mutation(&self.link_resets, &mut self.changed);
+            range.as_mut()
+        })
     }
 
-    /// Returns the ranges that satisfy `is_selected`.
+    /// Returns the ranges that satisfy `is_selected`. See [`Self::iter`].
     pub fn collect_ids(&self, is_selected: impl Fn(&Range) -> bool) -> Vec<RangeId> {
         self.iter().filter(|range| is_selected(range)).map(|range| range.data.id).collect()
     }
@@ -98,26 +273,50 @@ impl RangeTable {
     }
 
     /// Adds or replaces a replica, and schedules its poll.
-    pub fn insert(&mut self, range: Range) {
+    pub fn insert(&mut self, mut range: Range) {
         let id = range.data.id;
+        self.take(id);
         if id != RangeId::CONFIGURATION {
             self.by_key.insert(&range.data.interval, range.data.epoch_number, id);
         }
+        for &node in &range.data.nodes {
+            *self.member_counts.entry(node).or_default() += 1;
+        }
+        range.marks = TableMarks {
+            reset_sequence: self.link_resets.get_sequence(),
+            return_sequence: self.peer_returns.get_sequence(),
+            ..TableMarks::default()
+        };
         self.removed.remove(&id);
         self.ranges.insert(id, Box::new(range));
         self.has_new_members = true;
         self.schedule(id);
     }
 
-    /// Takes a replica out, for the caller to insert its successor or a [`RemovedRange`].
+    /// Takes a replica out, for the caller to insert its successor, or to call [`Self::remove_keys`] and
+    /// [`Self::insert_removed`].
     pub fn take(&mut self, id: RangeId) -> Option<Range> {
-        self.ranges.remove(&id).map(|range| *range)
+        let mut range = self.ranges.remove(&id)?;
+        range.prepare_mutation(&self.link_resets, &mut self.changed);
+        self.totals.replace_terms(&range.marks.counted, &RangeTotals::default());
+        for node in &range.data.nodes {
+            *self.member_counts.get_mut(node).expect("the insertion counted each member") -= 1;
+        }
+        self.has_new_members = true;
+        Some(*range)
+    }
+
+    /// Stops routing keys to range `id`, whose interval was `interval`.
+    pub fn remove_keys(&mut self, id: RangeId, interval: &KeyInterval) {
+        if id != RangeId::CONFIGURATION {
+            self.by_key.remove_value(interval, &id);
+        }
     }
 
     pub fn insert_removed(&mut self, id: RangeId, removed: RemovedRange) {
-        self.ranges.remove(&id);
-        self.by_key.retain(|&range| range != id);
+        if let Some(range) = self.take(id) {
+            self.remove_keys(id, &range.data.interval);
+        }
         self.removed.insert(id, removed);
-        self.has_new_members = true;
     }
 }

@@ -99,6 +99,16 @@ impl Requests {
         self.pending.find(ticket).map(|pending| &pending.request)
     }
 
+    /// Iterates over the local replicas at which the requests that arrived before `arrived_before_us` wait.
+    pub fn iter_waiting_ranges(&self, arrived_before_us: u64) -> impl Iterator<Item = RangeId> {
+        let requests = self.pending.iter().map(|(_, pending)| pending);
+        let old = requests.take_while(move |pending| pending.arrived_at_us < arrived_before_us);
+        old.filter_map(|pending| match pending.location {
+            Location::Local(id) => Some(id),
+            Location::Queued | Location::Forwarded(_) => None,
+        })
+    }
+
     pub fn prefetch_request(&self, ticket: u64) {
         self.pending.prefetch_slot(ticket);
     }

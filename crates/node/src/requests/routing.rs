@@ -4,6 +4,7 @@
 //! stale route costs a redirect and never a wrong answer, because only the voter of the key's current epoch can answer.
 
 use epochkv_consensus::{NodeId, ProtocolKind, RangeId, Release};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::{Caller, Location, PendingRequest};
@@ -88,7 +89,8 @@ impl Node {
     fn route_request(&mut self, ticket: u64, mut pending: PendingRequest) {
         let now_us = self.shared.now_us;
         pending.moved_at_us = now_us;
-        let range = self.find_local_range(&pending.request).and_then(|id| self.ranges.schedule(id));
+        let range =
+            self.find_local_range(&pending.request).and_then(|id| self.ranges.schedule_request(id));
         if self.shared.must_shed_request(&pending, range.as_deref()) {
             return self.refuse_request(pending, Refusal::Overloaded);
         }
@@ -211,7 +213,7 @@ impl Node {
     }
 
     /// Starts again the requests that waited at replicas whose epochs have ended.
-    pub(crate) fn restart_requests(&mut self, ended_ranges: &[RangeId]) {
+    pub(crate) fn restart_requests(&mut self, ended_ranges: &FxHashSet<RangeId>) {
         if ended_ranges.contains(&RangeId::CONFIGURATION) {
             self.shared.requests.configuration_batch.clear();
             self.shared.requests.configuration_entries.clear();

@@ -1,20 +1,23 @@
 //! The sending side of catch-up.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use epochkv_consensus::{NodeId, RangeId};
+use rustc_hash::FxHashMap;
 
+use crate::Channel;
 use crate::encoding::encode_into;
 use crate::network::{HeldState, IMAGE_WINDOW_BYTES, PeerMessage, StreamItem};
-use crate::range::{ImageParts, Range, RangeData, Recipient};
+use crate::range::{ImageParts, Range, RangeData, RangeTable, Recipient};
 use crate::shared::Shared;
 use crate::version::VersionedContent;
-use crate::{Channel, Node};
 
 /// The most image bytes per flush, which bounds the delay that a transfer adds to votes.
 const MAX_BURST_BYTES: i64 = 256 << 10;
-/// The least that a part is charged, because finding nothing to send also takes time.
-const MIN_PART_COST_BYTES: i64 = 8 << 10;
+/// The least that a part is charged, because the follower must log and install even an empty range.
+const MIN_PART_COST_BYTES: i64 = 2 << 10;
+/// The same for a part of a delta, because finding nothing to send also takes time.
+const MIN_DELTA_PART_COST_BYTES: i64 = 8 << 10;
 /// The time between flushes that only continue an image.
 const PUMP_INTERVAL_US: u64 = 4_000;
 
@@ -31,28 +34,52 @@ pub(crate) struct OutgoingStream {
     image_bytes: usize,
 }
 
-/// A request for a stream whose image is not completely sent.
+/// A follower's request for a stream.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct FollowRequest {
+    pub node: NodeId,
+    pub range: RangeId,
+    pub stream: u64,
+    /// The earliest epoch that the follower accepts.
+    pub epoch_number: u64,
+    pub held: Option<HeldState>,
+}
+
+/// A request whose image is not completely sent.
 struct QueuedImage {
-    node: NodeId,
-    range: RangeId,
-    stream: u64,
-    held: Option<HeldState>,
+    request: FollowRequest,
     /// Taken when its turn comes, so that no records accumulate before.
     parts: Option<ImageParts>,
+    min_part_cost_bytes: i64,
+}
+
+/// The queued images of one follower, at most one per range.
+#[derive(Default)]
+struct ImageQueue {
+    /// By the request's sequence number.
+    images: BTreeMap<u64, QueuedImage>,
+    sequence_numbers: FxHashMap<RangeId, u64>,
+}
+
+impl ImageQueue {
+    /// Removes the image of `range` if `is_selected` accepts its stream's ID.
+    fn remove_image(&mut self, range: RangeId, is_selected: impl Fn(u64) -> bool) {
+        if let Some(&number) = self.sequence_numbers.get(&range)
+            && is_selected(self.images[&number].request.stream)
+        {
+            self.images.remove(&number);
+            self.sequence_numbers.remove(&range);
+        }
+    }
 }
 
 /// Sends one image at a time to each follower, under a rate limit for the whole node.
 #[derive(Default)]
 pub(crate) struct Donor {
-    queue: VecDeque<QueuedImage>,
+    queues: BTreeMap<NodeId, ImageQueue>,
+    request_count: u64,
     budget_bytes: i64,
     refilled_at_us: u64,
-}
-
-impl Donor {
-    pub fn get_next_deadline_us(&self) -> u64 {
-        if self.queue.is_empty() { u64::MAX } else { self.refilled_at_us + PUMP_INTERVAL_US }
-    }
 }
 
 /// Sends `item` and returns its size.
@@ -119,113 +146,136 @@ impl Range {
     }
 }
 
-impl Node {
-    pub(crate) fn handle_follow(
+impl Donor {
+    pub fn get_next_deadline_us(&self) -> u64 {
+        if self.queues.is_empty() { u64::MAX } else { self.refilled_at_us + PUMP_INTERVAL_US }
+    }
+
+    /// Queues or refuses `request`, which replaces the follower's earlier stream of the range. `is_catching_up` if this
+    /// node's own replica depends on a donor.
+    pub fn handle_follow(
+        &mut self,
+        request: FollowRequest,
+        is_catching_up: bool,
+        ranges: &mut RangeTable,
+        shared: &mut Shared,
+    ) {
+        let FollowRequest { node, range, stream, epoch_number, held } = request;
+        self.remove_stream(node, range, |_| true, ranges);
+        if let Some(local) =
+            ranges.find(range).filter(|local| local.data.epoch_number >= epoch_number)
+        {
+            // An image ends the streams of its receiver, so followers that copy each other would never stop.
+            if !is_catching_up || !held.is_some_and(|held| local.is_covered_by(held)) {
+                self.request_count += 1;
+                let queue = self.queues.entry(node).or_default();
+                let image =
+                    QueuedImage { request, parts: None, min_part_cost_bytes: MIN_PART_COST_BYTES };
+                queue.images.insert(self.request_count, image);
+                queue.sequence_numbers.insert(range, self.request_count);
+                return;
+            }
+            shared.count_event("transfer_unnecessary");
+            send_item(node, range, stream, StreamItem::CaughtUp, shared);
+        }
+        send_item(node, range, stream, StreamItem::End, shared);
+    }
+
+    /// Stops the stream of `range` to `node` if `is_selected` accepts its ID, without telling the follower.
+    pub fn remove_stream(
         &mut self,
         node: NodeId,
         range: RangeId,
-        stream: u64,
-        epoch_number: u64,
-        held: Option<HeldState>,
+        is_selected: impl Fn(u64) -> bool,
+        ranges: &mut RangeTable,
     ) {
-        self.remove_streams(|other_node, other_range, _| {
-            (other_node, other_range) == (node, range)
-        });
-        if let Some(local) =
-            self.ranges.find(range).filter(|local| local.data.epoch_number >= epoch_number)
-        {
-            // An image ends the streams of its receiver, so followers that copy each other would never stop.
-            if !self.catch_ups.contains_key(&range)
-                || !held.is_some_and(|held| local.is_covered_by(held))
-            {
-                return self.donor.queue.push_back(QueuedImage {
-                    node,
-                    range,
-                    stream,
-                    held,
-                    parts: None,
-                });
-            }
-            self.shared.count_event("transfer_unnecessary");
-            send_item(node, range, stream, StreamItem::CaughtUp, &mut self.shared);
+        if let Some(queue) = self.queues.get_mut(&node) {
+            queue.remove_image(range, &is_selected);
         }
-        send_item(node, range, stream, StreamItem::End, &mut self.shared);
-    }
-
-    /// Stops the streams that `is_selected` picks by follower, range and stream ID, without telling the followers.
-    pub(crate) fn remove_streams(&mut self, is_selected: impl Fn(NodeId, RangeId, u64) -> bool) {
-        self.donor.queue.retain(|image| !is_selected(image.node, image.range, image.stream));
-        for range in self.ranges.iter_mut() {
-            let id = range.data.id;
-            range.data.activity.streams.retain(|stream| !is_selected(stream.node, id, stream.id));
+        if let Some(range) = ranges.find_mut(range) {
+            let streams = &mut range.data.activity.streams;
+            streams.retain(|stream| stream.node != node || !is_selected(stream.id));
         }
     }
 
-    /// Continues the queued images, as far as the rate limit and the links permit.
-    pub(crate) fn send_images(&mut self) {
-        let (now_us, donor) = (self.shared.now_us, &mut self.donor);
+    /// Drops the queued images for `node`, whose link was reset. [`RangeTable::record_link_reset`] ends its streams.
+    pub fn record_link_reset(&mut self, node: NodeId) {
+        self.queues.remove(&node);
+    }
+
+    /// Continues the queued images, oldest first, as far as the rate limit and the links permit.
+    pub fn send_images(&mut self, ranges: &mut RangeTable, shared: &mut Shared) {
+        let now_us = shared.now_us;
         let elapsed_us =
-            (now_us - std::mem::replace(&mut donor.refilled_at_us, now_us)).min(1_000_000);
+            (now_us - std::mem::replace(&mut self.refilled_at_us, now_us)).min(1_000_000);
         let refill_bytes =
-            self.shared.config.settings.transfer_bytes_per_s.saturating_mul(elapsed_us) / 1_000_000;
-        donor.budget_bytes = (donor.budget_bytes + refill_bytes as i64).min(MAX_BURST_BYTES);
-        while self.donor.budget_bytes > 0 {
+            shared.config.settings.transfer_bytes_per_s.saturating_mul(elapsed_us) / 1_000_000;
+        self.budget_bytes = (self.budget_bytes + refill_bytes as i64).min(MAX_BURST_BYTES);
+        while self.budget_bytes > 0 {
             let has_capacity = |node| {
-                self.shared
-                    .network
-                    .find_peer(node)
+                (shared.network.find_peer(node))
                     .is_none_or(|peer| peer.get_buffered_bytes(Channel::Bulk) < IMAGE_WINDOW_BYTES)
             };
-            let Some(index) = self.donor.queue.iter().position(|image| has_capacity(image.node))
-            else {
-                break;
-            };
-            if !self.send_next_part(index) {
-                self.donor.queue.remove(index);
+            let ready = self.queues.iter_mut().filter(|(node, _)| has_capacity(**node));
+            let heads = ready.filter_map(|(_, queue)| Some((*queue.images.keys().next()?, queue)));
+            let Some((number, queue)) = heads.min_by_key(|&(number, _)| number) else { break };
+            let image = queue.images.get_mut(&number).expect("it is the first key");
+            match image.send_next_part(ranges, shared) {
+                Some(cost_bytes) => self.budget_bytes -= cost_bytes,
+                None => {
+                    let range = image.request.range;
+                    queue.remove_image(range, |_| true);
+                }
             }
         }
+        self.queues.retain(|_, queue| !queue.images.is_empty());
     }
+}
 
-    /// Sends the next part of the queued image at `index`, and returns whether more follow.
-    fn send_next_part(&mut self, index: usize) -> bool {
-        let (shared, image) = (&mut self.shared, &mut self.donor.queue[index]);
-        let (node, id, stream_id) = (image.node, image.range, image.stream);
-        let mut range = self.ranges.find_mut(id);
-        if let Some(range) = range.as_mut().filter(|_| image.parts.is_none()) {
-            let since_s = image.held.and_then(|held| range.find_delta_start_s(held));
-            shared.count_event(if since_s.is_some() { "transfer_delta" } else { "transfer_full" });
-            image.parts = Some(range.export_image(Recipient::Follower { since_s }));
-            range.data.activity.streams.push(OutgoingStream {
-                node,
-                id: stream_id,
-                backlog: Some(Vec::new()),
-                backlog_bytes: 0,
-                image_bytes: 0,
-            });
+impl QueuedImage {
+    /// Sends the next part and returns its cost in bytes, or ends the image and returns `None`.
+    fn send_next_part(&mut self, ranges: &mut RangeTable, shared: &mut Shared) -> Option<i64> {
+        let FollowRequest { node, range: id, stream: stream_id, .. } = self.request;
+        let mut range = ranges.find_mut(id);
+        if let Some(range) = range.as_mut().filter(|_| self.parts.is_none()) {
+            self.start_export(range, shared);
         }
-        let stream = range.and_then(|range| {
-            range
-                .data
-                .activity
-                .streams
-                .iter_mut()
-                .find(|stream| (stream.node, stream.id) == (node, stream_id))
-        });
-        let (Some(stream), Some(parts)) = (stream, &mut image.parts) else {
+        let mut streams = range.into_iter().flat_map(|range| &mut range.data.activity.streams);
+        let stream = streams.find(|stream| (stream.node, stream.id) == (node, stream_id));
+        let (Some(stream), Some(parts)) = (stream, &mut self.parts) else {
             send_item(node, id, stream_id, StreamItem::End, shared);
-            return false;
+            return None;
         };
         if let Some(part) = parts.next() {
             let part_bytes = send_item(node, id, stream_id, StreamItem::Image(part), shared);
             stream.image_bytes += part_bytes;
-            self.donor.budget_bytes -= (part_bytes as i64).max(MIN_PART_COST_BYTES);
-            return true;
+            return Some((part_bytes as i64).max(self.min_part_cost_bytes));
         }
         send_item(node, id, stream_id, StreamItem::ImageEnd, shared);
         for message in stream.backlog.take().into_iter().flatten() {
             shared.network.get_body(node, Channel::Bulk).extend_from_slice(&message);
         }
         send_item(node, id, stream_id, StreamItem::CaughtUp, shared);
-        false
+        None
+    }
+
+    /// Clones the state of `range`, and starts to collect its later records.
+    fn start_export(&mut self, range: &mut Range, shared: &mut Shared) {
+        let since_s = self.request.held.and_then(|held| range.find_delta_start_s(held));
+        shared.count_event(if since_s.is_some() { "transfer_delta" } else { "transfer_full" });
+        if since_s.is_some() {
+            // The pages that a part reads are no more than the range has.
+            let data_bytes = range.data.durable.state.get_stats().data_bytes as i64;
+            self.min_part_cost_bytes =
+                data_bytes.clamp(MIN_PART_COST_BYTES, MIN_DELTA_PART_COST_BYTES);
+        }
+        self.parts = Some(range.export_image(Recipient::Follower { since_s }));
+        range.data.activity.streams.push(OutgoingStream {
+            node: self.request.node,
+            id: self.request.stream,
+            backlog: Some(Vec::new()),
+            backlog_bytes: 0,
+            image_bytes: 0,
+        });
     }
 }

@@ -3,9 +3,15 @@
 //! The follower asks a donor for a stream. The donor sends an image of its replica, or only the keys that changed, and
 //! then every record that it logs. The follower logs all of it, so it holds what the donor holds and can help to close
 //! the epoch, but it votes only from the first epoch that names it.
+//!
+//! [`CatchUps`] is the receiving side for all ranges of a node, and [`Donor`] the sending side. The work of each message,
+//! flush and tick is bounded, whatever the count of ranges that are behind.
 
+mod catch_up;
 mod donor;
 mod follower;
+mod incoming_stream;
 
-pub(crate) use donor::{Donor, OutgoingStream};
-pub(crate) use follower::CatchUp;
+pub(crate) use donor::{Donor, FollowRequest, OutgoingStream};
+pub(crate) use follower::CatchUps;
+pub(crate) use incoming_stream::StreamEvent;

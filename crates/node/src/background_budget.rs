@@ -1,0 +1,107 @@
+//! Limits the work on ranges that no request waits for, so that recovery takes only the capacity that requests leave.
+//!
+//! See `journal/many-ranges.md`.
+
+use epochkv_consensus::RangeId;
+
+use crate::range::RangeTable;
+
+/// The cost of visiting a replica, which is the unit of the other costs.
+pub(crate) const VISIT_COST: i64 = 1;
+/// The cost of comparing epochs with one member.
+pub(crate) const QUERY_COST: i64 = 2;
+/// The cost of a switch, for each of its successors.
+const SUCCESSOR_COST: i64 = 16;
+
+/// The shortest time between two slices of work.
+const SLICE_INTERVAL_US: u64 = 10_000;
+const COST_PER_SLICE: i64 = 512;
+const MAX_BURST_COST: i64 = 2 * COST_PER_SLICE;
+/// Between these processing delays, of this node or a peer, the rate falls in inverse proportion.
+const MIN_DELAY_MS: u16 = 10;
+const MAX_DELAY_MS: u16 = 160;
+/// The most unfinished switches that the slices may have started.
+const MAX_SWITCH_COUNT: usize = 512;
+/// After this time an unfinished switch no longer counts, since it may lack a majority.
+const SWITCH_TIMEOUT_US: u64 = 3_000_000;
+
+#[derive(Debug)]
+struct StartedSwitch {
+    range: RangeId,
+    epoch_number: u64,
+    started_at_us: u64,
+}
+
+/// A token bucket of costs, and a window of switches.
+#[derive(Debug, Default)]
+pub(crate) struct BackgroundBudget {
+    /// The spent part of [`MAX_BURST_COST`]. A wide split exceeds that, and the following slices wait.
+    spent_cost: i64,
+    refilled_at_us: u64,
+    switches: Vec<StartedSwitch>,
+}
+
+impl BackgroundBudget {
+    pub fn get_next_slice_us(&self) -> u64 {
+        self.refilled_at_us + SLICE_INTERVAL_US
+    }
+
+    /// Adds the budget for the time since the last slice, and forgets the switches that have ended.
+    pub fn begin_slice(&mut self, ranges: &RangeTable, processing_delay_ms: u16, now_us: u64) {
+        let elapsed_us = now_us - std::mem::replace(&mut self.refilled_at_us, now_us);
+        let delay_ms = processing_delay_ms.clamp(MIN_DELAY_MS, MAX_DELAY_MS);
+        let interval_us = SLICE_INTERVAL_US * u64::from(delay_ms) / u64::from(MIN_DELAY_MS);
+        let refill_cost = elapsed_us as i64 * COST_PER_SLICE / interval_us as i64;
+        self.spent_cost = (self.spent_cost - refill_cost).max(0);
+        self.switches.retain(|switch| {
+            let range = ranges.find(switch.range);
+            range.is_some_and(|range| range.data.epoch_number == switch.epoch_number)
+                && now_us < switch.started_at_us + SWITCH_TIMEOUT_US
+        });
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.spent_cost < MAX_BURST_COST && self.switches.len() < MAX_SWITCH_COUNT
+    }
+
+    pub fn charge_cost(&mut self, cost: i64) {
+        self.spent_cost += cost;
+    }
+
+    /// Charges a switch that this node has started, from `epoch_number` to `successor_count` epochs.
+    pub fn charge_switch(
+        &mut self,
+        range: RangeId,
+        epoch_number: u64,
+        successor_count: usize,
+        now_us: u64,
+    ) {
+        self.charge_cost(SUCCESSOR_COST * successor_count as i64);
+        self.switches.push(StartedSwitch { range, epoch_number, started_at_us: now_us });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the count of visits that the second second permits.
+    fn count_visits(processing_delay_ms: u16) -> i64 {
+        let (mut budget, ranges) = (BackgroundBudget::default(), RangeTable::default());
+        let run_slice = |index: u64| {
+            budget.begin_slice(&ranges, processing_delay_ms, index * SLICE_INTERVAL_US);
+            let mut visit_count = 0;
+            while budget.has_capacity() {
+                budget.charge_cost(VISIT_COST);
+                visit_count += 1;
+            }
+            visit_count
+        };
+        (0..200).map(run_slice).collect::<Vec<_>>()[100..].iter().sum()
+    }
+
+    #[test]
+    fn rate_falls_with_the_processing_delay_but_never_to_zero() {
+        assert_eq!([0, 40, 5_000].map(count_visits), [51_200, 12_800, 3_200]);
+    }
+}

@@ -1,0 +1,47 @@
+//! Sums over a node's replicas, which the table keeps current so that nothing has to visit them all.
+
+use super::Range;
+
+/// The sums over some replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct RangeTotals {
+    pub replica_count: u64,
+    pub voting_count: u64,
+    /// The members whose epoch does not name the running boot, and those that are cut off.
+    pub unready_count: u64,
+    /// The replicas for which [`Range::may_be_obsolete`] holds.
+    pub possibly_obsolete_count: u64,
+    pub unexecuted_count: u64,
+    pub data_bytes: u64,
+}
+
+impl RangeTotals {
+    /// Returns the terms of one replica.
+    pub(super) fn from_range(range: &Range) -> Self {
+        let data = &range.data;
+        // A planned switch does not make a replica unready.
+        let is_ready =
+            data.named_index.is_some() && !data.durable.is_copy && !data.supervision.is_cut_off;
+        Self {
+            replica_count: 1,
+            voting_count: range.replica.is_voting().into(),
+            unready_count: (range.replica.get_own_index().is_some() && !is_ready).into(),
+            possibly_obsolete_count: range.may_be_obsolete().into(),
+            unexecuted_count: range.replica.get_log().get_unexecuted_count() as u64,
+            data_bytes: data.durable.state.get_stats().data_bytes,
+        }
+    }
+
+    /// Replaces the terms `old`, which these sums include, by `new`.
+    pub(super) fn replace_terms(&mut self, old: &Self, new: &Self) {
+        let replace = |get_term: fn(&Self) -> u64| get_term(self) + get_term(new) - get_term(old);
+        *self = Self {
+            replica_count: replace(|terms| terms.replica_count),
+            voting_count: replace(|terms| terms.voting_count),
+            unready_count: replace(|terms| terms.unready_count),
+            possibly_obsolete_count: replace(|terms| terms.possibly_obsolete_count),
+            unexecuted_count: replace(|terms| terms.unexecuted_count),
+            data_bytes: replace(|terms| terms.data_bytes),
+        };
+    }
+}
