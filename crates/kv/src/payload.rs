@@ -173,8 +173,19 @@ impl<'a> CommandView<'a> {
     }
 }
 
+/// An unknown flag would change the operation on a replica of a later release, so it must not be ignored.
+fn has_known_flags(tag: u8) -> bool {
+    let known_flags = match tag & KIND_MASK {
+        PUT => RETURNS_PREVIOUS_FLAG,
+        ADD => MIN_FLAG | MAX_FLAG | IF_PRESENT_FLAG,
+        RESTORE_KEY => VALUE_FLAG,
+        _ => 0,
+    };
+    tag & !(KIND_MASK | known_flags) == 0
+}
+
 fn read_operation<'a>(reader: &mut Reader<'a>) -> Option<OperationView<'a>> {
-    let tag = reader.read_byte()?;
+    let tag = reader.read_byte().filter(|&tag| has_known_flags(tag))?;
     Some(match tag & KIND_MASK {
         PUT => OperationView::Change(Change::Put {
             condition: read_condition(reader)?,

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use epochkv_kv::{
-    BackupItem, Command, Condition, Operation, RestoredRecord, Scan, Store, WriteResult,
-    WriteStatus, encode_command, format_request_id,
+    BackupItem, Command, Condition, MAX_KEY_SIZE, MAX_REQUEST_ID_SIZE, MAX_VALUE_SIZE, Operation,
+    RestoredRecord, Scan, Store, WriteResult, WriteStatus, encode_command, format_request_id,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -17,7 +17,7 @@ fn execute(store: &mut Store, command: &Command) -> Option<WriteResult> {
     command.validate(WALL_MS).ok()?;
     let mut payload = Vec::new();
     encode_command(command, &mut payload);
-    Some(store.apply(&payload, HORIZON_S))
+    Some(store.apply(&payload, HORIZON_S).expect("a valid command decodes"))
 }
 
 fn create_put(key: impl Into<Bytes>, request_id: impl Into<Bytes>) -> Command {
@@ -58,8 +58,97 @@ fn generate_version() -> impl Strategy<Value = u64> {
     prop_oneof![any::<u64>(), 0..3_u64, u64::MAX - 2..]
 }
 
+/// Generates bytes whose size is near 0 or near `max_size`, on either side.
+fn generate_bytes(max_size: usize) -> impl Strategy<Value = Bytes> {
+    let long = (any::<u8>(), max_size - 1..max_size + 2).prop_map(|(byte, size)| vec![byte; size]);
+    prop_oneof![9 => vec(any::<u8>(), 0..6), 1 => long].prop_map(Bytes::from)
+}
+
+fn generate_request_id() -> impl Strategy<Value = Bytes> {
+    let timed =
+        "0[01][0-9a-f]{6}-[0-9a-f]{4}-7[0-9a-f]{3}-8[0-9a-f]{3}-[0-9a-f]{12}(/[0-9]{1,10})?";
+    prop_oneof![generate_bytes(MAX_REQUEST_ID_SIZE), timed.prop_map(Bytes::from)]
+}
+
+fn generate_restored_record() -> impl Strategy<Value = RestoredRecord> {
+    let generate_value = || proptest::option::of(generate_bytes(MAX_VALUE_SIZE));
+    let status = proptest::sample::select(&[WriteStatus::Applied, WriteStatus::IdMismatch]);
+    let result = (status, any::<(u64, bool, Option<i64>)>(), generate_value()).prop_map(
+        |(status, (version, was_present, counter), previous_value)| WriteResult {
+            status,
+            version,
+            was_present,
+            counter,
+            previous_value,
+        },
+    );
+    prop_oneof![
+        (generate_value(), generate_version())
+            .prop_map(|(value, version)| RestoredRecord::Key { value, version }),
+        (generate_request_id(), any::<u64>(), result).prop_map(
+            |(request_id, fingerprint, result)| RestoredRecord::Request {
+                request_id,
+                fingerprint,
+                result
+            }
+        ),
+        generate_version().prop_map(RestoredRecord::VersionFloor),
+    ]
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let generate_condition = || {
+        prop_oneof![
+            proptest::sample::select(&[Condition::Always, Condition::Absent, Condition::Present]),
+            generate_bytes(MAX_VALUE_SIZE).prop_map(Condition::ValueEquals),
+            generate_version().prop_map(Condition::VersionEquals),
+        ]
+    };
+    prop_oneof![
+        (generate_bytes(MAX_VALUE_SIZE), generate_condition(), any::<bool>()).prop_map(
+            |(value, condition, returns_previous)| Operation::Put {
+                value,
+                condition,
+                returns_previous
+            }
+        ),
+        generate_condition().prop_map(|condition| Operation::Delete { condition }),
+        any::<(i64, Option<i64>, Option<i64>, bool)>().prop_map(|(delta, min, max, if_present)| {
+            Operation::Add { delta, min, max, if_present }
+        }),
+        Just(Operation::Resolve),
+        generate_restored_record().prop_map(|record| Operation::Restore(Box::new(record))),
+    ]
+}
+
+#[test]
+fn unknown_operation_or_flag_is_an_error_and_changes_nothing() {
+    let mut payload = Vec::new();
+    encode_command(&create_put("key", "id"), &mut payload);
+    // The operation's tag precedes the condition and the value, of one byte each.
+    let tag_index = payload.len() - 3;
+    for tag in [0x0f, payload[tag_index] | 0x80] {
+        payload[tag_index] = tag;
+        let mut store = Store::new(0);
+        assert!(store.apply(&payload, HORIZON_S).is_err(), "tag {tag:#x}");
+        assert_eq!(store.iter_backup_items().count(), Store::new(0).iter_backup_items().count());
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(3_000))]
+
+    /// A replica stops at a command that it cannot decode, so no client may be able to submit one.
+    #[test]
+    fn every_valid_command_decodes(
+        key in generate_bytes(MAX_KEY_SIZE),
+        request_id in generate_request_id(),
+        operation in generate_operation(),
+    ) {
+        let command = Command { key, request_id, operation };
+        let is_valid = command.validate(WALL_MS).is_ok();
+        prop_assert_eq!(execute(&mut Store::new(0), &command).is_some(), is_valid);
+    }
 
     #[test]
     fn damaged_chunk_gives_an_error_or_a_consistent_store(

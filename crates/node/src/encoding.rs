@@ -22,6 +22,12 @@ pub(crate) fn decode_next<T: DeserializeOwned>(input: &mut &[u8]) -> postcard::R
     Ok(value)
 }
 
+/// Decodes the only value of `input`. Further bytes are an error: they would be a field of a later release.
+pub(crate) fn decode_exact<T: DeserializeOwned>(mut input: &[u8]) -> postcard::Result<T> {
+    let value = decode_next(&mut input)?;
+    if input.is_empty() { Ok(value) } else { Err(postcard::Error::DeserializeBadEncoding) }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::collection::vec;

@@ -84,7 +84,7 @@ fn apply_command(store: &mut Store, command: &Command) -> Result<Reply, Error> {
     let mut payload = Vec::new();
     encode_command(command, &mut payload);
     Ok(Reply::Write(
-        store.apply(&payload, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32),
+        store.apply(&payload, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32).unwrap(),
     ))
 }
 

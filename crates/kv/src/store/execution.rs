@@ -9,19 +9,21 @@ use crate::packed_map::Position;
 use crate::payload::{Addition, Change, CommandView, ConditionView, OperationView};
 use crate::records::{KeyRecord, RequestRecord, parse_counter};
 use crate::request_id::EncodedId;
-use crate::{WriteResult, WriteStatus};
+use crate::{DecodeError, WriteResult, WriteStatus};
 
 impl Store {
     /// Executes a payload from [`encode_command`](crate::encode_command), at most once per ID.
     ///
     /// `horizon_s` is the Unix time that the proposer assigned; it need not rise from command to
     /// command. An ID that expires before it gives `IdExpired` whether or not its record still
-    /// exists. A malformed payload changes nothing and gives `ConditionFailed` on every replica.
-    pub fn apply(&mut self, payload: &[u8], horizon_s: u32) -> WriteResult {
-        let Some(command) = CommandView::decode(payload) else {
-            let state = KeyRecord { stamp_s: 0, version: 0, value: None };
-            return describe_state(WriteStatus::ConditionFailed, state);
-        };
+    /// exists. A payload that this release cannot decode changes nothing and is an error. The caller
+    /// must then stop, because a replica of a later release may execute it.
+    pub fn apply(&mut self, payload: &[u8], horizon_s: u32) -> Result<WriteResult, DecodeError> {
+        let command = CommandView::decode(payload).ok_or(DecodeError::Malformed("command"))?;
+        Ok(self.execute_command(command, horizon_s))
+    }
+
+    fn execute_command(&mut self, command: CommandView, horizon_s: u32) -> WriteResult {
         let position = self.keys.get_map().find_position(command.key);
         match &command.operation {
             OperationView::Change(change) => {

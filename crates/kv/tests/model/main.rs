@@ -21,7 +21,7 @@ fn encode(command: &Command) -> Vec<u8> {
 }
 
 fn apply(store: &mut Store, (command, horizon_s): &(Command, u32)) -> WriteResult {
-    store.apply(&encode(command), *horizon_s)
+    store.apply(&encode(command), *horizon_s).unwrap()
 }
 
 /// Applies `count` commands, with occasional expiry and purges.
@@ -217,7 +217,7 @@ proptest! {
                     bytes.truncate(index);
                 }
                 assert!(get_encoded_key(&bytes).len() <= bytes.len());
-                store.apply(&bytes, 0);
+                let _ = store.apply(&bytes, 0);
                 let _ = store.load_chunk(&bytes);
             }
             store.purge_tombstones(u32::MAX);

@@ -75,7 +75,7 @@ impl RangeData {
         let (now_us, ticket) = (shared.now_us, instance.proposal.ticket);
         let is_origin = self.named_index == Some(instance.proposal.origin);
         let activity = &mut self.activity;
-        match self.durable.state.apply(instance) {
+        match self.durable.state.apply(self.id, instance) {
             Outcome::Write(result) => {
                 activity.sampler.record(
                     now_us,

@@ -1,11 +1,11 @@
 //! What a range replicates: keys or the configuration, and the expiry horizon.
 
 use bytes::Bytes;
-use epochkv_consensus::Instance;
+use epochkv_consensus::{Instance, RangeId};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
 use epochkv_kv::{Command, Store, StoreStats, WriteResult};
 
-use crate::encoding::{decode_next, encode_into};
+use crate::encoding::{decode_exact, encode_into};
 
 /// The first byte of a payload: a command of the range's [`Contents`].
 const COMMAND_TAG: u8 = 0;
@@ -19,6 +19,19 @@ pub(crate) const HORIZON_TICKET: u64 = 0;
 pub(crate) enum Contents {
     Keys(Store),
     Configuration(Box<ConfigState>),
+}
+
+/// Why a payload cannot be executed.
+#[derive(Debug, thiserror::Error)]
+enum PayloadError {
+    #[error("unknown payload tag {0:?}")]
+    Tag(Option<u8>),
+    #[error(transparent)]
+    Command(#[from] epochkv_kv::DecodeError),
+    #[error("malformed configuration entry ({0})")]
+    Configuration(postcard::Error),
+    #[error("malformed horizon ({0})")]
+    Horizon(postcard::Error),
 }
 
 /// What the origin answers with.
@@ -60,23 +73,38 @@ pub(crate) fn find_command(instance: &Instance) -> Option<&[u8]> {
 }
 
 impl StateMachine {
-    pub fn apply(&mut self, instance: &Instance) -> Outcome {
-        match (find_command(instance), &mut self.contents) {
-            (Some(command), Contents::Keys(store)) => {
-                Outcome::Write(store.apply(command, instance.horizon_s))
+    /// Executes a committed command of `range`.
+    ///
+    /// # Panics
+    ///
+    /// If this release cannot decode the command. That stops the node before it executes or answers anything more: a
+    /// replica that skipped the command would differ from those that executed it.
+    pub fn apply(&mut self, range: RangeId, instance: &Instance) -> Outcome {
+        self.execute_payload(&instance.proposal.payload, instance.horizon_s).unwrap_or_else(|error| {
+            panic!(
+                "cannot decode a committed command of range {range}: {error}; the node stops so that its \
+                 replica does not diverge; start it with the newest release that the cluster has run"
+            )
+        })
+    }
+
+    fn execute_payload(&mut self, payload: &[u8], horizon_s: u32) -> Result<Outcome, PayloadError> {
+        Ok(match (payload.split_first(), &mut self.contents) {
+            (Some((&COMMAND_TAG, command)), Contents::Keys(store)) => {
+                Outcome::Write(store.apply(command, horizon_s)?)
             }
-            (Some(mut entry), Contents::Configuration(state)) => {
+            (Some((&COMMAND_TAG, entry)), Contents::Configuration(state)) => {
                 let (commands, wall_ms): (Vec<ConfigCommand>, u64) =
-                    decode_next(&mut entry).expect("a proposer encoded it");
+                    decode_exact(entry).map_err(PayloadError::Configuration)?;
                 Outcome::Configuration(state.apply(&commands, wall_ms))
             }
-            (None, _) => {
-                let horizon_s = decode_next(&mut &instance.proposal.payload[1..])
-                    .expect("a proposer encoded it");
+            (Some((&HORIZON_TAG, horizon)), _) => {
+                let horizon_s = decode_exact(horizon).map_err(PayloadError::Horizon)?;
                 self.horizon_s = self.horizon_s.max(horizon_s);
                 Outcome::Horizon
             }
-        }
+            _ => return Err(PayloadError::Tag(payload.first().copied())),
+        })
     }
 
     pub fn find_store(&self) -> Option<&Store> {
@@ -117,5 +145,39 @@ impl StateMachine {
             Contents::Configuration(state) => state.compute_digest(),
         };
         digest ^ u128::from(self.horizon_s)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_error(contents: Contents, payload: &[u8]) -> Option<String> {
+        let mut state = StateMachine { contents, horizon_s: 0 };
+        let digest = state.compute_digest();
+        let error = state.execute_payload(payload, 0).err()?;
+        assert_eq!(state.compute_digest(), digest, "payload {payload:?} changed the state");
+        Some(error.to_string())
+    }
+
+    #[test]
+    fn undecodable_payload_is_an_error_and_changes_nothing() {
+        let (keys, configuration) =
+            (Contents::Keys(Store::new(0)), Contents::Configuration(Box::default()));
+        let entry = encode_configuration_entry(&[&ConfigCommand::Verify], 1);
+        assert_eq!(find_error(configuration.clone(), &entry), None);
+        let cases: [(&Contents, &[u8], &str); 7] = [
+            (&keys, &[], "payload tag None"),
+            (&keys, &[0x7f, 1], "payload tag Some(127)"),
+            (&keys, &[COMMAND_TAG, 1], "malformed command"),
+            (&keys, &[HORIZON_TAG], "horizon"),
+            (&keys, &[HORIZON_TAG, 1, 1], "horizon"),
+            (&configuration, &[COMMAND_TAG, 1, 0x7f, 1], "configuration entry"),
+            (&configuration, &[&entry[..], &[1]].concat(), "configuration entry"),
+        ];
+        for (contents, payload, expected) in cases {
+            let error = find_error(contents.clone(), payload);
+            assert!(error.as_ref().is_some_and(|error| error.contains(expected)), "{error:?}");
+        }
     }
 }
