@@ -129,6 +129,13 @@ impl ClusterController {
         self.wait_for_answers(&state, &spawned).await
     }
 
+    /// Sets the executable of every node that starts from now on. Running nodes keep theirs.
+    pub async fn set_binary(&self, binary: &Path) -> Result<()> {
+        let (_lock, mut state) = self.lock_state(&[]).await?;
+        state.binary = binary.into();
+        state.save(&self.layout)
+    }
+
     /// Stops the processes of `nodes` with SIGSTOP.
     pub async fn pause_nodes(&self, nodes: &[NodeId]) -> Result<()> {
         let (_lock, state) = self.lock_state(nodes).await?;

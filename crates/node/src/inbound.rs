@@ -24,6 +24,9 @@ impl Node {
             FrameKind::ClockProbe { boot, sent_at_us } => {
                 network.answer_probe(sender, boot, sent_at_us, now_us)
             }
+            FrameKind::ClockReading { .. } if !frame.is_empty() => {
+                self.handle_version_message(sender, decode_next(&mut frame)?)
+            }
             FrameKind::ClockReading { prober_boot, probed_at_us, boot, reading_us } => {
                 if prober_boot == self.shared.boot && network.second_clock.node == Some(sender) {
                     network.second_clock.record_reading(now_us, probed_at_us, boot, reading_us);

@@ -62,7 +62,8 @@ impl Node {
         }
         if self.shared.now_us >= self.directory_sync.next_assignment_check_us {
             self.directory_sync.next_assignment_check_us = self.shared.now_us + POLL_INTERVAL_US;
-            self.shared.is_directory_stale |= !self.holds_assigned_ranges();
+            self.shared.is_directory_stale |=
+                !self.holds_assigned_ranges() || self.shared.awaits_version_rise();
         }
         if self.shared.now_us >= self.directory_sync.next_fetch_us
             && let Some(node) = self.select_directory_source()

@@ -1,10 +1,12 @@
 //! What the leader of the configuration log does: it batches commands into entries, and pushes the approved changes.
 
 use epochkv_consensus::{NodeId, RangeId};
+use epochkv_control::ConfigCommand;
 use rustc_hash::FxHashMap;
 
 use crate::network::PeerMessage;
 use crate::range::encode_configuration_entry;
+use crate::version::VersionSurvey;
 use crate::{Node, Request};
 
 /// The shortest time between two entries: the global limit on the configuration log's load.
@@ -16,6 +18,7 @@ pub(crate) struct ConfigurationLeader {
     next_entry_us: u64,
     /// When each planned change is sent again, by its ID.
     resend_at_us: FxHashMap<u64, u64>,
+    pub version_survey: VersionSurvey,
 }
 
 impl Node {
@@ -27,6 +30,7 @@ impl Node {
             .is_some_and(|range| range.is_leader() && range.is_serving())
         {
             self.push_planned_changes();
+            self.shared.survey_versions(&mut self.configuration_leader.version_survey);
             self.propose_configuration_entry();
         }
     }
@@ -37,7 +41,11 @@ impl Node {
             .ranges
             .find(RangeId::CONFIGURATION)
             .and_then(|range| range.data.durable.state.find_configuration());
+        let version = shared.get_cluster_version();
+        let rise = (state.filter(|state| state.get_cluster_version() < version))
+            .map(|_| ConfigCommand::RaiseClusterVersion(version));
         let has_work = !shared.requests.configuration_batch.is_empty()
+            || rise.is_some()
             || state.is_some_and(|state| state.has_plannable_work());
         if !has_work || shared.now_us < leader.next_entry_us {
             return;
@@ -48,8 +56,10 @@ impl Node {
             Request::Configure(command) => Some((ticket, command)),
             _ => None,
         };
-        let (tickets, commands): (Vec<_>, Vec<_>) =
+        let (tickets, mut commands): (Vec<_>, Vec<_>) =
             batch.into_iter().filter_map(find_command).unzip();
+        // It comes last, because it has no ticket and the results are matched to the tickets in order.
+        commands.extend(&rise);
         let payload = encode_configuration_entry(&commands, shared.wall_ms);
         let entry_ticket = shared.requests.take_ticket();
         shared.requests.configuration_entries.insert(entry_ticket, tickets);

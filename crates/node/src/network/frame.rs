@@ -64,6 +64,22 @@ pub(crate) enum FrameKind {
     },
 }
 
+/// The `ClockReading` that precedes a [`VersionMessage`] in its frame. A node of version 1 ignores it, because no boot
+/// has the ID 0, and ignores the bytes after it. It would close the connection at an unknown [`FrameKind`].
+pub(crate) const VERSION_MESSAGE_KIND: FrameKind = FrameKind::ClockReading {
+    prober_boot: BootId(0),
+    probed_at_us: 0,
+    boot: BootId(0),
+    reading_us: 0,
+};
+
+/// Finds the cluster versions that the nodes support. It may be lost, and is valid at every cluster version.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum VersionMessage {
+    Query { round: u64 },
+    Answer { round: u64, supported_version: ClusterVersion, directory_version: u64 },
+}
+
 /// One end of a link. Both directions start again at sequence number 0 whenever either end changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Endpoint {

@@ -282,6 +282,18 @@ impl Network {
         }
     }
 
+    /// Returns the frame that carries `message` to `node`, outside the link.
+    pub fn build_version_frame(
+        &self,
+        cluster_id: Option<u64>,
+        node: NodeId,
+        message: &VersionMessage,
+    ) -> OutgoingFrame {
+        let header = FrameHeader { cluster_id, sender: self.own_id, kind: VERSION_MESSAGE_KIND };
+        let body = encode_value(message).into();
+        build_frame(self.cluster_version, node, Channel::Control, &header, body)
+    }
+
     /// Adds this flush's link frames to `batch`.
     pub fn build_link_frames(&mut self, cluster_id: Option<u64>, now_us: u64, batch: &mut Batch) {
         let promise = self.clock.get_promise(now_us);

@@ -87,6 +87,9 @@ pub(super) async fn run_add(
 ) -> Result<ExitStatus> {
     let summary = admin.get_summary().await?;
     let infos = find_nodes(&arguments.nodes, admin).await?;
+    let members = admin.survey_cluster().await?.nodes;
+    let statuses = members.iter().flat_map(|node| &node.status);
+    let version = statuses.map(|status| status.cluster_version).max().unwrap_or_default();
     for info in &infos {
         let address = &info.grpc_address;
         let status = admin.get_node(address).get_status().await;
@@ -94,6 +97,12 @@ pub(super) async fn run_add(
         let entry = summary.nodes.iter().find(|(entry, _)| entry.info.id == info.id);
         if status.cluster_id.is_some_and(|id| id != summary.cluster_id) {
             return Err(ExitStatus::Refused.into_error(format!("{address} is in another cluster")));
+        }
+        if status.supported_version < version {
+            return Err(ExitStatus::Refused.into_error(format!(
+                "{address} supports cluster version {}, and the cluster has version {version}; upgrade it",
+                status.supported_version
+            )));
         }
         if let Some((entry, _)) = entry.filter(|(entry, _)| entry.info.grpc_address != *address) {
             let message = format!("node ID {} belongs to {}", info.id, entry.info.grpc_address);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use epochkv_client::{AdminClient, NodeReport, RangeReport, Survey};
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::ClusterSummary;
+use epochkv_control::{ClusterSummary, ClusterVersion};
 use epochkv_node::NodeStatus;
 use indicatif::BinaryBytes;
 use serde_json::{Value, json};
@@ -106,6 +106,29 @@ impl StatusReport {
         statuses.find_map(|status| status.cluster_id)
     }
 
+    /// Returns the highest cluster version that a node reports.
+    fn find_cluster_version(&self) -> Option<ClusterVersion> {
+        let statuses = self.survey.nodes.iter().flat_map(|node| &node.status);
+        statuses.map(|status| status.cluster_version).max()
+    }
+
+    /// Describes the cluster version, and the nodes whose release is older than another node's.
+    fn describe_versions(&self) -> Option<String> {
+        let version = self.find_cluster_version()?;
+        let statuses = || self.survey.nodes.iter().flat_map(|node| &node.status);
+        let newest = statuses().map(|status| status.supported_version).max()?;
+        let outdated = statuses().filter(|status| status.supported_version < newest);
+        let outdated = join_items(outdated.map(|status| status.info.id), ", ");
+        let mut text = format!("Cluster version: {version}.");
+        if version < newest {
+            text += &format!(" It rises to {newest} once every node runs the new release.");
+        }
+        if !outdated.is_empty() {
+            text += &format!(" Upgrade node {outdated}.");
+        }
+        Some(text)
+    }
+
     fn count_protocols(&self) -> BTreeMap<&'static str, usize> {
         let mut counts = BTreeMap::new();
         for epoch in self.iter_key_ranges().filter_map(RangeReport::get_latest_epoch) {
@@ -126,6 +149,7 @@ impl StatusReport {
         json!({
             "health": self.health.get_name(),
             "cluster_id": self.find_cluster_id(),
+            "cluster_version": self.find_cluster_version(),
             "range_count": self.iter_key_ranges().count(),
             "key_count": self.count_keys(),
             "protocols": self.count_protocols(),
@@ -158,6 +182,7 @@ impl StatusReport {
                 summary.replica_count, summary.switch_count, summary.unfinished_change_count
             ))?;
         }
+        self.describe_versions().map(print_line).transpose()?;
         let cluster_id = self.find_cluster_id().map_or("(unknown)".into(), |id| id.to_string());
         print_line(format!("Cluster {cluster_id} is {}", self.health.get_name()))?;
         print_problems(&self.problems)
@@ -202,6 +227,8 @@ fn convert_node(node: &NodeReport) -> Value {
         "status": get_status_name(node),
         "replica_count": status.map(|status| status.replica_count),
         "voting_replica_count": status.map(|status| status.voting_replica_count),
+        "cluster_version": status.map(|status| status.cluster_version),
+        "supported_version": status.map(|status| status.supported_version),
         "data_bytes": status.map(|status| status.data_bytes),
         "log_bytes": status.map(|status| status.log_bytes),
     })

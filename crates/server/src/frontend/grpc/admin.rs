@@ -160,6 +160,7 @@ fn is_operator_command(command: &ConfigCommand) -> bool {
             | AbandonChange { .. }
             | ReportUnreachable { .. }
             | ReportStarted(_)
+            | RaiseClusterVersion(_)
     )
 }
 
