@@ -75,6 +75,12 @@ impl Replica {
         self.label = self.label.max(label);
     }
 
+    /// Trusts an unverified replica, whose disk is known not to be rolled back.
+    pub fn confirm_label(&mut self) {
+        assert_eq!(self.label, Label::Unverified, "only an unverified replica can be confirmed");
+        self.label = Label::Trusted;
+    }
+
     /// Returns whether the replica proposes and votes.
     pub fn is_voting(&self) -> bool {
         self.role.find_voter().is_some()

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use epochkv_consensus::{Closing, Epoch, EpochLog, Message, NodeId, RangeId, SwitchMessage};
 
 use crate::Node;
+use crate::durability::Labeler;
 use crate::network::PeerMessage;
 
 /// How long messages for an unopened epoch, and the log of a closed one, are kept.
@@ -212,6 +213,7 @@ impl Node {
                     self.shared.network.send_message(sender, &range.describe_holding());
                 }
                 if epoch.find_member(self.shared.get_own_id()).is_some() {
+                    Labeler::new(&mut self.ranges, &mut self.shared).check_named_boot(epoch);
                     let now_us = self.shared.now_us;
                     self.catch_ups.start_as_member(epoch, Some(sender), &self.ranges, now_us);
                 }

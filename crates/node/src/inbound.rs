@@ -2,6 +2,7 @@
 
 use epochkv_consensus::{Epoch, NodeId, RangeId};
 
+use crate::durability::Labeler;
 use crate::encoding::decode_next;
 use crate::network::{FrameHeader, FrameKind, LinkHeader, PeerMessage, StreamItem};
 use crate::requests::Caller;
@@ -161,9 +162,11 @@ impl Node {
                 }
             }
             PeerMessage::Directory(delta) => self.apply_directory_delta(*delta),
-            PeerMessage::PreviousPosition { boot, log_position } => {
-                self.detect_rollback(sender, boot, log_position)
-            }
+            PeerMessage::PreviousPosition { boot, log_position } => Labeler::new(
+                &mut self.ranges,
+                &mut self.shared,
+            )
+            .detect_rollback(sender, boot, log_position, self.recovered_position),
         }
     }
 

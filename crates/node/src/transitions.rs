@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use epochkv_consensus::{Cause, Closing, Epoch, RangeId};
 
-use crate::durability::{JobKind, LogRecord};
+use crate::durability::{JobKind, Labeler, LogRecord};
 use crate::network::StreamItem;
 use crate::{Job, Node};
 
@@ -42,13 +42,13 @@ impl Node {
 
     /// Logs and executes the chosen `closing` of range `id`, and opens its successors.
     pub(crate) fn log_and_apply_closing(&mut self, id: RangeId, closing: Arc<Closing>) {
+        let own_id = self.shared.get_own_id();
+        let own_member = closing.successors[0].members.iter().find(|member| member.node == own_id);
+        let named_boot = own_member.and_then(|member| member.boot);
+        let label = Labeler::new(&mut self.ranges, &mut self.shared).derive_label(id, named_boot);
         let (shared, was_following) = (&mut self.shared, self.catch_ups.contains(id));
         let range = self.ranges.find_mut(id).expect("the range to close exists");
         let (epoch_number, boot) = (range.data.epoch_number, shared.boot);
-        let own_member =
-            closing.successors[0].members.iter().find(|member| member.node == shared.get_own_id());
-        let named_label = own_member.and_then(|member| shared.metadata.find_label(member.boot?));
-        let label = named_label.unwrap_or(range.replica.get_label());
         let was_caught_up = was_following && range.data.supervision.is_caught_up;
         range.data.log_record(
             &LogRecord::Close { range: id, epoch_number, closing: closing.clone(), label },

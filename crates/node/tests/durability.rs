@@ -115,7 +115,7 @@ fn backup_from_beyond_the_marker_is_not_trusted() {
     Process::start(2, &older_backup, &marker).run_step([]);
     let process = Process::start(3, &data, &marker);
     assert_eq!(process.get_counter("boot_trusted"), 0);
-    assert_eq!(process.get_counter("boot_rolled_back"), 1);
+    assert_eq!(process.get_counter("boot_unverified"), 1);
 }
 
 #[test]

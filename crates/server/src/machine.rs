@@ -82,9 +82,9 @@ pub fn create_default_marker_directory() -> io::Result<PathBuf> {
     create_directory("/dev/shm".into()).or_else(|_| create_directory(std::env::temp_dir()))
 }
 
-/// Returns a file name that differs between data directories and between clusters, so that neither
-/// a neighbour's marker nor that of a deleted cluster is taken for this node's.
-pub fn get_marker_name(cluster_name: &str, canonical_data_directory: &Path) -> String {
+/// Returns the name of the marker that release 1 wrote, which makes the restart of an upgrade a
+/// trusted one. Containers with the same data path shared it.
+pub fn get_previous_marker_name(cluster_name: &str, canonical_data_directory: &Path) -> String {
     let path = canonical_data_directory;
     let identity = [cluster_name.as_bytes(), b"\0", path.as_os_str().as_bytes()].concat();
     format!("{:032x}", xxhash_rust::xxh3::xxh3_128(&identity))

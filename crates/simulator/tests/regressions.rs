@@ -206,7 +206,7 @@ fn backup_from_before_an_emptied_disk_is_not_trusted() {
         );
     }
     assert_eq!(counters.get_count("boot_trusted"), 0);
-    assert_ne!(counters.get_count("boot_rolled_back"), 0);
+    assert_ne!(counters.get_count("rollback_detected_by_epoch"), 0);
 }
 
 #[test]

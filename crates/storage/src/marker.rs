@@ -1,5 +1,7 @@
 //! The log position that a node reached during this boot of the kernel.
 
+use xxhash_rust::xxh3::xxh3_128;
+
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem};
 use crate::header::{encode_header, read_header};
@@ -9,13 +11,13 @@ const MAGIC: &[u8; 8] = b"EPOCHMRK";
 /// A position in one log. The positions of two logs say nothing about each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MarkedPosition {
-    /// The identity that the log got when its data directory was empty.
+    /// The identity of the log, which changes whenever its positions may repeat.
     pub log_id: u64,
     /// The last synced batch.
     pub position: u64,
 }
 
-/// A file outside the data directory that exposes an emptied or rolled-back log after a restart.
+/// A file outside the data directory that exposes a rolled-back log after a restart.
 ///
 /// It is never synced: the page cache keeps it current for as long as the kernel runs, and it
 /// counts only under the kernel boot ID that it was written with.
@@ -25,18 +27,21 @@ pub struct Marker<F: FileSystem> {
 }
 
 impl<F: FileSystem> Marker<F> {
-    /// Opens or creates the file `name`. Returns its position if it is from `kernel_boot_id`.
-    pub fn open(
-        file_system: F,
-        name: &str,
-        kernel_boot_id: &str,
-    ) -> Result<(Self, Option<MarkedPosition>)> {
+    /// Returns the position in the file `name`, if it is intact and from `kernel_boot_id`.
+    ///
+    /// A file that cannot be read counts as missing, so that no marker keeps a node from starting.
+    pub fn read(file_system: &F, name: &str, kernel_boot_id: &str) -> Option<MarkedPosition> {
+        let file = file_system.open_file(name, Caching::Buffered).ok()?;
+        let [position, high, low, log_id] = read_header(&file, MAGIC).ok()??;
+        let boot_hash = u128::from(high) << 64 | u128::from(low);
+        (boot_hash == xxh3_128(kernel_boot_id.as_bytes()))
+            .then_some(MarkedPosition { log_id, position })
+    }
+
+    /// Opens or creates the file `name`, whose content stays until the first write.
+    pub fn create(file_system: &F, name: &str, kernel_boot_id: &str) -> Result<Self> {
         let file = file_system.create_file(name, Caching::Buffered)?;
-        let boot_hash = xxhash_rust::xxh3::xxh3_128(kernel_boot_id.as_bytes());
-        let position = read_header(&file, MAGIC)?
-            .filter(|&[_, high, low, _]| u128::from(high) << 64 | u128::from(low) == boot_hash)
-            .map(|[position, .., log_id]| MarkedPosition { log_id, position });
-        Ok((Self { file, boot_hash }, position))
+        Ok(Self { file, boot_hash: xxh3_128(kernel_boot_id.as_bytes()) })
     }
 
     /// Records `position`. Call it after the log's sync, before anything that depends on it leaves.

@@ -111,12 +111,12 @@ fn a_real_directory_lists_reads_and_removes_snapshots() {
 #[test]
 fn a_marker_counts_only_in_its_kernel_boot() {
     let disk = MemoryFileSystem::new();
-    let (mut marker, position) = Marker::open(disk.clone(), "node-1", "boot-a").unwrap();
-    assert_eq!(position, None);
+    let mut marker = Marker::create(&disk, "node-1", "boot-a").unwrap();
+    assert_eq!(Marker::read(&disk, "node-1", "boot-a"), None);
     let expected = MarkedPosition { log_id: 7, position: 42 };
     marker.write(MarkedPosition { position: 41, ..expected }).unwrap();
     marker.write(expected).unwrap();
-    let read_position = |name, boot_id| Marker::open(disk.clone(), name, boot_id).unwrap().1;
+    let read_position = |name, boot_id| Marker::read(&disk, name, boot_id);
     assert_eq!(read_position("node-1", "boot-b"), None);
     assert_eq!(read_position("node-2", "boot-a"), None);
     assert_eq!(read_position("node-1", "boot-a"), Some(expected));

@@ -5,6 +5,8 @@ mod common;
 #[path = "../scenario/mod.rs"]
 mod scenario;
 
+mod markers;
+
 use epochkv_consensus::Cause;
 use scenario::load::{GROUP_COUNT, format_group_start};
 use scenario::{NODES, Protocol, REGIONS, TestCluster, test_each_protocol};

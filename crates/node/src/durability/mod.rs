@@ -16,3 +16,4 @@ pub use disk::{Job, JobResult, SnapshotWorker, Storage};
 pub(crate) use disk::{JobKind, JobOutcome};
 pub(crate) use record::{LogRecord, LogWriter, Metadata};
 pub use recovery::{OpenError, open_node};
+pub(crate) use trust::Labeler;

@@ -19,7 +19,7 @@ pub(crate) struct Metadata {
     /// The cluster version. A release that does not support it refuses the data directory.
     pub format_version: ClusterVersion,
     pub node: NodeId,
-    /// The ID of the latest boot that could not trust the data directory. Log positions may repeat from there on.
+    /// Changes with each boot that cannot trust the data directory, because log positions may repeat from there on.
     pub log_id: u64,
     pub cluster_id: Option<u64>,
     /// The worst label of any boot. A replica that is created from an image starts with it.
@@ -133,8 +133,6 @@ pub(crate) struct LogWriter {
     cluster_version: ClusterVersion,
     buffer: Vec<u8>,
     last_position: u64,
-    /// The lowest position that the next batch may take.
-    min_position: u64,
     total_bytes: u64,
     /// Positions, about one per MiB, with the `total_bytes` before them. The first is at or before the truncation.
     offsets: VecDeque<(u64, u64)>,
@@ -147,7 +145,6 @@ impl LogWriter {
             cluster_version: ClusterVersion::V1,
             buffer: Vec::new(),
             last_position: 0,
-            min_position: 0,
             total_bytes: 0,
             offsets: VecDeque::new(),
         }
@@ -186,7 +183,7 @@ impl LogWriter {
         if self.buffer.is_empty() {
             return Vec::new();
         }
-        self.record_batch(self.get_next_position().max(self.min_position), self.buffer.len());
+        self.record_batch(self.get_next_position(), self.buffer.len());
         let capacity = (2 * self.buffer.len()).min(256 << 10);
         std::mem::replace(&mut self.buffer, Vec::with_capacity(capacity))
     }
@@ -198,16 +195,6 @@ impl LogWriter {
         }
         self.last_position = position;
         self.total_bytes += size.next_multiple_of(self.sector_size) as u64;
-    }
-
-    /// Continues after `position`, so that positions never repeat after a rollback.
-    pub(super) fn skip_to(&mut self, position: u64) {
-        self.last_position = self.last_position.max(position);
-    }
-
-    /// Makes the next batch take at least `position`. Unlike [`Self::skip_to`], this is safe between batches.
-    pub fn raise_min_position(&mut self, position: u64) {
-        self.min_position = self.min_position.max(position);
     }
 
     pub(super) fn record_truncation(&mut self, before_position: u64) {

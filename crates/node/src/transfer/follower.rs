@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::catch_up::CatchUp;
 use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent};
+use crate::durability::Labeler;
 use crate::network::StreamItem;
 use crate::range::RangeTable;
 use crate::shared::Shared;
@@ -83,6 +84,7 @@ impl CatchUps {
         if range.replica.lacks_base() && !range.is_replaceable() {
             shared.count_event("rollback_detected_by_closing");
             range.lower_label(Label::Unusable, shared);
+            return Labeler::new(ranges, shared).distrust_marker();
         }
         if range.needs_donor() && !self.contains(id) {
             self.get_or_insert(range.get_epoch(), false, shared.now_us);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochkv_consensus::{Closing, Label, NodeId, Outputs, RangeId, Record};
 
-use crate::durability::LogRecord;
+use crate::durability::{Labeler, LogRecord};
 use crate::network::StreamItem;
 use crate::range::{ImageBuilder, ImageError, ImagePart, RangeTable};
 use crate::shared::Shared;
@@ -167,17 +167,20 @@ impl IncomingStream {
 /// the image must not replace what the node has.
 fn plan_installation(
     image: &ImageBuilder,
-    ranges: &RangeTable,
-    shared: &Shared,
+    ranges: &mut RangeTable,
+    shared: &mut Shared,
 ) -> Option<(Label, Vec<Record>)> {
-    let (own_id, epoch, metadata) =
-        (shared.get_own_id(), &image.header.log.epoch, &shared.metadata);
-    let named_label =
-        image.header.named_boots.get(&own_id).and_then(|&boot| metadata.find_label(boot));
+    let (own_id, epoch) = (shared.get_own_id(), &image.header.log.epoch);
+    let is_later = match ranges.find(epoch.range) {
+        Some(range) => range.data.epoch_number < epoch.number,
+        None => ranges.is_after_removal(epoch, own_id) && !image.header.is_delta,
+    };
+    if is_later {
+        let named_boot = image.header.named_boots.get(&own_id).copied();
+        let label = Labeler::new(ranges, shared).derive_label(epoch.range, named_boot);
+        return Some((label, Vec::new()));
+    }
     match ranges.find(epoch.range) {
-        Some(range) if range.data.epoch_number < epoch.number => {
-            Some((named_label.unwrap_or(range.replica.get_label()), Vec::new()))
-        }
         Some(range) if range.data.epoch_number == epoch.number && range.needs_donor() => {
             let label = range.replica.get_label();
             let kept = match label {
@@ -185,9 +188,6 @@ fn plan_installation(
                 _ => range.replica.get_log().export_acceptor(&image.log)?,
             };
             Some((label, kept))
-        }
-        None if ranges.is_after_removal(epoch, own_id) && !image.header.is_delta => {
-            Some((named_label.unwrap_or(metadata.label), Vec::new()))
         }
         _ => None,
     }

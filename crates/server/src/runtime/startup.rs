@@ -71,7 +71,7 @@ fn recover_node(config: &ServerConfig, sync_delay: SyncDelay) -> Result<OpenedNo
     if marker_directory.canonicalize().map_err(convert_error)?.starts_with(&data_directory) {
         return Err(ServerError::MarkerInsideData(marker_directory));
     }
-    let name = machine::get_marker_name(&config.cluster_name, &data_directory);
+    let name = machine::get_previous_marker_name(&config.cluster_name, &data_directory);
     let kernel_boot_id = machine::get_kernel_boot_id().map_err(convert_error)?;
     let boot = BootId(rand::random_range(1..=u64::MAX));
     let marker = (markers, name.as_str(), kernel_boot_id.as_str());
