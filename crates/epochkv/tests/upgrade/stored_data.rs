@@ -1,0 +1,101 @@
+//! Data directories and backups that the previous release wrote.
+
+use crate::common;
+use crate::releases::Release::{self, Current, Previous};
+use crate::releases::wait_for_rise;
+use crate::scenario::TestCluster;
+
+const BOOKING: &str = "reserve cap/00007 2 --request-id booking --json";
+const DELETED_KEY: &str = "cap/00009";
+
+/// What a cluster answers about the data of [`write_data`].
+#[derive(Debug, PartialEq, Eq)]
+struct Contents {
+    export: String,
+    /// The stored result of a request, which a repetition must not execute again.
+    booking: String,
+    is_cancelled: bool,
+}
+
+/// Starts a cluster of the previous release whose data is partly in snapshots and partly in the log.
+async fn write_data(node_count: u32) -> (TestCluster, Contents) {
+    let cluster = Previous.start_cluster(node_count, &["max_log_bytes=262144"]).await;
+    let rows: String = (0..20_000).map(|index| format!("cap/{index:05},500\n")).collect();
+    let path = cluster.get_layout().get_directory().join("capacity.csv");
+    std::fs::write(path, format!("key,value\n{rows}")).unwrap();
+    Previous.run_line(&cluster, "import capacity.csv").await;
+    Previous.run_line(&cluster, "range split cap/00008 cap/15000").await;
+    for node in cluster.list_nodes() {
+        let has_checkpoint = async || cluster.get_event_count(node, "checkpoint").await > 0;
+        common::wait_until("the node has written snapshots", has_checkpoint).await;
+    }
+    Previous.run_line(&cluster, BOOKING).await;
+    Previous.run_line(&cluster, &format!("del {DELETED_KEY}")).await;
+    Previous.try_line(&cluster, "resolve cap/00008 cancelled").await;
+    let contents = read_contents(Previous, &cluster).await;
+    assert!(contents.export.lines().count() == 20_000 && contents.is_cancelled);
+    (cluster, contents)
+}
+
+async fn read_contents(release: Release, cluster: &TestCluster) -> Contents {
+    let addition = release.try_line(cluster, "add cap/00008 1 --request-id cancelled").await;
+    Contents {
+        booking: release.run_line(cluster, BOOKING).await,
+        is_cancelled: String::from_utf8_lossy(&addition.stderr).contains("cancelled"),
+        export: release.run_line(cluster, "export").await,
+    }
+}
+
+async fn check_contents(cluster: &TestCluster, expected: &Contents) {
+    let actual = read_contents(Current, cluster).await;
+    assert!(actual == *expected, "{} differs, or the export does", actual.booking);
+    cluster.verify_replicas().await;
+}
+
+/// Kills every node, and starts it with the current release. With `is_reboot` the markers are lost.
+async fn check_data_directories(node_count: u32, is_reboot: bool) {
+    let (cluster, expected) = write_data(node_count).await;
+    let nodes = cluster.list_nodes();
+    // The second start reads the records of both releases.
+    for _ in 0..2 {
+        cluster.kill_nodes(&nodes).await.unwrap();
+        if is_reboot {
+            cluster.remove_markers().await.unwrap();
+        }
+        Current.start_nodes(&cluster, &nodes).await;
+        let expected_event = if is_reboot { "boot_unverified" } else { "boot_trusted" };
+        for &node in &nodes {
+            assert_eq!(cluster.get_event_count(node, expected_event).await, 1, "node {node}");
+        }
+        check_contents(&cluster, &expected).await;
+        wait_for_rise(&cluster, &nodes).await;
+    }
+    let result = Current.run_line(&cluster, &format!("put {DELETED_KEY} 1 --json")).await;
+    let result: serde_json::Value = serde_json::from_str(&result).unwrap();
+    assert_eq!(result["version"], 3, "the tombstone has kept version 2");
+}
+
+#[tokio::test]
+async fn data_directory_of_a_single_node_opens_whole() {
+    check_data_directories(1, false).await;
+}
+
+#[tokio::test]
+async fn data_directories_open_whole_with_their_markers() {
+    check_data_directories(3, false).await;
+}
+
+#[tokio::test]
+async fn data_directories_open_whole_after_a_reboot() {
+    check_data_directories(3, true).await;
+}
+
+#[tokio::test]
+async fn backup_restores_whole() {
+    let (source, expected) = write_data(3).await;
+    Previous.run_line(&source, "backup backup").await;
+    let target = Current.start_cluster(3, &[]).await;
+    let path = source.get_layout().get_directory().join("backup");
+    Current.run_line(&target, &format!("restore {}", path.display())).await;
+    check_contents(&target, &expected).await;
+}
