@@ -133,6 +133,7 @@ impl AdminClient {
     where
         F: Future<Output = Result<T, Error>>,
     {
+        self.connector.get_identity().pin_cluster(&self.endpoints, self.get_options()).await?;
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let call = |index: usize| call(&self.endpoints[index]);
         let (index, result) = call_with_failover(self.get_options(), first_index, call).await?;

@@ -18,6 +18,7 @@
 mod admin;
 mod client;
 mod cluster_file;
+mod cluster_identity;
 mod dispatcher;
 mod error;
 mod node_client;

@@ -8,6 +8,9 @@ pub struct ClientOptions {
     /// The `host:port` of one or more gRPC listeners. The client learns the other nodes from them,
     /// and falls back to them when those are unreachable.
     pub endpoints: Vec<String>,
+    /// The cluster to use. The nodes of any other are skipped. With `None`, the client takes that of a
+    /// majority of the endpoints, or else the one on which all reachable endpoints agree.
+    pub cluster_id: Option<u64>,
     /// The region whose nodes take the requests; `None` for that of the first endpoint to answer.
     pub region: Option<String>,
     /// `None` for plaintext.
@@ -39,6 +42,7 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             endpoints: Vec::new(),
+            cluster_id: None,
             region: None,
             tls: None,
             token: None,

@@ -11,6 +11,7 @@ use tonic::{
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 
+use crate::cluster_identity::ClusterIdentity;
 use crate::{ClientOptions, Error, Refusal, RefusalReason, TlsOptions, proto};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,7 +31,9 @@ pub(crate) type Connection = InterceptedService<Channel, Credentials>;
 #[derive(Clone, Default)]
 pub(crate) struct Credentials {
     authorization: Option<MetadataValue<Ascii>>,
-    cluster_id: Option<u64>,
+    identity: ClusterIdentity,
+    /// The ID that calls carry until one is pinned.
+    default_cluster_id: Option<u64>,
 }
 
 impl Interceptor for Credentials {
@@ -38,7 +41,7 @@ impl Interceptor for Credentials {
         if let Some(authorization) = &self.authorization {
             request.metadata_mut().insert("authorization", authorization.clone());
         }
-        if let Some(cluster_id) = self.cluster_id {
+        if let Some(cluster_id) = self.identity.get_cluster_id().or(self.default_cluster_id) {
             request.metadata_mut().insert(proto::CLUSTER_ID_METADATA_KEY, cluster_id.into());
         }
         Ok(request)
@@ -55,7 +58,8 @@ pub(crate) struct Connector {
 
 impl Connector {
     pub(crate) fn new(options: ClientOptions) -> Result<Self, Refusal> {
-        let mut credentials = Credentials::default();
+        let identity = ClusterIdentity::new(options.cluster_id);
+        let mut credentials = Credentials { identity, ..Credentials::default() };
         if let Some(token) = &options.token {
             let mut value = MetadataValue::try_from(format!("Bearer {}", token.0))
                 .map_err(|_| Refusal::invalid("token contains a control character"))?;
@@ -66,10 +70,14 @@ impl Connector {
         Ok(Self { options: Arc::new(options), tls, credentials })
     }
 
-    /// Makes the nodes of other clusters refuse later connections. An advertised address may lead
-    /// to such a node, for example a loopback address seen through a tunnel.
-    pub(crate) fn set_cluster_id(&mut self, cluster_id: u64) {
-        self.credentials.cluster_id = Some(cluster_id);
+    pub(crate) fn get_identity(&self) -> &ClusterIdentity {
+        &self.credentials.identity
+    }
+
+    /// Returns a connector whose calls every node refuses until a cluster is pinned. No cluster has ID 0.
+    pub(crate) fn require_identity(mut self) -> Self {
+        self.credentials.default_cluster_id = Some(0);
+        self
     }
 
     pub(crate) async fn connect(&self, address: &str) -> Result<Connection, Refusal> {

@@ -27,6 +27,9 @@ pub struct ConnectionOptions {
     #[arg(long, global = true, env = "EPOCHKV_ENDPOINTS", value_delimiter = ',')]
     #[arg(value_name = "HOST:PORT", value_parser = parse_endpoint)]
     pub endpoints: Vec<String>,
+    /// Use only the nodes of this cluster [default: that of a majority of the endpoints]
+    #[arg(long, global = true, env = "EPOCHKV_CLUSTER_ID", value_name = "ID")]
+    pub cluster_id: Option<u64>,
     /// Send requests to this region's nodes
     #[arg(long, global = true, env = "EPOCHKV_REGION", value_name = "NAME")]
     pub region: Option<String>,
@@ -80,6 +83,7 @@ impl ConnectionOptions {
         };
         let ca_file = self.ca_file.clone().or(ca_file);
         Ok(ClientOptions {
+            cluster_id: self.cluster_id,
             region: self.region.clone(),
             tls: ca_file.map(|ca_file| TlsOptions { ca_file, server_name: None }),
             token: self.read_token(token_file)?,

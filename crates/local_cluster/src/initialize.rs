@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use epochkv_client::{AdminClient, Error as ClientError, NodeClient, Refusal, RefusalReason};
 use epochkv_control::Genesis;
+use epochkv_node::check_genesis_seeds;
 use futures::{StreamExt, stream};
 
 use crate::error::{Error, Result};
@@ -21,7 +22,8 @@ const REPLICA_COUNTS: [u8; 3] = [5, 3, 1];
 /// Makes a new cluster of the endpoints of `admin`, and returns once each has stored the genesis.
 ///
 /// `replica_count` is 1, 3 or 5, or `None` for the highest that the node count allows.
-/// Each call is retried for the client's timeout. It fails if a node already belongs to a cluster.
+/// Each call is retried for the client's timeout. It fails if a node already belongs to a cluster,
+/// or has a seed that is no endpoint.
 pub async fn initialize_cluster(admin: &AdminClient, replica_count: Option<u8>) -> Result<Genesis> {
     let timeout = admin.get_options().timeout;
     let replica_count = choose_replica_count(replica_count, admin.get_endpoints().len())?;
@@ -39,11 +41,15 @@ pub async fn initialize_cluster(admin: &AdminClient, replica_count: Option<u8>) 
     let genesis = Genesis {
         // Below 2^53, so that JSON readers with floating-point numbers keep it exact.
         cluster_id: rand::random_range(1..1 << 53),
-        nodes: statuses.into_iter().map(|status| (status.info, status.boot)).collect(),
+        nodes: statuses.iter().map(|status| (status.info.clone(), status.boot)).collect(),
         replica_count,
         created_at_ms: epochkv_client::get_unix_ms(),
         cluster_version: cluster_version.unwrap_or_default(),
     };
+    // Each node checks this too, but the others would then already have accepted the genesis.
+    for status in &statuses {
+        check_genesis_seeds(&genesis, status.info.id, &status.seeds).map_err(Error::Refused)?;
+    }
     send_genesis(admin, &genesis).await?;
     Ok(genesis)
 }

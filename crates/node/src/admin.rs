@@ -41,6 +41,7 @@ impl Node {
                 "cluster_version {version} is above node {own_id}'s supported version {supported_version}"
             ));
         }
+        crate::check_genesis_seeds(genesis, own_id, &self.shared.config.seeds)?;
         genesis.validate().map_err(|error| error.to_string())?;
         (self.shared.metadata.cluster_id, self.shared.metadata.label) =
             (Some(genesis.cluster_id), Label::Trusted);
@@ -109,6 +110,11 @@ impl Node {
         self.is_disk_full = is_full;
     }
 
+    /// Returns the cluster's identity, which never changes once the node has one.
+    pub fn get_cluster_id(&self) -> Option<u64> {
+        self.shared.metadata.cluster_id
+    }
+
     /// Returns this node's copy of the node list and the routes. It may be stale.
     pub fn get_directory(&self) -> &Directory {
         &self.shared.directory
@@ -131,6 +137,7 @@ impl Node {
             info: shared.config.info.clone(),
             boot: shared.boot,
             cluster_id: shared.metadata.cluster_id,
+            seeds: shared.config.seeds.clone(),
             cluster_version: shared.get_cluster_version(),
             supported_version: shared.config.supported_version,
             is_ready: self.is_ready(),

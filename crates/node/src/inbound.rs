@@ -17,7 +17,9 @@ impl Node {
             return Err(FrameError::Version { actual: version, supported });
         }
         let FrameHeader { cluster_id, sender, kind } = decode_next(&mut frame)?;
-        self.check_sender(sender, cluster_id)?;
+        if !self.check_sender(sender, cluster_id, &kind)? {
+            return Ok(());
+        }
         self.shared.adopt_cluster_version(version);
         let (network, now_us) = (&mut self.shared.network, self.shared.now_us);
         match kind {
@@ -37,7 +39,13 @@ impl Node {
         Ok(())
     }
 
-    fn check_sender(&mut self, sender: NodeId, cluster_id: Option<u64>) -> Result<(), FrameError> {
+    /// Returns whether to handle the frame. An empty node ignores a cluster that it has not chosen yet.
+    fn check_sender(
+        &mut self,
+        sender: NodeId,
+        cluster_id: Option<u64>,
+        kind: &FrameKind,
+    ) -> Result<bool, FrameError> {
         if sender == self.shared.get_own_id() || self.shared.is_lost(sender) {
             return Err(FrameError::Fenced(sender));
         }
@@ -46,12 +54,20 @@ impl Node {
                 return Err(FrameError::ForeignCluster { sender, actual, expected });
             }
             (None, Some(_)) => {
-                self.shared.metadata.cluster_id = cluster_id;
-                self.shared.log_metadata();
+                let shared = &mut self.shared;
+                let is_answer = matches!(kind, FrameKind::Link(header) if header.destination.is_some_and(|end| end.boot == shared.boot));
+                let (seeds, now_us) = (&shared.config.seeds, shared.now_us);
+                if !self.cluster_choice.accepts_offer(seeds, sender, is_answer, now_us) {
+                    seeds.iter().for_each(|&seed| shared.network.monitor_peer(seed, now_us));
+                    return Ok(false);
+                }
+                tracing::info!(cluster_id, peer = sender.0, "joining the cluster");
+                shared.metadata.cluster_id = cluster_id;
+                shared.log_metadata();
             }
             _ => {}
         }
-        Ok(())
+        Ok(true)
     }
 
     fn handle_link_frame(

@@ -19,6 +19,7 @@
 mod admin;
 mod api;
 mod background_budget;
+mod cluster_choice;
 mod config;
 mod configuration;
 mod durability;
@@ -38,6 +39,7 @@ mod transitions;
 mod version;
 
 pub use api::*;
+pub use cluster_choice::check_genesis_seeds;
 pub use config::*;
 pub use durability::{Job, JobResult, OpenError, SnapshotWorker, Storage, open_node};
 pub use epochkv_control::ClusterVersion;

@@ -3,6 +3,7 @@
 use epochkv_consensus::{BootId, RangeId};
 
 use crate::background_budget::BackgroundBudget;
+use crate::cluster_choice::ClusterChoice;
 use crate::configuration::{ConfigurationLeader, DirectorySync, Recorder};
 use crate::durability::{Checkpointer, DigestJobs, JobOutcome, LogWriter, Metadata};
 use crate::epoch_messages::AdjacentEpochs;
@@ -22,6 +23,7 @@ pub struct Node {
     pub(crate) ended_ranges: Vec<RangeId>,
     pub(crate) background_budget: BackgroundBudget,
     pub(crate) catch_ups: CatchUps,
+    pub(crate) cluster_choice: ClusterChoice,
     pub(crate) donor: Donor,
     pub(crate) checkpointer: Checkpointer,
     pub(crate) digest_jobs: DigestJobs,
@@ -73,6 +75,7 @@ impl Node {
             ended_ranges: Vec::new(),
             background_budget: Default::default(),
             catch_ups: Default::default(),
+            cluster_choice: Default::default(),
             donor: Default::default(),
             checkpointer: Default::default(),
             digest_jobs: Default::default(),

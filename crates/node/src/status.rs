@@ -16,6 +16,9 @@ pub struct NodeStatus {
     pub boot: BootId,
     /// The cluster's identity, once the node is initialized or has joined.
     pub cluster_id: Option<u64>,
+    /// The other nodes that its configuration names as seeds.
+    #[serde(default)]
+    pub seeds: Vec<NodeId>,
     /// The cluster version as far as the node knows it.
     #[serde(default)]
     pub cluster_version: ClusterVersion,

@@ -33,6 +33,7 @@ class Client:
         ca_file: Path | str | None = None,
         timeout_s: float = 10.0,
         attempt_timeout_s: float = 2.0,
+        cluster_id: int | None = None,
     ) -> None:
         """Creates a client, which connects on first use.
 
@@ -42,9 +43,12 @@ class Client:
             ca_file: The PEM file of the certificate authority; `None` for plaintext.
             timeout_s: The time after which a request fails, retries included.
             attempt_timeout_s: The time after which a request moves to the next endpoint.
+            cluster_id: The cluster to use; `None` for that of a majority of the endpoints.
         """
         ca_path = None if ca_file is None else Path(ca_file)
-        self._transport = Transport(endpoints, token, ca_path, timeout_s, attempt_timeout_s)
+        self._transport = Transport(
+            endpoints, token, ca_path, timeout_s, attempt_timeout_s, cluster_id
+        )
 
     @staticmethod
     def load_endpoints(

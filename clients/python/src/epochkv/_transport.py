@@ -7,6 +7,7 @@ from pathlib import Path
 
 import grpc
 
+from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST, ClusterIdentity
 from epochkv._outcomes import RefusalReason, RefusedError, UnknownOutcomeError
 
 _HEALTH_METHOD = "/grpc.health.v1.Health/Check"
@@ -97,6 +98,7 @@ class Transport:
         ca_file: Path | None,
         timeout_s: float,
         attempt_timeout_s: float,
+        cluster_id: int | None,
     ) -> None:
         if isinstance(endpoints, str) or not endpoints:
             raise ValueError(f"endpoints {endpoints!r} is not a non-empty list of host:port")
@@ -111,6 +113,15 @@ class Transport:
         self._timeout_s = timeout_s
         self._attempt_timeout_s = attempt_timeout_s
         self._preferred_index = 0
+        self._identity = ClusterIdentity(cluster_id, endpoints, self._read_directory)
+
+    def _read_directory(self, index: int, timeout_s: float) -> bytes:
+        endpoint = self._endpoints[index]
+        try:
+            return endpoint.call(DIRECTORY_METHOD, DIRECTORY_REQUEST, self._metadata, timeout_s)
+        except grpc.RpcError as error:
+            message = f"{endpoint.address}: {error.code().name}: {error.details()}"
+            raise RefusedError(RefusalReason.UNAVAILABLE, message) from None
 
     def close(self) -> None:
         """Closes every channel."""
@@ -127,7 +138,9 @@ class Transport:
             endpoint = self._endpoints[index]
             timeout_s = min(self._attempt_timeout_s, deadline - time.monotonic())
             try:
-                return endpoint.call(method, request, self._metadata, timeout_s)
+                metadata = (*self._metadata, self._identity.get_metadata(timeout_s))
+                timeout_s = min(timeout_s, deadline - time.monotonic())
+                return endpoint.call(method, request, metadata, timeout_s)
             except RefusedError as error:
                 refusal = error
             except grpc.RpcError as error:

@@ -20,6 +20,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) async fn connect_bulk_client(admin: &AdminClient) -> Result<Client> {
     let options = admin.get_options();
     let options = ClientOptions {
+        cluster_id: Some(admin.get_cluster_id().await?),
         timeout: options.timeout.max(MIN_TIMEOUT),
         hedge_delay: Duration::from_secs(3),
         sheds_load: false,

@@ -100,23 +100,21 @@ impl Dispatcher {
                 format!("max_in_flight {} exceeds {MAX_PENDING_COUNT}", options.max_in_flight);
             return Err(Refusal::invalid(message).into());
         }
-        let mut connector = Connector::new(options)?;
+        let connector = Connector::new(options)?;
         let admin = AdminClient::from_connector(connector.clone());
         let answer = admin.get_directory_delta(0).await?;
         let mut directory = Directory::default();
         directory.apply_delta(decode_json(&answer.delta)?);
         let region = connector.options.region.clone().unwrap_or(answer.region);
         crate::admin::validate_region(&region, &directory)?;
-        if let Some(cluster_id) = answer.cluster_id {
-            connector.set_cluster_id(cluster_id);
-        }
         let limits = BatchLimits::new(
             answer.max_batch_requests,
             answer.max_message_bytes,
             answer.max_requests_per_connection,
         );
         let router = Router::new(&connector.options.endpoints, region, directory.clone());
-        let dispatcher = Self::new(connector.clone(), router, limits, in_flight_count);
+        let dispatcher =
+            Self::new(connector.clone().require_identity(), router, limits, in_flight_count);
         tokio::spawn(refresh_directory(
             admin,
             connector,

@@ -3,6 +3,7 @@
 mod backup;
 mod backup_faults;
 mod cluster;
+mod cluster_identity;
 #[path = "../common/mod.rs"]
 mod common;
 mod data;

@@ -1,7 +1,7 @@
 //! The queue from the other threads to the core thread.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use epochkv_node::{JobResult, Node, Refusal, Request, Response};
@@ -94,6 +94,7 @@ struct Shared {
     faults: Option<FaultInjector>,
     metrics: RequestMetrics,
     call_permits: Arc<Semaphore>,
+    cluster_id: OnceLock<u64>,
 }
 
 /// The way to reach the node from any thread.
@@ -109,6 +110,7 @@ impl NodeHandle {
             faults,
             metrics: RequestMetrics::default(),
             call_permits: Arc::new(Semaphore::new(MAX_QUEUED_CALLS)),
+            cluster_id: OnceLock::new(),
         }))
     }
 
@@ -181,6 +183,15 @@ impl NodeHandle {
             Ok(result) => result,
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// Returns the cluster's identity, which never changes once the node has one.
+    pub async fn get_cluster_id(&self) -> Option<u64> {
+        if let Some(&cluster_id) = self.0.cluster_id.get() {
+            return Some(cluster_id);
+        }
+        let cluster_id = self.call(|node| node.get_cluster_id()).await?;
+        Some(*self.0.cluster_id.get_or_init(|| cluster_id))
     }
 
     /// Returns `None` unless the configuration enables fault injection.

@@ -101,7 +101,7 @@ fn create_transport(
     };
     let mut transport = Transport::new(endpoint, listener, waker.clone(), faults.clone())?;
     for seed in &config.seeds {
-        transport.set_address(seed.id, seed.address.clone());
+        transport.set_seed_address(seed.id, seed.address.clone());
     }
     Ok((poll, transport, NodeHandle::new(waker, faults)))
 }

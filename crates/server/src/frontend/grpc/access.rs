@@ -1,6 +1,6 @@
 //! Decides whether a call may proceed: its token, its cluster and the node's shutdown.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use epochkv_client::proto::CLUSTER_ID_METADATA_KEY;
 use epochkv_client::{Refusal, RefusalReason};
@@ -12,12 +12,11 @@ use crate::{AccessError, FrontendContext, Role};
 #[derive(Clone)]
 pub struct Gate {
     pub context: Arc<FrontendContext>,
-    cluster_id: Arc<OnceLock<u64>>,
 }
 
 impl Gate {
     pub fn new(context: FrontendContext) -> Self {
-        Self { context: Arc::new(context), cluster_id: Arc::default() }
+        Self { context: Arc::new(context) }
     }
 
     /// Returns the caller's role if it includes `required` and the caller expects this cluster.
@@ -29,7 +28,7 @@ impl Gate {
         let role = self.authenticate(metadata)?;
         role.require_role(required)?;
         if let Some(expected) = metadata.get(CLUSTER_ID_METADATA_KEY) {
-            let actual = self.get_cluster_id().await;
+            let actual = self.context.node.get_cluster_id().await;
             let actual = actual.ok_or(epochkv_node::Refusal::Uninitialized)?.to_string();
             if *expected != actual {
                 let message = format!("the node's cluster_id is {actual}, not {expected:?}");
@@ -52,15 +51,6 @@ impl Gate {
             return Err(Refusal::new(RefusalReason::ShuttingDown, "the node is shutting down"));
         }
         Ok(())
-    }
-
-    /// Returns the cluster's identity, which never changes once the node has one.
-    pub async fn get_cluster_id(&self) -> Option<u64> {
-        if let Some(&cluster_id) = self.cluster_id.get() {
-            return Some(cluster_id);
-        }
-        let cluster_id = self.context.node.call(|node| node.get_status().cluster_id).await?;
-        Some(*self.cluster_id.get_or_init(|| cluster_id))
     }
 }
 

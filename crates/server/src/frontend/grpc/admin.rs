@@ -30,6 +30,18 @@ impl AdminService {
         Ok(request.into_inner())
     }
 
+    /// Like [`Self::admit_call`], for a call about the node itself, which an empty node answers for any cluster.
+    async fn admit_node_call<T>(
+        &self,
+        mut request: Request<T>,
+        required: Role,
+    ) -> Result<T, Refusal> {
+        if self.get_node().get_cluster_id().await.is_none() {
+            request.metadata_mut().remove(proto::CLUSTER_ID_METADATA_KEY);
+        }
+        self.admit_call(request, required).await
+    }
+
     fn get_node(&self) -> &NodeHandle {
         &self.gate.context.node
     }
@@ -53,7 +65,7 @@ impl Admin for AdminService {
         Ok(Response::new(proto::GetDirectoryResponse {
             node_id: self.gate.context.info.id.0,
             region: self.gate.context.info.region.clone(),
-            cluster_id: self.gate.get_cluster_id().await,
+            cluster_id: self.get_node().get_cluster_id().await,
             delta,
             max_batch_requests: self.gate.context.limits.max_batch_requests as u64,
             max_message_bytes: self.gate.context.limits.max_message_bytes as u64,
@@ -83,24 +95,24 @@ impl Admin for AdminService {
     }
 
     async fn get_node_status(&self, request: Request<Empty>) -> CallResult<Json> {
-        self.admit_call(request, Role::Read).await?;
+        self.admit_node_call(request, Role::Read).await?;
         Ok(Response::new(encode_json(&self.get_node().call(|node| node.get_status()).await)))
     }
 
     async fn get_replica_statuses(&self, request: Request<Empty>) -> CallResult<Json> {
-        self.admit_call(request, Role::Read).await?;
+        self.admit_node_call(request, Role::Read).await?;
         let statuses = self.get_node().call(|node| node.get_replica_statuses()).await;
         Ok(Response::new(encode_json(&statuses)))
     }
 
     async fn get_recent_latency(&self, request: Request<Empty>) -> CallResult<Json> {
-        self.admit_call(request, Role::Read).await?;
+        self.admit_node_call(request, Role::Read).await?;
         let metrics = self.get_node().get_request_metrics();
         Ok(Response::new(encode_json(&metrics.get_recent_latency(std::time::Instant::now()))))
     }
 
     async fn get_process_usage(&self, request: Request<Empty>) -> CallResult<proto::ProcessUsage> {
-        self.admit_call(request, Role::Read).await?;
+        self.admit_node_call(request, Role::Read).await?;
         Ok(Response::new(proto::ProcessUsage {
             cpu_time_us: machine::get_cpu_time_us(),
             resident_bytes: machine::read_resident_bytes().unwrap_or(0),
@@ -115,13 +127,13 @@ impl Admin for AdminService {
     }
 
     async fn declare_lost(&self, request: Request<proto::DeclareLostRequest>) -> CallResult<Empty> {
-        let lost_node = NodeId(self.admit_call(request, Role::Admin).await?.node_id);
+        let lost_node = NodeId(self.admit_node_call(request, Role::Admin).await?.node_id);
         self.get_node().call(move |node| node.declare_lost(lost_node)).await;
         Ok(Response::new(Empty {}))
     }
 
     async fn set_fault_rules(&self, request: Request<proto::FaultRules>) -> CallResult<Empty> {
-        let rules = self.admit_call(request, Role::Admin).await?;
+        let rules = self.admit_node_call(request, Role::Admin).await?;
         self.get_faults()?.set_rules(FaultRules {
             blocked_nodes: rules.blocked_nodes.into_iter().map(NodeId).collect(),
             delays_us: rules.delays_us,
@@ -132,7 +144,7 @@ impl Admin for AdminService {
     }
 
     async fn get_fault_rules(&self, request: Request<Empty>) -> CallResult<proto::FaultRules> {
-        self.admit_call(request, Role::Admin).await?;
+        self.admit_node_call(request, Role::Admin).await?;
         let rules = self.get_faults()?.get_rules();
         Ok(Response::new(proto::FaultRules {
             blocked_nodes: rules.blocked_nodes.iter().map(|node| node.0).collect(),

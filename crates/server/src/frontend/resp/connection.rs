@@ -57,7 +57,8 @@ pub async fn serve_connection(
     let mut submitter =
         Submitter::new(shared.context.node.clone(), sink, shared.context.shutdown.clone());
     let mut shutdown = std::pin::pin!(shared.context.shutdown.cancelled());
-    let mut connection = Connection::new(shared, activity);
+    let cluster_id = shared.context.node.get_cluster_id().await;
+    let mut connection = Connection::new(shared, activity, cluster_id);
     let mut needs_flush = false;
     loop {
         let needs_input = connection.process_commands();
@@ -109,11 +110,11 @@ async fn write_output(
 }
 
 impl<'a> Connection<'a> {
-    fn new(shared: &'a Shared, activity: ConnectionActivity) -> Self {
+    fn new(shared: &'a Shared, activity: ConnectionActivity, cluster_id: Option<u64>) -> Self {
         Self {
             shared,
             activity,
-            session: Session::new(shared),
+            session: Session::new(shared, cluster_id),
             decoder: Decoder::default(),
             pipeline: Pipeline::default(),
             input: BytesMut::new(),

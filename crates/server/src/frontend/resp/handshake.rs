@@ -47,19 +47,34 @@ pub struct ClientState {
     id: i64,
     name: Option<Bytes>,
     token: Option<Bytes>,
+    /// The node's cluster when the connection was opened.
+    cluster_id: Option<u64>,
+    /// Set if the latest user name was another cluster's. The commands behind it in a pipeline must not execute.
+    expects_other_cluster: bool,
 }
 
 type CommandResult = Result<Reply, CommandError>;
 
 impl ClientState {
     /// Returns the state of the new connection with `id`.
-    pub fn new(id: i64) -> Self {
-        Self { version: Version::Resp2, role: None, id, name: None, token: None }
+    pub fn new(id: i64, cluster_id: Option<u64>) -> Self {
+        Self {
+            version: Version::Resp2,
+            role: None,
+            id,
+            name: None,
+            token: None,
+            cluster_id,
+            expects_other_cluster: false,
+        }
     }
 
     /// Sets `role` to the token's current role.
     pub fn refresh_role(&mut self, authenticator: &Authenticator) {
-        self.role = authenticator.find_role(self.token.as_deref()).ok();
+        self.role = authenticator
+            .find_role(self.token.as_deref())
+            .ok()
+            .filter(|_| !self.expects_other_cluster);
     }
 
     /// Executes `command`. The caller has checked its arity and the client's role.
@@ -74,6 +89,7 @@ impl ClientState {
             (SessionCommand::Ping | SessionCommand::Echo, [text]) => Ok(Reply::Bulk(text.clone())),
             (SessionCommand::Ping, _) => Err(CommandError::ArgumentCount("ping")),
             (SessionCommand::Auth, [token] | [_, token]) => {
+                self.check_user_name(&arguments[..arguments.len() - 1])?;
                 self.set_token(token, &context.authenticator).map(|()| Reply::OK)
             }
             (SessionCommand::Hello, _) => self.execute_hello(arguments, &context.authenticator),
@@ -90,7 +106,21 @@ impl ClientState {
         }
     }
 
-    /// Authenticates with `token`. Tokens have no user name, so the one that a client sends is ignored.
+    /// Checks a user name of the form `cluster-ID`, and ignores any other. Clients send it on every new connection.
+    fn check_user_name(&mut self, name: &[Bytes]) -> Result<(), CommandError> {
+        let digits = name.first().and_then(|name| name.strip_prefix(b"cluster-"));
+        let expected = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse::<u64>().ok());
+        self.expects_other_cluster = expected.is_some() && expected != self.cluster_id;
+        if let Some(expected) = expected.filter(|_| self.expects_other_cluster) {
+            self.role = None;
+            return Err(CommandError::Invalid(format!(
+                "the node is not part of cluster {expected}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Authenticates with `token`.
     fn set_token(
         &mut self,
         token: &Bytes,
@@ -129,8 +159,11 @@ impl ClientState {
             Some(3) => Version::Resp3,
             Some(_) => return Err(CommandError::ProtocolVersion),
         };
-        let (token, name) = parse_hello_options(arguments.get(1..).unwrap_or_default())?;
-        token.map(|token| self.set_token(token, authenticator)).transpose()?;
+        let (credentials, name) = parse_hello_options(arguments.get(1..).unwrap_or_default())?;
+        if let [_, token] = credentials {
+            self.check_user_name(&credentials[..1])?;
+            self.set_token(token, authenticator)?;
+        }
         self.role.ok_or(CommandError::Unauthenticated)?;
         name.map(|name| self.set_name(name)).transpose()?;
         self.version = version;
@@ -168,23 +201,20 @@ impl ClientState {
     }
 }
 
-/// Returns the token and the client name.
-fn parse_hello_options(
-    mut options: &[Bytes],
-) -> Result<(Option<&Bytes>, Option<&Bytes>), CommandError> {
-    let (mut token, mut name) = (None, None);
+/// Returns the user name with the token, if any, and the client name.
+fn parse_hello_options(mut options: &[Bytes]) -> Result<(&[Bytes], Option<&Bytes>), CommandError> {
+    let (mut credentials, mut name) = (&options[..0], None);
     while let [option, rest @ ..] = options {
-        let (field, value, rest) = match (Keyword::new(option).as_str(), rest) {
-            ("auth", [_, value, rest @ ..]) => (&mut token, value, rest),
-            ("setname", [value, rest @ ..]) => (&mut name, value, rest),
+        match (Keyword::new(option).as_str(), rest) {
+            ("auth", [_, _, ..]) => (credentials, options) = rest.split_at(2),
+            ("setname", [value, rest @ ..]) => (name, options) = (Some(value), rest),
             _ => {
                 let message = format!("Syntax error in HELLO option {}", quote_argument(option));
                 return Err(CommandError::Invalid(message));
             }
-        };
-        (*field, options) = (Some(value), rest);
+        }
     }
-    Ok((token, name))
+    Ok((credentials, name))
 }
 
 fn describe_commands(arguments: &[Bytes]) -> CommandResult {

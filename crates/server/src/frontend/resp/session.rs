@@ -34,8 +34,9 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     /// Returns the session of a new connection.
-    pub fn new(shared: &'a Shared) -> Self {
-        let client = ClientState::new(shared.client_ids.fetch_add(1, Ordering::Relaxed));
+    pub fn new(shared: &'a Shared, cluster_id: Option<u64>) -> Self {
+        let client =
+            ClientState::new(shared.client_ids.fetch_add(1, Ordering::Relaxed), cluster_id);
         Self { shared, client, is_in_transaction: false }
     }
 

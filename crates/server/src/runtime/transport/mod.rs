@@ -15,6 +15,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -107,6 +108,7 @@ pub struct Transport {
     queue: DeliveryQueue,
     read_buffer: Box<[u8]>,
     next_expiry_us: u64,
+    seed_addresses: BTreeMap<NodeId, String>,
 }
 
 impl Transport {
@@ -125,11 +127,20 @@ impl Transport {
             queue: DeliveryQueue::new(faults),
             read_buffer: vec![0; READ_BUFFER_SIZE].into(),
             next_expiry_us: 0,
+            seed_addresses: BTreeMap::new(),
         })
     }
 
     /// Records the `host:port` of a node's peer listener.
     pub fn set_address(&mut self, node: NodeId, address: String) {
+        self.seed_addresses.remove(&node);
+        self.outgoing.set_address(node, address);
+    }
+
+    /// Records a configured address. Until [`Self::set_address`] replaces it, it precedes the address in a `Hello`,
+    /// whose sender may be the node with the same ID in another cluster.
+    pub fn set_seed_address(&mut self, node: NodeId, address: String) {
+        self.seed_addresses.insert(node, address.clone());
         self.outgoing.set_address(node, address);
     }
 
@@ -153,7 +164,10 @@ impl Transport {
         }
         let addresses = self.incoming.read_frames(&mut self.read_buffer, &mut self.queue, now_us);
         for (node, address) in addresses {
-            self.set_address(node, address);
+            self.outgoing.set_address(node, address);
+            if let Some(address) = self.seed_addresses.get(&node) {
+                self.outgoing.set_address(node, address.clone());
+            }
         }
         self.outgoing.handle_resolutions(now_us);
         if now_us >= self.next_expiry_us {

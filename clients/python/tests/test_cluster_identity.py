@@ -1,0 +1,38 @@
+"""A client never mixes two clusters."""
+
+import json
+import os
+import subprocess
+
+import pytest
+from conftest import TIMEOUT_S, Cluster, start_cluster
+
+from epochkv import Client, RefusedError
+
+
+def test_endpoint_of_another_cluster_is_skipped_or_refused(
+    cluster: Cluster, client: Client, prefix: str
+) -> None:
+    client.put(prefix, "1")
+    own = cluster.list_endpoints()
+    command = [os.environ["EPOCHKV"], "--json", "cluster", "status", "--cluster", str(cluster.path)]
+    status = subprocess.run(command, check=False, capture_output=True).stdout
+    with start_cluster("--nodes", "1") as other:
+        foreign = other.list_endpoints()
+        with Client(foreign + own, timeout_s=TIMEOUT_S) as mixed:
+            assert mixed.get(prefix).value == b"1"
+        tie = foreign + own[:1]
+        with Client(tie) as mixed, pytest.raises(RefusedError, match="different clusters"):
+            mixed.get(prefix)
+        with Client(tie, cluster_id=json.loads(status)["cluster_id"]) as pinned:
+            assert pinned.get(prefix).value == b"1"
+
+
+def test_client_does_not_fail_over_to_another_cluster(cluster: Cluster, prefix: str) -> None:
+    with start_cluster("--nodes", "1") as first:
+        endpoints = first.list_endpoints() * 2 + cluster.list_endpoints()[:1]
+        with Client(endpoints, timeout_s=3) as client:
+            client.put(prefix, "1")
+            first.inject_fault("kill", 1)
+            with pytest.raises(RefusedError):
+                client.get(prefix)
