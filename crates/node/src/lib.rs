@@ -41,7 +41,10 @@ mod version;
 pub use api::*;
 pub use cluster_choice::check_genesis_seeds;
 pub use config::*;
-pub use durability::{Job, JobResult, OpenError, SnapshotWorker, Storage, open_node};
+pub use durability::{
+    Job, JobResult, OpenError, SalvageDescription, SalvagedDirectory, SalvagedRange,
+    SnapshotWorker, Storage, open_node, salvage_directory,
+};
 pub use epochkv_control::ClusterVersion;
 pub use network::FrameError;
 pub use node::Node;

@@ -5,14 +5,14 @@ use epochkv_consensus::{BootId, RangeId};
 use crate::background_budget::BackgroundBudget;
 use crate::cluster_choice::ClusterChoice;
 use crate::configuration::{ConfigurationLeader, DirectorySync, Recorder};
-use crate::durability::{Checkpointer, DigestJobs, JobOutcome, LogWriter, Metadata};
+use crate::durability::{Checkpointer, DigestJobs, LogWriter, Metadata, SetAsideFiles};
 use crate::epoch_messages::AdjacentEpochs;
-use crate::network::{Network, PeerMessage};
+use crate::network::Network;
 use crate::range::RangeTable;
 use crate::shared::Shared;
 use crate::tick::TICK_US;
 use crate::transfer::{CatchUps, Donor};
-use crate::{Batch, JobResult, NodeConfig, Time};
+use crate::{Batch, NodeConfig, Time};
 
 /// One node of a cluster. See the crate's documentation for how to drive it.
 pub struct Node {
@@ -26,6 +26,7 @@ pub struct Node {
     pub(crate) cluster_choice: ClusterChoice,
     pub(crate) donor: Donor,
     pub(crate) checkpointer: Checkpointer,
+    pub(crate) set_aside_files: SetAsideFiles,
     pub(crate) digest_jobs: DigestJobs,
     pub(crate) configuration_leader: ConfigurationLeader,
     pub(crate) recorder: Recorder,
@@ -56,6 +57,7 @@ impl Node {
             now_us,
             wall_ms: now.wall_ms,
             metadata,
+            lost_replicas: Default::default(),
             log,
             directory: Default::default(),
             requests: Default::default(),
@@ -78,6 +80,7 @@ impl Node {
             cluster_choice: Default::default(),
             donor: Default::default(),
             checkpointer: Default::default(),
+            set_aside_files: Default::default(),
             digest_jobs: Default::default(),
             configuration_leader: Default::default(),
             recorder: Default::default(),
@@ -159,10 +162,10 @@ impl Node {
         self.poll_voters();
         self.donor.send_images(&mut self.ranges, &mut self.shared);
         self.ranges.refresh_totals();
-        self.finish_checkpoint();
+        self.checkpointer.advance_checkpoint(&self.ranges, &self.catch_ups, &mut self.shared);
 
         self.shared.batch.log = self.shared.log.take_batch();
-        self.start_snapshot();
+        self.checkpointer.start_snapshots(&mut self.ranges, &self.catch_ups, &mut self.shared);
         let shared = &mut self.shared;
         let mut batch = Batch {
             log_position: shared.log.get_last_position(),
@@ -195,23 +198,6 @@ impl Node {
         shared.network.build_clock_frames(shared.metadata.cluster_id, shared.now_us, &mut batch);
         shared.now_us += 1;
         batch
-    }
-
-    /// Takes the result of a job of an earlier batch.
-    pub fn handle_job_result(&mut self, JobResult { range: id, outcome }: JobResult) {
-        match outcome {
-            JobOutcome::Snapshot(result) => self.handle_snapshot_result(id, result),
-            JobOutcome::Digest(digest) => {
-                self.digest_jobs.finish_job(id, &mut self.shared);
-                if let Some(range) = self.ranges.find_mut(id) {
-                    range.data.activity.digest = Some(digest);
-                    range.broadcast_message(
-                        &PeerMessage::Digest { range: id, digest },
-                        &mut self.shared,
-                    );
-                }
-            }
-        }
     }
 
     /// Polls each scheduled voter exactly once, as the durability of its own votes requires.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::{Directory, NodeState};
 
-use crate::durability::{LogRecord, LogWriter, Metadata};
+use crate::durability::{LogRecord, LogWriter, LostReplicas, Metadata};
 use crate::network::Network;
 use crate::range::Execution;
 use crate::requests::Requests;
@@ -21,6 +21,7 @@ pub(crate) struct Shared {
     pub now_us: u64,
     pub wall_ms: u64,
     pub metadata: Metadata,
+    pub lost_replicas: LostReplicas,
     pub directory: Directory,
     /// Something contradicts `directory`, so the next tick polls another node for a newer one.
     pub is_directory_stale: bool,

@@ -124,6 +124,6 @@ impl Node {
             .iter_peers()
             .filter(|(_, peer)| peer.is_reachable() && peer.gossip.condition.is_full);
         shared.full_peers = full_peers.map(|(node, _)| node).collect();
-        self.start_checkpoint_if_due(data_bytes);
+        self.maintain_files(data_bytes);
     }
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use epochkv_consensus::{Cause, Closing, Epoch, RangeId};
 
-use crate::durability::{JobKind, Labeler, LogRecord};
+use crate::Node;
+use crate::durability::{Labeler, LogRecord};
 use crate::network::StreamItem;
-use crate::{Job, Node};
 
 impl Node {
     /// Polls the replicas that do not vote, opens their successors, and restarts the requests that waited for that.
@@ -84,11 +84,7 @@ impl Node {
         );
         let unnamed = epoch.get_all_members().subtract(epoch.get_named_members());
         if epoch.cause == Cause::Verification {
-            let kind = JobKind::Digest {
-                epoch_number: epoch.number,
-                state: range.data.durable.state.clone(),
-            };
-            self.digest_jobs.submit_job(Job { range: id, kind }, shared);
+            self.digest_jobs.request_digest(range, shared);
         }
         if range.data.named_index.is_some() {
             range.run(shared, |replica, host| replica.start_voting(host));

@@ -19,9 +19,11 @@ use crate::{Failure, FailureKind, Scenario};
 const RESTART_DELAY_US: u64 = 500_000;
 
 /// The events in which a node discards data. With an intact disk, that would use up the redundancy for real faults.
-const DAMAGE_COUNTERS: [&str; 4] = [
+const DAMAGE_COUNTERS: &[&str] = &[
     "boot_rolled_back",
-    "damaged_disk_erased",
+    "damaged_log_found",
+    "damaged_snapshot_found",
+    "replica_lost",
     "rollback_detected_by_closing",
     "rollback_detected_by_peer",
 ];

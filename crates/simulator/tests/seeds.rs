@@ -3,7 +3,7 @@
 use epochkv_simulator::{Counters, Scenario, run_scenario};
 
 /// Branches that the fixed seeds must reach. `.ci/suites/simulator` requires the rarer ones too.
-const EXPECTED_COUNTERS: [&str; 22] = [
+const EXPECTED_COUNTERS: [&str; 24] = [
     "answered_as_unusable",
     "boot_rolled_back",
     "boot_unverified",
@@ -14,7 +14,9 @@ const EXPECTED_COUNTERS: [&str; 22] = [
     "closing_step_2_origin_reported",
     "closing_step_3_too_few_votes",
     "closing_step_5_possibly_committed",
-    "damaged_disk_erased",
+    "damaged_log_found",
+    "damaged_snapshot_found",
+    "replica_lost",
     "replica_removed",
     "seal_rejected",
     "sim_cause_move",

@@ -61,7 +61,10 @@ fn run_snapshots(disk: OsFileSystem, seed: u64, mib_per_s: u32, duration: Durati
     let mut due_time = period.mul_f64(rng.f64());
     while due_time.max(start.elapsed()) < duration {
         thread::sleep(due_time.saturating_sub(start.elapsed()));
-        snapshots.write(0, 0, std::iter::repeat_n(chunk.clone(), SNAPSHOT_MIB * 8))?;
+        snapshots.write(
+            Default::default(),
+            [(0, std::iter::repeat_n(chunk.clone(), SNAPSHOT_MIB * 8))],
+        )?;
         due_time += period;
     }
     Ok(())

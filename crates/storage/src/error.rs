@@ -28,7 +28,7 @@ pub enum StorageError {
         /// What is wrong.
         reason: String,
     },
-    /// An intact file has another format version. This is not damage: do not erase it.
+    /// An intact file has another format version. This is not damage: leave it in place.
     #[error("{file} has format_version {version}; this build supports {FORMAT_VERSION}")]
     UnsupportedVersion {
         /// The file.
@@ -53,9 +53,15 @@ pub enum StorageError {
 }
 
 impl StorageError {
-    /// Returns whether the stored data is corrupt, so that the node must be rebuilt.
+    /// Returns whether stored data is corrupt, or its sectors are unreadable.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Damaged { .. })
+        use rustix::io::Errno;
+        match self {
+            Self::Io { action: "read", error, .. } => {
+                matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+            }
+            error => matches!(error, Self::Damaged { .. }),
+        }
     }
 
     /// Returns whether the disk or the quota is full.

@@ -5,20 +5,22 @@
 //! small files of tools.
 
 mod atomic_file;
-mod erase;
 mod error;
 mod file_system;
 mod header;
 mod log;
 mod marker;
+mod set_aside;
 mod snapshots;
 
 pub use atomic_file::{replace_file, replace_file_with_mode};
-pub use erase::erase_all;
 pub use error::StorageError;
 pub use file_system::{
     Caching, FileHandle, FileSystem, MemoryFile, MemoryFileSystem, OsFile, OsFileSystem, SyncDelay,
 };
-pub use log::{Log, RecoveredBatches, RecoveredLog};
+pub use log::{Log, RecoveredBatches, RecoveredLog, read_log};
 pub use marker::{MarkedPosition, Marker};
-pub use snapshots::{SnapshotChunks, Snapshots};
+pub use set_aside::{
+    list_set_aside_files, remove_set_aside_files, set_aside_log, set_aside_snapshots,
+};
+pub use snapshots::{SnapshotChunks, SnapshotHeader, Snapshots};

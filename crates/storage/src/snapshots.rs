@@ -12,7 +12,7 @@ use crate::header::{HEADER_SIZE, encode_header, read_header};
 
 const MAGIC: &[u8; 8] = b"EPOCHSNP";
 const NAME_SUFFIX: &str = ".snapshot";
-const TEMPORARY_NAME: &str = "snapshot.tmp";
+const SALVAGED_SUFFIX: &str = ".salvaged";
 const RECORD_HEADER_SIZE: usize = 12;
 /// The size field of the end record.
 const END_SIZE: u64 = u64::MAX;
@@ -22,62 +22,101 @@ const WRITE_SECTOR_COUNT: usize = 64;
 /// The sectors between two syncs, which bounds the dirty data that the log's sync can wait for.
 const SYNC_SECTOR_COUNT: usize = 4096;
 
-fn format_name(id: u64) -> String {
+pub(crate) fn format_name(id: u64) -> String {
     format!("{id}{NAME_SUFFIX}")
 }
 
-fn parse_name(name: &str) -> Option<u64> {
-    name.strip_suffix(NAME_SUFFIX)?.parse().ok().filter(|&id| format_name(id) == name)
+/// Returns the temporary name of the file at `index` of a group.
+fn format_temporary_name(index: usize) -> String {
+    if index == 0 { "snapshot.tmp".into() } else { format!("snapshot-{index}.tmp") }
+}
+
+fn parse_name(name: &str, suffix: &str) -> Option<u64> {
+    let digits = name.strip_suffix(suffix)?;
+    digits.parse().ok().filter(|id: &u64| id.to_string() == digits)
 }
 
 pub(crate) fn is_snapshot_file(name: &str) -> bool {
-    name == TEMPORARY_NAME || parse_name(name).is_some()
+    parse_name(name, NAME_SUFFIX).is_some()
+}
+
+pub(crate) fn is_salvaged_file(name: &str) -> bool {
+    parse_name(name, SALVAGED_SUFFIX).is_some()
 }
 
 fn extend_checksum(checksum: u32, size: u64, chunk: &[u8]) -> u32 {
     crc32c::crc32c_append(crc32c::crc32c_append(checksum, &size.to_le_bytes()), chunk)
 }
 
+/// What a snapshot file says about its origin.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SnapshotHeader {
+    /// The file reflects the log up to this position.
+    pub position: u64,
+    /// The node that wrote the file, if `boot` is not 0.
+    pub node: u64,
+    /// The boot that wrote the file; 0 if the writer is not recorded.
+    pub boot: u64,
+}
+
 /// The snapshot files of a data directory, at most one per ID. Only one instance may write.
 pub struct Snapshots<F> {
     file_system: F,
+    suffix: &'static str,
 }
 
 impl<F: FileSystem> Snapshots<F> {
     /// Creates a handle; it does no I/O.
     pub fn new(file_system: F) -> Self {
-        Self { file_system }
+        Self { file_system, suffix: NAME_SUFFIX }
     }
 
-    /// Atomically and durably replaces the snapshot `id`, which reflects the log up to `position`.
+    /// Creates a handle for a second set of files, which hold the sound parts of damaged snapshots.
+    pub fn for_salvaged(file_system: F) -> Self {
+        Self { file_system, suffix: SALVAGED_SUFFIX }
+    }
+
+    fn format_name(&self, id: u64) -> String {
+        format!("{id}{}", self.suffix)
+    }
+
+    /// Durably replaces each snapshot of `files`, which are pairs of an ID and chunks. The files share one
+    /// sync of the directory, and the first sync of a file commits the file system's journal for all.
     ///
-    /// After an error or a crash, `id` has either its previous snapshot or the complete new one.
-    pub fn write(
+    /// After an error or a crash, each ID has either its previous snapshot or the complete new one.
+    pub fn write<C: IntoIterator<Item = Vec<u8>>>(
         &mut self,
-        id: u64,
-        position: u64,
-        chunks: impl IntoIterator<Item = Vec<u8>>,
+        header: SnapshotHeader,
+        files: impl IntoIterator<Item = (u64, C)>,
     ) -> Result<()> {
-        self.file_system.remove_file(TEMPORARY_NAME)?;
-        if let Err(error) = self.write_temporary_file(id, position, chunks) {
-            // Frees the space on a full disk. If this fails too, the next write removes the file.
-            let _ = self.file_system.remove_file(TEMPORARY_NAME);
-            return Err(error);
+        let mut names = Vec::new();
+        let result = files
+            .into_iter()
+            .try_for_each(|(id, chunks)| {
+                let temporary_name = format_temporary_name(names.len());
+                names.push((temporary_name.clone(), self.format_name(id)));
+                self.write_temporary_file(&temporary_name, id, header, chunks)
+            })
+            .and_then(|()| self.publish_files(&names));
+        if result.is_err() {
+            // Frees the space on a full disk. If this fails too, a later write removes the files.
+            names.iter().for_each(|(name, _)| drop(self.file_system.remove_file(name)));
         }
-        self.file_system.rename_file(TEMPORARY_NAME, &format_name(id))?;
-        self.file_system.sync_directory()
+        result
     }
 
     fn write_temporary_file(
         &self,
+        name: &str,
         id: u64,
-        position: u64,
+        SnapshotHeader { position, node, boot }: SnapshotHeader,
         chunks: impl IntoIterator<Item = Vec<u8>>,
     ) -> Result<()> {
+        self.file_system.remove_file(name)?;
         let salt = self.file_system.generate_salt();
         let mut writer = SnapshotWriter::<F> {
-            file: self.file_system.create_file(TEMPORARY_NAME, Caching::Direct)?,
-            buffer: encode_header(MAGIC, &[id, position, salt]).to_vec(),
+            file: self.file_system.create_file(name, Caching::Direct)?,
+            buffer: encode_header(MAGIC, &[id, position, salt, node, boot]).to_vec(),
             checksum: salt as u32,
             offset: 0,
             synced_offset: 0,
@@ -88,34 +127,59 @@ impl<F: FileSystem> Snapshots<F> {
         writer.finish_file()
     }
 
+    /// Syncs the temporary files, one open file at a time, and gives them their names.
+    fn publish_files(&self, names: &[(String, String)]) -> Result<()> {
+        for (temporary_name, _) in names {
+            self.file_system.open_file(temporary_name, Caching::Direct)?.sync_data()?;
+        }
+        for (temporary_name, name) in names {
+            self.file_system.rename_file(temporary_name, name)?;
+        }
+        self.file_system.sync_directory()
+    }
+
     /// Returns the IDs that have a snapshot, sorted.
     pub fn list(&self) -> Result<Vec<u64>> {
         let names = self.file_system.list_files()?;
-        let mut ids: Vec<_> = names.iter().filter_map(|name| parse_name(name)).collect();
+        let mut ids: Vec<_> =
+            names.iter().filter_map(|name| parse_name(name, self.suffix)).collect();
         ids.sort_unstable();
         Ok(ids)
     }
 
-    /// Returns the log position and the chunks of the snapshot `id`.
-    pub fn read(&self, id: u64) -> Result<(u64, SnapshotChunks<F>)> {
-        let file = self.file_system.open_file(&format_name(id), Caching::Buffered)?;
-        let Some([_, position, salt]) = read_header(&file, MAGIC)?.filter(|fields| fields[0] == id)
+    /// Returns the header and the chunks of the snapshot `id`.
+    pub fn read(&self, id: u64) -> Result<(SnapshotHeader, SnapshotChunks<F>)> {
+        Self::read_file(self.file_system.open_file(&self.format_name(id), Caching::Buffered)?, id)
+    }
+
+    fn read_file(file: F::File, id: u64) -> Result<(SnapshotHeader, SnapshotChunks<F>)> {
+        let Some([_, position, salt, node, boot]) =
+            read_header(&file, MAGIC)?.filter(|fields| fields[0] == id)
         else {
             return Err(StorageError::from_damage(file.get_name(), "invalid header"));
         };
         let chunks = SnapshotChunks {
             file_size: file.get_size()?,
             file,
-            checksum: salt as u32,
+            checksums: [salt as u32; 2],
             offset: Some(HEADER_SIZE as u64),
+            follows_damage: false,
         };
-        Ok((position, chunks))
+        Ok((SnapshotHeader { position, node, boot }, chunks))
     }
 
-    /// Durably removes the snapshot `id`, if it exists.
-    pub fn remove(&mut self, id: u64) -> Result<()> {
-        self.file_system.remove_file(&format_name(id))?;
-        self.file_system.sync_directory()
+    /// Reads the snapshot `id` from the device, and returns its size if it is intact and has the `expected` header.
+    pub fn verify(&self, id: u64, expected: SnapshotHeader) -> Result<u64> {
+        let file = self.file_system.open_file(&self.format_name(id), Caching::Buffered)?;
+        file.drop_cached_pages();
+        let (header, mut chunks) = Self::read_file(file, id)?;
+        if header != expected {
+            let reason = format!("it has {header:?}, expected {expected:?}");
+            return Err(StorageError::from_damage(chunks.file.get_name(), reason));
+        }
+        chunks.try_for_each(|chunk| chunk.map(drop))?;
+        chunks.file.drop_cached_pages();
+        Ok(chunks.file_size)
     }
 }
 
@@ -151,18 +215,20 @@ impl<F: FileSystem> SnapshotWriter<F> {
     fn finish_file(mut self) -> Result<()> {
         self.write_record(END_SIZE, &[])?;
         pad_to_sector::<F>(&mut self.buffer);
-        self.file.write_at(self.offset, &self.buffer)?;
-        self.file.sync_data()
+        self.file.write_at(self.offset, &self.buffer)
     }
 }
 
-/// The chunks of a snapshot, each verified before it is returned. An error ends the iteration.
+/// The chunks of a snapshot, each verified before it is returned. An error stands for one or more lost chunks.
+/// The iteration continues after a single damaged chunk, and ends after any other error.
 pub struct SnapshotChunks<F: FileSystem> {
     file: F::File,
     file_size: u64,
-    checksum: u32,
-    /// The offset of the next record; `None` after the end or an error.
+    /// The previous record's stored and computed checksums. If they differ, either can be the damaged one.
+    checksums: [u32; 2],
+    /// The offset of the next record; `None` after the end.
     offset: Option<u64>,
+    follows_damage: bool,
 }
 
 impl<F: FileSystem> SnapshotChunks<F> {
@@ -181,12 +247,19 @@ impl<F: FileSystem> SnapshotChunks<F> {
         let (size, checksum) = (header.get_u64_le(), header.get_u32_le());
         let chunk_offset = offset + RECORD_HEADER_SIZE as u64;
         let chunk = self.read_bytes(chunk_offset, if size == END_SIZE { 0 } else { size })?;
-        self.checksum = extend_checksum(self.checksum, size, &chunk);
-        if self.checksum != checksum {
+        let mut computed = extend_checksum(self.checksums[0], size, &chunk);
+        if computed != checksum && self.follows_damage {
+            computed = extend_checksum(self.checksums[1], size, &chunk);
+        }
+        self.checksums = [checksum, computed];
+        let is_damaged = computed != checksum;
+        // Two damaged records in a row indicate a wrong size, after which no offset is known.
+        let has_next = size != END_SIZE && !(is_damaged && self.follows_damage);
+        (self.offset, self.follows_damage) = (has_next.then(|| chunk_offset + size), is_damaged);
+        if is_damaged {
             let reason = format!("wrong checksum in the record at offset {offset}");
             return Err(StorageError::from_damage(self.file.get_name(), reason));
         }
-        self.offset = (size != END_SIZE).then(|| chunk_offset + size);
         Ok(self.offset.map(|_| chunk))
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use epochkv_storage::{
-    Caching, FileHandle, FileSystem, Log, MemoryFileSystem, OsFileSystem, StorageError, erase_all,
+    Caching, FileHandle, FileSystem, Log, MemoryFileSystem, OsFileSystem, StorageError, read_log,
+    set_aside_log,
 };
 use fastrand::Rng;
 
@@ -205,19 +206,40 @@ fn a_position_that_does_not_increase_is_rejected() {
 }
 
 #[test]
-fn an_interrupted_erasure_leaves_all_nothing_or_damage() {
+fn reading_a_damaged_log_returns_every_sound_batch_and_reports_each_gap() {
     let original = MemoryFileSystem::new();
     let expected = write_batches(&mut recover_log(&original).unwrap().0, 1..60);
-    for seed in 0..400 {
+    let mut single_loss_count = 0;
+    for seed in 0..3000 {
         let disk = original.create_deep_copy();
-        disk.fail_after(Some(seed % 20));
-        let is_erased = erase_all(&disk).is_ok();
-        disk.lose_power(seed);
-        match recover_log(&disk) {
-            Ok((.., batches)) => assert!(batches.is_empty() || (batches == expected && !is_erased)),
-            Err(error) => assert!(error.is_damage() && !is_erased, "seed {seed}: {error}"),
+        disk.corrupt(seed).unwrap();
+        let (mut next_position, mut follows_damage, mut is_damaged) = (1, false, false);
+        let mut batch_count = 0;
+        for batch in read_log(&disk).unwrap() {
+            if let Ok((position, batch)) = &batch {
+                assert!(*position == next_position || follows_damage, "seed {seed}");
+                assert!(*batch == expected[position], "seed {seed}");
+                (next_position, batch_count) = (position + 1, batch_count + 1);
+            }
+            follows_damage = batch.is_err_and(|error| error.is_damage());
+            is_damaged |= follows_damage;
         }
+        assert_eq!(is_damaged, recover_log(&disk).is_err(), "seed {seed}");
+        single_loss_count += u32::from(batch_count == expected.len() - 1);
     }
+    assert!(single_loss_count > 2000, "single_loss_count {single_loss_count}");
+}
+
+#[test]
+fn an_interrupted_erasure_is_damage_until_the_log_is_set_aside() {
+    let disk = MemoryFileSystem::new();
+    write_batches(&mut recover_log(&disk).unwrap().0, 1..60);
+    disk.create_file("erasure-in-progress", Caching::Buffered).unwrap();
+    assert!(recover_log(&disk).is_err_and(|error| error.is_damage()));
+    let used_size = disk.get_used_size();
+    set_aside_log(&disk, 1).unwrap();
+    assert_eq!(disk.get_used_size(), used_size);
+    assert!(recover_log(&disk).unwrap().2.is_empty());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use epochkv_storage::{
     Caching, FileHandle, FileSystem, MarkedPosition, Marker, MemoryFileSystem, OsFileSystem,
-    Snapshots, StorageError,
+    SnapshotHeader, Snapshots, StorageError,
 };
 
 type Snapshot = (u64, Vec<Vec<u8>>);
@@ -17,12 +17,13 @@ fn write_snapshot(
     id: u64,
     snapshot: &Snapshot,
 ) -> Result<(), StorageError> {
-    Snapshots::new(disk.clone()).write(id, snapshot.0, snapshot.1.clone())
+    let header = SnapshotHeader { position: snapshot.0, ..Default::default() };
+    Snapshots::new(disk.clone()).write(header, [(id, snapshot.1.clone())])
 }
 
 fn read_snapshot(disk: &impl FileSystem, id: u64) -> Result<Snapshot, StorageError> {
-    let (position, chunks) = Snapshots::new(disk.clone()).read(id)?;
-    Ok((position, chunks.collect::<Result<_, _>>()?))
+    let (header, chunks) = Snapshots::new(disk.clone()).read(id)?;
+    Ok((header.position, chunks.collect::<Result<_, _>>()?))
 }
 
 #[test]
@@ -94,18 +95,41 @@ fn a_truncated_or_misnamed_snapshot_is_damage() {
 }
 
 #[test]
-fn a_real_directory_lists_reads_and_removes_snapshots() {
+fn a_real_directory_lists_reads_verifies_and_sets_aside_snapshots() {
     let directory = tempfile::tempdir().unwrap();
     let disk = OsFileSystem::open(directory.path()).unwrap();
     let snapshot = create_snapshot(9, 2_500_001);
     for id in [10, 2, u64::MAX] {
         write_snapshot(&disk, id, &snapshot).unwrap();
     }
-    let mut snapshots = Snapshots::new(disk.clone());
+    let snapshots = Snapshots::new(disk.clone());
     assert_eq!(snapshots.list().unwrap(), [2, 10, u64::MAX]);
     assert!(read_snapshot(&disk, 10).unwrap() == snapshot);
-    snapshots.remove(10).unwrap();
+    let header = SnapshotHeader { position: 9, ..Default::default() };
+    assert!(snapshots.verify(10, header).unwrap() > 2_500_001);
+    assert!(
+        snapshots.verify(10, SnapshotHeader { position: 8, ..header }).unwrap_err().is_damage()
+    );
+    epochkv_storage::set_aside_snapshots(&disk, &[10], 0xab).unwrap();
     assert_eq!(snapshots.list().unwrap(), [2, u64::MAX]);
+    let names = epochkv_storage::list_set_aside_files(&disk).unwrap();
+    assert_eq!(names, ["10.snapshot.damaged-00000000000000ab"]);
+    epochkv_storage::remove_set_aside_files(&disk).unwrap();
+    assert_eq!(disk.list_files().unwrap().len(), 2);
+}
+
+#[test]
+fn the_chunks_after_a_damaged_one_are_read() {
+    // The checksum and the content of the first record.
+    for offset in [64 + 8, 64 + 12] {
+        let (disk, snapshot) = (MemoryFileSystem::new(), create_snapshot(1, 60));
+        write_snapshot(&disk, 7, &snapshot).unwrap();
+        let mut file = disk.open_file("7.snapshot", Caching::Buffered).unwrap();
+        file.write_at(offset, &[0xff; 4]).unwrap();
+        let (_, mut chunks) = Snapshots::new(disk).read(7).unwrap();
+        assert!(chunks.next().unwrap().unwrap_err().is_damage());
+        assert_eq!(chunks.map(Result::unwrap).collect::<Vec<_>>(), snapshot.1[1..]);
+    }
 }
 
 #[test]

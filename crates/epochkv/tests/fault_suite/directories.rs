@@ -163,7 +163,9 @@ async fn check_damage(options: ClusterOptions, protocol: Protocol, extension: &s
     }
     cluster.restart_nodes(&NODES).await;
     for &node in damaged {
-        assert_eq!(cluster.get_event_count(node, "damaged_disk_erased").await, 1, "node {node}");
+        let event =
+            if extension == "segment" { "damaged_log_found" } else { "damaged_snapshot_found" };
+        assert_ne!(cluster.get_event_count(node, event).await, 0, "node {node}");
     }
     cluster.finish_load(load).await;
 }

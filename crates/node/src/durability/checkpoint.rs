@@ -1,157 +1,277 @@
-//! Truncates the write-ahead log by writing snapshot files, one at a time.
+//! Keeps the snapshot files: rewrites them so that the write-ahead log can be truncated, and verifies them.
 
 use std::collections::BTreeMap;
 
 use epochkv_consensus::RangeId;
-use epochkv_storage::StorageError;
+use epochkv_storage::{SnapshotHeader, StorageError};
 
-use super::{Job, JobKind, LogRecord};
-use crate::Node;
-use crate::range::Recipient;
+use super::disk::{FileContent, Job, JobKind, VerifiedFiles};
+use super::verification::VerificationCursor;
+use super::{LogRecord, LostReplicas};
+use crate::range::RangeTable;
+use crate::shared::Shared;
+use crate::transfer::CatchUps;
 
 /// A smaller log is not worth a checkpoint, however little data the node holds.
 const MIN_LOG_BYTES: u64 = 32 << 20;
-/// The slowest that snapshots are written, and the longest that one file may take, since other jobs wait behind it.
+/// The slowest that snapshots are written, and the longest that one job may take, since other jobs wait behind it.
 const MIN_SNAPSHOT_BYTES_PER_S: u64 = 4 << 20;
-const MAX_FILE_DURATION_S: f64 = 4.0;
-/// A file's rate is fixed at its start, so it must end before a burst at this rate adds `max_log_bytes` to the log.
+const MAX_JOB_DURATION_S: f64 = 4.0;
+/// A job's rate is fixed at its start, so it must end before a burst at this rate adds `max_log_bytes` to the log.
 const BURST_LOG_BYTES_PER_S: f64 = (128 << 20) as f64;
+/// Small files share a job and its syncs, up to this count and until they reach this size.
+pub(super) const MAX_JOB_FILE_COUNT: usize = 256;
+const JOB_TARGET_BYTES: u64 = 1 << 20;
 const RETRY_INTERVAL_US: u64 = 5_000_000;
+/// The interval between two searches for files to write, each of which visits every range.
+const SEARCH_INTERVAL_US: u64 = 100_000;
 
+/// A file that a checkpoint has yet to write.
+#[derive(Clone, Copy, Debug)]
+enum PendingFile {
+    Replica(RangeId),
+    /// It is queued only once every replica has its file.
+    RemovedRange {
+        id: RangeId,
+        epoch_number: u64,
+    },
+}
+
+/// A running checkpoint.
+#[derive(Debug)]
+struct Checkpoint {
+    /// The batches below this position become unnecessary.
+    target: u64,
+    pending_files: Vec<PendingFile>,
+    next_search_us: u64,
+}
+
+impl Checkpoint {
+    fn new(shared: &Shared) -> Self {
+        let target = shared.log.get_next_position();
+        Self { target, pending_files: Vec::new(), next_search_us: 0 }
+    }
+
+    fn is_needed(&self, dirty_since: Option<u64>) -> bool {
+        dirty_since.is_some_and(|position| position < self.target)
+    }
+
+    /// Queues the files that need the batches below the target. A split or an image can add some at any time.
+    fn search_files(&mut self, ranges: &RangeTable) {
+        let replicas = ranges.iter().filter(|range| self.is_needed(range.data.dirty_since));
+        self.pending_files = replicas.map(|range| PendingFile::Replica(range.data.id)).collect();
+        // Until the parts of a split have files of their own, replay rebuilds them from the parent's file.
+        if self.pending_files.is_empty() {
+            let removed = ranges.removed.iter();
+            self.pending_files = removed
+                .filter(|(_, removed)| self.is_needed(removed.dirty_since))
+                .map(|(&id, removed)| PendingFile::RemovedRange {
+                    id,
+                    epoch_number: removed.epoch_number,
+                })
+                .collect();
+        }
+    }
+
+    /// Returns the content of `file` and its approximate size, if the checkpoint still needs it.
+    fn take_content(
+        &self,
+        file: PendingFile,
+        ranges: &mut RangeTable,
+    ) -> Option<(FileContent, u64)> {
+        match file {
+            PendingFile::Replica(id) => {
+                let range = ranges.find_mut(id)?;
+                range.data.dirty_since.take_if(|position| *position < self.target)?;
+                let byte_count = range.data.durable.state.get_stats().data_bytes
+                    + range.replica.get_log().get_payload_bytes() as u64;
+                Some((FileContent::from_replica(range), byte_count))
+            }
+            PendingFile::RemovedRange { id, epoch_number } => {
+                // With another number, the replica has returned and was split since the search.
+                let removed = ranges.removed.get_mut(&id);
+                removed
+                    .filter(|removed| removed.epoch_number == epoch_number)?
+                    .dirty_since
+                    .take()?;
+                Some((FileContent::RemovedRange { epoch_number }, 0))
+            }
+        }
+    }
+}
+
+/// The snapshot files of a node. It has at most one job at the worker.
 #[derive(Debug, Default)]
 pub(crate) struct Checkpointer {
-    /// The running checkpoint makes the batches below this position unnecessary.
-    target: Option<u64>,
-    is_writing: bool,
+    files: BTreeMap<RangeId, SnapshotHeader>,
+    checkpoint: Option<Checkpoint>,
+    has_job: bool,
     next_attempt_us: u64,
     /// The rate at which a checkpoint ends before the log has grown by its limit again.
     snapshot_bytes_per_s: u64,
     /// The time and the log's total size when that rate was last computed.
     rate_sample: (u64, u64),
-    /// The position of each snapshot file.
-    pub(super) files: BTreeMap<RangeId, u64>,
+    verification: VerificationCursor,
+}
+
+/// Returns the header of the files that the running boot writes at log `position`.
+pub(super) fn create_header(position: u64, shared: &Shared) -> SnapshotHeader {
+    SnapshotHeader { position, node: shared.get_own_id().0.into(), boot: shared.boot.0 }
 }
 
 impl Checkpointer {
-    /// Returns the rate, in bytes per second, at which to write a snapshot of `file_bytes`.
-    fn compute_file_rate(&self, file_bytes: u64, max_log_bytes: u64) -> u64 {
-        let max_duration_s =
-            (max_log_bytes as f64 / BURST_LOG_BYTES_PER_S).min(MAX_FILE_DURATION_S);
-        let file_bytes_per_s = (file_bytes as f64 / max_duration_s) as u64;
-        self.snapshot_bytes_per_s.max(file_bytes_per_s).max(MIN_SNAPSHOT_BYTES_PER_S)
+    pub(super) fn new(files: BTreeMap<RangeId, SnapshotHeader>) -> Self {
+        Self { files, ..Self::default() }
     }
-}
 
-impl Node {
-    /// Starts a checkpoint once replaying the log would cost more than loading the data twice.
-    pub(crate) fn start_checkpoint_if_due(&mut self, data_bytes: u64) {
+    /// Runs at each tick. Starts a checkpoint once replaying the log would cost more than loading `data_bytes` twice,
+    /// and otherwise continues the verification.
+    pub fn handle_tick(&mut self, data_bytes: u64, shared: &mut Shared) {
         let limit_bytes =
-            (2 * data_bytes).max(MIN_LOG_BYTES).min(self.shared.config.settings.max_log_bytes);
+            (2 * data_bytes).max(MIN_LOG_BYTES).min(shared.config.settings.max_log_bytes);
         // Nodes that share a disk fill their logs at the same rate, so each takes a different limit.
         let limit_bytes =
-            (limit_bytes - limit_bytes / 32 * u64::from(self.shared.get_own_id().0 % 16)).max(1);
-        let (now_us, total_bytes) = (self.shared.now_us, self.shared.log.get_total_bytes());
-        let checkpointer = &mut self.checkpointer;
-        let (sampled_at_us, sampled_bytes) = checkpointer.rate_sample;
+            (limit_bytes - limit_bytes / 32 * u64::from(shared.get_own_id().0 % 16)).max(1);
+        let (now_us, total_bytes) = (shared.now_us, shared.log.get_total_bytes());
+        let (sampled_at_us, sampled_bytes) = self.rate_sample;
         if now_us >= sampled_at_us + 1_000_000 {
             let log_bytes_per_s =
                 (total_bytes - sampled_bytes) as f64 * 1e6 / (now_us - sampled_at_us) as f64;
-            checkpointer.snapshot_bytes_per_s =
+            self.snapshot_bytes_per_s =
                 (log_bytes_per_s * (1.0 + 1.5 * data_bytes as f64 / limit_bytes as f64)) as u64;
-            checkpointer.rate_sample = (now_us, total_bytes);
+            self.rate_sample = (now_us, total_bytes);
         }
-        if self.shared.log.get_retained_bytes() > limit_bytes
-            && self.shared.now_us >= checkpointer.next_attempt_us
-        {
-            checkpointer.target.get_or_insert(self.shared.log.get_next_position());
+        if shared.log.get_retained_bytes() > limit_bytes && now_us >= self.next_attempt_us {
+            self.checkpoint.get_or_insert_with(|| Checkpoint::new(shared));
         }
-    }
-
-    /// Ends the checkpoint if no replica needs the batches before its target.
-    pub(crate) fn finish_checkpoint(&mut self) {
-        let Some(target) = self.checkpointer.target.filter(|_| !self.checkpointer.is_writing)
-        else {
-            return;
-        };
-        let replicas = self.ranges.iter().map(|range| range.data.dirty_since);
-        let removed = self.ranges.removed.values().map(|removed| removed.dirty_since);
-        let images = [self.catch_ups.find_oldest_image_position()];
-        if replicas.chain(removed).chain(images).flatten().any(|position| position < target) {
-            return;
-        }
-        self.shared.log_metadata();
-        self.shared.log.append_record(&LogRecord::Checkpoint(
-            self.checkpointer.files.clone().into_iter().collect(),
-        ));
-        self.shared.log.record_truncation(target);
-        self.shared.batch.truncate_before = Some(target);
-        self.shared.count_event("checkpoint");
-        self.checkpointer.target = None;
-    }
-
-    /// Starts the checkpoint's next file. It must run between batches, so that the file matches a log position.
-    pub(crate) fn start_snapshot(&mut self) {
-        let Some(target) = self.checkpointer.target.filter(|_| !self.checkpointer.is_writing)
-        else {
-            return;
-        };
-        let position = self.shared.log.get_last_position();
-        let is_needed =
-            |dirty_since: Option<u64>| dirty_since.is_some_and(|position| position < target);
-        // A file written in the middle of an image would make replay skip the image's first parts.
-        let is_installing = |id| self.catch_ups.is_installing(id);
-        let needed = self.ranges.collect_ids(|range| is_needed(range.data.dirty_since));
-        let job = if let Some(range) =
-            needed.iter().find(|&&id| !is_installing(id)).and_then(|&id| self.ranges.find_mut(id))
-        {
-            range.data.dirty_since = None;
-            let file_bytes = range.data.durable.state.get_stats().data_bytes
-                + range.replica.get_log().get_payload_bytes() as u64;
-            let max_log_bytes = self.shared.config.settings.max_log_bytes;
-            let bytes_per_s = self.checkpointer.compute_file_rate(file_bytes, max_log_bytes);
-            Job {
-                range: range.data.id,
-                kind: JobKind::Snapshot {
-                    position,
-                    bytes_per_s,
-                    parts: range.export_image(Recipient::Snapshot),
-                },
+        if !self.has_job {
+            let files = self.verification.select_files(&self.files, now_us);
+            if !files.is_empty() {
+                self.submit_job(JobKind::Verify(files), shared);
             }
-        } else {
-            // Until the parts of a split have files of their own, replay rebuilds them from the parent's file.
-            let mut removed_ranges = self.ranges.removed.iter_mut().filter(|_| needed.is_empty());
-            let Some((&range, removed)) = removed_ranges
-                .find(|(id, removed)| is_needed(removed.dirty_since) && !is_installing(**id))
-            else {
-                return;
-            };
-            removed.dirty_since = None;
-            Job {
-                range,
-                kind: JobKind::RemovedRange { position, epoch_number: removed.epoch_number },
-            }
-        };
-        self.checkpointer.is_writing = true;
-        self.shared.batch.jobs.push(job);
+        }
     }
 
-    pub(crate) fn handle_snapshot_result(
+    /// Runs before a batch ends. Finds the checkpoint's next files, or ends it if nothing needs the batches before
+    /// its target.
+    pub fn advance_checkpoint(
         &mut self,
-        range: RangeId,
-        result: Result<u64, StorageError>,
+        ranges: &RangeTable,
+        catch_ups: &CatchUps,
+        shared: &mut Shared,
     ) {
-        self.checkpointer.is_writing = false;
-        match result {
-            Ok(position) => drop(self.checkpointer.files.insert(range, position)),
-            Err(error) => {
-                tracing::error!(range = range.0, %error, "cannot write a snapshot; the log is not truncated");
-                self.shared.count_event("snapshot_failed");
-                self.checkpointer.target = None;
-                self.checkpointer.next_attempt_us = self.shared.now_us + RETRY_INTERVAL_US;
-                // The range may have been split since the job started, so any replica may depend on the missing file.
-                self.ranges.iter_mut().for_each(|range| range.data.dirty_since = Some(0));
-                self.ranges.removed.values_mut().for_each(|removed| removed.dirty_since = Some(0));
+        let Some(checkpoint) = self.checkpoint.as_mut().filter(|checkpoint| {
+            !self.has_job
+                && checkpoint.pending_files.is_empty()
+                && shared.now_us >= checkpoint.next_search_us
+        }) else {
+            return;
+        };
+        checkpoint.next_search_us = shared.now_us + SEARCH_INTERVAL_US;
+        checkpoint.search_files(ranges);
+        if !checkpoint.pending_files.is_empty()
+            || checkpoint.is_needed(catch_ups.find_oldest_image_position())
+        {
+            return;
+        }
+        let target = checkpoint.target;
+        self.checkpoint = None;
+        shared.log_metadata();
+        LostReplicas::log_for_checkpoint(ranges, shared);
+        self.log_files(shared);
+        shared.log.record_truncation(target);
+        shared.batch.truncate_before = Some(target);
+        shared.count_event("checkpoint");
+    }
+
+    /// Logs that recovery needs the current files, or later ones.
+    pub(super) fn log_files(&self, shared: &mut Shared) {
+        let positions = self.files.iter().map(|(&id, header)| (id, header.position)).collect();
+        shared.log.append_record(&LogRecord::Checkpoint(positions));
+    }
+
+    /// Starts the checkpoint's next files. It must run between batches, so that they match a log position.
+    pub fn start_snapshots(
+        &mut self,
+        ranges: &mut RangeTable,
+        catch_ups: &CatchUps,
+        shared: &mut Shared,
+    ) {
+        let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.has_job) else { return };
+        let (mut files, mut total_bytes) = (Vec::new(), 0);
+        while files.len() < MAX_JOB_FILE_COUNT && total_bytes < JOB_TARGET_BYTES {
+            let Some(file) = checkpoint.pending_files.pop() else { break };
+            let (PendingFile::Replica(id) | PendingFile::RemovedRange { id, .. }) = file;
+            // A file written in the middle of an image would make replay skip the image's first parts.
+            if !catch_ups.is_installing(id)
+                && let Some((content, byte_count)) = checkpoint.take_content(file, ranges)
+            {
+                files.push((id, content));
+                total_bytes += byte_count;
             }
+        }
+        if files.is_empty() {
+            return;
+        }
+        checkpoint.next_search_us = 0;
+        let max_duration_s = (shared.config.settings.max_log_bytes as f64 / BURST_LOG_BYTES_PER_S)
+            .min(MAX_JOB_DURATION_S);
+        let bytes_per_s = ((total_bytes as f64 / max_duration_s) as u64)
+            .max(self.snapshot_bytes_per_s)
+            .max(MIN_SNAPSHOT_BYTES_PER_S);
+        let header = create_header(shared.log.get_last_position(), shared);
+        self.submit_job(JobKind::Write { header, files, bytes_per_s }, shared);
+    }
+
+    fn submit_job(&mut self, kind: JobKind, shared: &mut Shared) {
+        self.has_job = true;
+        shared.batch.jobs.push(Job(kind));
+    }
+
+    /// Takes the `result` of writing the files of `ids`.
+    pub(super) fn handle_written_files(
+        &mut self,
+        ids: Vec<RangeId>,
+        result: Result<SnapshotHeader, StorageError>,
+        ranges: &mut RangeTable,
+        shared: &mut Shared,
+    ) {
+        self.has_job = false;
+        match result {
+            Ok(header) => self.files.extend(ids.into_iter().map(|id| (id, header))),
+            Err(error) => {
+                tracing::error!(%error, "cannot write a snapshot; the log is not truncated");
+                shared.count_event("snapshot_failed");
+                // Each of the files is now the previous or the new one, so neither header can be verified.
+                self.files.retain(|id, _| !ids.contains(id));
+                self.checkpoint = None;
+                self.next_attempt_us = shared.now_us + RETRY_INTERVAL_US;
+                // A range may have been split since the job started, so any replica may depend on a missing file.
+                ranges.iter_mut().for_each(|range| range.data.dirty_since = Some(0));
+                ranges.removed.values_mut().for_each(|removed| removed.dirty_since = Some(0));
+            }
+        }
+    }
+
+    /// Takes the result of a verification, and starts a checkpoint that rewrites the damaged files from memory.
+    pub(super) fn handle_verified_files(
+        &mut self,
+        verified: VerifiedFiles,
+        ranges: &mut RangeTable,
+        shared: &mut Shared,
+    ) {
+        self.has_job = false;
+        self.verification.record_progress(verified.last_range, verified.byte_count, shared.now_us);
+        for (id, error) in verified.failures {
+            tracing::error!(range = id.0, %error, "a snapshot fails its verification and is rewritten");
+            shared.count_event("damaged_snapshot_found");
+            if let Some(removed) = ranges.removed.get_mut(&id) {
+                removed.dirty_since = Some(0);
+            } else if let Some(range) = ranges.find_mut(id) {
+                range.data.dirty_since = Some(0);
+            }
+            // The new target includes the parts of a split since the last one, which depend on the damaged file.
+            self.checkpoint = Some(Checkpoint::new(shared));
         }
     }
 }

@@ -5,7 +5,8 @@ use std::collections::btree_map::Entry;
 
 use epochkv_consensus::RangeId;
 
-use super::Job;
+use super::disk::{Job, JobKind};
+use crate::range::Range;
 use crate::shared::Shared;
 
 /// Keeps at most one digest job per range at the worker, and the latest one behind it.
@@ -18,9 +19,16 @@ pub(crate) struct DigestJobs {
 }
 
 impl DigestJobs {
-    /// Starts `job`, or makes it the next one of its range.
-    pub fn submit_job(&mut self, job: Job, shared: &mut Shared) {
-        match self.next_jobs.entry(job.range) {
+    /// Requests the digest of the current state of `range`.
+    pub fn request_digest(&mut self, range: &Range, shared: &mut Shared) {
+        let (id, epoch_number) = (range.data.id, range.data.epoch_number);
+        let state = Box::new(range.data.durable.state.clone());
+        self.submit_job(id, Job(JobKind::Digest { range: id, epoch_number, state }), shared);
+    }
+
+    /// Starts `job`, or makes it the next one of `range`.
+    fn submit_job(&mut self, range: RangeId, job: Job, shared: &mut Shared) {
+        match self.next_jobs.entry(range) {
             Entry::Vacant(entry) => {
                 entry.insert(None);
                 shared.batch.jobs.push(job);
@@ -36,7 +44,7 @@ impl DigestJobs {
     /// Notes the end of the job of `range`, and starts its next one.
     pub fn finish_job(&mut self, range: RangeId, shared: &mut Shared) {
         if let Some(job) = self.next_jobs.remove(&range).flatten() {
-            self.submit_job(job, shared);
+            self.submit_job(range, job, shared);
         }
     }
 }

@@ -1,15 +1,20 @@
 //! The blocking work that the runtime does for a node.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use epochkv_consensus::RangeId;
-use epochkv_storage::{FileSystem, Log, Snapshots, StorageError};
+use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 
 use super::record::SnapshotChunk;
 use super::trust::LogMarker;
+use super::verification;
 use crate::encoding::encode_value;
-use crate::range::{ImageParts, StateMachine};
+use crate::range::{ImageParts, Range, Recipient, StateMachine};
 use crate::{Batch, StateDigest};
+
+/// The pause after fewer bytes would be shorter than a timer's resolution.
+const MIN_PAUSE_BYTES: usize = 64 << 10;
 
 /// The write-ahead log, and the marker that proves that it was not rolled back.
 pub struct Storage<F: FileSystem> {
@@ -32,73 +37,126 @@ impl<F: FileSystem> Storage<F> {
     }
 }
 
-pub(crate) enum JobKind {
-    Snapshot { position: u64, parts: ImageParts, bytes_per_s: u64 },
-    RemovedRange { position: u64, epoch_number: u64 },
-    Digest { epoch_number: u64, state: StateMachine },
+/// A copy of what one snapshot file will hold.
+pub(super) enum FileContent {
+    Image(ImageParts),
+    RemovedRange { epoch_number: u64 },
 }
 
-/// Work on a copy of one replica, for [`SnapshotWorker::run`].
-pub struct Job {
-    pub(crate) range: RangeId,
-    pub(crate) kind: JobKind,
+impl FileContent {
+    pub fn from_replica(range: &Range) -> Self {
+        Self::Image(range.export_image(Recipient::Snapshot))
+    }
+
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> {
+        let (parts, removal) = match self {
+            Self::Image(parts) => (Some(parts), None),
+            Self::RemovedRange { epoch_number } => {
+                (None, Some(SnapshotChunk::RemovedRange { epoch_number }))
+            }
+        };
+        let chunks = parts.into_iter().flatten().map(SnapshotChunk::Image).chain(removal);
+        chunks.map(|chunk| encode_value(&chunk))
+    }
 }
+
+pub(super) enum JobKind {
+    Write {
+        header: SnapshotHeader,
+        files: Vec<(RangeId, FileContent)>,
+        bytes_per_s: u64,
+    },
+    /// Verifies at least the first of these files.
+    Verify(Vec<(RangeId, SnapshotHeader)>),
+    RemoveSetAsideFiles,
+    Digest {
+        range: RangeId,
+        epoch_number: u64,
+        state: Box<StateMachine>,
+    },
+}
+
+/// Work on files or on copies of replicas, for [`SnapshotWorker::run`].
+pub struct Job(pub(super) JobKind);
 
 impl std::fmt::Debug for Job {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Job").field("range", &self.range).finish_non_exhaustive()
+        formatter.debug_struct("Job").finish_non_exhaustive()
     }
 }
 
 #[derive(Debug)]
-pub(crate) enum JobOutcome {
-    /// The position of the file that was written.
-    Snapshot(Result<u64, StorageError>),
-    Digest(StateDigest),
+pub(super) struct VerifiedFiles {
+    pub last_range: RangeId,
+    pub byte_count: u64,
+    pub failures: Vec<(RangeId, StorageError)>,
+}
+
+#[derive(Debug)]
+pub(super) enum JobOutcome {
+    Written(Vec<RangeId>, Result<SnapshotHeader, StorageError>),
+    Verified(VerifiedFiles),
+    SetAsideFilesRemoved(Result<(), StorageError>),
+    Digest(RangeId, StateDigest),
 }
 
 /// The end of a [`Job`], for [`crate::Node::handle_job_result`].
 #[derive(Debug)]
-pub struct JobResult {
-    pub(crate) range: RangeId,
-    pub(crate) outcome: JobOutcome,
-}
+pub struct JobResult(pub(super) JobOutcome);
 
-/// Writes snapshots and computes digests, away from the core's thread.
+/// Writes and verifies snapshots and computes digests, away from the core's thread.
 pub struct SnapshotWorker<F: FileSystem> {
-    pub(super) snapshots: Snapshots<F>,
+    pub(super) data: F,
 }
 
 impl<F: FileSystem> SnapshotWorker<F> {
     /// Runs `job` to its end. It calls `sleep` to spread a snapshot over time, because the log's syncs queue behind
     /// its writes.
-    pub fn run(&mut self, Job { range, kind }: Job, sleep: impl Fn(Duration)) -> JobResult {
-        let outcome = match kind {
-            JobKind::Snapshot { position, parts, bytes_per_s } => {
-                let chunks = parts.map(|part| encode_value(&SnapshotChunk::Image(part)));
+    pub fn run(&mut self, Job(kind): Job, sleep: impl Fn(Duration)) -> JobResult {
+        JobResult(match kind {
+            JobKind::Write { header, files, bytes_per_s } => {
+                let ids = files.iter().map(|&(id, _)| id).collect();
+                let unpaced_bytes = Cell::new(0);
                 let pause = |chunk: &Vec<u8>| {
-                    sleep(Duration::from_secs_f64(chunk.len() as f64 / bytes_per_s as f64))
+                    unpaced_bytes.set(unpaced_bytes.get() + chunk.len());
+                    if unpaced_bytes.get() >= MIN_PAUSE_BYTES {
+                        sleep(Duration::from_secs_f64(
+                            unpaced_bytes.take() as f64 / bytes_per_s as f64,
+                        ));
+                    }
                 };
-                self.write_file(range, position, chunks.inspect(pause))
+                let files = files
+                    .into_iter()
+                    .map(|(id, content)| (id.0, content.into_chunks().inspect(pause)));
+                let result = Snapshots::new(self.data.clone()).write(header, files);
+                JobOutcome::Written(ids, result.map(|()| header))
             }
-            JobKind::RemovedRange { position, epoch_number } => self.write_file(
-                range,
-                position,
-                [encode_value(&SnapshotChunk::RemovedRange { epoch_number })],
+            JobKind::Verify(files) => JobOutcome::Verified(self.verify_files(files)),
+            JobKind::RemoveSetAsideFiles => JobOutcome::SetAsideFilesRemoved(
+                epochkv_storage::remove_set_aside_files(&self.data),
             ),
-            JobKind::Digest { epoch_number, state } => {
-                JobOutcome::Digest(StateDigest { epoch_number, hash: state.compute_digest() })
-            }
-        };
-        JobResult { range, outcome }
+            JobKind::Digest { range, epoch_number, state } => JobOutcome::Digest(
+                range,
+                StateDigest { epoch_number, hash: state.compute_digest() },
+            ),
+        })
     }
 
-    fn write_file(
-        &mut self,
-        range: RangeId,
-        position: u64,
-        chunks: impl IntoIterator<Item = Vec<u8>>,
-    ) -> JobOutcome {
-        JobOutcome::Snapshot(self.snapshots.write(range.0, position, chunks).map(|()| position))
+    fn verify_files(&self, files: Vec<(RangeId, SnapshotHeader)>) -> VerifiedFiles {
+        let snapshots = Snapshots::new(self.data.clone());
+        let mut verified =
+            VerifiedFiles { last_range: files[0].0, byte_count: 0, failures: Vec::new() };
+        for (id, header) in files {
+            let size = snapshots.verify(id.0, header).unwrap_or_else(|error| {
+                verified.failures.push((id, error));
+                0
+            });
+            verified.last_range = id;
+            verified.byte_count += size.max(verification::MIN_FILE_BYTES);
+            if verified.byte_count >= verification::JOB_BYTES {
+                break;
+            }
+        }
+        verified
     }
 }

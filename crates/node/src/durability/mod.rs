@@ -6,14 +6,24 @@
 mod checkpoint;
 mod digests;
 mod disk;
+mod jobs;
+mod log_summary;
+mod lost;
 mod record;
 mod recovery;
+mod replay;
+mod salvage;
+mod set_aside;
+mod snapshot_reader;
 mod trust;
+mod verification;
 
 pub(crate) use checkpoint::Checkpointer;
 pub(crate) use digests::DigestJobs;
 pub use disk::{Job, JobResult, SnapshotWorker, Storage};
-pub(crate) use disk::{JobKind, JobOutcome};
+pub(crate) use lost::LostReplicas;
 pub(crate) use record::{LogRecord, LogWriter, Metadata};
 pub use recovery::{OpenError, open_node};
+pub use salvage::{SalvageDescription, SalvagedDirectory, SalvagedRange, salvage_directory};
+pub(crate) use set_aside::SetAsideFiles;
 pub(crate) use trust::Labeler;

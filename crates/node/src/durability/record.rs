@@ -113,6 +113,12 @@ pub(crate) enum LogRecord<R = Record> {
     },
     /// The log before this checkpoint is no longer needed, provided that each range has a file of at least this position.
     Checkpoint(Vec<(RangeId, u64)>),
+    /// The replicas of `discarded` end here, because their files are damaged. `boots` replaces the node's
+    /// [`super::LostReplicas`].
+    LostReplicas {
+        discarded: Vec<RangeId>,
+        boots: Vec<(RangeId, BootId)>,
+    },
 }
 
 /// One chunk of a snapshot file.

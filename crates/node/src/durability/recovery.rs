@@ -1,15 +1,18 @@
-//! Starts a node from its disk, and labels what it finds there.
+//! Starts a node from its disk. What is damaged there is set aside, and costs only the replicas that depend on it.
 
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, Label, NodeId, RangeId};
-use epochkv_storage::{FileSystem, Log, Snapshots, StorageError};
+use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 
-use super::record::SnapshotChunk;
+use super::checkpoint::{MAX_JOB_FILE_COUNT, create_header};
+use super::disk::FileContent;
+use super::log_summary::LogSummary;
+use super::replay::{Replayed, replay_directory};
+use super::salvage::find_snapshot_writer;
 use super::trust::label_boot;
-use super::{LogRecord, LogWriter, Metadata, SnapshotWorker, Storage};
-use crate::encoding::decode_next;
-use crate::range::{ImageBuilder, ImageError, ImagePart, RemovedRange};
+use super::{Checkpointer, LostReplicas, SetAsideFiles, SnapshotWorker, Storage};
+use crate::range::ImageError;
 use crate::{Node, NodeConfig, Time};
 
 /// Why a node cannot start.
@@ -31,9 +34,6 @@ pub enum OpenError {
     /// The data passes its checksums, but this release cannot read it. It is left untouched.
     #[error("this release cannot read the data directory: {0}")]
     Format(String),
-    /// A snapshot file is missing, or older than the log requires.
-    #[error("the snapshot of range {0} is missing or outdated")]
-    MissingSnapshot(RangeId),
 }
 
 impl From<postcard::Error> for OpenError {
@@ -48,14 +48,7 @@ impl From<ImageError> for OpenError {
     }
 }
 
-impl OpenError {
-    fn is_damage(&self) -> bool {
-        matches!(self, Self::MissingSnapshot(_))
-            || matches!(self, Self::Storage(error) if error.is_damage())
-    }
-}
-
-/// Recovers a node from `data`. A damaged disk is erased, and the node is then rebuilt from its peers.
+/// Recovers a node from `data`. Replicas whose files are damaged are unusable until peers have rebuilt them.
 ///
 /// `marker` is a file system outside the data directory, the marker's name in it, and the kernel's boot ID.
 pub fn open_node<F: FileSystem>(
@@ -65,184 +58,92 @@ pub fn open_node<F: FileSystem>(
     marker: (F, &str, &str),
     now: Time,
 ) -> Result<(Node, Storage<F>, SnapshotWorker<F>), OpenError> {
-    let (mut node, log) = match load_node(config.clone(), boot, &data, now) {
-        Err(error) if error.is_damage() => {
-            tracing::error!(%error, "the data directory is damaged; the node is rebuilt from its peers");
-            epochkv_storage::erase_all(&data)?;
-            let (mut node, log) = load_node(config, boot, &data, now)?;
-            node.shared.count_event("damaged_disk_erased");
-            (node, log)
+    let summary = LogSummary::read(&data, config.supported_version)?;
+    let owner = summary.node.map_or_else(|| find_snapshot_writer(&data), |node| Ok(Some(node)))?;
+    if let Some(actual) = owner.filter(|&owner| owner != config.info.id) {
+        return Err(OpenError::ForeignDirectory { expected: config.info.id, actual });
+    }
+    let Replayed { mut node, mut files, rejected_files, lost, remnants, log_damage } =
+        replay_directory(config, boot, &data, &summary, now)?;
+
+    // A crash before the first batch is synced leaves these files missing, which the next start treats alike.
+    if !lost.is_empty() || !rejected_files.is_empty() {
+        remnants.into_iter().try_for_each(|remnant| remnant.write_file(&data))?;
+        set_aside_snapshots(&rejected_files, &data, &mut node)?;
+    }
+    let mut salvage_position = None;
+    if let Some(reason) = &log_damage {
+        tracing::error!(
+            reason,
+            "the log is damaged; every replica is unusable until it has caught up"
+        );
+        salvage_position = Some(save_replicas(&mut node, &mut files, &data)?);
+        if summary.damage.is_some() {
+            epochkv_storage::set_aside_log(&data, boot.0)?;
         }
-        result => result?,
-    };
-    let marker = label_boot(&mut node, marker)?;
+    }
+    let (log, _) = Log::open(data.clone())?;
+    let marker = label_boot(&mut node, marker, log_damage.is_some())?;
+    node.checkpointer = Checkpointer::new(files);
+    if let Some(position) = salvage_position {
+        node.shared.log.record_batch(position, 0);
+        node.checkpointer.log_files(&mut node.shared);
+    }
+    for (id, reason) in &lost {
+        tracing::error!(range = id.0, reason, "the replica is lost, and is rebuilt from its peers");
+        node.shared.count_event("replica_lost");
+    }
+    if !lost.is_empty() {
+        LostReplicas::log_losses(lost.into_keys().collect(), &mut node.shared);
+    }
+    let has_set_aside_files = !epochkv_storage::list_set_aside_files(&data)?.is_empty();
+    node.set_aside_files = SetAsideFiles::new(has_set_aside_files, node.shared.now_us);
     node.finish_recovery();
-    Ok((node, Storage { log, marker }, SnapshotWorker { snapshots: Snapshots::new(data) }))
+    Ok((node, Storage { log, marker }, SnapshotWorker { data }))
 }
 
-fn load_node<F: FileSystem>(
-    config: NodeConfig,
-    boot: BootId,
+fn set_aside_snapshots<F: FileSystem>(
+    reasons: &BTreeMap<RangeId, String>,
     data: &F,
-    now: Time,
-) -> Result<(Node, Log<F>), OpenError> {
-    let metadata = Metadata {
-        format_version: Default::default(),
-        node: config.info.id,
-        log_id: boot.0,
-        cluster_id: None,
-        label: Label::Unusable,
-        boots: Vec::new(),
-        lost_nodes: Default::default(),
-        directory: Default::default(),
-        extension: Default::default(),
-    };
-    let mut replay = Replay {
-        node: Node::new(config, boot, now, metadata, LogWriter::new(F::SECTOR_SIZE)),
-        images: BTreeMap::new(),
-    };
-    let snapshots = Snapshots::new(data.clone());
-    for id in snapshots.list()? {
-        let (position, chunks) = snapshots.read(id)?;
-        replay.load_snapshot(RangeId(id), position, chunks)?;
+    node: &mut Node,
+) -> Result<(), StorageError> {
+    for (id, reason) in reasons {
+        tracing::error!(range = id.0, reason, "the snapshot is set aside");
+        node.shared.count_event("damaged_snapshot_found");
     }
-    let (log, recovered) = Log::open(data.clone())?;
-    for batch in recovered.batches {
-        let (position, batch) = batch?;
-        replay.node.shared.log.record_batch(position, batch.len());
-        let mut input = batch.as_slice();
-        while !input.is_empty() {
-            replay.replay_record(position, decode_next(&mut input)?)?;
-        }
-    }
-    // A file is written only after the log up to its position is synced.
-    let last_position = replay.node.shared.log.get_last_position();
-    match replay.node.checkpointer.files.iter().find(|&(_, &position)| position > last_position) {
-        Some((&range, _)) => Err(OpenError::MissingSnapshot(range)),
-        None => Ok((replay.node, log)),
-    }
+    let ids: Vec<_> = reasons.keys().map(|id| id.0).collect();
+    epochkv_storage::set_aside_snapshots(data, &ids, node.shared.boot.0)
 }
 
-struct Replay {
-    node: Node,
-    /// The unfinished images, with the position of their first part.
-    images: BTreeMap<RangeId, (ImageBuilder, u64)>,
-}
-
-impl Replay {
-    fn load_snapshot(
-        &mut self,
-        range: RangeId,
-        position: u64,
-        chunks: impl Iterator<Item = Result<Vec<u8>, StorageError>>,
-    ) -> Result<(), OpenError> {
-        self.node.checkpointer.files.insert(range, position);
-        for chunk in chunks {
-            match postcard::from_bytes(&chunk?)? {
-                SnapshotChunk::Image(part) => self.add_image_part(range, position, part)?,
-                SnapshotChunk::RemovedRange { epoch_number } => {
-                    self.node
-                        .ranges
-                        .removed
-                        .insert(range, RemovedRange { epoch_number, dirty_since: None });
-                }
-            }
-        }
-        if let Some((image, _)) = self.images.remove(&range) {
-            let label = image.header.label;
-            self.node.ranges.install_image(image, label, Vec::new(), None, &self.node.shared)?;
-        }
-        Ok(())
-    }
-
-    fn add_image_part(
-        &mut self,
-        range: RangeId,
-        position: u64,
-        part: ImagePart,
-    ) -> Result<(), ImageError> {
-        match (part, self.images.get_mut(&range)) {
-            (ImagePart::Header(header), _) => {
-                // A delta without a base belongs to a replica that a later record removes.
-                match ImageBuilder::new(*header, self.node.ranges.find(range)) {
-                    Ok(image) => self.images.insert(range, (image, position)),
-                    Err(_) => self.images.remove(&range),
-                };
-                Ok(())
-            }
-            (part, Some((image, _))) => image.add_part(part),
-            // The first parts of an abandoned image may have been truncated.
-            (_, None) => Ok(()),
+/// Makes the replicas independent of a damaged log, by writing each that has changed since its file. Returns the new
+/// files' position. It is beyond the end of the log, so a start after a crash finds the damage again.
+fn save_replicas<F: FileSystem>(
+    node: &mut Node,
+    files: &mut BTreeMap<RangeId, SnapshotHeader>,
+    data: &F,
+) -> Result<u64, StorageError> {
+    let positions = files.values().map(|header| header.position);
+    let position = positions.fold(node.shared.log.get_last_position(), u64::max) + 1;
+    let header = create_header(position, &node.shared);
+    let mut replicas = Vec::new();
+    for range in node.ranges.iter_mut() {
+        if range.data.dirty_since.take().is_some() {
+            range.replica.lower_label(Label::Unusable);
+            replicas.push((range.data.id, FileContent::from_replica(range)));
         }
     }
-
-    fn replay_record(&mut self, position: u64, record: LogRecord) -> Result<(), OpenError> {
-        let Node { ranges, shared, checkpointer, .. } = &mut self.node;
-        let id = match &record {
-            LogRecord::Metadata(metadata) => return self.load_metadata(metadata),
-            LogRecord::Checkpoint(files) => {
-                let is_missing = |(range, required): &&(RangeId, u64)| {
-                    checkpointer.files.get(range).is_none_or(|actual| actual < required)
-                };
-                return files
-                    .iter()
-                    .find(is_missing)
-                    .map_or(Ok(()), |&(range, _)| Err(OpenError::MissingSnapshot(range)));
-            }
-            LogRecord::Consensus { range, .. }
-            | LogRecord::Close { range, .. }
-            | LogRecord::ImagePart { range, .. }
-            | LogRecord::Install { range, .. }
-            | LogRecord::LowerLabel { range, .. }
-            | LogRecord::Remove { range, .. } => *range,
-        };
-        if checkpointer.files.get(&id).is_some_and(|&covered| position <= covered) {
-            return Ok(());
+    let removed = node.ranges.removed.iter_mut().filter_map(|(&id, removed)| {
+        removed.dirty_since.take()?;
+        Some((id, FileContent::RemovedRange { epoch_number: removed.epoch_number }))
+    });
+    // The parts of a split have their files before the parent loses its own.
+    for mut contents in [replicas, removed.collect()] {
+        files.extend(contents.iter().map(|&(id, _)| (id, header)));
+        while !contents.is_empty() {
+            let group = contents.drain(contents.len().saturating_sub(MAX_JOB_FILE_COUNT)..);
+            let group = group.map(|(id, content)| (id.0, content.into_chunks()));
+            Snapshots::new(data.clone()).write(header, group)?;
         }
-        // A replica without a file is absent here only if it was split again, and its parts have files.
-        let mut range = ranges.find_mut(id);
-        if let Some(range) = &mut range {
-            range.data.dirty_since.get_or_insert(position);
-        }
-        match (record, range) {
-            (LogRecord::Consensus { epoch_number, record, .. }, Some(range)) => {
-                assert_eq!(
-                    epoch_number, range.data.epoch_number,
-                    "the log of range {id} skips an epoch"
-                );
-                range.replay_record(record);
-            }
-            (LogRecord::LowerLabel { label, .. }, Some(range)) => range.replica.lower_label(label),
-            (LogRecord::Close { closing, label, .. }, Some(_)) => {
-                drop(ranges.apply_closing(id, &closing, label, shared))
-            }
-            (LogRecord::Close { epoch_number, .. } | LogRecord::Remove { epoch_number, .. }, _) => {
-                ranges.remove_replica(id, epoch_number, position);
-            }
-            (LogRecord::ImagePart { part, .. }, _) => self.add_image_part(id, position, part)?,
-            (LogRecord::Install { label, kept, .. }, _) => {
-                if let Some((image, first_position)) = self.images.remove(&id) {
-                    ranges.install_image(image, label, kept, Some(first_position), shared)?;
-                }
-            }
-            _ => {}
-        }
-        Ok(())
     }
-
-    fn load_metadata(&mut self, metadata: &Metadata) -> Result<(), OpenError> {
-        let expected = self.node.shared.get_own_id();
-        let supported_version = self.node.shared.config.supported_version;
-        if metadata.format_version > supported_version {
-            return Err(OpenError::Format(format!(
-                "it has format_version {}, above the supported version {supported_version}",
-                metadata.format_version
-            )));
-        }
-        if metadata.node != expected {
-            return Err(OpenError::ForeignDirectory { expected, actual: metadata.node });
-        }
-        self.node.shared.metadata = metadata.clone();
-        Ok(())
-    }
+    Ok(position)
 }

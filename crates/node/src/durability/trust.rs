@@ -64,6 +64,7 @@ fn judge_log(recovered: MarkedPosition, marked: Option<MarkedPosition>) -> (Labe
 pub(super) fn label_boot<F: FileSystem>(
     node: &mut Node,
     (directory, previous_name, kernel_boot_id): (F, &str, &str),
+    is_log_damaged: bool,
 ) -> Result<LogMarker<F>, StorageError> {
     let (own_id, boot) = (node.shared.get_own_id(), node.shared.boot);
     let recovered = MarkedPosition {
@@ -77,7 +78,11 @@ pub(super) fn label_boot<F: FileSystem>(
     let previous = read_marker(previous_name);
     let current = read_marker(&format_marker_name(own_id, recovered.log_id));
     let marked = previous.into_iter().chain(current).max_by_key(|marked| marked.position);
-    let (label, event) = judge_log(recovered, marked);
+    let (label, event) = match is_log_damaged {
+        // The lost batches may have created replicas and held votes of any range.
+        true => (Label::Unusable, "damaged_log_found"),
+        false => judge_log(recovered, marked),
+    };
     let marked_position = marked.map(|marked| marked.position);
     tracing::info!(?label, log_position = recovered.position, marked_position, "recovered");
     node.shared.count_event(event);

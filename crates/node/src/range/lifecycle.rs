@@ -66,6 +66,7 @@ impl RangeTable {
                 shared,
             );
             range.data.dirty_since = data.dirty_since;
+            shared.lost_replicas.restrict_label(&mut range, shared);
             self.insert(range);
         }
         log
@@ -91,6 +92,7 @@ impl RangeTable {
         };
         let mut range = Range::new(log, durable, label, Activity::new(shared.now_us), shared);
         range.data.dirty_since = dirty_since.into_iter().chain(previous_dirty_since).min();
+        shared.lost_replicas.restrict_label(&mut range, shared);
         self.insert(range);
         Ok(())
     }
@@ -99,6 +101,12 @@ impl RangeTable {
     pub fn remove_replica(&mut self, id: RangeId, epoch_number: u64, position: u64) {
         let dirty_since = self.find(id).and_then(|range| range.data.dirty_since).or(Some(position));
         self.insert_removed(id, RemovedRange { epoch_number, dirty_since });
+    }
+
+    /// Drops everything that is known of range `id`, whose files are damaged.
+    pub fn forget_replica(&mut self, id: RangeId) {
+        self.insert_removed(id, RemovedRange { epoch_number: 0, dirty_since: None });
+        self.removed.remove(&id);
     }
 }
 

@@ -259,11 +259,6 @@ impl RangeTable {
         })
     }
 
-    /// Returns the ranges that satisfy `is_selected`. See [`Self::iter`].
-    pub fn collect_ids(&self, is_selected: impl Fn(&Range) -> bool) -> Vec<RangeId> {
-        self.iter().filter(|range| is_selected(range)).map(|range| range.data.id).collect()
-    }
-
     /// Returns whether a replica of `epoch` may be created where none exists.
     pub fn is_after_removal(&self, epoch: &Epoch, own_id: NodeId) -> bool {
         let is_member = epoch.find_member(own_id).is_some();

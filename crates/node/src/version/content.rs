@@ -101,6 +101,8 @@ impl<R: VersionedContent> VersionedContent for LogRecord<R> {
             | Self::LowerLabel { .. }
             | Self::Remove { .. }
             | Self::Checkpoint(_) => V1,
+            // Only damage causes it, after which the first release would erase the directory. It refuses this record.
+            Self::LostReplicas { .. } => V1,
         }
     }
 }

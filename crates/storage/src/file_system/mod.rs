@@ -66,6 +66,9 @@ pub trait FileHandle: Send + 'static {
 
     /// Makes the content and the size durable.
     fn sync_data(&mut self) -> Result<()>;
+
+    /// Drops the file's clean pages from the page cache, so that the next read reaches the device.
+    fn drop_cached_pages(&self) {}
 }
 
 /// Appends zeros to `bytes` up to a whole number of sectors.

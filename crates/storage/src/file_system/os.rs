@@ -20,17 +20,37 @@ const MAX_DIRECT_WRITE_SIZE: usize = 1 << 20;
 pub struct OsFileSystem {
     path: PathBuf,
     directory: Arc<File>,
+    is_writable: bool,
     sync_delay: SyncDelay,
 }
 
 impl OsFileSystem {
     /// Creates `data_directory` if necessary, and locks it until the last clone is dropped.
     pub fn open(data_directory: impl AsRef<Path>) -> Result<Self> {
-        let file_system = Self::open_unlocked(data_directory)?;
-        match file_system.directory.try_lock() {
-            Ok(()) => Ok(file_system),
-            Err(TryLockError::WouldBlock) => Err(StorageError::Locked(file_system.path)),
-            Err(TryLockError::Error(error)) => Err(convert_error("lock", &file_system.path, error)),
+        Self::open_unlocked(data_directory)?.lock_directory(File::try_lock)
+    }
+
+    /// Opens an existing `data_directory` whose files are opened for reading only. No node can lock it meanwhile.
+    pub fn open_read_only(data_directory: impl AsRef<Path>) -> Result<Self> {
+        let path = data_directory.as_ref();
+        let directory = File::open(path).map_err(|error| convert_error("open", path, error))?;
+        Self {
+            path: path.into(),
+            directory: Arc::new(directory),
+            is_writable: false,
+            sync_delay: Default::default(),
+        }
+        .lock_directory(File::try_lock_shared)
+    }
+
+    fn lock_directory(
+        self,
+        try_lock: fn(&File) -> std::result::Result<(), TryLockError>,
+    ) -> Result<Self> {
+        match try_lock(&self.directory) {
+            Ok(()) => Ok(self),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked(self.path)),
+            Err(TryLockError::Error(error)) => Err(convert_error("lock", &self.path, error)),
         }
     }
 
@@ -41,6 +61,7 @@ impl OsFileSystem {
             let path = std::path::absolute(path)?;
             create_directory(&path)?;
             Ok(Self {
+                is_writable: true,
                 directory: Arc::new(File::open(&path)?),
                 path,
                 sync_delay: SyncDelay::default(),
@@ -57,7 +78,7 @@ impl OsFileSystem {
     fn open_with(&self, name: &str, caching: Caching, may_create: bool) -> Result<OsFile> {
         let path = self.path.join(name);
         let mut options = OpenOptions::new();
-        options.read(true).write(true).create(may_create).mode(0o600);
+        options.read(true).write(self.is_writable).create(may_create).mode(0o600);
         let file = options.open(&path).map_err(|error| convert_error("open", &path, error))?;
         let is_direct = caching == Caching::Direct && enable_direct_io(&file);
         let name = path.display().to_string();
@@ -181,6 +202,12 @@ impl FileHandle for OsFile {
         self.sync_delay
             .run_sync(|| self.file.sync_data())
             .map_err(|error| StorageError::from_io("sync", &self.name, error))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn drop_cached_pages(&self) {
+        // The advice is optional: without it, a read verifies the cached copy.
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 }
 

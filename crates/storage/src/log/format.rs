@@ -12,6 +12,8 @@ use crate::header::{encode_header, read_header};
 const MAGIC: &[u8; 8] = b"EPOCHLOG";
 const NAME_SUFFIX: &str = ".segment";
 pub(super) const TEMPORARY_NAME: &str = "segment.tmp";
+/// The first release erased a damaged directory, and kept this file meanwhile. The other files are then incomplete.
+pub(super) const ERASURE_SENTINEL_NAME: &str = "erasure-in-progress";
 pub(super) const FRAME_HEADER_SIZE: usize = 32;
 
 /// A file number says nothing about order: files are reused without a rename.
@@ -24,7 +26,7 @@ pub(super) fn parse_name(name: &str) -> Option<u64> {
 }
 
 pub(crate) fn is_log_file(name: &str) -> bool {
-    name == TEMPORARY_NAME || parse_name(name).is_some()
+    [TEMPORARY_NAME, ERASURE_SENTINEL_NAME].contains(&name) || parse_name(name).is_some()
 }
 
 #[derive(Clone, Copy)]

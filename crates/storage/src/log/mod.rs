@@ -18,8 +18,8 @@ use crate::file_system::{Caching, FileHandle, FileSystem};
 pub(crate) use format::is_log_file;
 use format::{FRAME_HEADER_SIZE, SegmentHeader, encode_batch, format_name};
 use pool::{FilePool, SegmentFile};
-use recovery::{Inventory, Tail, read_inventory};
-pub use recovery::{RecoveredBatches, RecoveredLog};
+use recovery::{Inventory, Tail, create_log_if_absent, read_inventory};
+pub use recovery::{RecoveredBatches, RecoveredLog, read_log};
 
 /// The frame buffer's capacity that is kept after a larger sync.
 const MAX_RETAINED_BUFFER_SIZE: usize = 4 << 20;
@@ -52,11 +52,15 @@ pub struct Log<F: FileSystem> {
 impl<F: FileSystem> Log<F> {
     /// Opens the log, or creates an empty one, and syncs what it recovered.
     ///
-    /// Damage is reported here or, in older segments, by [`RecoveredLog::batches`].
+    /// Damage is reported here or by [`RecoveredLog::batches`]. [`read_log`] salvages a damaged log.
     pub fn open(file_system: F) -> Result<(Self, RecoveredLog<F>)> {
-        let inventory = read_inventory(&file_system)?;
-        let batches = RecoveredBatches::new(file_system.clone(), &inventory);
-        let Inventory { mut segments, unused_files, tail } = inventory;
+        create_log_if_absent(&file_system)?;
+        let mut inventory = read_inventory(&file_system)?;
+        if let Some(error) = inventory.take_damage() {
+            return Err(error);
+        }
+        let batches = RecoveredBatches::new(file_system.clone(), &mut inventory);
+        let Inventory { mut segments, unused_files, tail, .. } = inventory;
         let files = segments.iter().map(|segment| &segment.file).chain(&unused_files);
         let next_number = files.map(|file| file.number + 1).max().unwrap_or(0);
         let current = segments.pop_back().expect("an inventory has at least 1 segment");

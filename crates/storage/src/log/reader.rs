@@ -58,20 +58,21 @@ impl<F: FileSystem> SegmentReader<F> {
         Ok(Some(Frame { first_sequence: header.first_sequence, batches }))
     }
 
-    /// Returns whether a frame starts after `self.offset`. A frame is written only after the one
-    /// before it was synced, so then the frame at `self.offset` is not a torn tail.
-    pub fn has_later_frame(&self) -> Result<bool> {
+    /// Returns the offset of the first frame header after `self.offset`. A frame is written only after the
+    /// one before it was synced, so then the frame at `self.offset` is not a torn tail.
+    pub fn find_later_frame(&self) -> Result<Option<u64>> {
         let step = SEARCH_SECTOR_COUNT * F::SECTOR_SIZE;
         for start in (self.offset + F::SECTOR_SIZE as u64..self.file_size).step_by(step) {
             let bytes = self.read_bytes(start, step as u64)?;
             let mut sectors = (start..).step_by(F::SECTOR_SIZE).zip(bytes.chunks(F::SECTOR_SIZE));
-            if sectors
-                .any(|(offset, bytes)| self.header.decode_frame_header(offset, bytes).is_some())
-            {
-                return Ok(true);
+            let is_frame = |&(offset, bytes): &(u64, &[u8])| {
+                self.header.decode_frame_header(offset, bytes).is_some()
+            };
+            if let Some((offset, _)) = sectors.find(is_frame) {
+                return Ok(Some(offset));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Returns the error for the frame at `self.offset`.

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use super::Segment;
-use super::format::{SegmentHeader, TEMPORARY_NAME, format_name, parse_name};
+use super::format::{
+    ERASURE_SENTINEL_NAME, SegmentHeader, TEMPORARY_NAME, format_name, parse_name,
+};
 use super::pool::{SegmentFile, create_zeroed_file};
 use super::reader::SegmentReader;
 use crate::StorageError;
-use crate::erase::SENTINEL_NAME;
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem};
 
@@ -22,14 +23,19 @@ pub struct RecoveredLog<F: FileSystem> {
 }
 
 /// The log's files, with the tail that the newest segment's frames show.
+#[derive(Default)]
 pub(super) struct Inventory {
-    /// The segments that recovery needs, oldest first; at least one.
+    /// The segments that recovery needs and that exist, oldest first.
     pub segments: VecDeque<Segment>,
     pub unused_files: Vec<SegmentFile>,
     pub tail: Tail,
+    /// Why batches after `tail` may be lost.
+    tail_damage: Option<StorageError>,
+    /// The newest segment has an invalid frame before `tail`.
+    frame_damage: Option<StorageError>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Tail {
     /// The offset of the next frame in the newest segment.
     pub offset: u64,
@@ -38,44 +44,94 @@ pub(super) struct Tail {
     pub first_sequence: u64,
 }
 
-/// Reads the headers and the newest segment. Creates the log if the directory has none.
+impl Inventory {
+    /// Takes the damage that the headers and the newest segment show.
+    pub fn take_damage(&mut self) -> Option<StorageError> {
+        let mut sequences = self.segments.iter().zip(self.tail.first_sequence..);
+        let gap = sequences.find(|(segment, expected)| segment.header.sequence != *expected);
+        let gap = gap.map(|(_, expected)| describe_missing_segment(expected));
+        self.tail_damage.take().or(self.frame_damage.take()).or(gap)
+    }
+
+    /// Finds the end of the last valid frame of `newest`.
+    fn find_tail<F: FileSystem>(&mut self, file_system: &F, newest: &Segment) -> Result<()> {
+        let SegmentHeader { sequence, first_sequence, previous_position, .. } = newest.header;
+        let mut reader = SegmentReader::open(file_system, newest)?;
+        self.tail =
+            Tail { offset: reader.offset, last_position: previous_position, first_sequence };
+        loop {
+            if let Some(frame) = reader.read_frame()? {
+                let Some(&(last_position, _)) = frame.batches.last() else {
+                    return Err(describe_missing_segment(sequence + 1));
+                };
+                let first_sequence = frame.first_sequence;
+                self.tail = Tail { offset: reader.offset, last_position, first_sequence };
+            } else if let Some(offset) = reader.find_later_frame()? {
+                self.frame_damage.get_or_insert(reader.describe_damage("corrupt"));
+                (reader.offset, self.tail.offset) = (offset, offset);
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Notes `error` if it is damage, and returns it otherwise.
+    fn record_tail_damage(&mut self, error: StorageError) -> Result<()> {
+        if !error.is_damage() {
+            return Err(error);
+        }
+        self.tail_damage = Some(error);
+        Ok(())
+    }
+}
+
+fn describe_missing_segment(sequence: u64) -> StorageError {
+    let reason = format!("the segment with sequence {sequence} is missing or duplicated");
+    StorageError::from_damage(LOG_NAME, reason)
+}
+
+/// Reads every sound batch of the log, and changes no file. A directory without a log has no batches.
+pub fn read_log<F: FileSystem>(file_system: &F) -> Result<RecoveredBatches<F>> {
+    Ok(RecoveredBatches::new(file_system.clone(), &mut read_inventory(file_system)?))
+}
+
+/// Reads the headers and the newest segment.
 pub(super) fn read_inventory<F: FileSystem>(file_system: &F) -> Result<Inventory> {
     let names = file_system.list_files()?;
-    if names.iter().any(|name| name == SENTINEL_NAME) {
-        return Err(StorageError::from_damage(LOG_NAME, "its erasure was interrupted"));
-    }
-    let mut numbers: Vec<_> = names.iter().filter_map(|name| parse_name(name)).collect();
-    if numbers.is_empty() {
-        create_first_segment(file_system)?;
-        numbers.push(0);
-    }
-    let (mut segments, mut unused_files) = (Vec::new(), Vec::new());
-    for number in numbers {
+    let (mut inventory, mut segments) = (Inventory::default(), Vec::new());
+    for number in names.iter().filter_map(|name| parse_name(name)) {
         let handle = file_system.open_file(&format_name(number), Caching::Buffered)?;
         let file = SegmentFile { number, size: handle.get_size()? };
-        match SegmentHeader::read(&handle)? {
-            Some(header) => segments.push(Segment { file, header }),
-            None => unused_files.push(file),
+        match SegmentHeader::read(&handle) {
+            Ok(Some(header)) => segments.push(Segment { file, header }),
+            Ok(None) => inventory.unused_files.push(file),
+            Err(error) => inventory.record_tail_damage(error)?,
         }
     }
     segments.sort_by_key(|segment| segment.header.sequence);
-    let Some(newest) = segments.last() else {
-        return Err(StorageError::from_damage(LOG_NAME, "no segment has a valid header"));
+    let outcome = match segments.last() {
+        Some(newest) => inventory.find_tail(file_system, newest),
+        None if inventory.unused_files.is_empty() => Ok(()),
+        None => Err(StorageError::from_damage(LOG_NAME, "no segment has a valid header")),
     };
-    let tail = find_tail(file_system, newest)?;
-    let expected_sequences = tail.first_sequence..=newest.header.sequence;
-    let truncated_count = segments.partition_point(|old| old.header.sequence < tail.first_sequence);
-    unused_files.extend(segments.drain(..truncated_count).map(|segment| segment.file));
-    if !segments.iter().map(|segment| segment.header.sequence).eq(expected_sequences.clone()) {
-        let reason = format!("one of the segments {expected_sequences:?} is missing or duplicated");
-        return Err(StorageError::from_damage(LOG_NAME, reason));
+    outcome.or_else(|error| inventory.record_tail_damage(error))?;
+    if names.iter().any(|name| name == ERASURE_SENTINEL_NAME) {
+        inventory.tail_damage =
+            Some(StorageError::from_damage(LOG_NAME, "its erasure was interrupted"));
     }
-    Ok(Inventory { segments: segments.into(), unused_files, tail })
+    let first_sequence = inventory.tail.first_sequence;
+    let truncated_count = segments.partition_point(|old| old.header.sequence < first_sequence);
+    inventory.unused_files.extend(segments.drain(..truncated_count).map(|segment| segment.file));
+    inventory.segments = segments.into();
+    Ok(inventory)
 }
 
-/// Creates the segment under another name, so that segment files without any valid header are
+/// Creates the first segment under another name, so that segment files without any valid header are
 /// always damage and never an interrupted creation.
-fn create_first_segment<F: FileSystem>(file_system: &F) -> Result<()> {
+pub(super) fn create_log_if_absent<F: FileSystem>(file_system: &F) -> Result<()> {
+    if file_system.list_files()?.iter().any(|name| parse_name(name).is_some()) {
+        return Ok(());
+    }
     let mut file = create_zeroed_file(file_system, TEMPORARY_NAME)?;
     let header = SegmentHeader {
         sequence: 0,
@@ -88,57 +144,69 @@ fn create_first_segment<F: FileSystem>(file_system: &F) -> Result<()> {
     file_system.rename_file(TEMPORARY_NAME, &format_name(0))
 }
 
-fn find_tail<F: FileSystem>(file_system: &F, newest: &Segment) -> Result<Tail> {
-    let SegmentHeader { sequence, first_sequence, previous_position, .. } = newest.header;
-    let mut reader = SegmentReader::open(file_system, newest)?;
-    let mut tail = Tail { offset: reader.offset, last_position: previous_position, first_sequence };
-    while let Some(frame) = reader.read_frame()? {
-        let Some(&(last_position, _)) = frame.batches.last() else {
-            let reason = format!("the segment after sequence {sequence} is missing");
-            return Err(StorageError::from_damage(LOG_NAME, reason));
-        };
-        tail = Tail { offset: reader.offset, last_position, first_sequence: frame.first_sequence };
-    }
-    if reader.has_later_frame()? {
-        return Err(reader.describe_damage("corrupt"));
-    }
-    Ok(tail)
-}
-
-/// The (position, batch) pairs of a recovered log, in order. An error ends the iteration.
+/// The (position, batch) pairs of a recovered log, in order. They include every batch from the last
+/// truncation's position on, and maybe earlier ones.
 ///
-/// They include every batch from the last truncation's position on, and maybe earlier ones.
+/// An error that [is damage](StorageError::is_damage) stands for lost batches, and sound ones may follow it.
 pub struct RecoveredBatches<F: FileSystem> {
     file_system: F,
     /// The unread segments, each with the offset at which its batches end.
     segments: VecDeque<(Segment, u64)>,
+    expected_sequence: u64,
     current: Option<(SegmentReader<F>, u64)>,
     batches: std::vec::IntoIter<(u64, Vec<u8>)>,
+    last_position: u64,
+    tail_damage: Option<StorageError>,
 }
 
 impl<F: FileSystem> RecoveredBatches<F> {
-    pub(super) fn new(file_system: F, inventory: &Inventory) -> Self {
-        let ends = inventory.segments.iter().skip(1).map(|next| next.header.previous_end);
-        let ends = ends.chain([inventory.tail.offset]);
-        let segments = inventory.segments.iter().copied().zip(ends).collect();
-        Self { file_system, segments, current: None, batches: Default::default() }
+    pub(super) fn new(file_system: F, inventory: &mut Inventory) -> Self {
+        let segments = &inventory.segments;
+        // Without its successor, a segment is read up to its end frame.
+        let ends = segments.iter().zip(segments.iter().skip(1)).map(|(segment, next)| {
+            let is_successor = next.header.sequence == segment.header.sequence + 1;
+            if is_successor { next.header.previous_end } else { segment.file.size }
+        });
+        Self {
+            file_system,
+            segments: segments.iter().copied().zip(ends.chain([inventory.tail.offset])).collect(),
+            expected_sequence: inventory.tail.first_sequence,
+            current: None,
+            batches: Default::default(),
+            last_position: 0,
+            tail_damage: inventory.tail_damage.take(),
+        }
     }
 
     fn read_batch(&mut self) -> Result<Option<(u64, Vec<u8>)>> {
         loop {
-            if let Some(batch) = self.batches.next() {
+            // A duplicated segment repeats positions.
+            if let Some(batch) = self.batches.find(|batch| batch.0 > self.last_position) {
+                self.last_position = batch.0;
                 return Ok(Some(batch));
             }
             if let Some((reader, end)) = &mut self.current
                 && reader.offset < *end
             {
-                let frame =
-                    reader.read_frame()?.ok_or_else(|| reader.describe_damage("corrupt"))?;
-                self.batches = frame.batches.into_iter();
+                let frame = reader
+                    .read_frame()
+                    .and_then(|frame| frame.ok_or_else(|| reader.describe_damage("corrupt")));
+                if frame.is_err() {
+                    reader.offset = reader.find_later_frame().ok().flatten().unwrap_or(*end);
+                }
+                self.batches = frame?.batches.into_iter();
+                if self.batches.len() == 0 {
+                    self.current = None;
+                }
             } else if let Some((segment, end)) = self.segments.pop_front() {
+                let sequence = segment.header.sequence;
+                let expected = std::mem::replace(&mut self.expected_sequence, sequence + 1);
                 self.current = Some((SegmentReader::open(&self.file_system, &segment)?, end));
+                if sequence != expected {
+                    return Err(describe_missing_segment(expected.min(sequence)));
+                }
             } else {
-                return Ok(None);
+                return self.tail_damage.take().map_or(Ok(None), Err);
             }
         }
     }
@@ -148,11 +216,6 @@ impl<F: FileSystem> Iterator for RecoveredBatches<F> {
     type Item = Result<(u64, Vec<u8>)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let result = self.read_batch();
-        if result.is_err() {
-            self.segments.clear();
-            self.current = None;
-        }
-        result.transpose()
+        self.read_batch().transpose()
     }
 }

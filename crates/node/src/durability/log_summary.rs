@@ -1,0 +1,100 @@
+//! A first pass over the log, which finds what it requires of the snapshot files.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochkv_consensus::{NodeId, RangeId};
+use epochkv_control::ClusterVersion;
+use epochkv_storage::{FileSystem, SnapshotHeader, read_log};
+
+use super::{LogRecord, OpenError};
+use crate::encoding::decode_next;
+
+/// What the sound batches of a log say about its data directory.
+#[derive(Debug, Default)]
+pub(super) struct LogSummary {
+    /// The owner, unless no metadata record is left.
+    pub node: Option<NodeId>,
+    pub last_position: u64,
+    /// The first loss of batches.
+    pub damage: Option<String>,
+    /// The position of the latest checkpoint record.
+    checkpoint_position: u64,
+    /// The position of each file at that checkpoint.
+    pub required_files: BTreeMap<RangeId, u64>,
+    /// The boots that have written to the log since that checkpoint, and some earlier ones.
+    boots: BTreeSet<u64>,
+}
+
+impl LogSummary {
+    /// Reads the log of `data`, whose format version may not exceed `supported_version`.
+    pub fn read<F: FileSystem>(
+        data: &F,
+        supported_version: ClusterVersion,
+    ) -> Result<Self, OpenError> {
+        let mut summary = Self::default();
+        for batch in read_log(data)? {
+            match batch {
+                Ok((position, batch)) => summary.add_batch(position, &batch, supported_version)?,
+                Err(error) if error.is_damage() => {
+                    summary.damage.get_or_insert(error.to_string());
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(summary)
+    }
+
+    fn add_batch(
+        &mut self,
+        position: u64,
+        mut batch: &[u8],
+        supported_version: ClusterVersion,
+    ) -> Result<(), OpenError> {
+        self.last_position = position;
+        while !batch.is_empty() {
+            match decode_next::<LogRecord>(&mut batch)? {
+                LogRecord::Metadata(metadata) if metadata.format_version > supported_version => {
+                    return Err(OpenError::Format(format!(
+                        "it has format_version {}, above the supported version {supported_version}",
+                        metadata.format_version
+                    )));
+                }
+                LogRecord::Metadata(metadata) => {
+                    self.node = Some(metadata.node);
+                    self.boots.extend(metadata.boots.last().map(|(boot, _)| boot.0));
+                }
+                LogRecord::Checkpoint(files) => {
+                    self.checkpoint_position = position;
+                    self.required_files = files.into_iter().collect();
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns why the log of `node` does not continue the file of `range` that has `header`, if it does not.
+    pub fn find_mismatch(
+        &self,
+        node: NodeId,
+        range: RangeId,
+        header: SnapshotHeader,
+    ) -> Option<String> {
+        let SnapshotHeader { position, boot, .. } = header;
+        // Another node's file holds that node's votes.
+        if boot != 0 && header.node != u64::from(node.0) {
+            return Some(format!("the snapshot was written by node {}", header.node));
+        }
+        if self.required_files.get(&range) == Some(&position) {
+            return None;
+        }
+        // The checkpoint has truncated the records that follow an older file.
+        if position < self.checkpoint_position {
+            return Some(format!("the snapshot has the outdated log position {position}"));
+        }
+        // Positions repeat after a directory was emptied or rolled back.
+        let lists_all_boots = self.damage.is_none() && position <= self.last_position;
+        (boot != 0 && lists_all_boots && !self.boots.contains(&boot))
+            .then(|| format!("the snapshot was written by boot {boot:x}, which the log lacks"))
+    }
+}

@@ -1,0 +1,63 @@
+//! The replicas whose files were damaged. The node may have voted in any of their epochs that names an earlier boot.
+
+use std::collections::BTreeMap;
+
+use epochkv_consensus::{BootId, Label, RangeId};
+
+use super::LogRecord;
+use crate::range::{Range, RangeTable};
+use crate::shared::Shared;
+
+/// For each range whose replica was lost, the boot that found the loss.
+#[derive(Debug, Default)]
+pub(crate) struct LostReplicas {
+    boots: BTreeMap<RangeId, BootId>,
+}
+
+impl LostReplicas {
+    pub(super) fn from_record(boots: Vec<(RangeId, BootId)>) -> Self {
+        Self { boots: boots.into_iter().collect() }
+    }
+
+    /// Makes a new replica unusable if its epoch may lack votes that were lost with an earlier replica.
+    ///
+    /// The first copy is not enough: the node voted in epoch 5 and lost it, copies epoch 4 from a stale peer, and
+    /// executes its closing. It then holds an empty log of epoch 5, which names a boot that is still trusted.
+    pub fn restrict_label(&self, range: &mut Range, shared: &Shared) {
+        if self.may_lack_votes(range, shared) {
+            range.replica.lower_label(Label::Unusable);
+        }
+    }
+
+    fn may_lack_votes(&self, range: &Range, shared: &Shared) -> bool {
+        let Some(&loss_boot) = self.boots.get(&range.data.id) else { return false };
+        let find_index = |boot| shared.metadata.boots.iter().position(|&(other, _)| other == boot);
+        let named_boot = range.data.durable.named_boots.get(&shared.get_own_id());
+        // A `loss_boot` that has left the list precedes every boot in it.
+        named_boot
+            .and_then(|&boot| find_index(boot))
+            .is_none_or(|index| Some(index) < find_index(loss_boot))
+    }
+
+    /// Logs that the running boot has discarded the replicas of `discarded`.
+    pub(super) fn log_losses(discarded: Vec<RangeId>, shared: &mut Shared) {
+        let boots = &mut shared.lost_replicas.boots;
+        boots.extend(discarded.iter().map(|&id| (id, shared.boot)));
+        let boots = boots.iter().map(|(&id, &boot)| (id, boot)).collect();
+        shared.log.append_record(&LogRecord::LostReplicas { discarded, boots });
+    }
+
+    /// Forgets the ranges that have named a later boot, and logs the others so that they outlast a truncation.
+    pub(super) fn log_for_checkpoint(ranges: &RangeTable, shared: &mut Shared) {
+        let lost = &shared.lost_replicas;
+        if lost.boots.is_empty() {
+            return;
+        }
+        let mut boots = lost.boots.clone();
+        boots.retain(|&id, _| {
+            ranges.find(id).is_none_or(|range| lost.may_lack_votes(range, shared))
+        });
+        shared.lost_replicas.boots = boots;
+        Self::log_losses(Vec::new(), shared);
+    }
+}

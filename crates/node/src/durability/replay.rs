@@ -1,0 +1,406 @@
+//! Rebuilds a node's replicas from its snapshot files and its log, and finds the ones that the files no longer
+//! determine. It changes no file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochkv_consensus::{BootId, Closing, EpochLog, Label, RangeId, Record};
+use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, read_log};
+use rustc_hash::FxHashMap;
+
+use super::log_summary::LogSummary;
+use super::salvage::{Defect, SalvagedRange};
+use super::snapshot_reader::{SnapshotContent, load_snapshot, salvage_snapshot};
+use super::{LogRecord, LogWriter, LostReplicas, Metadata, OpenError};
+use crate::encoding::decode_next;
+use crate::range::{ImageBuilder, ImageError, ImagePart, RemovedRange};
+use crate::{Node, NodeConfig, Time};
+
+/// The result of a replay.
+pub(super) struct Replayed {
+    /// It holds no replica of the `lost` ranges.
+    pub node: Node,
+    /// The files that the replicas are based on.
+    pub files: BTreeMap<RangeId, SnapshotHeader>,
+    /// The other snapshot files, with the reason.
+    pub rejected_files: BTreeMap<RangeId, String>,
+    /// The ranges whose replica is lost, with the reason, unless the log records that loss already.
+    pub lost: BTreeMap<RangeId, String>,
+    /// What was readable of the discarded replicas.
+    pub remnants: Vec<SalvagedRange>,
+    /// Why the log lacks batches. Any replica may then be older than it was, and whole replicas may be missing.
+    pub log_damage: Option<String>,
+}
+
+struct Replay {
+    node: Node,
+    files: BTreeMap<RangeId, SnapshotHeader>,
+    rejected_files: BTreeMap<RangeId, String>,
+    remnants: Vec<SalvagedRange>,
+    /// The position up to which each loaded file, also a damaged one, holds the records of its range.
+    covered_positions: FxHashMap<RangeId, u64>,
+    /// The ranges whose state at the current position is unknown. A replica of one is replayed only for its remnant.
+    defects: BTreeMap<RangeId, Defect>,
+    /// The replicas that stay as they were before a gap in the log.
+    halted: BTreeSet<RangeId>,
+    /// The unfinished images, with the position of their first part.
+    images: BTreeMap<RangeId, (ImageBuilder, u64)>,
+}
+
+/// Replays the data directory `data`, whose log has `summary`.
+pub(super) fn replay_directory<F: FileSystem>(
+    config: NodeConfig,
+    boot: BootId,
+    data: &F,
+    summary: &LogSummary,
+    now: Time,
+) -> Result<Replayed, OpenError> {
+    let metadata = Metadata {
+        format_version: Default::default(),
+        node: config.info.id,
+        log_id: boot.0,
+        cluster_id: None,
+        label: Label::Unusable,
+        boots: Vec::new(),
+        lost_nodes: Default::default(),
+        directory: Default::default(),
+        extension: Default::default(),
+    };
+    let mut replay = Replay {
+        node: Node::new(config, boot, now, metadata, LogWriter::new(F::SECTOR_SIZE)),
+        files: BTreeMap::new(),
+        rejected_files: BTreeMap::new(),
+        remnants: Vec::new(),
+        covered_positions: FxHashMap::default(),
+        defects: BTreeMap::new(),
+        halted: BTreeSet::new(),
+        images: BTreeMap::new(),
+    };
+    let snapshots = Snapshots::new(data.clone());
+    for id in snapshots.list()? {
+        replay.load_file(&snapshots, RangeId(id), summary)?;
+    }
+    for &id in summary.required_files.keys().filter(|id| !replay.files.contains_key(id)) {
+        let reason = replay.rejected_files.get(&id).map_or("the snapshot is missing", |text| text);
+        replay.defects.entry(id).or_insert_with(|| Defect::new(reason));
+    }
+    replay.replay_log(data)?;
+    Ok(replay.finish_replay(summary))
+}
+
+/// Returns whether `record` can follow the content of `log`.
+fn is_applicable(log: &EpochLog, record: &Record) -> bool {
+    match record {
+        Record::Append(id, _) => log.is_next(*id) || log.get_end().covers(*id),
+        Record::Decide(id, _) => log.find_entry(*id).is_some(),
+        Record::Execute(id) => log.find_entry(*id).is_some_and(|entry| !entry.is_executed),
+        Record::Collect { prefix, .. } => {
+            log.get_executed().covers_all(prefix) && prefix.covers_all(&log.get_header().collected)
+        }
+        Record::Promise(_) | Record::Accept(..) => true,
+    }
+}
+
+impl Replay {
+    fn load_file<F: FileSystem>(
+        &mut self,
+        snapshots: &Snapshots<F>,
+        id: RangeId,
+        summary: &LogSummary,
+    ) -> Result<(), OpenError> {
+        let (header, chunks) = match snapshots.read(id.0) {
+            Err(error) if error.is_damage() => {
+                self.rejected_files.insert(id, error.to_string());
+                return Ok(());
+            }
+            result => result?,
+        };
+        let mismatch = summary.find_mismatch(self.node.shared.get_own_id(), id, header);
+        let is_continued = mismatch.is_none();
+        let (content, defect) = match load_snapshot(chunks) {
+            Ok(content) => (Some(content), mismatch.map(Defect::new)),
+            Err(OpenError::Storage(error)) if error.is_damage() => {
+                let mut defect = Defect::new(error);
+                let content = match id {
+                    RangeId::CONFIGURATION => None,
+                    _ => salvage_snapshot(snapshots.read(id.0)?.1, &mut defect)?,
+                };
+                (content, Some(defect))
+            }
+            Err(error) => return Err(error),
+        };
+        let Node { ranges, shared, .. } = &mut self.node;
+        match (content, &defect) {
+            (Some(SnapshotContent::Image(image)), _) => {
+                let label = image.header.label;
+                ranges.install_image(*image, label, Vec::new(), None, shared)?;
+            }
+            (Some(SnapshotContent::RemovedRange { epoch_number }), None) => {
+                ranges.removed.insert(id, RemovedRange { epoch_number, dirty_since: None });
+            }
+            (Some(SnapshotContent::Records(store)), Some(defect)) => {
+                self.remnants.extend(SalvagedRange::from_records(id, store, defect));
+            }
+            _ => {}
+        }
+        let Some(defect) = defect else {
+            self.files.insert(id, header);
+            self.covered_positions.insert(id, header.position);
+            return Ok(());
+        };
+        self.rejected_files.insert(id, defect.reason.clone());
+        // Without a checkpoint that relies on the file, the log has the whole history of the range.
+        if is_continued && summary.required_files.contains_key(&id) && ranges.find(id).is_some() {
+            self.covered_positions.insert(id, header.position);
+            self.defects.insert(id, defect);
+        } else {
+            self.discard_replica(id, &defect);
+        }
+        Ok(())
+    }
+
+    fn replay_log<F: FileSystem>(&mut self, data: &F) -> Result<(), OpenError> {
+        let mut follows_gap = false;
+        for batch in read_log(data)? {
+            let (position, batch) = match batch {
+                Err(error) if error.is_damage() => {
+                    follows_gap = true;
+                    continue;
+                }
+                result => result?,
+            };
+            if std::mem::take(&mut follows_gap) {
+                self.halt_replicas(position - 1);
+            }
+            self.node.shared.log.record_batch(position, batch.len());
+            let mut input = batch.as_slice();
+            while !input.is_empty() {
+                self.replay_record(position, decode_next(&mut input)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops the replay of each replica whose file does not cover a gap that ends at `position`. The gap may hold
+    /// only the execution of one of its commands, which no later record would reveal.
+    fn halt_replicas(&mut self, position: u64) {
+        let ids = self.node.ranges.iter().map(|range| range.data.id);
+        let halted: Vec<_> = ids.filter(|&id| !self.is_covered(id, position)).collect();
+        self.halted.extend(halted);
+        self.images.clear();
+    }
+
+    fn is_covered(&self, id: RangeId, position: u64) -> bool {
+        self.covered_positions.get(&id).is_some_and(|&covered| position <= covered)
+    }
+
+    /// Drops the replica of `id`, if there is one, and keeps its records as a remnant.
+    fn discard_replica(&mut self, id: RangeId, defect: &Defect) {
+        let defect = self.defects.get(&id).unwrap_or(defect);
+        let range = self.node.ranges.find(id);
+        self.remnants
+            .extend(range.and_then(|range| SalvagedRange::from_replica(range, Some(defect))));
+        self.node.ranges.forget_replica(id);
+        self.halted.remove(&id);
+    }
+
+    /// Notes that the record at `position` does not follow from what is known of range `id`.
+    fn reject_record(&mut self, id: RangeId, position: u64) {
+        if !self.defects.contains_key(&id) || self.node.ranges.find(id).is_some() {
+            let defect =
+                Defect::new(format!("the state before log position {position} is missing"));
+            self.discard_replica(id, &defect);
+            self.defects.entry(id).or_insert(defect);
+        }
+    }
+
+    fn replay_record(&mut self, position: u64, record: LogRecord) -> Result<(), OpenError> {
+        let id = match record {
+            LogRecord::Metadata(metadata) => {
+                self.node.shared.metadata = *metadata;
+                return Ok(());
+            }
+            LogRecord::LostReplicas { discarded, boots } => {
+                self.replay_losses(position, discarded, boots);
+                return Ok(());
+            }
+            LogRecord::Checkpoint(_) => return Ok(()),
+            LogRecord::Consensus { range, .. }
+            | LogRecord::Close { range, .. }
+            | LogRecord::ImagePart { range, .. }
+            | LogRecord::Install { range, .. }
+            | LogRecord::LowerLabel { range, .. }
+            | LogRecord::Remove { range, .. } => range,
+        };
+        if self.is_covered(id, position) {
+            if let LogRecord::Close { closing, .. } = &record {
+                self.require_parts(id, closing, position);
+            }
+            return Ok(());
+        }
+        let Node { ranges, shared, .. } = &mut self.node;
+        let mut range = ranges.find_mut(id);
+        if let Some(range) = &mut range {
+            range.data.dirty_since.get_or_insert(position);
+        }
+        match (record, range) {
+            (LogRecord::ImagePart { part, .. }, _) => self.add_image_part(id, position, part)?,
+            (LogRecord::Install { label, kept, .. }, _) => match self.images.remove(&id) {
+                Some((image, first_position)) => {
+                    if !image.header.is_delta {
+                        self.defects.remove(&id);
+                        self.halted.remove(&id);
+                    }
+                    ranges.install_image(image, label, kept, Some(first_position), shared)?;
+                }
+                None if self.halted.contains(&id) => {}
+                None => self.reject_record(id, position),
+            },
+            _ if self.halted.contains(&id) => {}
+            (LogRecord::Consensus { epoch_number, record, .. }, Some(range))
+                if epoch_number == range.data.epoch_number
+                    && is_applicable(range.replica.get_log(), &record) =>
+            {
+                range.replay_record(record);
+            }
+            (LogRecord::LowerLabel { label, .. }, Some(range)) => range.replica.lower_label(label),
+            (LogRecord::Close { epoch_number, closing, label, .. }, range) => {
+                let is_held = range.is_some_and(|range| {
+                    epoch_number == range.data.epoch_number
+                        && range.replica.get_log().holds_closing(&closing)
+                });
+                if is_held {
+                    self.inherit_defect(id, &closing, position);
+                    drop(self.node.ranges.apply_closing(
+                        id,
+                        &closing,
+                        label,
+                        &mut self.node.shared,
+                    ));
+                } else {
+                    self.reject_record(id, position);
+                    self.require_parts(id, &closing, position);
+                }
+                if closing.successors[0].range != id {
+                    if !is_held {
+                        self.node.ranges.remove_replica(id, epoch_number, position);
+                    }
+                    self.defects.remove(&id);
+                }
+            }
+            (LogRecord::Remove { epoch_number, .. }, _) => {
+                ranges.remove_replica(id, epoch_number, position);
+                self.defects.remove(&id);
+            }
+            _ => self.reject_record(id, position),
+        }
+        Ok(())
+    }
+
+    /// Returns the ranges that the split of `id` at `position` created on this node, and that have no later file.
+    fn list_new_parts(&self, id: RangeId, closing: &Closing, position: u64) -> Vec<RangeId> {
+        let (ranges, own_id) = (&self.node.ranges, self.node.shared.get_own_id());
+        let parts = closing.successors.iter().filter(|epoch| {
+            epoch.range != id
+                && !self.is_covered(epoch.range, position)
+                && ranges.find(epoch.range).is_none()
+                && ranges.is_after_removal(epoch, own_id)
+        });
+        parts.map(|epoch| epoch.range).collect()
+    }
+
+    /// Handles a split that is not executed, so that only their own files can restore the parts. A part without one
+    /// is lost, even if it has no record: the missing file may be all that holds its votes.
+    fn require_parts(&mut self, id: RangeId, closing: &Closing, position: u64) {
+        for part in self.list_new_parts(id, closing, position) {
+            let reason =
+                format!("it has no snapshot, and range {id}, from which it was split, has none");
+            self.defects.entry(part).or_insert_with(|| Defect::new(reason));
+        }
+    }
+
+    /// Passes the defect of `id`, if any, to the parts of its split.
+    fn inherit_defect(&mut self, id: RangeId, closing: &Closing, position: u64) {
+        if let Some(defect) = self.defects.get(&id).cloned() {
+            for part in self.list_new_parts(id, closing, position) {
+                self.defects.insert(part, defect.clone());
+            }
+        }
+    }
+
+    /// Repeats the discarding of replicas by an earlier boot, whatever their files hold now.
+    fn replay_losses(
+        &mut self,
+        position: u64,
+        discarded: Vec<RangeId>,
+        boots: Vec<(RangeId, BootId)>,
+    ) {
+        for id in discarded {
+            if self.is_covered(id, position) {
+                continue;
+            }
+            let defect = Defect::new("an earlier start has discarded the replica");
+            self.discard_replica(id, &defect);
+            self.defects.remove(&id);
+            if self.files.remove(&id).is_some() {
+                self.rejected_files.insert(id, defect.reason);
+            }
+        }
+        let ids: Vec<_> =
+            boots.iter().map(|&(id, _)| id).filter(|&id| !self.is_covered(id, position)).collect();
+        let Node { ranges, shared, .. } = &mut self.node;
+        shared.lost_replicas = LostReplicas::from_record(boots);
+        // The record that first listed a range may be truncated, while the installation of its next replica is not.
+        for id in ids {
+            if let Some(range) = ranges.find_mut(id) {
+                shared.lost_replicas.restrict_label(range, shared);
+            }
+        }
+    }
+
+    fn add_image_part(
+        &mut self,
+        id: RangeId,
+        position: u64,
+        part: ImagePart,
+    ) -> Result<(), ImageError> {
+        match (part, self.images.get_mut(&id)) {
+            (ImagePart::Header(header), _) => {
+                let base = self.node.ranges.find(id).filter(|_| !self.halted.contains(&id));
+                match ImageBuilder::new(*header, base) {
+                    Ok(image) => self.images.insert(id, (image, position)),
+                    Err(_) => self.images.remove(&id),
+                };
+                Ok(())
+            }
+            (part, Some((image, _))) => image.add_part(part),
+            // The first parts of an abandoned image may have been truncated.
+            (_, None) => Ok(()),
+        }
+    }
+
+    fn finish_replay(mut self, summary: &LogSummary) -> Replayed {
+        let mut lost = BTreeMap::new();
+        for (id, defect) in std::mem::take(&mut self.defects) {
+            self.discard_replica(id, &defect);
+            if self.files.remove(&id).is_some() {
+                self.rejected_files.insert(id, defect.reason.clone());
+            }
+            lost.insert(id, defect.reason);
+        }
+        let Self { node, files, rejected_files, remnants, .. } = self;
+        let is_unknown =
+            |id| node.ranges.find(id).is_none() && !node.ranges.removed.contains_key(&id);
+        for (&id, reason) in rejected_files.iter().filter(|(id, _)| is_unknown(**id)) {
+            lost.insert(id, reason.clone());
+        }
+        // A file is written only after the log up to its position is synced.
+        let later_file = files.iter().find(|(_, header)| header.position > summary.last_position);
+        let log_damage = summary.damage.clone().or(later_file.map(|(id, header)| {
+            format!(
+                "the log ends at position {}, before position {} of the snapshot of range {id}",
+                summary.last_position, header.position
+            )
+        }));
+        Replayed { node, files, rejected_files, lost, remnants, log_damage }
+    }
+}

@@ -1,0 +1,99 @@
+//! Loads one snapshot file, or the sound chunks of a damaged one.
+
+use bytes::Bytes;
+use epochkv_consensus::KeyInterval;
+use epochkv_kv::{RestoredRecord, Store};
+use epochkv_storage::StorageError;
+
+use super::OpenError;
+use super::record::SnapshotChunk;
+use super::salvage::Defect;
+use crate::range::{ImageBuilder, ImageError, ImagePart};
+
+/// The content of a snapshot file.
+pub(super) enum SnapshotContent {
+    Image(Box<ImageBuilder>),
+    RemovedRange {
+        epoch_number: u64,
+    },
+    /// The records of a file whose first chunk is lost, and with it the epoch.
+    Records(Store),
+}
+
+type Chunk = Result<Vec<u8>, StorageError>;
+
+/// Loads an intact file. Damage is an error.
+pub(super) fn load_snapshot(
+    chunks: impl Iterator<Item = Chunk>,
+) -> Result<SnapshotContent, OpenError> {
+    let mut content = None;
+    for chunk in chunks {
+        add_chunk(&mut content, postcard::from_bytes(&chunk?)?)?;
+    }
+    Ok(content.ok_or(ImageError::Incomplete)?)
+}
+
+fn add_chunk(
+    content: &mut Option<SnapshotContent>,
+    chunk: SnapshotChunk,
+) -> Result<(), ImageError> {
+    match (chunk, &mut *content) {
+        (SnapshotChunk::Image(ImagePart::Header(header)), None) => {
+            *content = Some(SnapshotContent::Image(Box::new(ImageBuilder::new(*header, None)?)));
+        }
+        (SnapshotChunk::RemovedRange { epoch_number }, None) => {
+            *content = Some(SnapshotContent::RemovedRange { epoch_number });
+        }
+        (SnapshotChunk::Image(part), Some(SnapshotContent::Image(image))) => {
+            image.add_part(part)?
+        }
+        (SnapshotChunk::Image(ImagePart::State(chunk)), Some(SnapshotContent::Records(store))) => {
+            store.load_chunk(&chunk)?
+        }
+        _ => return Err(ImageError::Incomplete),
+    }
+    Ok(())
+}
+
+/// Loads the sound chunks of a damaged file of a key range, and adds the keys of the others to `defect`.
+pub(super) fn salvage_snapshot(
+    chunks: impl Iterator<Item = Chunk>,
+    defect: &mut Defect,
+) -> Result<Option<SnapshotContent>, OpenError> {
+    let (mut content, mut is_damaged, mut follows_gap) = (None, false, false);
+    // The chunks hold the keys in order, and then the request records. `None` once those have started.
+    let mut next_key = Some(Bytes::new());
+    for chunk in chunks {
+        let Ok(chunk) = chunk else {
+            (is_damaged, follows_gap) = (true, true);
+            content.get_or_insert(SnapshotContent::Records(Store::new(0)));
+            continue;
+        };
+        let chunk = postcard::from_bytes(&chunk)?;
+        if let SnapshotChunk::Image(ImagePart::State(state)) = &chunk {
+            let (keys, has_requests) = inspect_chunk(state)?;
+            if let Some(start) = next_key.clone().filter(|_| follows_gap) {
+                let end = keys.as_ref().map(|(first, _)| first.clone());
+                defect.missing_keys.push(KeyInterval { start, end });
+            }
+            next_key = keys.map(|(_, last)| [&last[..], &[0]].concat().into()).or(next_key);
+            (next_key, follows_gap) = (next_key.filter(|_| !has_requests), false);
+        } else if is_damaged {
+            // Entries after a lost chunk would leave a gap in their lane.
+            continue;
+        }
+        add_chunk(&mut content, chunk)?;
+    }
+    let lost_start = next_key.filter(|_| follows_gap);
+    defect.missing_keys.extend(lost_start.map(|start| KeyInterval { start, end: None }));
+    Ok(content)
+}
+
+/// Returns the first and the last key of a store's `chunk`, and whether it has request records.
+fn inspect_chunk(chunk: &[u8]) -> Result<(Option<(Bytes, Bytes)>, bool), ImageError> {
+    let mut store = Store::new(0);
+    store.load_chunk(chunk)?;
+    let has_requests =
+        store.iter_backup_items().any(|item| matches!(item.record, RestoredRecord::Request { .. }));
+    Ok((super::salvage::find_key_bounds(&store), has_requests))
+}
