@@ -105,6 +105,11 @@ impl Node {
             && !self.ranges.iter().any(|range| range.data.named_index.is_some() && can_leave(range))
     }
 
+    /// Sets the processes that the transport rejects for their node ID. Only the status uses them.
+    pub fn set_duplicate_processes(&mut self, processes: Vec<crate::DuplicateProcess>) {
+        self.duplicate_processes = processes;
+    }
+
     /// Sets whether writes that could grow the data are refused for lack of disk space.
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.is_disk_full = is_full;
@@ -147,6 +152,7 @@ impl Node {
             log_bytes: shared.log.get_retained_bytes(),
             pending_request_count: shared.requests.get_count() as u64,
             peers,
+            duplicate_processes: self.duplicate_processes.clone(),
             counters: shared
                 .counters
                 .iter()

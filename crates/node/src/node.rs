@@ -34,6 +34,7 @@ pub struct Node {
     /// The last log position that this boot found on its disk.
     pub(crate) recovered_position: u64,
     pub(crate) is_disk_full: bool,
+    pub(crate) duplicate_processes: Vec<crate::DuplicateProcess>,
     pub(crate) next_tick_us: u64,
     pub(crate) tick_count: u64,
     /// Some replica has votes that count once this batch is synced.
@@ -87,6 +88,7 @@ impl Node {
             directory_sync: Default::default(),
             recovered_position: 0,
             is_disk_full: false,
+            duplicate_processes: Vec::new(),
             next_tick_us: 0,
             tick_count: 0,
             awaits_sync: false,

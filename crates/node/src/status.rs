@@ -39,8 +39,20 @@ pub struct NodeStatus {
     pub pending_request_count: u64,
     /// The nodes that share a range with this one.
     pub peers: Vec<PeerStatus>,
+    /// The processes that this node rejects, because a running one has their ID.
+    #[serde(default)]
+    pub duplicate_processes: Vec<DuplicateProcess>,
     /// How often each named event has happened since the boot.
     pub counters: BTreeMap<String, u64>,
+}
+
+/// A second process with the ID of a running node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DuplicateProcess {
+    /// The ID.
+    pub node: NodeId,
+    /// The peer address that the rejected process advertises.
+    pub peer_address: String,
 }
 
 /// The link to one peer.

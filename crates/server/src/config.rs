@@ -14,6 +14,9 @@ use crate::{FaultRules, Limits, machine};
 /// The longest `cluster_name`, `region`, `host` and advertised address, in bytes.
 const MAX_NAME_SIZE: usize = 255;
 
+/// The longest interval, in milliseconds. A deadline in microseconds then fits in 64 bits.
+const MAX_INTERVAL_MS: u64 = 1 << 52;
+
 /// A configuration that cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -298,7 +301,14 @@ impl ServerConfig {
             ("advertise.peer", &self.advertise.peer, self.listen.peer),
         ] {
             match advertised {
-                Some(address) => check_host_and_port(field, address)?,
+                Some(address) => {
+                    check_host_and_port(field, address)?;
+                    let parsed = address.parse::<SocketAddr>();
+                    let is_wildcard = parsed.is_ok_and(|parsed| parsed.ip().is_unspecified());
+                    check_field(!is_wildcard, field, || {
+                        format!("{address} is a wildcard address, to which others cannot connect")
+                    })?;
+                }
                 None => check_field(!bound.ip().is_unspecified(), field, || {
                     format!("is required, because others cannot connect to {bound}")
                 })?,
@@ -341,6 +351,29 @@ impl ServerConfig {
             ),
             ("settings.max_pending_requests", settings.max_pending_requests as u64, 1, max_count),
             ("settings.max_range_backlog", settings.max_range_backlog as u64, 1, max_count),
+            (
+                "settings.replacement_timeout_ms",
+                settings.replacement_timeout_ms,
+                1,
+                MAX_INTERVAL_MS,
+            ),
+            ("settings.horizon_interval_ms", settings.horizon_interval_ms, 1, MAX_INTERVAL_MS),
+            (
+                "settings.verification_interval_ms",
+                settings.verification_interval_ms,
+                1,
+                MAX_INTERVAL_MS,
+            ),
+            (
+                "settings.compaction_interval_ms",
+                settings.compaction_interval_ms,
+                0,
+                MAX_INTERVAL_MS,
+            ),
+            ("settings.max_pending_bytes", settings.max_pending_bytes as u64, 1, u64::MAX),
+            ("settings.max_link_buffer_bytes", settings.max_link_buffer_bytes as u64, 1, u64::MAX),
+            ("settings.max_range_bytes", settings.max_range_bytes, 1, u64::MAX),
+            ("settings.max_log_bytes", settings.max_log_bytes, 1, u64::MAX),
             ("settings.transfer_bytes_per_s", settings.transfer_bytes_per_s, 1, 1 << 40),
         ]
         .into_iter()

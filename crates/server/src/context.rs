@@ -10,7 +10,7 @@ use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
 use crate::NodeHandle;
-use crate::security::{Authenticator, Tls};
+use crate::security::{Authenticator, ReloadHistory, Tls};
 
 /// The limits that every client interface enforces.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,8 @@ pub struct FrontendContext {
     pub authenticator: Authenticator,
     /// `None` if clients connect without TLS.
     pub tls: Option<Tls>,
+    /// The outcomes of the credentials' reloads.
+    pub reloads: Arc<ReloadHistory>,
     /// The limits on clients.
     pub limits: Limits,
     /// Whether the Redis protocol accepts a counter update outside `ONCE`.

@@ -6,6 +6,7 @@
 
 pub mod config;
 mod context;
+mod control_group;
 mod descriptor_budget;
 pub mod frontend;
 pub mod machine;
@@ -13,8 +14,10 @@ pub mod request_metrics;
 pub mod runtime;
 pub mod security;
 mod server;
+mod signals;
 
 pub use context::{ClientConnection, FrontendContext, Interface, Limits};
 pub use runtime::{FaultInjector, FaultRules, NodeHandle, ResponseReceiver, ResponseSink};
 pub use security::{AccessError, Authenticator, Role};
 pub use server::{ServerError, run_server};
+pub use signals::Signals;

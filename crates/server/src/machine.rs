@@ -19,17 +19,8 @@ pub fn get_host_name() -> String {
 pub fn get_default_data_limit() -> u64 {
     let info = rustix::system::sysinfo();
     let physical_bytes = info.totalram as u64 * u64::from(info.mem_unit);
-    physical_bytes.min(get_cgroup_memory_limit().unwrap_or(u64::MAX)) / 2
-}
-
-/// Returns the lowest limit of the process's control group and its ancestors.
-fn get_cgroup_memory_limit() -> Option<u64> {
-    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or("");
-    let root = Path::new("/sys/fs/cgroup");
-    let limit_files = Path::new(group).ancestors().map(|path| root.join(path).join("memory.max"));
-    let limit_files = limit_files.chain([root.join("memory/memory.limit_in_bytes")]);
-    limit_files.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).min()
+    physical_bytes.min(crate::control_group::read_memory_limit(Path::new("/")).unwrap_or(u64::MAX))
+        / 2
 }
 
 /// Returns the user and system CPU time of all threads of this process.

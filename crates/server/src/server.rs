@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::ServerConfig;
 use crate::descriptor_budget::DescriptorBudget;
 use crate::runtime::{bind_listener, bind_peer_listener, start_runtime};
-use crate::security::{Authenticator, CredentialError, Tls};
+use crate::security::{CredentialError, Credentials};
+use crate::signals::{SignalRequest, Signals};
 use crate::{FrontendContext, NodeHandle, frontend, machine};
 
 /// The time between two checks of the handover.
@@ -66,15 +66,17 @@ pub enum ServerError {
 ///
 /// The frontends run on the caller's Tokio runtime, which needs only one thread. The caller decides
 /// whether to apply [`ServerConfig::check_security`].
-pub async fn run_server(config: ServerConfig) -> Result<(), ServerError> {
-    let convert_error = |cause| ServerError::System { action: "handle signals", cause };
-    // Before the recovery, because the default action of SIGHUP would end the process.
-    let mut hangup = signal(SignalKind::hangup()).map_err(convert_error)?;
-    let (context, mut frontends, failure) = start_server(&config)?;
-    let mut terminate = signal(SignalKind::terminate()).map_err(convert_error)?;
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(convert_error)?;
-
+pub async fn run_server(config: ServerConfig, mut signals: Signals) -> Result<(), ServerError> {
     let timeout = Duration::from_millis(config.runtime.shutdown_timeout_ms);
+    let start = move || {
+        let credentials = Credentials::load(&config)?;
+        start_server(&config, &credentials).map(|server| (server, credentials))
+    };
+    let Some(started) = signals.run_startup_step(start).await? else {
+        tracing::info!("stopping during the start-up");
+        return Ok(());
+    };
+    let ((context, mut frontends, failure), credentials) = started?;
     let handover = async {
         context.shutdown.cancelled().await;
         tokio::time::timeout(timeout, run_handover(&context.node)).await
@@ -88,14 +90,14 @@ pub async fn run_server(config: ServerConfig) -> Result<(), ServerError> {
                 tracing::info!(is_handed_over = result.is_ok(), "stopping");
                 return Ok(());
             }
-            _ = hangup.recv() => reload_credentials(&config, &context),
-            _ = async { tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} } } => {
-                if context.shutdown.is_cancelled() {
-                    return Ok(());
+            request = signals.receive_request() => match request {
+                SignalRequest::Reload => credentials.reload(),
+                SignalRequest::Stop if context.shutdown.is_cancelled() => return Ok(()),
+                SignalRequest::Stop => {
+                    tracing::info!("handing over; a second signal stops the node at once");
+                    context.shutdown.cancel();
                 }
-                tracing::info!("handing over; a second signal stops the node at once");
-                context.shutdown.cancel();
-            }
+            },
         }
     }
 }
@@ -103,6 +105,7 @@ pub async fn run_server(config: ServerConfig) -> Result<(), ServerError> {
 /// Returns the frontends' context, their tasks, and a future that ends when a thread fails.
 fn start_server(
     config: &ServerConfig,
+    credentials: &Credentials,
 ) -> Result<(FrontendContext, JoinSet<()>, impl Future<Output = ServerError> + use<>), ServerError>
 {
     machine::raise_open_file_limit();
@@ -112,9 +115,7 @@ fn start_server(
     if max_count < config.limits.max_connections {
         tracing::warn!(open_file_limit, "lowering limits.max_connections to {max_count}");
     }
-    let tls = config.tls.as_ref().map(Tls::load).transpose()?;
-    let authenticator = Authenticator::default();
-    config.token_file.iter().try_for_each(|path| authenticator.load_file(path))?;
+    let (tls, authenticator) = (credentials.tls.clone(), credentials.authenticator.clone());
 
     // Binding before the recovery reports a wrong address at once.
     let bind_client = |address| TcpListener::from_std(bind_listener(address)?);
@@ -132,6 +133,7 @@ fn start_server(
         info: Arc::new(config.get_node_config().info),
         authenticator,
         tls,
+        reloads: credentials.reloads.clone(),
         limits: config.limits.clone(),
         allows_counters_without_id: config.allow_counters_without_id,
         max_data_bytes: config.settings.max_data_bytes,
@@ -168,18 +170,4 @@ async fn run_handover(node: &NodeHandle) {
         tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
     }
     tokio::time::sleep(LINGER_DURATION).await;
-}
-
-/// A file with an error keeps its previous content in effect.
-fn reload_credentials(config: &ServerConfig, context: &FrontendContext) {
-    let tokens = config.token_file.as_ref().map(|path| context.authenticator.load_file(path));
-    for (name, result) in
-        [("certificates", context.tls.as_ref().map(Tls::reload)), ("tokens", tokens)]
-    {
-        match result {
-            Some(Ok(())) => tracing::info!("reloaded the {name}"),
-            Some(Err(error)) => tracing::error!(%error, "keeping the previous {name}"),
-            None => {}
-        }
-    }
 }

@@ -4,7 +4,9 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use epochkv_server::Signals;
 use epochkv_server::config::{LogFormat, LogLevel, LogSettings, ServerConfig};
+use epochkv_server::security::Credentials;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -20,7 +22,7 @@ pub struct Arguments {
     /// Allow listeners outside loopback without TLS and tokens
     #[arg(long)]
     insecure: bool,
-    /// Check the configuration file, and exit
+    /// Check the configuration file and the certificates and tokens that it names, and exit
     #[arg(long)]
     check: bool,
     /// Exit when the owner of the local cluster releases this file's lock
@@ -32,12 +34,20 @@ pub struct Arguments {
 pub async fn run_node(arguments: Arguments) -> Result<ExitStatus> {
     let convert_error =
         |error| ExitStatus::Usage.into_error(format!("{}: {error}", arguments.config.display()));
-    let config = ServerConfig::load(&arguments.config).map_err(convert_error)?;
+    let mut signals = Signals::install()?;
+    let path = arguments.config.clone();
+    let Some(config) = signals.run_startup_step(move || ServerConfig::load(&path)).await? else {
+        return Ok(ExitStatus::from_check(!arguments.check));
+    };
+    let config = config.map_err(convert_error)?;
     let is_insecure = match config.check_security() {
         Err(error) if !arguments.insecure => return Err(convert_error(error)),
         result => result.is_err(),
     };
     if arguments.check {
+        Credentials::load(&config).map_err(|error| {
+            ExitStatus::Usage.into_error(format!("{}: {error}", arguments.config.display()))
+        })?;
         return Ok(ExitStatus::Success);
     }
     start_logging(config.log);
@@ -53,7 +63,7 @@ pub async fn run_node(arguments: Arguments) -> Result<ExitStatus> {
         };
         thread.spawn(exit_with_supervisor).context("cannot start a thread")?;
     }
-    match epochkv_server::run_server(config).await {
+    match epochkv_server::run_server(config, signals).await {
         Ok(()) => Ok(ExitStatus::Success),
         Err(error) => {
             tracing::error!(%error, "the node failed");

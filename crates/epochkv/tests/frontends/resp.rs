@@ -198,3 +198,34 @@ fn hello_authenticates_and_reload_revokes() {
     );
     wait_until("the token is revoked", || client.execute_inline("GET a").starts_with("-NOAUTH"));
 }
+
+#[test]
+fn node_without_tokens_authenticates_like_redis_without_a_password() {
+    TestNode::start_uninitialized("").connect_resp().assert_replies(&[
+        ("AUTH secret", "-ERR AUTH <password> called without any password configured"),
+        ("AUTH other secret", "-WRONGPASS"),
+        ("HELLO 3 AUTH other secret", "-WRONGPASS"),
+        ("AUTH default secret", "+OK"),
+    ]);
+}
+
+#[test]
+fn info_is_a_verbatim_string_in_resp3() {
+    let node = TestNode::start_uninitialized("");
+    let mut client = node.connect_resp();
+    assert_eq!(client.execute_inline("INFO replication"), "# Replication\r\nrole:master\r\n");
+    client.execute_inline("HELLO 3");
+    client.send_bytes("INFO replication\r\nQUIT\r\n");
+    assert_eq!(
+        client.read_until_closed(),
+        "=32\r\ntxt:# Replication\r\nrole:master\r\n\r\n+OK\r\n"
+    );
+}
+
+#[test]
+fn tls_client_of_a_plaintext_node_is_refused_at_once() {
+    let node = TestNode::start_uninitialized("");
+    let mut client = node.connect_resp();
+    client.send_bytes([22, 3, 1, 2, 0]);
+    assert!(client.read_until_closed().starts_with("-ERR the node has no TLS"));
+}

@@ -102,3 +102,11 @@ async fn client_that_does_not_read_is_refused_large_values_and_delays_no_other_c
     let value_count = responses.iter().filter(is_value).count();
     assert!((1..=48).contains(&value_count), "the node held {value_count} values of 1 MiB");
 }
+
+#[tokio::test]
+async fn compressed_request_is_refused() {
+    let cluster = start_cluster(1).await;
+    let mut put = tonic::Request::new(proto::PutRequest { key: "k".into(), ..Default::default() });
+    put.metadata_mut().insert("grpc-encoding", "gzip".parse().unwrap());
+    assert_refused(connect_stub(&cluster).await.put(put).await, Invalid, "gzip");
+}

@@ -7,7 +7,10 @@ mod dev;
 mod faults;
 mod file_modes;
 mod node;
+mod peers;
+mod rotation;
 mod security;
+mod signals;
 
 use std::process::{Child, Command, ExitStatus, Stdio};
 

@@ -121,3 +121,22 @@ fn configuration_errors_name_the_file_and_the_field() {
         check_failure(&mut command, status, expected);
     }
 }
+
+#[test]
+fn check_refuses_what_a_node_cannot_use() {
+    let directory = tempfile::tempdir().unwrap();
+    for (lines, expected) in [
+        ("token_file = 'missing'", "token_file"),
+        ("tls = { ca_file = 'missing', certificate_file = 'b', key_file = 'c' }", "tls.ca_file"),
+        ("advertise.peer = '0.0.0.0:7003'", "advertise.peer 0.0.0.0:7003 is a wildcard"),
+        ("advertise.grpc = '[::]:7000'", "advertise.grpc [::]:7000 is a wildcard"),
+        ("settings.verification_interval_ms = 0", "verification_interval_ms 0 must be from 1"),
+        ("settings.horizon_interval_ms = 0", "horizon_interval_ms 0 must be from 1"),
+    ] {
+        check_failure(
+            create_node_command(directory.path(), 7000, lines).arg("--check"),
+            2,
+            expected,
+        );
+    }
+}

@@ -53,13 +53,14 @@ impl FrontendContext {
             let handshake = self.start_session(socket, interface);
             if has_slot {
                 let serve_connection = serve_connection.clone();
-                connections.spawn_connection(
-                    silence_timeout,
-                    async move |activity| match handshake.await {
+                connections.spawn_connection(silence_timeout, async move |activity| {
+                    let session =
+                        async { refuse_unexpected_tls(handshake.await?, interface).await };
+                    match session.await {
                         Ok(connection) => serve_connection(connection, address, activity).await,
                         Err(error) => tracing::debug!(%address, %error, "client handshake failed"),
-                    },
-                );
+                    }
+                });
             } else if refusals.free_slot(budget.get_max_refusal_count()).await {
                 refusals.spawn_connection(HANDSHAKE_TIMEOUT, async move |_| {
                     let bytes = encode_limit_refusal(interface, max_connections);
@@ -102,6 +103,24 @@ async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
             }
         }
     }
+}
+
+/// Refuses a TLS client on a plaintext connection. The Redis decoder would wait for a line's end, and the client for
+/// a handshake.
+async fn refuse_unexpected_tls(
+    connection: ClientConnection,
+    interface: Interface,
+) -> io::Result<ClientConnection> {
+    let mut first_byte = [0];
+    if let (Either::Left(socket), Interface::Resp) = (&connection, interface)
+        && socket.peek(&mut first_byte).await? > 0
+        && first_byte == [TLS_HANDSHAKE_TYPE]
+    {
+        send_refusal(connection, b"-ERR the node has no TLS, and the client connected with it\r\n")
+            .await?;
+        return Err(io::Error::other("the client connected with TLS"));
+    }
+    Ok(connection)
 }
 
 /// Makes the TLS handshake. A plaintext client could not decode a TLS alert, so it gets a refusal

@@ -170,6 +170,9 @@ impl CoreLoop {
         if let Some(is_full) = self.disk_monitor.check_space(now_us) {
             self.node.set_disk_full(is_full);
         }
+        if let Some(duplicates) = self.transport.take_changed_duplicates() {
+            self.node.set_duplicate_processes(duplicates);
+        }
         let request_bytes = inputs.requests.iter().map(|(request, _)| request.get_size()).sum();
         self.memory_purger.record_bytes(request_bytes, now_us);
         // A lease read is safe only if the clock is read after the request has arrived.

@@ -1,16 +1,24 @@
 //! Tokens, roles and TLS.
 
+mod authority_rotation;
 mod certificates;
+mod credentials;
 mod tls;
+mod token_files;
 mod tokens;
+mod validity;
 
 use std::path::{Path, PathBuf};
 
-pub use certificates::{
-    CA_FILE_NAME, CertificateAuthority, TOKEN_FILE_NAME, create_token_files, get_token_path,
-};
+pub use authority_rotation::{revoke_old_authority, rotate_authority};
+pub use certificates::{CA_FILE_NAME, CertificateAuthority};
+pub use credentials::{Credentials, ReloadHistory};
 pub use tls::{PEER_SERVER_NAME, Tls, TlsFiles};
+pub use token_files::{
+    TOKEN_FILE_NAME, create_token_files, get_token_path, revoke_old_token, rotate_token,
+};
 pub use tokens::{AccessError, Authenticator, Role};
+pub use validity::Expiry;
 
 /// A certificate, key or token file that cannot be used. The message never holds a secret.
 #[derive(Debug, thiserror::Error)]

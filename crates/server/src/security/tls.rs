@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 
 use super::CredentialError;
+use super::validity::{Expiry, verify_chain};
 use crate::Interface;
 
 /// The DNS name that every node's certificate must have. Peers verify it instead of an address,
@@ -36,6 +37,7 @@ struct Configs {
     other_clients: Arc<ServerConfig>,
     incoming_peers: Arc<ServerConfig>,
     outgoing_peers: Arc<ClientConfig>,
+    expiry: Expiry,
 }
 
 /// TLS for clients and mutual TLS for peers.
@@ -63,6 +65,11 @@ impl Tls {
         &self.files.ca_file
     }
 
+    /// Returns when the certificates in effect expire.
+    pub fn get_expiry(&self) -> Expiry {
+        self.configs.read().expiry
+    }
+
     pub(crate) fn get_acceptor(&self, interface: Interface) -> TlsAcceptor {
         let configs = self.configs.read();
         match interface {
@@ -83,13 +90,14 @@ impl Tls {
     }
 }
 
-fn get_peer_server_name() -> ServerName<'static> {
+pub(super) fn get_peer_server_name() -> ServerName<'static> {
     ServerName::try_from(PEER_SERVER_NAME).expect("PEER_SERVER_NAME is a valid DNS name")
 }
 
 fn load_configs(files: &TlsFiles) -> Result<Configs, CredentialError> {
     let mut roots = RootCertStore::empty();
-    for certificate in read_certificates("tls.ca_file", &files.ca_file)? {
+    let authorities = read_certificates("tls.ca_file", &files.ca_file)?;
+    for certificate in authorities.iter().cloned() {
         roots
             .add(certificate)
             .map_err(|error| CredentialError::new("tls.ca_file", &files.ca_file, error))?;
@@ -102,22 +110,21 @@ fn load_configs(files: &TlsFiles) -> Result<Configs, CredentialError> {
     });
     let key =
         key.map_err(|reason| CredentialError::new("tls.key_file", &files.key_file, reason))?;
-    build_configs(Arc::new(roots), chain, key).map_err(|error| {
+    build_configs(Arc::new(roots), &authorities, chain, key).map_err(|error| {
         CredentialError::new("tls.certificate_file", &files.certificate_file, error)
     })
 }
 
 fn build_configs(
     roots: Arc<RootCertStore>,
+    authorities: &[CertificateDer<'static>],
     chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 ) -> Result<Configs, Box<dyn std::error::Error>> {
-    let leaf = rustls::server::ParsedCertificate::try_from(&chain[0])?;
-    rustls::client::verify_server_name(&leaf, &get_peer_server_name())?;
-
     // rustls deprecates the ring provider only because it has no post-quantum key exchange.
     #[allow(deprecated)]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let expiry = verify_chain(&chain, authorities, &provider)?;
     let server = ServerConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()?;
     let other_clients =
@@ -140,6 +147,7 @@ fn build_configs(
         other_clients: Arc::new(other_clients),
         incoming_peers: Arc::new(incoming_peers),
         outgoing_peers: Arc::new(outgoing_peers),
+        expiry,
     })
 }
 

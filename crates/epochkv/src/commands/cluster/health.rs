@@ -104,6 +104,10 @@ fn describe_node(node: &NodeReport) -> Option<String> {
         _ if node.entry.state == NodeState::Lost => None,
         Err(error) => Some(format!("node {id} is unreachable: {error}")),
         Ok(status) if status.cluster_id.is_none() => Some(format!("node {id} has not joined")),
+        Ok(status) if !status.duplicate_processes.is_empty() => Some(format!(
+            "node {id} rejects a second process with ID {}, at {}; stop that process",
+            status.duplicate_processes[0].node, status.duplicate_processes[0].peer_address
+        )),
         Ok(status) => {
             let peers = status.peers.iter().filter(|peer| !peer.is_reachable);
             let peers = join_items(peers.map(|peer| peer.node), ", ");

@@ -131,8 +131,16 @@ fn finish_response(mut response: http::Response<Body>) -> http::Response<Body> {
     }
     match Status::from_header_map(response.headers()) {
         Some(status) if status.code() == Code::OutOfRange => convert_size_error(status).into_http(),
+        Some(status) if status.code() == Code::Unimplemented => mark_refused(response),
         _ => response,
     }
+}
+
+/// Marks a call with an unknown method or compression as having had no effect. The status code stays.
+fn mark_refused(mut response: http::Response<Body>) -> http::Response<Body> {
+    let reason = http::HeaderValue::from_static(proto::RefusalReason::Invalid.as_str_name());
+    response.headers_mut().insert(proto::REFUSAL_METADATA_KEY, reason);
+    response
 }
 
 /// Rewrites the status with which tonic rejects a message above the size limit.

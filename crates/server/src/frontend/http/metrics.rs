@@ -14,6 +14,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
+use super::credential_metrics::CredentialMetrics;
 use super::{HttpError, read_node};
 use crate::request_metrics::{FAILURE_NAMES, OPERATION_NAMES, RequestTotals};
 use crate::{FrontendContext, machine};
@@ -65,6 +66,7 @@ pub async fn get_metrics(
         processing_delay_ms,
     };
     registry.register_collector(Box::new(snapshot));
+    registry.register_collector(Box::new(CredentialMetrics::new(&context)));
     let mut body = String::new();
     text::encode(&mut body, &registry)
         .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
@@ -98,6 +100,11 @@ impl Snapshot {
                 ("data_bytes", "Memory of keys, values and request records.", node.data_bytes),
                 ("max_data_bytes", "The limit of data_bytes.", self.max_data_bytes),
                 ("log_bytes", "Size of the log that a restart would replay.", node.log_bytes),
+                (
+                    "duplicate_processes",
+                    "Rejected processes with a running node's ID.",
+                    node.duplicate_processes.len() as u64,
+                ),
                 ("pending_requests", "Requests in flight.", node.pending_request_count),
             ],
         )?;
@@ -218,7 +225,7 @@ fn count_buckets(latencies_us: &Histogram<u64>) -> Vec<(f64, u64)> {
     buckets
 }
 
-fn encode_gauges<const N: usize>(
+pub(super) fn encode_gauges<const N: usize>(
     encoder: &mut DescriptorEncoder,
     gauges: [(&str, &str, u64); N],
 ) -> fmt::Result {
@@ -227,7 +234,7 @@ fn encode_gauges<const N: usize>(
     })
 }
 
-fn encode_gauge_family(
+pub(super) fn encode_gauge_family(
     encoder: &mut DescriptorEncoder,
     name: &str,
     help: &str,
@@ -240,7 +247,7 @@ fn encode_gauge_family(
     })
 }
 
-fn encode_counter_family<'a>(
+pub(super) fn encode_counter_family<'a>(
     encoder: &mut DescriptorEncoder,
     name: &str,
     help: &str,

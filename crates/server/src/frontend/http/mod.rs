@@ -4,6 +4,7 @@
 
 mod access;
 mod assets;
+mod credential_metrics;
 mod metrics;
 mod poller;
 mod report;

@@ -10,6 +10,9 @@ use crate::{Authenticator, FrontendContext, Role};
 
 /// The version whose semantics the commands follow. Clients enable features by it.
 const REDIS_VERSION: &str = "8.8.0";
+const DEFAULT_USER: &[u8] = b"default";
+const NO_PASSWORD_MESSAGE: &str = "AUTH <password> called without any password configured for the \
+    default user. Are you sure your configuration is correct?";
 /// The longest client name, in bytes.
 const MAX_NAME_SIZE: usize = 1024;
 /// The most patterns in one `CONFIG GET`. Each costs a compilation.
@@ -88,8 +91,11 @@ impl ClientState {
             (SessionCommand::Ping, []) => Ok(Reply::Status("PONG")),
             (SessionCommand::Ping | SessionCommand::Echo, [text]) => Ok(Reply::Bulk(text.clone())),
             (SessionCommand::Ping, _) => Err(CommandError::ArgumentCount("ping")),
+            (SessionCommand::Auth, [_]) if !context.authenticator.is_enabled() => {
+                Err(CommandError::Invalid(NO_PASSWORD_MESSAGE.into()))
+            }
             (SessionCommand::Auth, [token] | [_, token]) => {
-                self.check_user_name(&arguments[..arguments.len() - 1])?;
+                self.check_user_name(&arguments[..arguments.len() - 1], &context.authenticator)?;
                 self.set_token(token, &context.authenticator).map(|()| Reply::OK)
             }
             (SessionCommand::Hello, _) => self.execute_hello(arguments, &context.authenticator),
@@ -106,8 +112,13 @@ impl ClientState {
         }
     }
 
-    /// Checks a user name of the form `cluster-ID`, and ignores any other. Clients send it on every new connection.
-    fn check_user_name(&mut self, name: &[Bytes]) -> Result<(), CommandError> {
+    /// Checks a user name of the form `cluster-ID`, which clients send on every new connection. With tokens any other
+    /// is ignored. Without, the only other is the default user, as in Redis without a password.
+    fn check_user_name(
+        &mut self,
+        name: &[Bytes],
+        authenticator: &Authenticator,
+    ) -> Result<(), CommandError> {
         let digits = name.first().and_then(|name| name.strip_prefix(b"cluster-"));
         let expected = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse::<u64>().ok());
         self.expects_other_cluster = expected.is_some() && expected != self.cluster_id;
@@ -116,6 +127,10 @@ impl ClientState {
             return Err(CommandError::Invalid(format!(
                 "the node is not part of cluster {expected}"
             )));
+        }
+        let is_unknown = expected.is_none() && name.iter().any(|name| name != DEFAULT_USER);
+        if is_unknown && !authenticator.is_enabled() {
+            return Err(CommandError::InvalidToken);
         }
         Ok(())
     }
@@ -161,7 +176,7 @@ impl ClientState {
         };
         let (credentials, name) = parse_hello_options(arguments.get(1..).unwrap_or_default())?;
         if let [_, token] = credentials {
-            self.check_user_name(&credentials[..1])?;
+            self.check_user_name(&credentials[..1], authenticator)?;
             self.set_token(token, authenticator)?;
         }
         self.role.ok_or(CommandError::Unauthenticated)?;
@@ -185,7 +200,7 @@ impl ClientState {
             ("setname", [name]) => self.set_name(name).map(|()| Reply::OK),
             // The library's name and version are only for `CLIENT LIST`, which is not supported.
             ("setinfo", [_, _]) => Ok(Reply::OK),
-            ("info", []) => Ok(Reply::from_text(format_args!(
+            ("info", []) => Ok(Reply::Verbatim(format!(
                 "id={} name={} db=0 resp={}\n",
                 self.id,
                 String::from_utf8_lossy(self.name.as_deref().unwrap_or_default()),
@@ -273,7 +288,7 @@ fn format_info(section_names: &[Bytes], context: &FrontendContext) -> Reply {
     };
     let selected = sections.iter().filter(|(title, _)| is_selected(title));
     let texts: Vec<_> = selected.map(|(title, body)| format!("# {title}\r\n{body}\r\n")).collect();
-    Reply::from_text(texts.join("\r\n"))
+    Reply::Verbatim(texts.join("\r\n"))
 }
 
 fn refuse_subcommand(subcommand: &[u8], supported: &str) -> CommandError {

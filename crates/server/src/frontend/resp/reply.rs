@@ -22,6 +22,8 @@ pub enum Reply {
     Error(String),
     Integer(i64),
     Bulk(Bytes),
+    /// Text for people: a verbatim string in RESP3, and a bulk string in RESP2.
+    Verbatim(String),
     Array(Vec<Reply>),
     /// A map in RESP3, and an array of alternating names and values in RESP2.
     Map(Vec<(&'static str, Reply)>),
@@ -50,7 +52,7 @@ impl Reply {
         size_of::<Self>()
             + match self {
                 Self::Null | Self::Status(_) | Self::Integer(_) => 0,
-                Self::Error(message) => message.len(),
+                Self::Error(text) | Self::Verbatim(text) => text.len(),
                 Self::Bulk(value) => value.len(),
                 Self::Array(items) => items.iter().map(Self::get_size).sum(),
                 Self::Map(entries) => entries.iter().map(|(_, value)| value.get_size()).sum(),
@@ -68,6 +70,13 @@ impl Reply {
             Self::Error(message) => encode_scalar(&BorrowedFrame::Error(message), output),
             Self::Integer(value) => encode_scalar(&BorrowedFrame::Integer(*value), output),
             Self::Bulk(value) => encode_scalar(&BorrowedFrame::BulkString(value), output),
+            Self::Verbatim(text) if version == Version::Resp3 => {
+                encode_header('=', "txt:".len() + text.len(), output);
+                write!(output, "txt:{text}\r\n").expect("a BytesMut grows on demand");
+            }
+            Self::Verbatim(text) => {
+                encode_scalar(&BorrowedFrame::BulkString(text.as_bytes()), output)
+            }
             Self::Array(items) => {
                 encode_header('*', items.len(), output);
                 items.iter().for_each(|item| item.encode(version, output));

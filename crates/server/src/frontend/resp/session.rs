@@ -13,7 +13,7 @@ use super::reply::{Reply, Version};
 use super::scan::parse_scan;
 use super::task::Task;
 use super::writes::{WriteCommand, WriteFormat};
-use crate::Role;
+use crate::{AccessError, Role};
 
 /// What the connection does with a command.
 #[derive(Debug)]
@@ -119,7 +119,10 @@ impl<'a> Session<'a> {
             Handler::Session(_) | Handler::Read(_) | Handler::Scan => Role::Read,
             Handler::Write(_) | Handler::Once | Handler::Resolve => Role::Write,
         };
-        let role = self.client.role.ok_or(CommandError::Unauthenticated)?;
+        let Some(role) = self.client.role else {
+            self.shared.context.authenticator.record_failure(AccessError::MissingToken);
+            return Err(CommandError::Unauthenticated);
+        };
         role.require_role(required)
             .map_err(|error| CommandError::Forbidden(specification.name, error))
     }

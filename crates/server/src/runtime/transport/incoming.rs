@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::BytesMut;
 use epochkv_consensus::NodeId;
@@ -14,6 +15,7 @@ use slab::Slab;
 
 use super::delivery::{DeliveryQueue, Source};
 use super::framing::{FrameDecoder, Hello, MAX_HELLO_SIZE};
+use super::senders::{Conflict, DUPLICATE_NOTICE, LastFrameTime, SenderTable};
 use super::stream::Stream;
 use super::{ConnectionError, Endpoint, FIRST_INCOMING_TOKEN, HANDSHAKE_TIMEOUT_US};
 use crate::descriptor_budget::DescriptorBudget;
@@ -39,6 +41,7 @@ struct Connection {
     decoder: FrameDecoder,
     hello: Option<Hello>,
     accepted_at_us: u64,
+    last_frame_us: LastFrameTime,
     /// Increases in the order of `accept`.
     sequence_number: u64,
     /// The peer has closed, so a short read no longer shows that there is nothing left to see.
@@ -50,6 +53,7 @@ pub struct IncomingConnections {
     endpoint: Arc<Endpoint>,
     listener: TcpListener,
     connections: Slab<Connection>,
+    senders: SenderTable,
     accept_count: u64,
     /// Whether the listener may have further connections.
     is_listener_readable: bool,
@@ -64,6 +68,7 @@ impl IncomingConnections {
             endpoint,
             listener,
             connections: Slab::new(),
+            senders: SenderTable::default(),
             accept_count: 0,
             is_listener_readable: false,
             readable_indexes: Vec::new(),
@@ -143,6 +148,7 @@ impl IncomingConnections {
             decoder: FrameDecoder::default(),
             hello: None,
             accepted_at_us: now_us,
+            last_frame_us: LastFrameTime::default(),
             sequence_number: self.accept_count,
             is_closing: false,
         });
@@ -166,12 +172,19 @@ impl IncomingConnections {
         }
         let mut addresses = Vec::new();
         let mut indexes = std::mem::take(&mut self.readable_indexes);
-        indexes.sort_unstable();
+        // Accepted senders come first, so that a handshake is judged by their latest frames.
+        let has_hello =
+            |index| self.connections.get(index).is_some_and(|open| open.hello.is_some());
+        indexes.sort_unstable_by_key(|&index| (!has_hello(index), index));
         indexes.dedup();
         indexes.retain(|&index| {
             let Some(connection) = self.connections.get_mut(index) else { return false };
             let had_hello = connection.hello.is_some();
-            let result = connection.read_frames(&self.endpoint, buffer, queue, now_us);
+            let result =
+                connection.read_frames(&self.endpoint, &mut self.senders, buffer, queue, now_us);
+            if let Err(ConnectionError::Conflict(Conflict { is_confirmed: true })) = result {
+                let _ = connection.stream.write(&mut DUPLICATE_NOTICE.into());
+            }
             if let Err(error) = &result {
                 let address = self.connections.remove(index).remote_address;
                 self.log_failure(address, error, now_us);
@@ -195,6 +208,10 @@ impl IncomingConnections {
         });
     }
 
+    pub fn get_senders_mut(&mut self) -> &mut SenderTable {
+        &mut self.senders
+    }
+
     pub fn close_source(&mut self, source: Source) {
         self.connections.retain(|_, connection| !connection.is_from(source));
     }
@@ -204,11 +221,14 @@ impl IncomingConnections {
         self.connections.retain(|_, connection| {
             connection.hello.is_some() || now_us < connection.accepted_at_us + HANDSHAKE_TIMEOUT_US
         });
+        self.senders.remove_expired(now_us);
         self.is_listener_readable = true;
     }
 
     fn log_failure(&mut self, address: SocketAddr, error: &ConnectionError, now_us: u64) {
-        if !error.is_disconnection() && now_us >= self.next_warning_us {
+        // The sender table logs a conflict once it is confirmed.
+        let is_conflict = matches!(error, ConnectionError::Conflict(_));
+        if !error.is_disconnection() && !is_conflict && now_us >= self.next_warning_us {
             self.next_warning_us = now_us + WARNING_INTERVAL_US;
             tracing::warn!(%address, %error, "rejected a peer connection");
         }
@@ -224,6 +244,7 @@ impl Connection {
     fn read_frames(
         &mut self,
         endpoint: &Endpoint,
+        senders: &mut SenderTable,
         buffer: &mut [u8],
         queue: &mut DeliveryQueue,
         now_us: u64,
@@ -240,11 +261,20 @@ impl Connection {
                     let Some(frame) = self.decoder.decode(&mut input, max_size)? else { break };
                     match &self.hello {
                         Some(hello) => queue.push(hello, frame, now_us),
-                        None => self.hello = Some(check_hello(&frame.payload, endpoint)?),
+                        None => {
+                            let hello = check_hello(&frame.payload, endpoint)?;
+                            senders
+                                .admit_sender(&hello, &self.last_frame_us, now_us)
+                                .map_err(ConnectionError::Conflict)?;
+                            self.hello = Some(hello);
+                        }
                     }
                 }
                 Ok(())
             })?;
+            if size > 0 {
+                self.last_frame_us.store(now_us, Ordering::Relaxed);
+            }
             self.stream.write(&mut BytesMut::new())?;
             if size == 0 || (size < buffer.len() && !self.is_closing) {
                 return Ok(false);

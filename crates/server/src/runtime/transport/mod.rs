@@ -10,6 +10,7 @@ mod framing;
 mod incoming;
 mod outgoing;
 mod resolver;
+mod senders;
 mod sockets;
 mod stream;
 #[cfg(test)]
@@ -21,7 +22,7 @@ use std::sync::Arc;
 
 use epochkv_consensus::NodeId;
 use epochkv_control::NodeInfo;
-use epochkv_node::OutgoingFrame;
+use epochkv_node::{DuplicateProcess, OutgoingFrame};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Registry, Token, Waker};
 
@@ -72,6 +73,8 @@ enum ConnectionError {
     Receiver { sender: NodeId, receiver: NodeId },
     #[error("the address is not a peer listener: it sent data")]
     UnexpectedData,
+    #[error("another process is connected under the sender's node ID")]
+    Conflict(senders::Conflict),
 }
 
 impl ConnectionError {
@@ -134,6 +137,7 @@ impl Transport {
     /// Records the `host:port` of a node's peer listener.
     pub fn set_address(&mut self, node: NodeId, address: String) {
         self.seed_addresses.remove(&node);
+        self.incoming.get_senders_mut().set_listed_address(node, address.clone());
         self.outgoing.set_address(node, address);
     }
 
@@ -142,6 +146,11 @@ impl Transport {
     pub fn set_seed_address(&mut self, node: NodeId, address: String) {
         self.seed_addresses.insert(node, address.clone());
         self.outgoing.set_address(node, address);
+    }
+
+    /// Returns the processes that are rejected for using a running node's ID, if they have changed.
+    pub fn take_changed_duplicates(&mut self) -> Option<Vec<DuplicateProcess>> {
+        self.incoming.get_senders_mut().take_changed_duplicates()
     }
 
     /// Sends `frames`, or buffers them, or drops them.

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::framing::{Hello, encode_frame};
 use super::resolver::Resolver;
+use super::senders::{Conflict, DUPLICATE_NOTICE};
 use super::stream::Stream;
 use super::{ConnectionError, Endpoint, FIRST_OUTGOING_TOKEN, HANDSHAKE_TIMEOUT_US, sockets};
 
@@ -60,21 +61,30 @@ pub struct OutgoingConnections {
     addresses: FxHashMap<NodeId, Vec<String>>,
     links: Vec<Link>,
     link_indexes: FxHashMap<(NodeId, Channel), usize>,
+    has_logged_conflict: bool,
 }
 
 impl OutgoingConnections {
     pub fn new(endpoint: Arc<Endpoint>, resolver: Resolver) -> Self {
         let (addresses, links, link_indexes) = Default::default();
-        Self { endpoint, resolver, addresses, links, link_indexes }
+        Self { endpoint, resolver, addresses, links, link_indexes, has_logged_conflict: false }
     }
 
     /// Records an address of `node`, and lets the next frame to it connect at once.
     pub fn set_address(&mut self, node: NodeId, address: String) {
         let addresses = self.addresses.entry(node).or_default();
+        let is_new = !addresses.contains(&address);
         addresses.retain(|known| *known != address);
         addresses.insert(0, address);
         addresses.truncate(2);
         for channel in [Channel::Control, Channel::Bulk] {
+            if let Some(&index) = self.link_indexes.get(&(node, channel))
+                && is_new
+                && matches!(self.links[index].state, State::Resolving)
+            {
+                self.resolver.cancel_resolution(index);
+                self.links[index] = Link::new(node, channel);
+            }
             if let Some(&index) = self.link_indexes.get(&(node, channel))
                 && let Link { state: State::Closed { retry_at_us }, failure_count, .. } =
                     &mut self.links[index]
@@ -172,6 +182,11 @@ impl OutgoingConnections {
     pub fn handle_event(&mut self, index: usize, event: &Event, buffer: &mut [u8], now_us: u64) {
         let link = &mut self.links[index];
         if let Err(error) = link.handle_event(event, buffer) {
+            if matches!(error, ConnectionError::Conflict(_)) && !self.has_logged_conflict {
+                self.has_logged_conflict = true;
+                let (id, peer) = (self.endpoint.info.id.0, link.node.0);
+                tracing::error!(id, peer, "rejected: another process runs with this node's id");
+            }
             link.handle_failure(&error, now_us);
         }
     }
@@ -215,7 +230,7 @@ impl Link {
         };
         if event.is_readable() || event.is_error() {
             // The peer sends nothing but TLS handshake records, alerts and the end of the stream.
-            while stream.read(buffer, |_| Err(ConnectionError::UnexpectedData))? > 0 {}
+            while stream.read(buffer, |data| Err(classify_data(data)))? > 0 {}
         }
         *is_writable |= event.is_writable();
         *is_established |= *is_writable && !stream.is_handshaking();
@@ -253,5 +268,12 @@ impl Link {
             failure_count: self.failure_count.wrapping_add(1),
             ..Self::new(self.node, self.channel)
         };
+    }
+}
+
+fn classify_data(data: &[u8]) -> ConnectionError {
+    match data {
+        DUPLICATE_NOTICE => ConnectionError::Conflict(Conflict { is_confirmed: true }),
+        _ => ConnectionError::UnexpectedData,
     }
 }

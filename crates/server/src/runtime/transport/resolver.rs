@@ -1,60 +1,105 @@
-//! Resolves host names on another thread, because `getaddrinfo` blocks.
+//! Resolves each host name on a thread of its own, because `getaddrinfo` blocks and one name can take many seconds.
+//!
+//! A lookup that fails or is slow falls back to the name's last result, so that peers can reconnect during a name
+//! server's outage.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
 
-/// The caller's index and a `host:port`.
-type Query = (usize, String);
+/// The duration of a lookup from which the name's last result is used.
+const FALLBACK_DELAY: Duration = Duration::from_millis(250);
+
+type LookupResult = io::Result<Vec<SocketAddr>>;
 
 /// The socket addresses of a name, under the caller's index.
-pub type Resolution = (usize, io::Result<Vec<SocketAddr>>);
+pub type Resolution = (usize, LookupResult);
 
-/// Its queues are bounded by the caller, which has at most one request per index in flight.
+/// A running `getaddrinfo`.
+struct Lookup {
+    started_at: Instant,
+    waiting_indexes: Vec<usize>,
+}
+
+/// Runs at most one lookup per name. The caller has at most one request per index in flight.
 pub struct Resolver {
     waker: Arc<mio::Waker>,
-    /// `None` until the first name: a cluster with numeric addresses needs no thread.
-    channels: Option<(Sender<Query>, Receiver<Resolution>)>,
+    lookups: HashMap<String, Lookup>,
+    last_results: HashMap<String, Vec<SocketAddr>>,
+    result_sender: Sender<(String, LookupResult)>,
+    results: Receiver<(String, LookupResult)>,
+    resolutions: VecDeque<Resolution>,
 }
 
 impl Resolver {
     pub fn new(waker: Arc<mio::Waker>) -> Self {
-        Self { waker, channels: None }
+        let (result_sender, results) = mpsc::channel();
+        let (lookups, last_results, resolutions) = Default::default();
+        Self { waker, lookups, last_results, result_sender, results, resolutions }
     }
 
-    /// Queues the resolution of `address`, a `host:port`. The result wakes the poll.
+    /// Starts the resolution of `address`, a `host:port`. The end of the lookup wakes the poll.
     pub fn start_resolution(&mut self, index: usize, address: String) -> io::Result<()> {
-        let (requests, _) = match &mut self.channels {
-            Some(channels) => channels,
-            channels @ None => {
-                let (request_sender, requests) = mpsc::channel();
-                let (results, result_receiver) = mpsc::channel();
-                let waker = self.waker.clone();
-                let thread = std::thread::Builder::new().name("resolver".to_owned());
-                thread.spawn(move || resolve_names(requests, results, &waker))?;
-                channels.insert((request_sender, result_receiver))
+        if !self.lookups.contains_key(&address) {
+            let (name, results, waker) =
+                (address.clone(), self.result_sender.clone(), self.waker.clone());
+            std::thread::Builder::new().name("resolver".to_owned()).spawn(move || {
+                let result = name.to_socket_addrs().map(Vec::from_iter);
+                if results.send((name, result)).is_ok() {
+                    let _ = waker.wake();
+                }
+            })?;
+        }
+        let lookup = Lookup { started_at: Instant::now(), waiting_indexes: Vec::new() };
+        self.lookups.entry(address).or_insert(lookup).waiting_indexes.push(index);
+        Ok(())
+    }
+
+    /// Ensures that the request of `index` gets no resolution.
+    pub fn cancel_resolution(&mut self, index: usize) {
+        for lookup in self.lookups.values_mut() {
+            lookup.waiting_indexes.retain(|&waiting_index| waiting_index != index);
+        }
+        self.resolutions.retain(|resolution| resolution.0 != index);
+    }
+
+    pub fn take_resolution(&mut self) -> Option<Resolution> {
+        if self.resolutions.is_empty() && !self.lookups.is_empty() {
+            self.collect_results();
+            self.apply_fallbacks();
+        }
+        self.resolutions.pop_front()
+    }
+
+    fn collect_results(&mut self) {
+        for (name, result) in self.results.try_iter() {
+            let Some(lookup) = self.lookups.remove(&name) else { continue };
+            if let Ok(addresses) = &result {
+                self.last_results.insert(name.clone(), addresses.clone());
             }
-        };
-        requests.send((index, address)).map_err(io::Error::other)
+            let create_error = || {
+                let cause = result.as_ref().err().map(ToString::to_string).unwrap_or_default();
+                io::Error::other(format!("cannot resolve {name}: {cause}"))
+            };
+            for index in lookup.waiting_indexes {
+                let addresses = self.last_results.get(&name).cloned().ok_or_else(create_error);
+                self.resolutions.push_back((index, addresses));
+            }
+        }
     }
 
-    pub fn take_resolution(&self) -> Option<Resolution> {
-        self.channels.as_ref()?.1.try_recv().ok()
-    }
-}
-
-/// Falls back to a name's last result, so that peers can reconnect during a name server's outage.
-fn resolve_names(requests: Receiver<Query>, results: Sender<Resolution>, waker: &mio::Waker) {
-    let mut last_results: HashMap<String, Vec<SocketAddr>> = HashMap::new();
-    for (index, name) in requests {
-        let result = match name.to_socket_addrs().map(Vec::from_iter) {
-            Ok(addresses) => Ok(last_results.entry(name).insert_entry(addresses).get().clone()),
-            Err(error) => last_results.get(&name).cloned().ok_or(error),
-        };
-        if results.send((index, result)).is_err() || waker.wake().is_err() {
-            return;
+    fn apply_fallbacks(&mut self) {
+        for (name, Lookup { started_at, waiting_indexes }) in &mut self.lookups {
+            if !waiting_indexes.is_empty()
+                && started_at.elapsed() >= FALLBACK_DELAY
+                && let Some(addresses) = self.last_results.get(name)
+            {
+                let resolve = |index| (index, Ok(addresses.clone()));
+                self.resolutions.extend(waiting_indexes.drain(..).map(resolve));
+            }
         }
     }
 }

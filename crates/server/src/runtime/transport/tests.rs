@@ -182,7 +182,10 @@ fn node_without_a_certificate_of_the_authority_is_rejected() {
     // The sender trusts the receiver, so only the receiver's check can end the connection.
     let authority = CertificateAuthority::open_or_create(other.path()).unwrap();
     let mut files = authority.issue_certificate("node", &[]).unwrap();
-    files.ca_file = trusted.path().join("ca.pem");
+    let read_authority = |directory: &Path| std::fs::read(directory.join("ca.pem")).unwrap();
+    files.ca_file = other.path().join("both.pem");
+    std::fs::write(&files.ca_file, [trusted.path(), other.path()].map(read_authority).concat())
+        .unwrap();
     let sender = TestNode::start(1, "a", Some(Tls::load(&files).unwrap()));
     check_rejection(sender, 2, TestNode::start(2, "a", Some(tls)));
 }

@@ -1,0 +1,54 @@
+//! Signals during the start-up, and health checks during the handover.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+
+use epochkv_local_cluster::PortBlock;
+use tonic::transport::Channel;
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+
+use super::node::create_node_command;
+use super::*;
+
+/// A named pipe in place of a file holds the start-up at a known step.
+#[tokio::test]
+async fn start_up_survives_sighup_and_ends_at_sigterm() {
+    for name in ["node.toml", "tokens"] {
+        let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+        let mut command =
+            create_node_command(directory.path(), ports.get_base_port(), "token_file = 'tokens'");
+        let path = directory.path().join(name);
+        let _ = fs::remove_file(&path);
+        assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+        let mut node = Process::spawn(command.stderr(Stdio::null()));
+        // This returns once the node has opened the pipe.
+        let _writer = fs::OpenOptions::new().write(true).open(path).unwrap();
+        kill_process(Pid::from_child(&node.0), Signal::HUP).unwrap();
+        assert_eq!(node.stop(Signal::TERM).await.code(), Some(0), "while reading {name}");
+    }
+}
+
+#[tokio::test]
+async fn health_checks_answer_new_connections_during_the_handover() {
+    let cluster = common::start_cluster(3).await;
+    let node = cluster.load_cluster_file().unwrap().nodes.remove(0);
+    // Without a majority the handover lasts until its timeout.
+    inject_fault(&cluster, "pause 2");
+    inject_fault(&cluster, "pause 3");
+    kill_process(Pid::from_raw(node.pid.unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    let has_begun = async || TcpStream::connect(&node.resp).is_err();
+    common::wait_until("the handover begins", has_begun).await;
+    for (path, expected) in [("healthz", " 200 "), ("readyz", "shutting down")] {
+        let mut socket = TcpStream::connect(&node.http).unwrap();
+        write!(socket, "GET /{path} HTTP/1.0\r\n\r\n").unwrap();
+        let response = std::io::read_to_string(socket).unwrap();
+        assert!(response.contains(expected), "{response}");
+    }
+    let channel = Channel::from_shared(format!("http://{}", node.grpc)).unwrap();
+    let mut health = HealthClient::new(channel.connect().await.unwrap());
+    let response = health.check(HealthCheckRequest::default()).await.unwrap();
+    assert_eq!(response.get_ref().status(), ServingStatus::NotServing);
+}

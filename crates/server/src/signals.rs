@@ -1,0 +1,66 @@
+//! The signals of a node's process.
+
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::oneshot;
+
+use crate::ServerError;
+
+/// What an operator asks of the process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SignalRequest {
+    /// SIGHUP.
+    Reload,
+    /// SIGTERM or SIGINT.
+    Stop,
+}
+
+/// The handlers of SIGHUP, SIGTERM and SIGINT. Without a handler each ends the process, or is ignored in process 1.
+pub struct Signals {
+    hangup: Signal,
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Signals {
+    /// Installs the handlers. Call it before any step that can block.
+    pub fn install() -> Result<Self, ServerError> {
+        let install_handler = |kind| {
+            signal(kind).map_err(|cause| ServerError::System { action: "handle signals", cause })
+        };
+        Ok(Self {
+            hangup: install_handler(SignalKind::hangup())?,
+            terminate: install_handler(SignalKind::terminate())?,
+            interrupt: install_handler(SignalKind::interrupt())?,
+        })
+    }
+
+    /// Runs a blocking step of the start-up on another thread. Returns `None` at SIGTERM or SIGINT, and the caller
+    /// must then exit the process, which for the disk is a crash. A SIGHUP stays pending until the node runs.
+    pub async fn run_startup_step<T: Send + 'static>(
+        &mut self,
+        step: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<Option<T>, ServerError> {
+        let ((sender, receiver), runtime) = (oneshot::channel(), tokio::runtime::Handle::current());
+        let thread = std::thread::Builder::new().name("startup".to_owned()).stack_size(8 << 20);
+        let run_step = move || {
+            let _runtime = runtime.enter();
+            let _ = sender.send(step());
+        };
+        thread
+            .spawn(run_step)
+            .map_err(|cause| ServerError::System { action: "start a thread", cause })?;
+        tokio::select! {
+            result = receiver => result.map(Some).map_err(|_| ServerError::ThreadPanicked("startup")),
+            _ = self.terminate.recv() => Ok(None),
+            _ = self.interrupt.recv() => Ok(None),
+        }
+    }
+
+    pub(crate) async fn receive_request(&mut self) -> SignalRequest {
+        tokio::select! {
+            _ = self.hangup.recv() => SignalRequest::Reload,
+            _ = self.terminate.recv() => SignalRequest::Stop,
+            _ = self.interrupt.recv() => SignalRequest::Stop,
+        }
+    }
+}
