@@ -107,3 +107,71 @@ fn errors_name_the_line_and_the_cause() {
         assert!(message.starts_with(expected), "expected {expected:?}, found {message:?}");
     }
 }
+
+#[test]
+fn ambiguous_input_is_an_error_with_its_line() {
+    let unpaired = "\u{feff}key,value\na,".encode_utf16().chain([0xD800, 0x31]);
+    let unpaired: Vec<_> = unpaired.flat_map(u16::to_le_bytes).collect();
+    let cases: [(Format, &[u8], &str); 10] = [
+        (
+            Format::Csv,
+            b"key,value\na,\"Ever Given\" at berth 4\n",
+            "line 2: \" at berth 4\" follows",
+        ),
+        (Format::Csv, b"key,value\r\na,1\r\n\"b\"c,2", "line 3: \"c\" follows"),
+        (Format::Csv, b"key,value\na,\"1\" \n", "line 2: \" \" follows"),
+        (Format::Csv, b"key,value,note\na,1,\"x\nb,2,\"y\nc,3,\n", "line 2: \"y\" follows"),
+        (
+            Format::Csv,
+            b"key,value\na,1\n\xEF\xBB\xBFkey,value\n",
+            "line 3: the row repeats the header",
+        ),
+        (
+            Format::Csv,
+            b"Title\nkey,value,Value\na,1,2\n",
+            "line 2: the header has several \"value\"",
+        ),
+        (Format::Csv, b"key,value,value_encoding\na,AA==,base64\n", "line 1: CSV has no"),
+        (
+            Format::Csv,
+            &unpaired,
+            "line 2: the record has U+FFFD or bytes that are not valid UTF-16LE",
+        ),
+        (
+            Format::JsonLines,
+            br#"{"key":"a","value":"AA==","encoding":"base64"}"#,
+            "line 1: the field",
+        ),
+        (
+            Format::JsonLines,
+            b"{\"key\":1,\"value\":1}\r{}",
+            "line 1: trailing characters at column 21; a line must end",
+        ),
+    ];
+    let messages = cases.map(|(format, content, expected)| {
+        (read_records(format, content).err().map(|error| error.to_string()), expected)
+    });
+    let is_unexpected = |(message, expected): &&(Option<String>, &str)| {
+        !message.as_ref().is_some_and(|message| message.starts_with(expected))
+    };
+    assert_eq!(messages.iter().filter(is_unexpected).collect::<Vec<_>>(), Vec::<&_>::new());
+}
+
+#[test]
+fn quotes_keep_the_bytes_of_a_field() {
+    let content = b"key ;value\n\" a \" ;\"\"\"b\"\" \"  \nc ;6\" pipe \n";
+    let expected = create_pairs(&[(" a ", "\"b\" "), ("c", "6\" pipe")]);
+    assert_eq!(read_pairs(Format::Csv, content), expected);
+}
+
+proptest! {
+    /// The field is taken as typed, or is the quoted form of the imported value, or is an error.
+    #[test]
+    fn csv_field_is_never_misread(field in "[\"a ]{1,8}") {
+        if let Ok(records) = read_records(Format::Csv, format!("key,value\nk,{field}\n").as_bytes()) {
+            let value = str::from_utf8(&records[0].value).unwrap();
+            let quoted = format!("\"{}\"", value.replace('"', "\"\""));
+            prop_assert!(field == value || field == quoted);
+        }
+    }
+}

@@ -7,6 +7,7 @@ use std::io::{self, BufRead, Cursor, Read};
 use bytes::Bytes;
 use csv::ByteRecord;
 
+use super::csv_quoting::check_quotes;
 use super::{FieldEncoding, FormatError, Record, decode_utf8};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -29,6 +30,7 @@ struct Header {
     encoding_index: Option<usize>,
     /// Whether spaces surround the column names. Only then are the fields trimmed too.
     is_padded: bool,
+    names: ByteRecord,
 }
 
 type Input<R> = io::Chain<io::Chain<Cursor<Vec<u8>>, R>, &'static [u8]>;
@@ -47,9 +49,12 @@ impl<R: BufRead> CsvReader<R> {
         let input = LineCounter::new(Cursor::new(preamble).chain(input).chain(END_MARKER));
         let parser = create_parser(header.delimiter, input);
         let mut reader = Self { parser, header, row: ByteRecord::new() };
+        let mut line_number = 1;
         for _ in 0..reader.header.row_count {
-            reader.read_row()?;
+            line_number = reader.read_row()?.unwrap_or(line_number);
         }
+        check_column_names(&reader.header.names)
+            .map_err(|message| FormatError::InvalidRecord { line_number, message })?;
         Ok(reader)
     }
 
@@ -65,6 +70,15 @@ impl<R: BufRead> CsvReader<R> {
         if row.as_slice().ends_with(END_MARKER) {
             return Err("a quoted field has no closing quote".to_owned());
         }
+        let text = self.parser.get_ref().get_row_text(self.parser.position().byte());
+        let paddings = match text.contains(&b'"') {
+            true => check_quotes(text, header.delimiter, header.is_padded)?,
+            false => Vec::new(),
+        };
+        let first_field = row[0].strip_prefix("\u{feff}".as_bytes()).unwrap_or(&row[0]);
+        if std::iter::once(first_field).chain(row.iter().skip(1)).eq(&header.names) {
+            return Err("the row repeats the header; remove it, or use JSON Lines".to_owned());
+        }
         let has_extra_field = row.iter().skip(header.column_count).any(|field| !is_blank(field));
         if has_extra_field || row.len() <= header.key_index.max(header.value_index) {
             return Err(format!(
@@ -78,6 +92,9 @@ impl<R: BufRead> CsvReader<R> {
         let encoding: FieldEncoding = decode_utf8(encoding_name.unwrap_or_default())?.parse()?;
         let decode_column = |index: usize| {
             let text = decode_utf8(&row[index])?;
+            if let Some(padding) = paddings.get(index).copied().flatten() {
+                return encoding.decode_field(&text.as_bytes()[..text.len() - padding]);
+            }
             if header.is_padded && text.starts_with(' ') && text.trim_start().starts_with('"') {
                 return Err("a space precedes an opening quote; remove the space".to_owned());
             }
@@ -142,7 +159,27 @@ fn parse_header(row: &ByteRecord, delimiter: u8, row_count: usize) -> Option<Hea
         value_index,
         encoding_index: find_column("encoding"),
         is_padded: [key_index, value_index].iter().any(|&i| names[i].trim() != names[i]),
+        names: row.clone(),
     })
+}
+
+/// Rejects a header that leaves open which column is meant, or how it is encoded.
+fn check_column_names(names: &ByteRecord) -> Result<(), String> {
+    let count_columns = |expected: &str| {
+        names
+            .iter()
+            .filter(|name| name.trim_ascii().eq_ignore_ascii_case(expected.as_bytes()))
+            .count()
+    };
+    if let Some(name) = ["key", "value", "encoding"].iter().find(|name| count_columns(name) > 1) {
+        return Err(format!("the header has several {name:?} columns; rename all but one"));
+    }
+    match ["key_encoding", "value_encoding"].iter().find(|name| count_columns(name) > 0) {
+        Some(name) => {
+            Err(format!("CSV has no {name:?} column; \"encoding\" applies to both fields"))
+        }
+        None => Ok(()),
+    }
 }
 
 /// Maps byte offsets to line numbers. The parser's own count is that of the previous row's end,
@@ -159,6 +196,11 @@ struct LineCounter<R> {
 impl<R> LineCounter<R> {
     fn new(input: R) -> Self {
         Self { input, uncounted: Vec::new(), counted_size: 0, offset: 0, line_number: 1 }
+    }
+
+    /// Returns the bytes from the line that was last found up to the offset `end`.
+    fn get_row_text(&self, end: u64) -> &[u8] {
+        &self.uncounted[self.counted_size..][..(end - self.offset) as usize]
     }
 
     /// Returns the number of the first non-empty line at or after `offset`, which never decreases.

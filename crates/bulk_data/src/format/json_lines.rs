@@ -18,6 +18,8 @@ struct InputLine<'a> {
     value: &'a RawValue,
     key_encoding: Option<&'a str>,
     value_encoding: Option<&'a str>,
+    /// The name of the CSV column. Ignoring it would store the encoded text.
+    encoding: Option<&'a RawValue>,
 }
 
 #[derive(Serialize)]
@@ -43,9 +45,25 @@ pub(super) fn read_records(
 fn parse_line(line: &[u8]) -> Result<(Bytes, Bytes), String> {
     let text = decode_utf8(line)?;
     if !text.trim_start().starts_with('{') {
-        return Err("expected one JSON object per line".to_owned());
+        return Err("expected one JSON object per line; `jq -c '.[]'` converts an array".to_owned());
     }
-    let line: InputLine = serde_json::from_str(text).map_err(format_json_error)?;
+    let line: InputLine =
+        serde_json::from_str(text).map_err(|error| match text.trim().contains('\r') {
+            true => {
+                format!("{}; a line must end with LF or CRLF, not CR", format_json_error(error))
+            }
+            false => format_json_error(error),
+        })?;
+    let name = line.encoding.and_then(|json| serde_json::from_str::<&str>(json.get()).ok());
+    if name
+        .and_then(|name| name.parse().ok())
+        .is_some_and(|encoding: FieldEncoding| encoding != FieldEncoding::Text)
+    {
+        return Err(
+            "the field \"encoding\" has no effect; use \"key_encoding\" and \"value_encoding\""
+                .to_owned(),
+        );
+    }
     let key = decode_json_value("key", line.key, line.key_encoding)?;
     Ok((key, decode_json_value("value", line.value, line.value_encoding)?))
 }

@@ -1,11 +1,12 @@
 //! The text formats of import and export. Both represent every key and value exactly.
 
+mod csv_quoting;
 mod csv_reader;
 mod csv_writer;
 mod field;
 mod json_lines;
 
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 use std::str::FromStr;
 
@@ -82,6 +83,9 @@ impl Format {
         input: impl Read + Send + 'static,
         charset: Option<&'static Charset>,
     ) -> Result<Records, FormatError> {
+        let mut input = BufReader::new(input);
+        let marked = Charset::for_bom(input.fill_buf()?).map(|(charset, _)| charset);
+        let source = marked.or(charset).filter(|&charset| charset != encoding_rs::UTF_8);
         // UTF-8 passes through undecoded, so that an invalid byte is an error and not U+FFFD.
         let text = DecodeReaderBytesBuilder::new()
             .encoding(charset.filter(|&charset| charset != encoding_rs::UTF_8))
@@ -90,9 +94,13 @@ impl Format {
             .strip_bom(true)
             .build(input);
         let text = BufReader::with_capacity(1 << 16, text);
-        Ok(match self {
+        let records: Records = match self {
             Self::Csv => Box::new(csv_reader::CsvReader::new(text)?),
             Self::JsonLines => Box::new(json_lines::read_records(text)),
+        };
+        Ok(match source {
+            Some(charset) => Box::new(records.map(|record| record?.check_decoding(charset))),
+            None => records,
         })
     }
 
@@ -118,6 +126,20 @@ impl Format {
 }
 
 impl Record {
+    /// Rejects U+FFFD, which the decoder puts in the place of bytes that are invalid in `charset`.
+    fn check_decoding(self, charset: &'static Charset) -> Result<Self, FormatError> {
+        let is_damaged =
+            |field: &[u8]| field.windows(3).any(|bytes| bytes == "\u{fffd}".as_bytes());
+        if !is_damaged(&self.key) && !is_damaged(&self.value) {
+            return Ok(self);
+        }
+        let message = format!(
+            "the record has U+FFFD or bytes that are not valid {}; save the file as UTF-8",
+            charset.name()
+        );
+        Err(FormatError::InvalidRecord { line_number: self.line_number, message })
+    }
+
     /// Checks the limits of the data model, and attaches `line_number` to the record or the error.
     fn from_fields(
         fields: Result<(Bytes, Bytes), String>,
