@@ -87,6 +87,7 @@ impl Clients {
 
     fn record_attempt(&mut self, attempt: &Attempt, outcome: Outcome, now_us: u64) {
         match &attempt.request {
+            Request::Write(Command { operation: Operation::Restore(_), .. }) => {}
             Request::Get(key) => self
                 .history
                 .record(key, &checker::Event::from_get(outcome, attempt.invoked_us, now_us)),
@@ -150,6 +151,16 @@ impl Clients {
             }
             (Request::Scan(scan), Response::Scan(page)) => {
                 self.record_page(scan, page, attempt.invoked_us, now_us)?
+            }
+            (Request::Copy(_), Response::Copy(copy)) => {
+                for key in self.workload.keys.iter().filter(|key| copy.epoch.interval.contains(key))
+                {
+                    let outcome = (&copy.store.get(key)).into();
+                    self.history.record(
+                        key,
+                        &checker::Event::from_get(outcome, attempt.invoked_us, now_us),
+                    );
+                }
             }
             (Request::Configure(_), Response::Configure(_))
             | (Request::Query(_), Response::Query(_)) => {}
@@ -269,6 +280,9 @@ impl Simulation {
             .record_response(&attempt, &response, now_us)
             .and_then(|()| self.check_expiry(&attempt.request, &response))
             .map_err(|message| self.create_failure(FailureKind::Response, message))?;
+        self.backups
+            .check_response(&attempt.request, &response, attempt.invoked_us, now_us)
+            .map_err(|message| self.create_failure(FailureKind::History, message))?;
         self.counters.add_count(get_counter_name(&response), 1);
         match self.clients.awaited_responses.get_mut(&token) {
             Some(slot) => *slot = Some(response),

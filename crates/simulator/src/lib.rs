@@ -17,6 +17,7 @@
 //! assert_eq!(report.failure, None);
 //! ```
 
+mod backups;
 mod clients;
 mod clock;
 mod convergence;

@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use epochkv_consensus::BootId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::backups::Backups;
 use crate::clients::{ClientEvent, Clients};
 use crate::event_queue::EventQueue;
 use crate::faults::{FaultEvent, Faults};
@@ -49,6 +50,7 @@ pub(crate) struct Simulation {
     pub network: Network,
     pub machines: Vec<Machine>,
     pub clients: Clients,
+    pub backups: Backups,
     pub faults: Faults,
     pub monitor: Monitor,
     pub counters: Counters,
@@ -75,7 +77,7 @@ pub fn run_scenario(scenario: Scenario, is_tracing: bool) -> RunReport {
 }
 
 impl Simulation {
-    fn new(scenario: Scenario, is_tracing: bool) -> Self {
+    pub fn new(scenario: Scenario, is_tracing: bool) -> Self {
         let mut random = Random::new(scenario.seed);
         let machines = (0..scenario.machine_regions.len())
             .map(|index| Machine::new(index, &scenario, &mut random))
@@ -85,6 +87,7 @@ impl Simulation {
             network: Network::new(&scenario),
             machines,
             clients: Clients::new(&scenario),
+            backups: Backups::default(),
             faults: Faults::default(),
             monitor: Monitor::default(),
             counters: Counters::default(),
@@ -107,6 +110,7 @@ impl Simulation {
         self.check_history()?;
         (0..self.machines.len()).try_for_each(|index| self.collect_counters(index))?;
         convergence?;
+        self.check_restore()?;
         self.counters.add_count("sim_events", self.queue.get_insertion_count());
         self.counters.add_count("sim_seconds", self.get_time_us() / 1_000_000);
         Ok(())
@@ -131,6 +135,10 @@ impl Simulation {
                 }
             }
             self.observe_cluster()?;
+            // A script decides all requests of its run.
+            if self.faults.is_running && self.scenario.script.is_empty() {
+                self.advance_backup();
+            }
             self.resolve_undecidable_closing()?;
         }
         Ok(())

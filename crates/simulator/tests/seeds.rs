@@ -3,7 +3,7 @@
 use epochkv_simulator::{Counters, Scenario, run_scenario};
 
 /// Branches that the fixed seeds must reach. `.ci/suites/simulator` requires the rarer ones too.
-const EXPECTED_COUNTERS: [&str; 24] = [
+const EXPECTED_COUNTERS: [&str; 26] = [
     "answered_as_unusable",
     "boot_rolled_back",
     "boot_unverified",
@@ -19,11 +19,13 @@ const EXPECTED_COUNTERS: [&str; 24] = [
     "replica_lost",
     "replica_removed",
     "seal_rejected",
+    "sim_backup",
     "sim_cause_move",
     "sim_cause_split",
     "sim_crash_in_persist",
     "sim_epoch_leaderless-timestamp",
     "sim_progress_without_minority",
+    "sim_restore",
     "slow_path",
     "switch_takeover",
     "transfer_delta",

@@ -1,0 +1,179 @@
+//! Backups under faults, and a restore into a second cluster.
+//!
+//! A backup asks any node that has a replica, however stale, until copies cover every key. Each copy is a read of all
+//! its keys in the clients' history, and must hold the request record of every write that was acknowledged before it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use epochkv_consensus::RangeId;
+use epochkv_kv::{
+    BackupItem, Command, Operation, RestoredRecord, WriteResult, WriteStatus, get_request_expiry_s,
+};
+use epochkv_node::{RangeCopy, Request, Response, Settings};
+
+use crate::simulation::Simulation;
+use crate::{Failure, FailureKind, Scenario};
+
+/// The share of the runs that restore their last backup. A restore is a second, short run.
+const RESTORE_PROBABILITY: f64 = 0.1;
+/// The most copies in flight. One that waits at a paused node must not stop the backup.
+const MAX_COPY_COUNT: usize = 8;
+
+/// The acknowledged writes, and the backups that must hold them.
+#[derive(Default)]
+pub(crate) struct Backups {
+    /// By request ID, the write, its result and the time of its first acknowledgement.
+    results: BTreeMap<Bytes, (Command, WriteResult, u64)>,
+    has_started: bool,
+    /// The requests of the running backup, by token.
+    tokens: Vec<u64>,
+    missing_keys: BTreeSet<Bytes>,
+    items: Vec<BackupItem>,
+    finished: Option<Vec<BackupItem>>,
+}
+
+impl Backups {
+    /// Records a write's result, or checks a copy against the results from before `invoked_us`.
+    pub fn check_response(
+        &mut self,
+        request: &Request,
+        response: &Response,
+        invoked_us: u64,
+        now_us: u64,
+    ) -> Result<(), String> {
+        match (request, response) {
+            (Request::Write(Command { operation: Operation::Restore(_), .. }), _) => Ok(()),
+            (Request::Write(command), Response::Write(result))
+                if result.status != WriteStatus::IdExpired =>
+            {
+                let entry = self.results.entry(command.request_id.clone());
+                entry.or_insert_with(|| (command.clone(), result.clone(), now_us));
+                Ok(())
+            }
+            (_, Response::Copy(copy)) => self.check_request_records(copy, invoked_us),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_request_records(&self, copy: &RangeCopy, invoked_us: u64) -> Result<(), String> {
+        let mut records = BTreeMap::new();
+        for item in copy.store.iter_backup_items() {
+            if let RestoredRecord::Request { request_id, result, .. } = item.record {
+                records.insert(request_id, result);
+            }
+        }
+        for (request_id, (command, result, acknowledged_us)) in &self.results {
+            let record = records.get(request_id);
+            let has_expired = get_request_expiry_s(request_id).is_some()
+                && record.is_none_or(|record| record.status == WriteStatus::IdExpired);
+            let is_expected =
+                *acknowledged_us < invoked_us && copy.epoch.interval.contains(&command.key);
+            if is_expected && !has_expired && record != Some(result) {
+                return Err(format!(
+                    "the copy of range {} has {record:?} for {command:?}, which had {result:?} at {acknowledged_us} us",
+                    copy.epoch.range
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes from `copy` the keys that the running backup lacks.
+    fn add_copy(&mut self, copy: &RangeCopy) {
+        let keys = self.missing_keys.extract_if(.., |key| copy.epoch.interval.contains(key));
+        let keys: BTreeSet<_> = keys.collect();
+        self.items.extend(copy.store.iter_backup_items().filter(|item| keys.contains(&item.key)));
+    }
+}
+
+impl Simulation {
+    /// Collects the copies that have arrived, and asks for another one.
+    pub(crate) fn advance_backup(&mut self) {
+        for token in std::mem::take(&mut self.backups.tokens) {
+            match self.clients.take_response(token) {
+                Some(Response::Copy(copy)) => self.backups.add_copy(&copy),
+                Some(_) => {}
+                None => self.backups.tokens.push(token),
+            }
+        }
+        let backups = &mut self.backups;
+        if backups.missing_keys.is_empty() {
+            if std::mem::replace(&mut backups.has_started, true) {
+                backups.finished = Some(std::mem::take(&mut backups.items));
+                self.counters.add_count("sim_backup", 1);
+            }
+            backups.missing_keys = self.clients.workload.keys.iter().cloned().collect();
+            backups.tokens.clear();
+        }
+        let key = backups.missing_keys.first().expect("a workload has a key").clone();
+        if backups.tokens.len() < MAX_COPY_COUNT
+            && let Some((index, range)) = self.choose_replica(&key)
+        {
+            let token = self.send_request(index, Request::Copy(range));
+            self.clients.await_response(token);
+            self.backups.tokens.push(token);
+        }
+    }
+
+    /// Returns the machine and the range of any replica that holds `key`, in any state.
+    fn choose_replica(&mut self, key: &[u8]) -> Option<(usize, RangeId)> {
+        let mut replicas = Vec::new();
+        for index in self.list_machines(|machine| machine.process.is_some()) {
+            let epochs = self.machines[index].statuses.iter().map(|status| &status.epoch);
+            let holding = epochs.filter(|epoch| {
+                epoch.range != RangeId::CONFIGURATION && epoch.interval.contains(key)
+            });
+            replicas.extend(holding.map(|epoch| (index, epoch.range)));
+        }
+        self.random.find_item(&replicas)
+    }
+
+    /// In some runs, restores the last backup into a new cluster, whose own backup must then be equal.
+    pub(crate) fn check_restore(&mut self) -> Result<(), Failure> {
+        let backup = self.backups.finished.take();
+        let Some(items) = backup.filter(|_| self.random.draw_bool(RESTORE_PROBABILITY)) else {
+            return Ok(());
+        };
+        let mut file = Vec::new();
+        items.iter().for_each(|item| item.encode_item(&mut file));
+        let decoded = BackupItem::decode_items(&file).expect("the items were just encoded");
+        let scenario = Scenario {
+            seed: self.random.draw_bits(),
+            settings: Settings::default(),
+            ..self.scenario.clone()
+        };
+        let mut target = Simulation::new(scenario, false);
+        target.initialize_cluster()?;
+        let writes = decoded.into_iter().map(|item| Request::Write(item.into_command()));
+        target.execute_requests(writes.collect())?;
+        let (expected, actual) =
+            (list_lasting_items(items), list_lasting_items(target.copy_all_keys()?));
+        if actual != expected {
+            let message = format!("a backup of {expected:?} was restored as {actual:?}");
+            return Err(self.create_failure(FailureKind::Divergence, message));
+        }
+        self.counters.add_count("sim_restore", 1);
+        Ok(())
+    }
+
+    /// Takes one backup of a cluster without faults.
+    fn copy_all_keys(&mut self) -> Result<Vec<BackupItem>, Failure> {
+        const TIMEOUT_US: u64 = 60_000_000;
+        self.wait_until(TIMEOUT_US, |simulation| {
+            simulation.advance_backup();
+            simulation.backups.finished.take().ok_or_else(|| "the backup has not finished".into())
+        })
+    }
+}
+
+/// Sorts `items`, without the request records that may have expired.
+fn list_lasting_items(mut items: Vec<BackupItem>) -> Vec<BackupItem> {
+    let get_request_id = |item: &BackupItem| match &item.record {
+        RestoredRecord::Request { request_id, .. } => Some(request_id.clone()),
+        _ => None,
+    };
+    items.retain(|item| get_request_id(item).is_none_or(|id| get_request_expiry_s(&id).is_none()));
+    items.sort_by_cached_key(|item| (item.key.clone(), get_request_id(item)));
+    items
+}
