@@ -19,12 +19,14 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Packed in-memory state](packed-state.md)
 - [Write-ahead log I/O](write-ahead-log.md)
 - [Versions and request IDs after a restore](restore-versions.md)
+- [A backup is a read](backup-reads.md)
 
 ## Runtime and interfaces
 
 - [Pacing the core thread's cycles](cycle-pacing.md)
 - [Overload](overload.md)
 - [The Rust client and the gRPC stream](client.md)
+- [Keeping two clusters apart](cluster-identity.md)
 - [Redis pipelines over a wide-area network](redis-pipelining.md)
 - [What the code assumes about its platform](platform-assumptions.md)
 
