@@ -15,6 +15,10 @@ use crate::{
     transport::{Connection, Connector, MAX_RESPONSE_SIZE},
 };
 
+/// A longer document is parsed on another thread, so that it delays no other task.
+const MAX_INLINE_JSON_BYTES: usize = 2 << 20;
+const TIMEOUT_PER_REPLICA: Duration = Duration::from_micros(50);
+
 /// The admin service of one node. It connects on first use, and makes one attempt per call, which
 /// fails after [`ClientOptions::timeout`]. Clones share the connection.
 #[derive(Clone)]
@@ -48,7 +52,28 @@ impl NodeClient {
     /// Returns the status of each of the node's replicas.
     pub async fn get_replica_statuses(&self) -> Result<Vec<ReplicaStatus>, Error> {
         let json = self.read(|mut stub| async move { stub.get_replica_statuses(Empty {}).await });
-        Ok(decode_json(&json.await?.text)?)
+        let text = json.await?.text;
+        if text.len() <= MAX_INLINE_JSON_BYTES {
+            return Ok(decode_json(&text)?);
+        }
+        let task = tokio::task::spawn_blocking(move || decode_json(&text));
+        Ok(task.await.expect("the decoding does not panic")?)
+    }
+
+    /// Returns the status of the node and of its replicas. The node must answer within `timeout`, and has longer to
+    /// list many replicas.
+    pub async fn get_statuses(
+        &self,
+        timeout: Duration,
+    ) -> Result<(NodeStatus, Vec<ReplicaStatus>), Error> {
+        let create_error = |timeout| {
+            Refusal::new(crate::RefusalReason::Unavailable, format!("no answer within {timeout:?}"))
+        };
+        let status = tokio::time::timeout(timeout, self.get_status()).await;
+        let status = status.map_err(|_| create_error(timeout))??;
+        let timeout = timeout + TIMEOUT_PER_REPLICA * status.replica_count;
+        let replicas = tokio::time::timeout(timeout, self.get_replica_statuses()).await;
+        Ok((status, replicas.map_err(|_| create_error(timeout))??))
     }
 
     /// Returns the latency of the requests that the node answered in the last few seconds.

@@ -199,6 +199,8 @@ pub enum ConfigQuery {
     History(Bytes),
     /// Gives [`ConfigAnswer::Epochs`]: at most this many of the latest epochs of all ranges, oldest first.
     Events(u32),
+    /// Gives [`ConfigAnswer::Ranges`]: a bounded count of ranges, from the one that holds the key on.
+    RangePage(Bytes),
 }
 
 /// The answer to a [`ConfigQuery`].

@@ -1,11 +1,17 @@
 //! The node list and the routes, as every node and client caches them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use epochkv_consensus::{KeyInterval, NodeId, RangeId};
 use serde::{Deserialize, Serialize};
 
+use crate::encoded_parts::encode_whole;
+use crate::lazy_index::LazyIndex;
 use crate::{IntervalMap, NodeEntry, Route};
+
+/// An estimate of the encoded size of a route without its keys.
+const ROUTE_OVERHEAD_BYTES: usize = 48;
 
 /// A value with the directory version that last changed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +30,9 @@ pub struct Directory {
     nodes: BTreeMap<NodeId, Versioned<NodeEntry>>,
     configuration_route: Option<Versioned<Route>>,
     key_routes: IntervalMap<Versioned<Route>>,
+    /// The version and the first key of each key route.
+    #[serde(skip)]
+    by_version: LazyIndex<BTreeSet<(u64, Bytes)>>,
 }
 
 /// The entries of a [`Directory`] that changed between two versions.
@@ -35,8 +44,32 @@ pub struct DirectoryDelta {
     routes: Vec<Versioned<Route>>,
 }
 
+fn estimate_size(Route { interval, .. }: &Route) -> usize {
+    ROUTE_OVERHEAD_BYTES + interval.start.len() + interval.end.as_ref().map_or(0, Bytes::len)
+}
+
 impl DirectoryDelta {
-    /// Returns the version of the directory that produced the delta.
+    /// The size of a page that takes a few milliseconds to produce or to apply.
+    pub const PAGE_BYTES: usize = 384 << 10;
+
+    /// Adds the entries of `page`, which must start at this delta's version.
+    pub fn append_page(&mut self, page: DirectoryDelta) {
+        assert_eq!(page.since_version, self.version, "the page does not continue the delta");
+        self.version = page.version;
+        self.nodes.extend(page.nodes);
+        self.routes.extend(page.routes);
+    }
+
+    /// Returns whether the routes take [`Self::PAGE_BYTES`], so that another page may follow.
+    pub fn is_full_page(&self) -> bool {
+        self.iter_routes().map(estimate_size).sum::<usize>() >= Self::PAGE_BYTES
+    }
+
+    /// Iterates over the changed routes.
+    pub fn iter_routes(&self) -> impl Iterator<Item = &Route> {
+        self.routes.iter().map(|route| &route.value)
+    }
+    /// Returns the version that a copy has after the delta.
     pub fn get_version(&self) -> u64 {
         self.version
     }
@@ -55,14 +88,40 @@ impl Directory {
 
     /// Returns the entries that changed after `since_version`; for 0, all entries.
     pub fn get_delta(&self, since_version: u64) -> DirectoryDelta {
+        self.get_delta_page(since_version, usize::MAX)
+    }
+
+    /// Like [`Self::get_delta`], but ends at an earlier version once its key routes take about `max_bytes`.
+    ///
+    /// A page lacks the routes that a later version has replaced, so a new copy has keys without a route until the last one.
+    pub fn get_delta_page(&self, since_version: u64, max_bytes: usize) -> DirectoryDelta {
         let mut delta =
             DirectoryDelta { since_version, version: self.version, ..Default::default() };
-        if since_version == 0 || since_version < self.version {
-            let nodes = self.nodes.values();
-            delta.nodes = nodes.filter(|node| node.version > since_version).cloned().collect();
-            let key_routes = self.key_routes.iter().map(|(_, route)| route);
-            let routes = self.configuration_route.iter().chain(key_routes);
-            delta.routes = routes.filter(|route| route.version > since_version).cloned().collect();
+        if since_version > 0 && since_version >= self.version {
+            return delta;
+        }
+        let nodes = self.nodes.values();
+        delta.nodes = nodes.filter(|node| node.version > since_version).cloned().collect();
+        delta
+            .routes
+            .extend(self.configuration_route.clone().filter(|route| route.version > since_version));
+        let by_version = self.by_version.get_or_build(|| {
+            self.key_routes
+                .iter()
+                .map(|(keys, route)| (route.version, keys.start.clone()))
+                .collect()
+        });
+        let (mut size, mut last_version) = (0, None);
+        for (version, start) in by_version.range((since_version + 1, Bytes::new())..) {
+            // The remainders of a partly replaced route share its version, and so its page.
+            if let Some(last) = last_version.filter(|last| size >= max_bytes && last < version) {
+                delta.version = last;
+                break;
+            }
+            let route = self.key_routes.find(start).expect("the index has only current routes");
+            size += estimate_size(&route.value);
+            last_version = Some(*version);
+            delta.routes.push(route.clone());
         }
         delta
     }
@@ -105,6 +164,23 @@ impl Directory {
         self.key_routes.iter_overlapping(interval).map(|(_, route)| &route.value)
     }
 
+    /// Returns the first key of `interval` that has no route.
+    pub fn find_unrouted_key(&self, interval: &KeyInterval) -> Option<Bytes> {
+        let mut key = &interval.start;
+        for route in self.iter_overlapping_routes(interval) {
+            if route.interval.start > *key {
+                break;
+            }
+            key = route.interval.end.as_ref()?;
+        }
+        interval.ends_after(key).then(|| key.clone())
+    }
+
+    /// Returns the count of the key ranges' routes.
+    pub fn get_route_count(&self) -> usize {
+        self.key_routes.get_segment_count()
+    }
+
     /// Returns the route of the configuration log's range.
     pub fn get_configuration_route(&self) -> Option<&Route> {
         self.configuration_route.as_ref().map(|route| &route.value)
@@ -131,6 +207,11 @@ impl Directory {
         self.merge_route(Versioned { version: self.version, value: route });
     }
 
+    pub(crate) fn into_encoded_parts(self) -> impl Iterator<Item = Vec<u8>> {
+        let Self { version, nodes, configuration_route, key_routes, by_version: _ } = self;
+        encode_whole((version, nodes, configuration_route)).chain(key_routes.into_encoded_parts())
+    }
+
     fn merge_node(&mut self, node: Versioned<NodeEntry>) {
         let id = node.value.info.id;
         if self.nodes.get(&id).is_none_or(|old| old.version <= node.version) {
@@ -147,9 +228,18 @@ impl Directory {
             return;
         }
         let interval = route.value.interval.clone();
+        let mut by_version = self.by_version.find_mut();
+        if let Some(index) = &mut by_version {
+            for (segment, old) in self.key_routes.iter_overlapping(&interval) {
+                index.remove(&(old.version, segment.start.clone()));
+            }
+        }
         self.key_routes.insert(&interval, number, route);
         self.key_routes.update_surrounding(&interval, |segment, route| {
             route.value.interval.clone_from(segment);
+            if let Some(index) = &mut by_version {
+                index.insert((route.version, segment.start.clone()));
+            }
         });
     }
 }

@@ -8,6 +8,8 @@ use epochkv_consensus::KeyInterval;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::encoded_parts::encode_map;
+
 /// The first key of a segment. A usual one lies inside its tree node, so a search follows no pointer per comparison.
 type StartKey = SmallVec<[u8; 32]>;
 
@@ -72,6 +74,11 @@ impl<T: Clone> IntervalMap<T> {
         for start in selected.map(|segment| segment.interval.start.clone()).collect::<Vec<_>>() {
             self.segments.remove(&*start);
         }
+    }
+
+    /// Returns the count of segments.
+    pub(crate) fn get_segment_count(&self) -> usize {
+        self.segments.len()
     }
 
     /// Iterates over all segments in key order.
@@ -143,6 +150,12 @@ impl<T: Clone> IntervalMap<T> {
                 Segment { interval, number, value: value.clone() },
             );
         }
+    }
+}
+
+impl<T: Serialize> IntervalMap<T> {
+    pub(crate) fn into_encoded_parts(self) -> impl Iterator<Item = Vec<u8>> {
+        encode_map(self.segments.into_iter())
     }
 }
 

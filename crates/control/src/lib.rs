@@ -8,8 +8,10 @@
 
 mod commands;
 mod directory;
+mod encoded_parts;
 mod extension;
 mod interval_map;
+mod lazy_index;
 mod load;
 mod placement;
 mod policy;

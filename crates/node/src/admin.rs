@@ -171,10 +171,20 @@ impl Node {
 
     /// Returns the state of every replica, by range ID.
     pub fn get_replica_statuses(&self) -> Vec<ReplicaStatus> {
-        let mut statuses: Vec<_> =
-            self.ranges.iter().map(|range| self.describe_replica(range)).collect();
-        statuses.sort_by_key(|status| status.epoch.range);
-        statuses
+        let mut ids = self.list_range_ids();
+        ids.sort_unstable();
+        self.describe_replicas(&ids)
+    }
+
+    /// Returns the ranges that have a replica here, in any order.
+    pub fn list_range_ids(&self) -> Vec<RangeId> {
+        self.ranges.iter_ids().collect()
+    }
+
+    /// Returns the state of the replicas of those `ids` that have one.
+    pub fn describe_replicas(&self, ids: &[RangeId]) -> Vec<ReplicaStatus> {
+        let ranges = ids.iter().filter_map(|&id| self.ranges.find(id));
+        ranges.map(|range| self.describe_replica(range)).collect()
     }
 
     fn describe_replica(&self, range: &Range) -> ReplicaStatus {

@@ -15,6 +15,12 @@ pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     output
 }
 
+/// Returns the size of the encoding of `value`.
+pub(crate) fn get_encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting cannot fail")
+}
+
 /// Removes the first value from `input`.
 pub(crate) fn decode_next<T: DeserializeOwned>(input: &mut &[u8]) -> postcard::Result<T> {
     let (value, rest) = postcard::take_from_bytes(input)?;

@@ -7,7 +7,7 @@ use crate::encoding::decode_next;
 use crate::network::{FrameHeader, FrameKind, LinkHeader, PeerMessage, StreamItem};
 use crate::requests::Caller;
 use crate::transfer::{FollowRequest, StreamEvent};
-use crate::{ClusterVersion, FrameError, Node, Request, StateDigest};
+use crate::{Channel, ClusterVersion, FrameError, Node, Request, StateDigest};
 
 impl Node {
     /// Handles a frame from another node. After an error the transport should close the connection.
@@ -74,31 +74,46 @@ impl Node {
         &mut self,
         sender: NodeId,
         header: &LinkHeader,
-        mut body: &[u8],
+        body: &[u8],
     ) -> Result<(), FrameError> {
         let arrival =
             self.shared.network.receive_frame(sender, header, !body.is_empty(), self.shared.now_us);
         if arrival.has_reset {
             self.handle_link_reset(sender);
         }
-        while arrival.is_in_order && !body.is_empty() {
+        if !arrival.is_in_order {
+            return Ok(());
+        }
+        let result = self.handle_body(sender, Some(header.channel), body);
+        if result.is_err() {
+            self.shared.network.reset_peer(sender);
+            self.handle_link_reset(sender);
+        }
+        Ok(result?)
+    }
+
+    /// Handles the messages of `body`. `channel` is `None` if it was assembled from fragments, and so can hold none.
+    fn handle_body(
+        &mut self,
+        sender: NodeId,
+        channel: Option<Channel>,
+        mut body: &[u8],
+    ) -> postcard::Result<()> {
+        while !body.is_empty() {
             let size = body.len();
-            match decode_next(&mut body) {
-                Ok(PeerMessage::Consensus { range, epoch_number, message }) => {
-                    self.handle_consensus_message(
-                        sender,
-                        range,
-                        epoch_number,
-                        message,
-                        size - body.len(),
-                    );
+            match decode_next(&mut body)? {
+                PeerMessage::Consensus { range, epoch_number, message } => {
+                    let size = size - body.len();
+                    self.handle_consensus_message(sender, range, epoch_number, message, size);
                 }
-                Ok(message) => self.handle_message(sender, message),
-                Err(error) => {
-                    self.shared.network.reset_peer(sender);
-                    self.handle_link_reset(sender);
-                    return Err(error.into());
+                PeerMessage::Fragment { bytes, is_last } => {
+                    let channel = channel.ok_or(postcard::Error::DeserializeBadEncoding)?;
+                    let network = &mut self.shared.network;
+                    if let Some(whole) = network.add_fragment(sender, channel, &bytes, is_last) {
+                        self.handle_body(sender, None, &whole)?;
+                    }
                 }
+                message => self.handle_message(sender, message),
             }
         }
         Ok(())
@@ -172,12 +187,10 @@ impl Node {
             }
             PeerMessage::Gossip(gossip) => self.handle_gossip(sender, *gossip),
             PeerMessage::FetchDirectory { since_version } => {
-                if self.shared.directory.get_version() > since_version {
-                    let delta = Box::new(self.shared.directory.get_delta(since_version));
-                    self.shared.network.send_message(sender, &PeerMessage::Directory(delta));
-                }
+                self.shared.send_directory_page(sender, since_version)
             }
-            PeerMessage::Directory(delta) => self.apply_directory_delta(*delta),
+            PeerMessage::Fragment { .. } => unreachable!("handle_body assembles the fragments"),
+            PeerMessage::Directory(delta) => self.handle_directory_page(sender, *delta),
             PeerMessage::PreviousPosition { boot, log_position } => Labeler::new(
                 &mut self.ranges,
                 &mut self.shared,

@@ -1,11 +1,13 @@
-//! Bytes that are no frame, and frames that are cut short, at a node that serves.
+//! Bytes that are no frame, frames that are cut short, and messages that fit in no frame, at a node that serves.
 //!
 //! A frame that is well formed but false is outside the fault model: peers are trusted.
 
 use epochkv_consensus::{BootId, NodeId};
-use epochkv_control::{Genesis, NodeInfo};
+use epochkv_control::{ConfigCommand, Genesis, NodeInfo};
 use epochkv_kv::{Command, Operation};
-use epochkv_node::{Node, NodeConfig, Request, Response, Settings, Time, open_node};
+use epochkv_node::{
+    MAX_FRAME_SIZE, Node, NodeConfig, Request, Response, Settings, Time, open_node,
+};
 use epochkv_storage::MemoryFileSystem;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -167,4 +169,25 @@ proptest! {
         let _ = cluster.nodes[index].handle_frame(&[&frame[..], &[127], &suffix].concat());
         cluster.check_increments(step_count + 1);
     }
+}
+
+#[test]
+fn message_above_the_frame_limit_arrives_in_fragments() {
+    let mut cluster = start_busy_cluster(10);
+    let keys = vec![vec![b'k'; MAX_FRAME_SIZE + 1].into()];
+    let request = Request::Configure(ConfigCommand::Split { keys, reason: String::new() });
+    // The node is not the configuration leader, so the command is forwarded and then proposed.
+    cluster.nodes[2].handle_request(u64::MAX, request);
+    let response = loop {
+        cluster.run_step();
+        assert!(cluster.frames.iter().all(|(_, frame)| frame.len() <= MAX_FRAME_SIZE));
+        if let Some((_, response)) =
+            cluster.responses.drain(..).find(|(token, _)| *token == u64::MAX)
+        {
+            break response;
+        }
+    };
+    let Response::Configure(Err(message)) = response else { panic!("{response:?}") };
+    assert!(message.starts_with("split key size 67108865"), "{message}");
+    cluster.check_increments(10);
 }

@@ -164,11 +164,7 @@ impl AdminClient {
             return Err(create_error("the node is declared lost".into()).into());
         }
         let address = &entry.info.grpc_address;
-        let node = self.get_node(address);
-        let calls = futures::future::try_join(node.get_status(), node.get_replica_statuses());
-        let (status, replicas) = tokio::time::timeout(NODE_TIMEOUT, calls)
-            .await
-            .map_err(|_| create_error(format!("no answer within {NODE_TIMEOUT:?}")))??;
+        let (status, replicas) = self.get_node(address).get_statuses(NODE_TIMEOUT).await?;
         if status.info.id != entry.info.id {
             return Err(create_error(format!("{address} is now node {}", status.info.id)).into());
         }

@@ -21,6 +21,8 @@ pub use self::genesis::InvalidGenesis;
 use self::history::History;
 use self::planner::RateLimiter;
 use self::queue::QueuedChanges;
+use crate::encoded_parts::{encode_map, encode_whole};
+use crate::lazy_index::LazyIndex;
 use crate::placement::Placement;
 use crate::{
     ClusterVersion, ConfigCommand, ConfigResult, Directory, Extension, NodeState, PlannedChange,
@@ -83,6 +85,9 @@ pub struct ConfigState {
     /// [`Self::encode`] appends it, unless it is empty.
     #[serde(skip)]
     extension: Extension<ConfigExtension>,
+    /// For each node, the count of `epochs` that have it as a member.
+    #[serde(skip)]
+    member_counts: LazyIndex<BTreeMap<NodeId, u32>>,
 }
 
 /// The fields that cluster version 1 lacks. Append new ones, and change them only from their cluster version on.
@@ -112,7 +117,15 @@ impl ConfigState {
 
     /// Iterates over the approved changes, at most one per range, each with its range's latest recorded epoch.
     pub fn iter_planned_changes(&self) -> impl Iterator<Item = (&PlannedChange, &Epoch)> {
-        self.planned.values().map(|change| (change, &*self.epochs[&change.range]))
+        self.iter_planned_changes_from(RangeId::CONFIGURATION)
+    }
+
+    /// Like [`Self::iter_planned_changes`], by ascending range ID from `first` on.
+    pub fn iter_planned_changes_from(
+        &self,
+        first: RangeId,
+    ) -> impl Iterator<Item = (&PlannedChange, &Epoch)> {
+        self.planned.range(first..).map(|(range, change)| (change, &*self.epochs[range]))
     }
 
     /// Returns the latest recorded epoch of `range`, unless all parts of its split are recorded.
@@ -145,6 +158,29 @@ impl ConfigState {
             false => postcard::to_stdvec(&(self, &self.extension)),
         };
         result.expect("every field has a postcard encoding")
+    }
+
+    /// Yields [`Self::encode`] in parts, so that a node can send a large state over many cycles.
+    pub fn into_encoded_parts(self) -> impl Iterator<Item = Vec<u8>> {
+        let counters = [
+            self.cluster_id,
+            self.entry_count,
+            self.switch_count,
+            self.last_range_id,
+            self.last_change_id,
+        ];
+        let extension = Some(self.extension).filter(|extension| !extension.is_empty());
+        encode_whole(counters)
+            .chain(self.directory.into_encoded_parts())
+            .chain(encode_whole(self.placement))
+            .chain(encode_whole((self.history, self.limiter)))
+            .chain(encode_map(self.epochs.into_iter()))
+            .chain(encode_map(self.split_parents.into_iter()))
+            .chain(encode_map(self.planned.into_iter()))
+            .chain(encode_map(self.queued.into_iter()))
+            .chain(encode_map(self.move_targets.into_iter()))
+            .chain(encode_whole((self.move_retry_times_ms, self.has_plannable_work)))
+            .chain(extension.into_iter().flat_map(encode_whole))
     }
 
     /// Reverses [`Self::encode`].

@@ -74,9 +74,12 @@ impl ConfigState {
 
     /// Counts each node's replicas, those that a planned move creates included.
     pub(super) fn count_replicas(&self) -> BTreeMap<NodeId, u32> {
-        let members =
-            self.epochs.values().flat_map(|epoch| &epoch.members).map(|member| member.node);
-        count_occurrences(members.chain(self.iter_learners()))
+        let members = self.epochs.values().flat_map(|epoch| &epoch.members);
+        let count_members = || count_occurrences(members.map(|member| member.node));
+        let mut counts = self.member_counts.get_or_build(count_members).clone();
+        self.iter_learners().for_each(|node| *counts.entry(node).or_default() += 1);
+        counts.retain(|_, count| *count > 0);
+        counts
     }
 
     /// Iterates over the nodes that planned moves add, once per move.

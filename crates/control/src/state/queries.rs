@@ -2,17 +2,24 @@
 
 use std::collections::BTreeSet;
 
-use epochkv_consensus::{Epoch, RangeId};
+use bytes::Bytes;
+use epochkv_consensus::{Epoch, KeyInterval, RangeId};
 
 use super::ConfigState;
 use crate::{Change, ClusterSummary, ConfigAnswer, ConfigQuery, HistoryEntry};
+
+/// The most epochs in the answer to [`ConfigQuery::RangePage`].
+const RANGES_PER_PAGE: usize = 8_192;
 
 impl ConfigState {
     /// Answers `query` from this state.
     pub fn query(&self, query: &ConfigQuery) -> ConfigAnswer {
         match query {
             ConfigQuery::Summary => ConfigAnswer::Summary(self.get_summary()),
-            ConfigQuery::Ranges => ConfigAnswer::Ranges(self.get_key_range_epochs()),
+            ConfigQuery::Ranges => ConfigAnswer::Ranges(self.list_epochs(Bytes::new(), usize::MAX)),
+            ConfigQuery::RangePage(start) => {
+                ConfigAnswer::Ranges(self.list_epochs(start.clone(), RANGES_PER_PAGE))
+            }
             ConfigQuery::History(key) => ConfigAnswer::Epochs(self.get_chain(key)),
             ConfigQuery::Events(count) => {
                 ConfigAnswer::Epochs(self.history.get_latest_epochs(*count as usize))
@@ -31,7 +38,7 @@ impl ConfigState {
                 })
                 .collect(),
             configuration_epoch: Epoch::clone(&self.epochs[&RangeId::CONFIGURATION]),
-            range_count: self.directory.iter_routes().count() as u64,
+            range_count: self.directory.get_route_count() as u64,
             entry_count: self.entry_count,
             switch_count: self.switch_count,
             unfinished_change_count: self.count_unfinished_changes(),
@@ -52,8 +59,9 @@ impl ConfigState {
     }
 
     /// Where a part is not yet recorded, the parent's last epoch stands for it, with the interval of those keys.
-    fn get_key_range_epochs(&self) -> Vec<Epoch> {
-        (self.directory.iter_routes())
+    fn list_epochs(&self, start: Bytes, max_count: usize) -> Vec<Epoch> {
+        (self.directory.iter_overlapping_routes(&KeyInterval { start, end: None }))
+            .take(max_count)
             .map(|route| Epoch {
                 interval: route.interval.clone(),
                 ..Epoch::clone(&self.epochs[&route.range])

@@ -42,10 +42,25 @@ impl ConfigState {
                 nodes: get_member_nodes(&epoch),
             });
         }
-        self.epochs.insert(range, epoch);
+        self.replace_epoch(range, Some(epoch));
         if has_new_route {
             self.move_retry_times_ms.remove(&range);
             self.update_move_target(range);
+        }
+    }
+
+    /// Sets or removes the latest epoch of `range`.
+    fn replace_epoch(&mut self, range: RangeId, new: Option<Arc<Epoch>>) {
+        let old = match &new {
+            Some(epoch) => self.epochs.insert(range, Arc::clone(epoch)),
+            None => self.epochs.remove(&range),
+        };
+        let Some(counts) = self.member_counts.find_mut() else { return };
+        for member in new.iter().flat_map(|epoch| &epoch.members) {
+            *counts.entry(member.node).or_default() += 1;
+        }
+        for member in old.iter().flat_map(|epoch| &epoch.members) {
+            *counts.get_mut(&member.node).expect("the old epoch was counted") -= 1;
         }
     }
 
@@ -117,7 +132,7 @@ impl ConfigState {
             self.split_parents.insert(parent, route.interval.start.clone());
         } else {
             self.split_parents.remove(&parent);
-            self.epochs.remove(&parent);
+            self.replace_epoch(parent, None);
             self.queued.remove(&parent);
         }
     }

@@ -72,3 +72,56 @@ fn persisted_copy_serves_the_node_list_and_catches_up() {
     assert_eq!(&copy, cluster.state.get_directory());
     assert_eq!(copy.get_node(NodeId(1)).unwrap().info, info);
 }
+
+/// Returns a cluster in the middle of splits and moves, whose parents still have parts of their routes.
+fn create_half_recorded_cluster() -> Cluster {
+    let mut cluster = Cluster::new(&[2; 5], 5, 1);
+    cluster.execute_and_settle(make_split((1..8).map(|index| 10 * index)));
+    // From here on the indexes are updated, not built.
+    cluster.state.get_directory().get_delta(0);
+    cluster.get_summary();
+    cluster.execute_entry(&[make_split(1..80), ConfigCommand::AddNode(make_node(20, 1))]);
+    let records: Vec<_> = cluster.carry_out_changes().into_iter().step_by(3).collect();
+    cluster.record_epochs(&records);
+    cluster
+}
+
+#[test]
+fn pages_of_any_size_rebuild_the_directory_and_show_the_missing_keys() {
+    let cluster = create_half_recorded_cluster();
+    let (source, all_keys) = (cluster.state.get_directory(), KeyInterval::default());
+    for max_bytes in [1, 200, 1_000] {
+        let (mut copy, mut page_count) = (Directory::default(), 0);
+        while copy.get_version() < source.get_version() {
+            if copy.get_route_count() < source.get_route_count() && page_count <= 1 {
+                assert!(copy.find_unrouted_key(&all_keys).is_some());
+            }
+            copy.apply_delta(source.get_delta_page(copy.get_version(), max_bytes));
+            page_count += 1;
+        }
+        assert!(page_count > 1, "max_bytes {max_bytes} gave one page");
+        assert_eq!((&copy, copy.find_unrouted_key(&all_keys)), (source, None));
+    }
+}
+
+#[test]
+fn updated_indexes_give_the_answers_of_rebuilt_ones() {
+    let state = create_half_recorded_cluster().state;
+    let rebuilt = ConfigState::decode(&state.encode()).unwrap();
+    assert_eq!(state.query(&ConfigQuery::Summary), rebuilt.query(&ConfigQuery::Summary));
+    for version in 0..=state.get_directory().get_version() {
+        let [actual, expected] =
+            [&state, &rebuilt].map(|state| state.get_directory().get_delta(version));
+        assert_eq!(actual, expected);
+    }
+}
+
+#[test]
+fn encoded_parts_join_to_the_encoding_of_the_state() {
+    let mut cluster = create_half_recorded_cluster();
+    for command in [ConfigCommand::Verify, make_split(100..3_000)] {
+        cluster.execute_entry(std::slice::from_ref(&command));
+        let parts: Vec<_> = cluster.state.clone().into_encoded_parts().collect();
+        assert!(parts.concat() == cluster.state.encode());
+    }
+}

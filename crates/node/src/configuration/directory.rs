@@ -3,9 +3,10 @@
 use epochkv_consensus::{Epoch, NodeId, RangeId};
 use epochkv_control::{DirectoryDelta, NodeState, Route};
 
-use crate::Node;
+use super::assignments::Assignments;
 use crate::network::{Gossip, NodeCondition, PeerMessage};
 use crate::shared::Shared;
+use crate::{ClusterVersion, MAX_FRAME_SIZE, Node};
 
 const GOSSIP_INTERVAL_US: u64 = 1_000_000;
 const FETCH_INTERVAL_US: u64 = 400_000;
@@ -16,6 +17,7 @@ const POLL_OFFSET_STEP: usize = 7_919;
 
 #[derive(Debug, Default)]
 pub(crate) struct DirectorySync {
+    assignments: Assignments,
     next_assignment_check_us: u64,
     next_fetch_us: u64,
     next_poll_us: u64,
@@ -41,14 +43,26 @@ impl Shared {
         if epoch.range == RangeId::CONFIGURATION {
             return self.directory.get_configuration_route().is_some_and(replaces);
         }
-        let mut routes = self.directory.iter_overlapping_routes(&epoch.interval).peekable();
-        routes.peek().is_some() && routes.all(replaces)
+        let mut routes = self.directory.iter_overlapping_routes(&epoch.interval);
+        routes.all(replaces) && self.directory.find_unrouted_key(&epoch.interval).is_none()
+    }
+
+    /// Sends `node` the next changes after `since_version`, if there are any.
+    pub fn send_directory_page(&mut self, node: NodeId, since_version: u64) {
+        // A release of version 1 takes any directory for complete, so it gets pages only where a frame requires them.
+        let has_pages = self.get_cluster_version() >= ClusterVersion::V2;
+        let max_bytes = if has_pages { DirectoryDelta::PAGE_BYTES } else { MAX_FRAME_SIZE / 2 };
+        if self.directory.get_version() > since_version {
+            let page = Box::new(self.directory.get_delta_page(since_version, max_bytes));
+            self.network.send_message(node, &PeerMessage::Directory(page));
+        }
     }
 }
 
 impl Node {
     /// Runs at each tick.
     pub(crate) fn synchronize_directory(&mut self) {
+        self.directory_sync.assignments.remove_settled(&self.ranges, &self.shared);
         let version = self.shared.directory.get_version();
         let state = self
             .ranges
@@ -58,7 +72,9 @@ impl Node {
             .map(|state| state.get_directory())
             .filter(|directory| directory.get_version() > version)
         {
-            return self.apply_directory_delta(directory.get_delta(version));
+            return self.apply_directory_delta(
+                directory.get_delta_page(version, DirectoryDelta::PAGE_BYTES),
+            );
         }
         if self.shared.now_us >= self.directory_sync.next_assignment_check_us {
             self.directory_sync.next_assignment_check_us = self.shared.now_us + POLL_INTERVAL_US;
@@ -78,10 +94,7 @@ impl Node {
 
     /// Returns whether this node has, or has deleted, a replica of every range that the directory assigns to it.
     pub(crate) fn holds_assigned_ranges(&self) -> bool {
-        self.shared.iter_assigned_routes(self.shared.get_own_id()).all(|route| {
-            self.ranges.find(route.range).is_some()
-                || self.ranges.removed.contains_key(&route.range)
-        })
+        self.directory_sync.assignments.are_held(&self.ranges, &self.shared)
     }
 
     fn select_directory_source(&mut self) -> Option<NodeId> {
@@ -143,9 +156,22 @@ impl Node {
         sources.get(index % sources.len().max(1)).copied()
     }
 
+    /// Applies the answer to a fetch, and asks `sender` for the next page if the answer may be one of several.
+    pub(crate) fn handle_directory_page(&mut self, sender: NodeId, page: DirectoryDelta) {
+        let (is_full, old_version) = (page.is_full_page(), self.shared.directory.get_version());
+        self.apply_directory_delta(page);
+        let since_version = self.shared.directory.get_version();
+        if is_full && since_version > old_version {
+            self.directory_sync.next_fetch_us = self.shared.now_us + FETCH_INTERVAL_US;
+            self.shared
+                .network
+                .send_message(sender, &PeerMessage::FetchDirectory { since_version });
+        }
+    }
+
     pub(crate) fn apply_directory_delta(&mut self, delta: DirectoryDelta) {
         let shared = &mut self.shared;
-        shared.directory.apply_delta(delta);
+        self.directory_sync.assignments.apply_delta(delta, &self.ranges, shared);
         let (known, directory) = (&shared.metadata.directory, &shared.directory);
         let changed =
             directory.iter_nodes().filter(|entry| known.get_node(entry.info.id) != Some(entry));

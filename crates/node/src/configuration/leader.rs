@@ -4,21 +4,45 @@ use epochkv_consensus::{NodeId, RangeId};
 use epochkv_control::ConfigCommand;
 use rustc_hash::FxHashMap;
 
+use crate::encoding::get_encoded_size;
 use crate::network::PeerMessage;
 use crate::range::encode_configuration_entry;
+use crate::requests::Requests;
 use crate::version::VersionSurvey;
 use crate::{Node, Request};
 
 /// The shortest time between two entries: the global limit on the configuration log's load.
 const ENTRY_INTERVAL_US: u64 = 500_000;
+/// An entry executes within one cycle of each member, and must fit in a frame of cluster version 1.
+const ENTRY_TARGET_BYTES: usize = 2 << 20;
 const RESEND_INTERVAL_US: u64 = 2_000_000;
+/// The most planned changes that one tick examines.
+const MAX_CHANGES_PER_TICK: usize = 1_024;
 
 #[derive(Debug, Default)]
 pub(crate) struct ConfigurationLeader {
     next_entry_us: u64,
-    /// When each planned change is sent again, by its ID.
+    /// When each planned change is sent again, by its ID: from the previous pass over them, and from the current one.
+    previous_resend_at_us: FxHashMap<u64, u64>,
     resend_at_us: FxHashMap<u64, u64>,
+    /// The range at which the current pass continues.
+    next_range: u64,
     pub version_survey: VersionSurvey,
+}
+
+/// Removes the oldest waiting commands, up to the one that takes them to [`ENTRY_TARGET_BYTES`].
+fn take_entry_tickets(requests: &mut Requests) -> Vec<u64> {
+    let mut size = 0;
+    let fitting = requests.configuration_batch.iter().take_while(|&&ticket| {
+        let has_room = size < ENTRY_TARGET_BYTES;
+        size += requests.find_request(ticket).map_or(0, |request| match request {
+            Request::Configure(command) => get_encoded_size(command),
+            _ => 0,
+        });
+        has_room
+    });
+    let count = fitting.count();
+    requests.configuration_batch.drain(..count).collect()
 }
 
 impl Node {
@@ -51,7 +75,7 @@ impl Node {
             return;
         }
         leader.next_entry_us = shared.now_us + ENTRY_INTERVAL_US;
-        let batch = std::mem::take(&mut shared.requests.configuration_batch);
+        let batch = take_entry_tickets(&mut shared.requests);
         let find_command = |ticket| match shared.requests.find_request(ticket)? {
             Request::Configure(command) => Some((ticket, command)),
             _ => None,
@@ -75,19 +99,23 @@ impl Node {
             .ranges
             .find(RangeId::CONFIGURATION)
             .and_then(|range| range.data.durable.state.find_configuration());
-        let previous = std::mem::take(&mut self.configuration_leader.resend_at_us);
+        let leader = &mut self.configuration_leader;
+        let first = RangeId(leader.next_range);
+        let mut changes =
+            state.into_iter().flat_map(|state| state.iter_planned_changes_from(first));
         let mut messages: Vec<(NodeId, PeerMessage)> = Vec::new();
-        for (planned, epoch) in state.into_iter().flat_map(|state| state.iter_planned_changes()) {
-            let resend_at_us =
-                previous.get(&planned.id).copied().filter(|&at_us| now_us < at_us).unwrap_or_else(
-                    || {
-                        messages.extend(epoch.members.iter().map(|member| {
-                            (member.node, PeerMessage::Plan(Box::new(planned.clone())))
-                        }));
-                        now_us + RESEND_INTERVAL_US
-                    },
-                );
-            self.configuration_leader.resend_at_us.insert(planned.id, resend_at_us);
+        for (planned, epoch) in changes.by_ref().take(MAX_CHANGES_PER_TICK) {
+            let previous = leader.previous_resend_at_us.get(&planned.id).copied();
+            let resend_at_us = previous.filter(|&at_us| now_us < at_us).unwrap_or_else(|| {
+                let message = || PeerMessage::Plan(Box::new(planned.clone()));
+                messages.extend(epoch.members.iter().map(|member| (member.node, message())));
+                now_us + RESEND_INTERVAL_US
+            });
+            leader.resend_at_us.insert(planned.id, resend_at_us);
+        }
+        leader.next_range = changes.map(|(planned, _)| planned.range.0).next().unwrap_or(0);
+        if leader.next_range == 0 {
+            leader.previous_resend_at_us = std::mem::take(&mut leader.resend_at_us);
         }
         for (node, message) in messages {
             if node == self.shared.get_own_id() {

@@ -1,5 +1,6 @@
 //! The node's use of the configuration log. None of it is on the path of a request to a key.
 
+mod assignments;
 mod directory;
 mod leader;
 mod recording;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochkv_consensus::{BootId, Closing, Epoch, Frontier, Message, NodeId, RangeId, Record};
 use epochkv_control::{ClusterVersion, DirectoryDelta, PlannedChange};
 use serde::{Deserialize, Serialize};
@@ -246,5 +247,10 @@ pub(crate) enum PeerMessage<M = Message> {
     PreviousPosition {
         boot: BootId,
         log_position: u64,
+    },
+    /// A part of a body that is too large for one frame. It is the only message of its own body.
+    Fragment {
+        bytes: Bytes,
+        is_last: bool,
     },
 }

@@ -4,10 +4,16 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::frame::LinkPosition;
+use super::frame::{LinkPosition, PeerMessage};
+use crate::MAX_FRAME_SIZE;
+use crate::encoding::encode_value;
 
 /// A body is closed once it reaches this size, so that a backlog travels in several frames.
 const BODY_TARGET_BYTES: usize = 512 << 10;
+/// A larger body is sent as fragments of [`BODY_TARGET_BYTES`], so that no frame delays the heartbeats for long.
+const MAX_WHOLE_BODY_BYTES: usize = 4 << 20;
+/// The largest body that leaves room for the frame's header.
+const MAX_BODY_BYTES: usize = MAX_FRAME_SIZE - (4 << 10);
 /// The most bytes in flight: the bandwidth-delay product of 80 MB/s at 200 ms.
 const WINDOW_BYTES: usize = 16 << 20;
 
@@ -30,6 +36,12 @@ pub(super) struct Link {
     /// The next flush sends a frame, even without a body.
     pub must_send: bool,
     pub last_sent_us: u64,
+    /// Whether the cluster version has fragments.
+    pub may_fragment: bool,
+    /// A body fits in no frame, and would block the link for ever.
+    pub has_oversized_body: bool,
+    /// The received fragments of the current body.
+    fragments: Vec<u8>,
 }
 
 impl Link {
@@ -109,9 +121,27 @@ impl Link {
         is_in_order
     }
 
+    /// Takes the next received fragment, and returns the whole body after the last one.
+    pub fn add_fragment(&mut self, bytes: &[u8], is_last: bool) -> Option<Vec<u8>> {
+        self.fragments.extend_from_slice(bytes);
+        is_last.then(|| std::mem::take(&mut self.fragments))
+    }
+
     fn close_body(&mut self) {
-        self.closed_bytes += self.open_body.len();
-        self.bodies.push_back(Bytes::copy_from_slice(&self.open_body));
+        let size = self.open_body.len();
+        if size > MAX_WHOLE_BODY_BYTES && self.may_fragment {
+            for (index, bytes) in self.open_body.chunks(BODY_TARGET_BYTES).enumerate() {
+                let (bytes, is_last) =
+                    (Bytes::copy_from_slice(bytes), (index + 1) * BODY_TARGET_BYTES >= size);
+                let body = encode_value(&PeerMessage::<()>::Fragment { bytes, is_last });
+                self.closed_bytes += body.len();
+                self.bodies.push_back(body.into());
+            }
+        } else {
+            self.has_oversized_body |= size > MAX_BODY_BYTES;
+            self.closed_bytes += size;
+            self.bodies.push_back(Bytes::copy_from_slice(&self.open_body));
+        }
         self.open_body.clear();
         self.open_body.shrink_to(64 << 10);
     }

@@ -19,7 +19,7 @@ pub(crate) use self::peer::Peer;
 pub(crate) use self::second_clock::{GRANT_DURATION_US, SecondClock};
 use crate::encoding::{encode_into, encode_value};
 use crate::version::VersionedContent;
-use crate::{Batch, Channel, ClusterVersion, OutgoingFrame, Settings};
+use crate::{Batch, Channel, ClusterVersion, MAX_FRAME_SIZE, OutgoingFrame, Settings};
 
 /// The time between frames to a peer that waits for promises and gets no other frames.
 const PROMISE_INTERVAL_US: u64 = 4_000;
@@ -142,7 +142,21 @@ impl Network {
 
     /// Returns the buffer to append whole encoded messages to.
     pub fn get_body(&mut self, node: NodeId, channel: Channel) -> &mut Vec<u8> {
-        self.get_peer_mut(node).links[channel as usize].get_open_body()
+        let may_fragment = self.cluster_version >= ClusterVersion::V2;
+        let link = &mut self.get_peer_mut(node).links[channel as usize];
+        link.may_fragment = may_fragment;
+        link.get_open_body()
+    }
+
+    /// Takes the next fragment from `node`, and returns the whole body after the last one.
+    pub fn add_fragment(
+        &mut self,
+        node: NodeId,
+        channel: Channel,
+        bytes: &[u8],
+        is_last: bool,
+    ) -> Option<Vec<u8>> {
+        self.get_peer_mut(node).links[channel as usize].add_fragment(bytes, is_last)
     }
 
     /// Detects failures of `node` for the next few seconds.
@@ -236,7 +250,17 @@ impl Network {
             let is_abandoned = buffered_bytes > 0
                 && peer.get_silence_us(now_us) > MAX_SILENCE_US
                 && peer.is_suspected;
-            if peer.detect_overflow(now_us, settings.max_link_buffer_bytes) || is_abandoned {
+            let is_blocked = peer.links.iter().any(|link| link.has_oversized_body);
+            if is_blocked {
+                tracing::warn!(
+                    peer = node.0,
+                    "dropped a message above {MAX_FRAME_SIZE} bytes, which needs cluster version 2"
+                );
+            }
+            if peer.detect_overflow(now_us, settings.max_link_buffer_bytes)
+                || is_abandoned
+                || is_blocked
+            {
                 peer.reset_links();
                 events.reset.push(node);
             } else if buffered_bytes > 0 && !peer.is_monitored(now_us) {
@@ -344,4 +368,19 @@ fn build_frame(
 ) -> OutgoingFrame {
     header.kind.assert_supported(version);
     OutgoingFrame { node, channel, header: encode_value(&(version, header)), body }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_above_the_frame_limit_resets_a_link_of_version_1_and_does_not_block_it() {
+        let (settings, peer) = (Settings::default(), NodeId(2));
+        let mut network = Network::new(NodeId(1), BootId(1), &settings);
+        network.get_body(peer, Channel::Control).resize(MAX_FRAME_SIZE, 0);
+        network.send_message(peer, &PeerMessage::FetchDirectory { since_version: 0 });
+        assert_eq!(network.handle_tick(1, 1, &settings).reset, [peer]);
+        assert_eq!(network.get_peer_mut(peer).get_buffered_bytes(Channel::Control), 0);
+    }
 }

@@ -85,9 +85,11 @@ impl Range {
         };
         let state: Box<dyn Iterator<Item = Vec<u8>> + Send> = match durable.state.contents.clone() {
             Contents::Keys(store) => Box::new(store.into_chunks(since_s)),
-            Contents::Configuration(state) => Box::new(std::iter::once(state).flat_map(|state| {
-                state.encode().chunks(PART_TARGET_BYTES).map(<[u8]>::to_vec).collect::<Vec<_>>()
-            })),
+            Contents::Configuration(state) => {
+                Box::new(state.into_encoded_parts().flat_map(|part| {
+                    part.chunks(PART_TARGET_BYTES).map(<[u8]>::to_vec).collect::<Vec<_>>()
+                }))
+            }
         };
         let extension = Some(header.extension.clone()).filter(|extension| !extension.is_empty());
         let parts = std::iter::once(ImagePart::Header(Box::new(header)))

@@ -246,6 +246,10 @@ impl RangeTable {
         self.by_key.find(key).copied()
     }
 
+    pub fn iter_ids(&self) -> impl Iterator<Item = RangeId> {
+        self.ranges.keys().copied()
+    }
+
     /// Iterates over all replicas, which is too slow for a message, a flush or a tick.
     pub fn iter(&self) -> impl Iterator<Item = &Range> {
         self.ranges.values().map(Box::as_ref)

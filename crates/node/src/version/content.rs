@@ -67,6 +67,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             | Self::FetchDirectory { .. }
             | Self::Directory(_)
             | Self::PreviousPosition { .. } => V1,
+            Self::Fragment { .. } => V2,
         }
     }
 }
@@ -165,6 +166,7 @@ impl VersionedContent for Request {
                 | ConfigQuery::History(_)
                 | ConfigQuery::Events(_),
             ) => V1,
+            Self::Query(ConfigQuery::RangePage(_)) => V2,
         }
     }
 }

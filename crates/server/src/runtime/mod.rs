@@ -12,6 +12,7 @@ mod core_loop;
 mod disk_monitor;
 mod faults;
 mod handle;
+mod listings;
 mod memory_purger;
 mod pacer;
 mod responses;

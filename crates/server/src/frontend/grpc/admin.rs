@@ -4,7 +4,8 @@ use epochkv_client::Refusal;
 use epochkv_client::proto::admin_server::Admin;
 use epochkv_client::proto::{self, Empty, Json, decode_json, encode_json};
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::{ConfigCommand, Genesis};
+use epochkv_control::{ConfigAnswer, ConfigCommand, Genesis};
+use serde::Serialize;
 use tonic::{Request, Response, Status};
 
 use super::access::Gate;
@@ -60,8 +61,8 @@ impl Admin for AdminService {
         request: Request<proto::GetDirectoryRequest>,
     ) -> CallResult<proto::GetDirectoryResponse> {
         let since_version = self.admit_call(request, Role::Read).await?.since_version;
-        let delta = self.get_node().call(move |node| node.get_directory().get_delta(since_version));
-        let delta = encode_json(&delta.await).text;
+        let delta = self.get_node().get_directory_delta(since_version).await;
+        let delta = encode_listing(delta.iter_routes().count(), delta).await.text;
         Ok(Response::new(proto::GetDirectoryResponse {
             node_id: self.gate.context.info.id.0,
             region: self.gate.context.info.region.clone(),
@@ -76,8 +77,15 @@ impl Admin for AdminService {
 
     async fn query(&self, request: Request<Json>) -> CallResult<Json> {
         let query = decode_json(&self.admit_call(request, Role::Read).await?.text)?;
-        match self.get_node().execute(epochkv_node::Request::Query(query)).await {
-            epochkv_node::Response::Query(answer) => Ok(Response::new(encode_json(&answer))),
+        match self.get_node().query_configuration(query).await {
+            epochkv_node::Response::Query(answer) => {
+                let entry_count = match &*answer {
+                    ConfigAnswer::Ranges(ranges) => ranges.len(),
+                    ConfigAnswer::Epochs(entries) => entries.len(),
+                    ConfigAnswer::Summary(summary) => summary.nodes.len(),
+                };
+                Ok(Response::new(encode_listing(entry_count, answer).await))
+            }
             failure => Err(convert_failure(failure)),
         }
     }
@@ -101,8 +109,8 @@ impl Admin for AdminService {
 
     async fn get_replica_statuses(&self, request: Request<Empty>) -> CallResult<Json> {
         self.admit_node_call(request, Role::Read).await?;
-        let statuses = self.get_node().call(|node| node.get_replica_statuses()).await;
-        Ok(Response::new(encode_json(&statuses)))
+        let statuses = self.get_node().list_replica_statuses().await;
+        Ok(Response::new(encode_listing(statuses.len(), statuses).await))
     }
 
     async fn get_recent_latency(&self, request: Request<Empty>) -> CallResult<Json> {
@@ -174,6 +182,16 @@ fn is_operator_command(command: &ConfigCommand) -> bool {
             | ReportStarted(_)
             | RaiseClusterVersion(_)
     )
+}
+
+/// Encodes a `listing` of `entry_count` entries. A long one would delay every request of the frontends' thread.
+async fn encode_listing(entry_count: usize, listing: impl Serialize + Send + 'static) -> Json {
+    const MAX_INLINE_ENTRY_COUNT: usize = 4_096;
+    if entry_count <= MAX_INLINE_ENTRY_COUNT {
+        return encode_json(&listing);
+    }
+    let task = tokio::task::spawn_blocking(move || encode_json(&listing));
+    task.await.expect("the encoding does not panic")
 }
 
 fn convert_failure(response: epochkv_node::Response) -> Status {

@@ -52,10 +52,9 @@ struct Snapshot {
 pub async fn get_metrics(
     State(context): State<FrontendContext>,
 ) -> Result<impl IntoResponse, HttpError> {
-    let (node, replicas, processing_delay_ms) = read_node(&context, |node| {
-        (node.get_status(), node.get_replica_statuses(), node.get_max_processing_delay_ms())
-    })
-    .await?;
+    let (node, processing_delay_ms) =
+        read_node(&context, |node| (node.get_status(), node.get_max_processing_delay_ms())).await?;
+    let replicas = context.node.list_replica_statuses().await;
     let requests = context.node.get_request_metrics().get_totals();
     let mut registry = Registry::with_prefix("epochkv");
     let snapshot = Snapshot {

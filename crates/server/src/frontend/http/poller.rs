@@ -11,7 +11,7 @@ use bytes::Bytes;
 use epochkv_client::{AdminClient, ClientOptions, NodeClient, TlsOptions};
 use epochkv_consensus::{Epoch, NodeId};
 use epochkv_control::{ConfigAnswer, ConfigQuery, HistoryEntry, NodeEntry, NodeState};
-use epochkv_node::{Request, Response};
+use epochkv_node::Response;
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -129,8 +129,7 @@ impl ClusterPoller {
     async fn query_configuration(&self) -> Result<Vec<Response>, String> {
         let queries =
             [ConfigQuery::Summary, ConfigQuery::Ranges, ConfigQuery::Events(SWITCH_COUNT)];
-        let responses =
-            join_all(queries.map(|query| self.context.node.execute(Request::Query(query))));
+        let responses = join_all(queries.map(|query| self.context.node.query_configuration(query)));
         timeout(POLL_TIMEOUT, responses).await.map_err(|_| format_timeout_error())
     }
 }
@@ -154,10 +153,8 @@ impl ClusterState {
         let polls = nodes.into_iter().take(MAX_POLLED_NODE_COUNT).map(async |node| {
             let address = &node.entry.info.grpc_address;
             let client = node.client.take().unwrap_or_else(|| admin.get_node(address));
-            let report = match timeout(POLL_TIMEOUT, NodeReport::fetch(&client)).await {
-                Ok(result) => result.map_err(|error| error.to_string()),
-                Err(_) => Err(format_timeout_error()),
-            };
+            let report =
+                NodeReport::fetch(&client, POLL_TIMEOUT).await.map_err(|error| error.to_string());
             node.client = (keeps_connections && report.is_ok()).then_some(client);
             node.report = Some(report);
             node.polled_at = Some(Instant::now());

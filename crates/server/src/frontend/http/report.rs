@@ -1,5 +1,7 @@
 //! What the dashboard keeps of one node's answers.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use epochkv_client::{Error, NodeClient, RecentLatency};
 use epochkv_consensus::{Epoch, NodeId, RangeId};
@@ -27,13 +29,10 @@ pub struct RangeLoad {
 }
 
 impl NodeReport {
-    /// Asks the node behind `client`.
-    pub async fn fetch(client: &NodeClient) -> Result<Self, Error> {
-        let (status, mut replicas, latency) = tokio::try_join!(
-            client.get_status(),
-            client.get_replica_statuses(),
-            client.get_recent_latency()
-        )?;
+    /// Asks the node behind `client`. See [`NodeClient::get_statuses`] for `timeout`.
+    pub async fn fetch(client: &NodeClient, timeout: Duration) -> Result<Self, Error> {
+        let ((status, mut replicas), latency) =
+            tokio::try_join!(client.get_statuses(timeout), client.get_recent_latency())?;
         replicas.retain(|replica| {
             replica.state == ReplicaState::Voting && replica.epoch.range != RangeId::CONFIGURATION
         });

@@ -1,0 +1,71 @@
+//! Tracks whether a node holds the ranges that its directory assigns to it, without visiting all routes.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use epochkv_consensus::{KeyInterval, RangeId};
+use epochkv_control::DirectoryDelta;
+
+use crate::range::RangeTable;
+use crate::shared::Shared;
+
+/// The most assignments that one tick finds settled.
+const MAX_CHECKS_PER_TICK: usize = 8_192;
+
+#[derive(Debug)]
+pub(super) struct Assignments {
+    /// The key ranges that had no replica here when their route arrived.
+    unsettled: VecDeque<(RangeId, KeyInterval)>,
+    /// The first key without a route. A directory that arrives in pages has one until the last page.
+    first_unrouted_key: Option<Bytes>,
+}
+
+impl Default for Assignments {
+    fn default() -> Self {
+        Self { unsettled: VecDeque::new(), first_unrouted_key: Some(Bytes::new()) }
+    }
+}
+
+/// Returns whether the node has, or has deleted, a replica of range `id`.
+fn is_held(id: RangeId, ranges: &RangeTable) -> bool {
+    ranges.find(id).is_some() || ranges.removed.contains_key(&id)
+}
+
+/// Returns whether range `id` is held, or no longer assigned to this node.
+fn is_settled((id, keys): &(RangeId, KeyInterval), ranges: &RangeTable, shared: &Shared) -> bool {
+    is_held(*id, ranges)
+        || !(shared.directory.iter_overlapping_routes(keys))
+            .any(|route| route.range == *id && route.nodes.contains(&shared.get_own_id()))
+}
+
+impl Assignments {
+    /// Merges `delta` into the node's directory.
+    pub fn apply_delta(&mut self, delta: DirectoryDelta, ranges: &RangeTable, shared: &mut Shared) {
+        let missing = delta.iter_routes().filter(|route| {
+            route.range != RangeId::CONFIGURATION
+                && route.nodes.contains(&shared.get_own_id())
+                && !is_held(route.range, ranges)
+        });
+        self.unsettled.extend(missing.map(|route| (route.range, route.interval.clone())));
+        shared.directory.apply_delta(delta);
+        self.first_unrouted_key = (self.first_unrouted_key.take()).and_then(|start| {
+            shared.directory.find_unrouted_key(&KeyInterval { start, end: None })
+        });
+    }
+
+    /// Runs at each tick.
+    pub fn remove_settled(&mut self, ranges: &RangeTable, shared: &Shared) {
+        let oldest = self.unsettled.iter().take(MAX_CHECKS_PER_TICK);
+        let count = oldest.take_while(|entry| is_settled(entry, ranges, shared)).count();
+        self.unsettled.drain(..count);
+    }
+
+    /// Returns whether the directory is complete, and the node has or has deleted every replica that it assigns to it.
+    pub fn are_held(&self, ranges: &RangeTable, shared: &Shared) -> bool {
+        let is_configuration_assigned = (shared.directory.get_configuration_route())
+            .is_some_and(|route| route.nodes.contains(&shared.get_own_id()));
+        self.first_unrouted_key.is_none()
+            && (!is_configuration_assigned || is_held(RangeId::CONFIGURATION, ranges))
+            && self.unsettled.iter().all(|entry| is_settled(entry, ranges, shared))
+    }
+}
