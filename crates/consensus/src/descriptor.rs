@@ -144,6 +144,8 @@ pub enum Cause {
     Verification,
     /// Every replica removes old tombstones at the start of the epoch.
     Compaction,
+    /// Every replica removes the tombstones from before the horizon, because memory is short. Since cluster version 2.
+    Purge,
 }
 
 /// One link in a range's chain of configurations.

@@ -112,7 +112,7 @@ impl Node {
 
     /// Sets whether writes that could grow the data are refused for lack of disk space.
     pub fn set_disk_full(&mut self, is_full: bool) {
-        self.is_disk_full = is_full;
+        self.shared.capacity.set_disk_full(is_full);
     }
 
     /// Returns the cluster's identity, which never changes once the node has one.
@@ -149,6 +149,7 @@ impl Node {
             replica_count: totals.replica_count as u32,
             voting_replica_count: totals.voting_count as u32,
             data_bytes: totals.data_bytes,
+            in_flight_bytes: totals.log_bytes + shared.requests.get_bytes() as u64,
             log_bytes: shared.log.get_retained_bytes(),
             pending_request_count: shared.requests.get_count() as u64,
             peers,
@@ -218,7 +219,7 @@ impl Node {
                 .filter(is_awaited)
                 .collect(),
             key_count: stats.key_count,
-            data_bytes: stats.data_bytes,
+            data_bytes: range.data.durable.state.get_memory_use().stored_bytes,
             backlog_count: range.replica.get_log().get_unexecuted_count() as u64,
             writes_per_s: activity.policy.get_writes_per_s(now_us),
             reads_per_s: activity.policy.get_reads_per_s(now_us),

@@ -62,7 +62,8 @@ impl Request {
         matches!(self, Self::Configure(_) | Self::Query(_))
     }
 
-    pub(crate) fn has_effect(&self) -> bool {
+    /// Returns whether the request can change anything.
+    pub fn has_effect(&self) -> bool {
         matches!(self, Self::Write(_) | Self::Configure(_))
     }
 }
@@ -87,6 +88,30 @@ pub enum Response {
     /// Answers [`Request::Copy`].
     #[serde(skip_serializing, deserialize_with = "reject_encoding")]
     Copy(Box<RangeCopy>),
+}
+
+impl Response {
+    /// Returns the size of the keys and values in the response.
+    pub fn get_size(&self) -> usize {
+        match self {
+            Self::Get(result) => result.value.as_ref().map_or(0, Bytes::len),
+            Self::Write(result) => result.previous_value.as_ref().map_or(0, Bytes::len),
+            Self::Scan(page) => {
+                let entries = page.entries.iter();
+                entries.map(|entry| size_of_val(entry) + entry.key.len() + entry.value.len()).sum()
+            }
+            _ => 0,
+        }
+    }
+
+    /// Returns what replaces a response for which there is no memory.
+    pub fn into_discarded(self) -> Self {
+        match self {
+            // The write has executed. Its retry gets the stored result.
+            Self::Write(_) => Self::Unknown,
+            _ => Self::Refused(Refusal::Overloaded),
+        }
+    }
 }
 
 /// Why an attempt had no effect.

@@ -186,6 +186,9 @@ impl Node {
                 self.handle_stream_item(sender, range, stream, *item)
             }
             PeerMessage::Gossip(gossip) => self.handle_gossip(sender, *gossip),
+            PeerMessage::ReserveExhausted => {
+                self.shared.capacity.record_exhausted_peer(sender, self.shared.now_us)
+            }
             PeerMessage::FetchDirectory { since_version } => {
                 self.shared.send_directory_page(sender, since_version)
             }

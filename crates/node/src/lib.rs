@@ -11,6 +11,7 @@
 //! | `network` | Gap-free links, failure detection, the protocol clock and the lease's second clock |
 //! | `inbound`, `epoch_messages` | Dispatches the messages of peers, each consensus message to its epoch |
 //! | `tick`, `transitions` | The periodic work, and the end of an epoch |
+//! | `memory` | The limits on stored data, writes in flight and responses |
 //! | `transfer` | Copies state to replicas that are behind |
 //! | `configuration` | The leader of the configuration log, and the spread of the directory |
 //! | `durability` | Log records, snapshots and recovery |
@@ -26,6 +27,7 @@ mod durability;
 mod encoding;
 mod epoch_messages;
 mod inbound;
+mod memory;
 mod network;
 mod node;
 mod range;
@@ -46,6 +48,7 @@ pub use durability::{
     SnapshotWorker, Storage, open_node, salvage_directory,
 };
 pub use epochkv_control::ClusterVersion;
+pub use memory::SMALL_PAYLOAD_BYTES;
 pub use network::FrameError;
 pub use node::Node;
 pub use range_copy::RangeCopy;

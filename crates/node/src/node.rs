@@ -33,7 +33,6 @@ pub struct Node {
     pub(crate) directory_sync: DirectorySync,
     /// The last log position that this boot found on its disk.
     pub(crate) recovered_position: u64,
-    pub(crate) is_disk_full: bool,
     pub(crate) duplicate_processes: Vec<crate::DuplicateProcess>,
     pub(crate) next_tick_us: u64,
     pub(crate) tick_count: u64,
@@ -67,8 +66,7 @@ impl Node {
             counters: Default::default(),
             is_directory_stale: false,
             is_leaving: false,
-            full_reason: None,
-            full_peers: Vec::new(),
+            capacity: Default::default(),
             scratch: Vec::new(),
         };
         Self {
@@ -87,7 +85,6 @@ impl Node {
             recorder: Default::default(),
             directory_sync: Default::default(),
             recovered_position: 0,
-            is_disk_full: false,
             duplicate_processes: Vec::new(),
             next_tick_us: 0,
             tick_count: 0,
@@ -164,6 +161,7 @@ impl Node {
         self.poll_voters();
         self.donor.send_images(&mut self.ranges, &mut self.shared);
         self.ranges.refresh_totals();
+        self.update_memory_use();
         self.checkpointer.advance_checkpoint(&self.ranges, &self.catch_ups, &mut self.shared);
 
         self.shared.batch.log = self.shared.log.take_batch();

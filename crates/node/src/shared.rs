@@ -6,6 +6,7 @@ use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::{Directory, NodeState};
 
 use crate::durability::{LogRecord, LogWriter, LostReplicas, Metadata};
+use crate::memory::Capacity;
 use crate::network::Network;
 use crate::range::Execution;
 use crate::requests::Requests;
@@ -34,10 +35,7 @@ pub(crate) struct Shared {
     pub executions: Vec<Execution>,
     pub counters: BTreeMap<&'static str, u64>,
     pub is_leaving: bool,
-    /// Why writes that could grow the data are refused.
-    pub full_reason: Option<String>,
-    /// The reachable peers that say they are at their limit.
-    pub full_peers: Vec<NodeId>,
+    pub capacity: Capacity,
     /// A buffer for a message that goes to several peers.
     pub scratch: Vec<u8>,
 }

@@ -31,8 +31,11 @@ pub struct NodeStatus {
     pub replica_count: u32,
     /// The count of replicas that propose and vote.
     pub voting_replica_count: u32,
-    /// The memory that the replicas' keys, values and request records use.
+    /// The memory that the replicas' keys, values, tombstones and request records use.
     pub data_bytes: u64,
+    /// The keys and values in unanswered requests, and in the commands that the replicas' logs retain.
+    #[serde(default)]
+    pub in_flight_bytes: u64,
     /// The size of the write-ahead log that a restart would replay.
     pub log_bytes: u64,
     /// The count of requests in flight.
@@ -101,7 +104,7 @@ pub struct ReplicaStatus {
     pub awaited_nodes: Vec<NodeId>,
     /// The count of present keys.
     pub key_count: u64,
-    /// The memory that keys, values and request records use.
+    /// The memory that keys, values, tombstones and request records use.
     pub data_bytes: u64,
     /// The count of received commands that have not executed.
     pub backlog_count: u64,

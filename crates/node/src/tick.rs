@@ -45,7 +45,8 @@ impl Node {
         self.catch_ups.handle_tick(&urgent, &self.ranges, &mut self.shared);
         self.submit_internal_commands();
         self.expire_requests(TICK_US);
-        self.check_capacity();
+        self.shared.exchange_fullness();
+        self.maintain_files(self.ranges.get_totals().data_bytes);
         self.select_second_clock();
         self.send_gossip();
     }
@@ -107,23 +108,5 @@ impl Node {
         if !is_idle {
             self.ranges.request_visit(id);
         }
-    }
-
-    fn check_capacity(&mut self) {
-        let shared = &mut self.shared;
-        let data_bytes = self.ranges.get_totals().data_bytes;
-        let (own_id, max_data_bytes) = (shared.get_own_id(), shared.config.settings.max_data_bytes);
-        shared.full_reason = match data_bytes > max_data_bytes {
-            true => Some(format!(
-                "node {own_id} holds {data_bytes} bytes, above max_data_bytes {max_data_bytes}"
-            )),
-            false => self.is_disk_full.then(|| format!("the disk of node {own_id} is almost full")),
-        };
-        let full_peers = shared
-            .network
-            .iter_peers()
-            .filter(|(_, peer)| peer.is_reachable() && peer.gossip.condition.is_full);
-        shared.full_peers = full_peers.map(|(node, _)| node).collect();
-        self.maintain_files(data_bytes);
     }
 }

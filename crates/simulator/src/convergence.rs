@@ -25,6 +25,7 @@ impl Simulation {
                 .then_some(())
                 .ok_or_else(|| "a fault has not ended".into())
         })?;
+        self.lift_data_limit()?;
         self.repeat_membership_commands()?;
         if !excluded.is_empty() {
             self.check_progress()?;

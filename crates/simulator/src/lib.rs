@@ -25,6 +25,7 @@ mod disk;
 mod event_queue;
 mod faults;
 mod machine;
+mod memory;
 mod monitor;
 mod network;
 mod operator;

@@ -17,6 +17,8 @@ pub enum FailureKind {
     NodeError,
     /// The cluster did not recover after the faults had ended.
     Liveness,
+    /// A node holds more than its limits allow.
+    Memory,
 }
 
 /// The first failed check of a run.

@@ -120,6 +120,7 @@ impl Scenario {
             duration_us,
             script: Vec::new(),
         }
+        .draw_memory_pressure()
     }
 
     /// Returns a scenario in which `script` is the only disturbance: five nodes that are 10 ms apart, with default

@@ -139,6 +139,7 @@ impl Simulation {
             if self.faults.is_running && self.scenario.script.is_empty() {
                 self.advance_backup();
             }
+            self.check_memory()?;
             self.resolve_undecidable_closing()?;
         }
         Ok(())

@@ -24,12 +24,14 @@ pub enum OperationKind {
     Add,
     /// An add with bounds, or only if present.
     BoundedAdd,
+    /// A put of the largest value whose request record keeps the previous value. Only memory pressure has it.
+    LargeSwap,
 }
 
 impl OperationKind {
     /// The operations of every scenario.
     pub const ESSENTIAL: [Self; 3] = [Self::Get, Self::Put, Self::Add];
-    /// Every kind.
+    /// The kinds that any scenario may have.
     pub const ALL: [Self; 7] = [
         Self::Get,
         Self::Scan,
@@ -91,6 +93,19 @@ impl Workload {
             OperationKind::ConditionalPut => {
                 draw_put(self.draw_condition(key_index, random), scenario, random)
             }
+            OperationKind::LargeSwap => Operation::Put {
+                value: vec![
+                    b'a' + random.draw_index(0..26) as u8;
+                    scenario.max_value_size as usize
+                ]
+                .into(),
+                condition: if random.draw_bool(0.5) {
+                    Condition::Absent
+                } else {
+                    Condition::Always
+                },
+                returns_previous: true,
+            },
             OperationKind::Delete => {
                 Operation::Delete { condition: self.draw_condition(key_index, random) }
             }

@@ -16,8 +16,8 @@ use smallvec::SmallVec;
 use entry::compute_separator;
 pub(crate) use entry::{Entry, KeyBuffer};
 use index::{INLINE_CHILD_COUNT, Index};
-pub(crate) use page::Page;
 use page::{ENTRY_OVERHEAD_SIZE, MAX_ENTRY_COUNT};
+pub(crate) use page::{MAX_HEAP_SIZE, Page};
 pub use prefetch::prefetch_value;
 pub(crate) use prefetch::{PREFETCH_GROUP_SIZE, prefetch_paths};
 

@@ -21,7 +21,7 @@ use crate::codec::{Reader, Writer, get_sized_length};
 /// The largest entry count of a page.
 pub(super) const MAX_ENTRY_COUNT: usize = 96;
 /// The largest heap of a page with several entries. A larger entry has a page of its own.
-pub(super) const MAX_HEAP_SIZE: usize = 8192;
+pub(crate) const MAX_HEAP_SIZE: usize = 8192;
 
 /// The start of a page that usually holds the header, the prefix, the heads and the offsets.
 const SEARCH_AREA_SIZE: usize = 6 * CACHE_LINE_SIZE;
@@ -298,7 +298,9 @@ impl Page {
     fn try_overwrite(&mut self, slot: usize, value: &[u8], freed_size: usize) -> bool {
         let mut header = Header::read(&self.0);
         header.garbage_size += freed_size;
-        if header.garbage_size > header.heap_size / 2 {
+        // Repacking keeps the allocation within 1.5 times the size that the store accounts for.
+        let heap_capacity = self.0.len() - header.locate_heap();
+        if 3 * (header.heap_size - header.garbage_size) < 2 * heap_capacity {
             return false;
         }
         let start = header.locate_entry(&self.0, slot)

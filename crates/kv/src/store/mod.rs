@@ -20,6 +20,9 @@ use key_table::KeyTable;
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
 use request_table::{RequestTable, split_request_key};
 
+/// A larger value has a page of its own, which a read shares without a copy.
+pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::MAX_HEAP_SIZE;
+
 /// A scan page ends after this many records, tombstones included.
 const MAX_SCAN_RECORD_COUNT: usize = 10_000;
 /// A scan page ends with the entry that takes its keys and values to this size.

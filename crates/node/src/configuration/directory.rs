@@ -4,6 +4,7 @@ use epochkv_consensus::{Epoch, NodeId, RangeId};
 use epochkv_control::{DirectoryDelta, NodeState, Route};
 
 use super::assignments::Assignments;
+use crate::memory::Fullness;
 use crate::network::{Gossip, NodeCondition, PeerMessage};
 use crate::shared::Shared;
 use crate::{ClusterVersion, MAX_FRAME_SIZE, Node};
@@ -197,7 +198,7 @@ impl Node {
                 .map(|(node, _)| node)
                 .collect(),
             directory_version: shared.directory.get_version(),
-            is_full: shared.full_reason.is_some(),
+            is_full: shared.capacity.get_fullness() != Fullness::Available,
             is_leaving: shared.is_leaving,
         };
         if condition == sync.gossip.condition && shared.now_us < sync.next_gossip_us {

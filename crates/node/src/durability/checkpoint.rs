@@ -83,7 +83,7 @@ impl Checkpoint {
             PendingFile::Replica(id) => {
                 let range = ranges.find_mut(id)?;
                 range.data.dirty_since.take_if(|position| *position < self.target)?;
-                let byte_count = range.data.durable.state.get_stats().data_bytes
+                let byte_count = range.data.durable.state.get_memory_use().stored_bytes
                     + range.replica.get_log().get_payload_bytes() as u64;
                 Some((FileContent::from_replica(range), byte_count))
             }

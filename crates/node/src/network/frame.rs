@@ -253,4 +253,6 @@ pub(crate) enum PeerMessage<M = Message> {
         bytes: Bytes,
         is_last: bool,
     },
+    /// The sender's request records have exhausted its reserve above `max_data_bytes`.
+    ReserveExhausted,
 }

@@ -26,6 +26,7 @@ pub(crate) struct CoordinatorState {
     next_split_us: u64,
     next_compaction_us: Option<u64>,
     next_verification_us: Option<u64>,
+    pub(super) next_purge_us: u64,
 }
 
 /// Returns whether the timer `next_us` is due, and then restarts it.
@@ -47,7 +48,8 @@ impl Range {
         );
         let intent = (self.take_planned_change(is_reminder_due, shared))
             .or_else(|| self.run_policy(shared))
-            .or_else(|| self.find_maintenance_switch(shared));
+            .or_else(|| self.find_maintenance_switch(shared))
+            .or_else(|| self.find_purge_switch(shared));
         if let Some(intent) = intent {
             self.start_switch(intent, shared);
             return false;
@@ -145,6 +147,7 @@ impl Range {
     }
 
     fn request_split(&mut self, shared: &mut Shared) {
+        let awaits_purge = self.is_oversized_by_tombstones(shared);
         let (activity, settings) = (&mut self.data.activity, &shared.config.settings);
         let Some(store) = self
             .data
@@ -155,12 +158,10 @@ impl Range {
         else {
             return;
         };
-        let stats = store.get_stats();
-        let (keys, reason) = if stats.data_bytes > settings.max_range_bytes {
-            let reason = format!(
-                "{} bytes exceed max_range_bytes {}",
-                stats.data_bytes, settings.max_range_bytes
-            );
+        let stored_bytes = store.get_memory_use().stored_bytes;
+        let (keys, reason) = if stored_bytes > settings.max_range_bytes && !awaits_purge {
+            let reason =
+                format!("{stored_bytes} bytes exceed max_range_bytes {}", settings.max_range_bytes);
             (Vec::from_iter(store.find_median_key()), reason)
         } else {
             let mut keys = activity.sampler.find_split_keys(&settings.policy, shared.now_us);

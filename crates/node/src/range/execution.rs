@@ -102,6 +102,9 @@ impl Range {
         let contents = &self.data.durable.state.contents;
         let response = match (shared.requests.find_request(ticket), contents) {
             (Some(Request::Get(key)), Contents::Keys(store)) => Response::Get(store.get(key)),
+            (Some(Request::Scan(_)), _) if !shared.has_response_room(ticket) => {
+                Response::Refused(Refusal::Overloaded)
+            }
             (Some(Request::Scan(scan)), Contents::Keys(store)) => {
                 let mut page = store.scan(scan);
                 page.next_start = page.next_start.or_else(|| self.find_next_range_start(scan));

@@ -117,6 +117,9 @@ fn divide_state(mut state: StateMachine, successors: &[Epoch]) -> Vec<(&Epoch, S
         if successors[0].cause == Cause::Compaction {
             store.purge_tombstones(horizon_s.saturating_sub(TOMBSTONE_RETENTION_S));
         }
+        if successors[0].cause == Cause::Purge {
+            store.purge_tombstones(horizon_s);
+        }
         if successors[0].cause == Cause::Verification {
             store.activate_version_floor();
         }

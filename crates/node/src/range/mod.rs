@@ -9,6 +9,7 @@ mod lifecycle;
 mod membership;
 mod peer_events;
 mod planned_changes;
+mod purge;
 mod state_machine;
 mod successors;
 mod supervisor;

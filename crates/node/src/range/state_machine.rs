@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use epochkv_consensus::{Instance, RangeId};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
-use epochkv_kv::{Command, Store, StoreStats, WriteResult};
+use epochkv_kv::{Command, MemoryUse, Store, StoreStats, WriteResult};
 
 use crate::encoding::{decode_exact, encode_into};
 
@@ -126,6 +126,10 @@ impl StateMachine {
             Contents::Keys(_) => None,
             Contents::Configuration(state) => Some(state),
         }
+    }
+
+    pub fn get_memory_use(&self) -> MemoryUse {
+        self.find_store().map(Store::get_memory_use).unwrap_or_default()
     }
 
     pub fn get_stats(&self) -> StoreStats {

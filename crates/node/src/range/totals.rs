@@ -1,5 +1,7 @@
 //! Sums over a node's replicas, which the table keeps current so that nothing has to visit them all.
 
+use epochkv_kv::MemoryUse;
+
 use super::Range;
 
 /// The sums over some replicas.
@@ -12,13 +14,18 @@ pub(crate) struct RangeTotals {
     /// The replicas for which [`Range::may_be_obsolete`] holds.
     pub possibly_obsolete_count: u64,
     pub unexecuted_count: u64,
+    /// See [`MemoryUse::stored_bytes`].
     pub data_bytes: u64,
+    /// See [`MemoryUse::record_bytes`].
+    pub record_bytes: u64,
+    /// The payloads that the logs retain.
+    pub log_bytes: u64,
 }
 
 impl RangeTotals {
     /// Returns the terms of one replica.
     pub(super) fn from_range(range: &Range) -> Self {
-        let data = &range.data;
+        let (data, memory) = (&range.data, range.data.durable.state.get_memory_use());
         // A planned switch does not make a replica unready.
         let is_ready =
             data.named_index.is_some() && !data.durable.is_copy && !data.supervision.is_cut_off;
@@ -28,8 +35,14 @@ impl RangeTotals {
             unready_count: (range.replica.get_own_index().is_some() && !is_ready).into(),
             possibly_obsolete_count: range.may_be_obsolete().into(),
             unexecuted_count: range.replica.get_log().get_unexecuted_count() as u64,
-            data_bytes: data.durable.state.get_stats().data_bytes,
+            data_bytes: memory.stored_bytes,
+            record_bytes: memory.record_bytes,
+            log_bytes: range.replica.get_log().get_payload_bytes() as u64,
         }
+    }
+
+    pub fn get_memory_use(&self) -> MemoryUse {
+        MemoryUse { stored_bytes: self.data_bytes, record_bytes: self.record_bytes }
     }
 
     /// Replaces the terms `old`, which these sums include, by `new`.
@@ -42,6 +55,8 @@ impl RangeTotals {
             possibly_obsolete_count: replace(|terms| terms.possibly_obsolete_count),
             unexecuted_count: replace(|terms| terms.unexecuted_count),
             data_bytes: replace(|terms| terms.data_bytes),
+            record_bytes: replace(|terms| terms.record_bytes),
+            log_bytes: replace(|terms| terms.log_bytes),
         };
     }
 }

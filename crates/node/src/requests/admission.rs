@@ -32,7 +32,7 @@ impl Shared {
         self.check_request_version(request)?;
         let settings = &self.config.settings;
         let is_overloaded = self.requests.get_count() >= settings.max_pending_requests
-            || self.requests.pending.get_bytes() >= settings.max_pending_bytes
+            || self.requests.pending.get_bytes() >= settings.get_buffer_budget_bytes() / 2
             || self.requests.pending.get_slot_count()
                 >= SLOTS_PER_PENDING_REQUEST * settings.max_pending_requests;
         let is_exempt = caller == Caller::Internal
@@ -78,7 +78,7 @@ impl Range {
     ) -> Result<(), Refusal> {
         match request {
             Request::Write(command) => {
-                self.admit_write(command.may_grow_data(), shared)?;
+                self.admit_write(command, shared)?;
                 self.submit_payload(ticket, xxh3_64(&command.key), encode_write(command), shared);
             }
             Request::Configure(_) => shared.requests.configuration_batch.push(ticket),
@@ -116,24 +116,14 @@ impl Range {
         self.get_proposers().iter().min_by_key(get_distance).expect("an epoch has a proposer")
     }
 
-    fn admit_write(&self, may_grow_data: bool, shared: &Shared) -> Result<(), Refusal> {
+    fn admit_write(&self, command: &epochkv_kv::Command, shared: &Shared) -> Result<(), Refusal> {
         let (log, settings) = (self.replica.get_log(), &shared.config.settings);
         if log.get_unexecuted_count() >= settings.max_range_backlog
             || log.get_entry_count() >= RETAINED_ENTRIES_PER_BACKLOG * settings.max_range_backlog
-            || log.get_payload_bytes() >= 2 * settings.max_pending_bytes
         {
             return Err(Refusal::Overloaded);
         }
-        if !may_grow_data {
-            return Ok(());
-        }
-        if let Some(reason) = &shared.full_reason {
-            return Err(Refusal::Full(reason.clone()));
-        }
-        match shared.full_peers.iter().find(|node| self.data.nodes.contains(node)) {
-            Some(node) => Err(Refusal::Full(format!("node {node} is at its memory or disk limit"))),
-            None => Ok(()),
-        }
+        self.check_capacity(command, shared)
     }
 
     fn start_read(

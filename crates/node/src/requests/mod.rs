@@ -14,23 +14,21 @@ use smallvec::SmallVec;
 
 use self::congestion::Congestion;
 use self::pending::PendingTable;
-use crate::network::{Peer, PeerMessage};
+use crate::memory::{Recipient, ResponseBudget, SMALL_PAYLOAD_BYTES, WriteBudget, WriteCharge};
+use crate::network::PeerMessage;
 use crate::shared::Shared;
-use crate::{Channel, Refusal, Request, Response};
+use crate::{Channel, Request, Response};
 
 /// The time between two reports of the same unreachable node.
 const UNREACHABLE_REPORT_INTERVAL_US: u64 = 30_000_000;
 /// The most commands of the node's own that wait to be submitted. Their sources repeat the ones that are dropped.
 const MAX_INTERNAL_COMMANDS: usize = 10_000;
-/// The unacknowledged bytes to a peer above which its forwarded reads of large values are refused.
-const MAX_BUFFERED_REPLY_BYTES: usize = 32 << 20;
-/// Values up to this size are never refused: the request count bounds them.
-const SMALL_REPLY_BYTES: usize = 1 << 10;
 
 /// Who waits for the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Caller {
     Client {
+        client: u32,
         token: u64,
     },
     /// A node that forwarded the request. It is not forwarded again.
@@ -41,6 +39,16 @@ pub(crate) enum Caller {
     },
     /// This node's own use of the configuration log.
     Internal,
+}
+
+impl Caller {
+    fn get_recipient(self) -> Option<Recipient> {
+        match self {
+            Self::Client { client, .. } => Some(Recipient::Client(client)),
+            Self::Peer { node, .. } => Some(Recipient::Peer(node)),
+            Self::Internal => None,
+        }
+    }
 }
 
 /// Where a request is.
@@ -58,6 +66,7 @@ pub(crate) struct PendingRequest {
     pub request: Request,
     pub caller: Caller,
     pub location: Location,
+    charge: WriteCharge,
     pub arrived_at_us: u64,
     pub moved_at_us: u64,
     /// The attempts that may have taken effect.
@@ -70,6 +79,7 @@ pub(crate) struct PendingRequest {
 pub(crate) struct Requests {
     pending: PendingTable,
     congestion: Congestion,
+    response_budget: ResponseBudget,
     /// The requests in [`Location::Queued`].
     queued: VecDeque<u64>,
     /// The configuration commands that wait for the next log entry, if this node leads the configuration log.
@@ -88,6 +98,21 @@ pub(crate) struct Requests {
 impl Requests {
     pub fn get_count(&self) -> usize {
         self.pending.get_count()
+    }
+
+    /// Returns the size of the requests' keys and values.
+    pub fn get_bytes(&self) -> usize {
+        self.pending.get_bytes()
+    }
+
+    pub fn get_write_budget(&self) -> &WriteBudget {
+        &self.pending.write_budget
+    }
+
+    /// Renews the budgets for the next flush. `log_bytes` is what the logs of all replicas retain.
+    pub fn start_flush(&mut self, log_bytes: usize) {
+        self.pending.write_budget.set_log_bytes(log_bytes);
+        self.response_budget.reset();
     }
 
     /// Returns a number that this boot never uses again.
@@ -160,13 +185,13 @@ impl Shared {
         } else {
             response
         };
+        let response = self.limit_response(pending.caller, response);
         match pending.caller {
-            Caller::Client { token } if release == Release::Immediately => {
+            Caller::Client { token, .. } if release == Release::Immediately => {
                 self.batch.early_responses.push((token, response))
             }
-            Caller::Client { token } => self.batch.responses.push((token, response)),
+            Caller::Client { token, .. } => self.batch.responses.push((token, response)),
             Caller::Peer { node, boot, ticket } => {
-                let response = self.limit_reply(node, response);
                 self.reply_to_boot(
                     node,
                     boot,
@@ -183,20 +208,48 @@ impl Shared {
         }
     }
 
-    /// Refuses a large read if the link to `node` is backed up. Unlike a local response, a reply copies its values.
-    fn limit_reply(&self, node: NodeId, response: Response) -> Response {
-        let is_large = match &response {
-            Response::Get(result) => {
-                result.value.as_ref().is_some_and(|value| value.len() > SMALL_REPLY_BYTES)
-            }
-            Response::Scan(_) => true,
-            _ => false,
+    /// Returns whether the caller of the request `ticket` may get a large response now.
+    pub fn has_response_room(&self, ticket: u64) -> bool {
+        let recipient =
+            self.requests.pending.find(ticket).and_then(|pending| pending.caller.get_recipient());
+        recipient.is_none_or(|recipient| self.has_room_for(recipient))
+    }
+
+    /// A reply stays in its link until the peer acknowledges it, so a peer's room also depends on the links.
+    fn has_room_for(&self, recipient: Recipient) -> bool {
+        let has_link_room = |node| {
+            let peers = self
+                .network
+                .iter_peers()
+                .filter(|&(other, peer)| other == node || !peer.is_suspected);
+            let weighted_sizes = peers.map(|(other, peer)| {
+                peer.get_buffered_bytes(Channel::Control) * (1 + usize::from(other == node))
+            });
+            weighted_sizes.sum::<usize>() <= self.config.settings.get_buffer_budget_bytes()
         };
-        let is_backed_up =
-            |peer: &Peer| peer.get_buffered_bytes(Channel::Control) > MAX_BUFFERED_REPLY_BYTES;
-        if is_large && self.network.find_peer(node).is_some_and(is_backed_up) {
-            return Response::Refused(Refusal::Overloaded);
+        match recipient {
+            Recipient::Peer(node) if !has_link_room(node) => false,
+            _ => self.requests.response_budget.has_room(recipient, &self.config.settings),
         }
+    }
+
+    /// Returns `response`, or its replacement if it is large and its caller has no room.
+    fn limit_response(&mut self, caller: Caller, response: Response) -> Response {
+        let size = response.get_size();
+        let is_copy = match (&response, caller) {
+            (Response::Get(_), Caller::Client { .. }) => size <= epochkv_kv::MAX_COPIED_VALUE_SIZE,
+            _ => true,
+        };
+        let Some(recipient) =
+            caller.get_recipient().filter(|_| is_copy && size > SMALL_PAYLOAD_BYTES)
+        else {
+            return response;
+        };
+        if !self.has_room_for(recipient) {
+            self.count_event("response_discarded");
+            return response.into_discarded();
+        }
+        self.requests.response_budget.record_response(recipient, size);
         response
     }
 

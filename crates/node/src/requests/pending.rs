@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::PendingRequest;
+use crate::memory::WriteBudget;
 
 #[derive(Debug, Default)]
 pub(super) struct PendingTable {
@@ -11,6 +12,8 @@ pub(super) struct PendingTable {
     base: u64,
     count: usize,
     bytes: usize,
+    /// Has the charge of each stored request.
+    pub write_budget: WriteBudget,
 }
 
 impl PendingTable {
@@ -54,6 +57,7 @@ impl PendingTable {
     /// Stores a request under a ticket that was taken, or emptied, since the last [`Self::release_slots`].
     pub fn insert(&mut self, ticket: u64, pending: PendingRequest) {
         self.count += 1;
+        self.write_budget.add_charge(pending.charge);
         self.bytes += pending.request.get_size();
         let index = self.find_index(ticket).expect("the ticket's slot is not released");
         self.slots[index] = Some(pending);
@@ -63,6 +67,7 @@ impl PendingTable {
         let index = self.find_index(ticket)?;
         let pending = self.slots.get_mut(index)?.take()?;
         self.count -= 1;
+        self.write_budget.remove_charge(pending.charge);
         self.bytes -= pending.request.get_size();
         Some(pending)
     }

@@ -8,8 +8,10 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::{Caller, Location, PendingRequest};
+use crate::memory::WriteCharge;
 use crate::network::PeerMessage;
 use crate::range::Range;
+use crate::shared::Shared;
 use crate::{Node, Refusal, Request, Response};
 
 /// How long a request waits for the local replica's switch, or for a silent node, before it tries another replica.
@@ -37,6 +39,20 @@ fn find_leader_node(range: &Range) -> Option<NodeId> {
 }
 
 impl PendingRequest {
+    /// Sets the charge of a write that `range` is about to propose. Returns whether the budget has room for it.
+    fn charge_write(&mut self, range: &Range, shared: &Shared) -> bool {
+        let Request::Write(command) = &self.request else { return true };
+        self.charge = range.compute_write_charge(command, shared);
+        let log_bytes = range.replica.get_log().get_payload_bytes();
+        // A write that a switch restarts had room before, and a refusal would leave its outcome unknown.
+        self.open_attempt_count > 0
+            || shared.requests.get_write_budget().has_room(
+                self.charge,
+                log_bytes,
+                &shared.config.settings,
+            )
+    }
+
     /// Notes that a forwarded attempt, the latest or an earlier one, has ended without effect.
     ///
     /// No attempt is closed twice: a link delivers each `Forward` at most once, its receiver consumes the request with
@@ -50,13 +66,23 @@ impl PendingRequest {
 impl Node {
     /// Takes a request. Exactly one response with `token` follows, within the request timeout.
     pub fn handle_request(&mut self, token: u64, request: Request) {
-        self.start_request(request, Caller::Client { token });
+        self.handle_client_request(0, token, request);
+    }
+
+    /// Like [`Self::handle_request`]. Each `client` gets its own share of the memory for responses.
+    pub fn handle_client_request(&mut self, client: u32, token: u64, request: Request) {
+        self.start_request(request, Caller::Client { client, token });
     }
 
     pub(crate) fn start_request(&mut self, request: Request, caller: Caller) {
         let (now_us, admission) =
             (self.shared.now_us, self.shared.check_admission(&request, caller));
         let pending = PendingRequest {
+            charge: WriteCharge::from_size(if request.has_effect() {
+                request.get_size()
+            } else {
+                0
+            }),
             request,
             caller,
             location: Location::Queued,
@@ -105,6 +131,9 @@ impl Node {
         if range.is_serving()
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))
         {
+            if !pending.charge_write(range, &self.shared) {
+                return self.refuse_request(pending, Refusal::Overloaded);
+            }
             if let Err(refusal) = range.submit_request(ticket, &pending.request, &mut self.shared) {
                 return self.refuse_request(pending, refusal);
             }

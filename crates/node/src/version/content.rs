@@ -55,6 +55,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::Forward { request, .. } => request.get_min_version(),
             Self::Reply { response, .. } => response.get_min_version(),
             Self::Stream { item, .. } => item.get_min_version(),
+            Self::ReserveExhausted => V2,
             Self::Holds { .. }
             | Self::QueryHolding(_)
             | Self::Recorded { .. }

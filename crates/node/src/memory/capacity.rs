@@ -1,0 +1,159 @@
+//! Decides whether the stored data of this node and of its peers leaves room for a write.
+//!
+//! Every write stores a request record, so the deletes, resolves and counter updates that a full node accepts also take
+//! memory. They get a reserve. Once that is exhausted, only a delete that frees more than it stores is accepted.
+
+use std::collections::BTreeMap;
+
+use epochkv_consensus::NodeId;
+use epochkv_kv::MemoryUse;
+
+use crate::Settings;
+
+/// How long a peer's report of an exhausted reserve counts. The peer repeats it at each tick.
+const REPORT_DURATION_US: u64 = 1_000_000;
+
+/// Which writes a node accepts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fullness {
+    /// All.
+    #[default]
+    Available,
+    /// Those that add nothing but a request record.
+    Full,
+    /// Those that free memory.
+    Exhausted,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Capacity {
+    fullness: Fullness,
+    stored_bytes: u64,
+    /// The size of the records when the data passed the limit. The reserve counts from there, so that a node whose limit
+    /// was lowered far below its data still accepts deletes.
+    base_record_bytes: Option<u64>,
+    is_disk_full: bool,
+    /// The reachable peers that say they are at their limit.
+    full_peers: Vec<NodeId>,
+    exhausted_until_us: BTreeMap<NodeId, u64>,
+}
+
+impl Capacity {
+    pub fn get_fullness(&self) -> Fullness {
+        self.fullness
+    }
+
+    /// Returns whether this node or any peer has exhausted its reserve.
+    pub fn is_any_exhausted(&self) -> bool {
+        self.fullness == Fullness::Exhausted || !self.exhausted_until_us.is_empty()
+    }
+
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        self.is_disk_full = is_full;
+    }
+
+    /// Takes the total of this node's replicas. Returns whether that has changed the fullness.
+    pub fn record_memory_use(&mut self, memory: MemoryUse, settings: &Settings) -> bool {
+        let (limit_bytes, reserve_bytes) = (settings.max_data_bytes, settings.get_reserve_bytes());
+        self.stored_bytes = memory.stored_bytes;
+        self.base_record_bytes = (memory.stored_bytes > limit_bytes)
+            .then(|| self.base_record_bytes.unwrap_or(memory.record_bytes));
+        let fullness = match self.base_record_bytes {
+            Some(base_bytes)
+                if memory.stored_bytes - limit_bytes > reserve_bytes
+                    && memory.record_bytes > base_bytes + reserve_bytes =>
+            {
+                Fullness::Exhausted
+            }
+            None if !self.is_disk_full => Fullness::Available,
+            _ => Fullness::Full,
+        };
+        std::mem::replace(&mut self.fullness, fullness) != fullness
+    }
+
+    /// Takes the reachable peers that are full, and forgets old reports.
+    pub fn record_full_peers(&mut self, nodes: Vec<NodeId>, now_us: u64) {
+        self.full_peers = nodes;
+        self.exhausted_until_us.retain(|_, until_us| now_us < *until_us);
+    }
+
+    pub fn record_exhausted_peer(&mut self, node: NodeId, now_us: u64) {
+        self.exhausted_until_us.insert(node, now_us + REPORT_DURATION_US);
+    }
+
+    /// Returns the fullest of this node and `members`, with its fullness, unless all have room.
+    pub fn find_fullest(&self, own_id: NodeId, members: &[NodeId]) -> Option<(Fullness, NodeId)> {
+        let full = self.full_peers.iter().map(|&node| (Fullness::Full, node));
+        let exhausted = self.exhausted_until_us.keys().map(|&node| (Fullness::Exhausted, node));
+        let own = Some((self.fullness, own_id)).filter(|_| self.fullness != Fullness::Available);
+        let peers = full.chain(exhausted).filter(|(_, node)| members.contains(node));
+        // Among equals the last one wins, and this node can give its figures.
+        peers.chain(own).max_by_key(|&(fullness, _)| fullness)
+    }
+
+    /// Explains a result of [`Self::find_fullest`].
+    pub fn format_reason(
+        &self,
+        (fullness, node): (Fullness, NodeId),
+        own_id: NodeId,
+        settings: &Settings,
+    ) -> String {
+        let (stored_bytes, max_data_bytes) = (self.stored_bytes, settings.max_data_bytes);
+        let mut reason = if node != own_id {
+            format!("node {node} is at its memory or disk limit")
+        } else if stored_bytes > max_data_bytes {
+            format!("node {node} holds {stored_bytes} bytes, above max_data_bytes {max_data_bytes}")
+        } else {
+            format!("the disk of node {node} is almost full")
+        };
+        if fullness == Fullness::Exhausted {
+            reason += ", and request records have exhausted its reserve until they expire";
+        }
+        reason
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn list_fullness<const COUNT: usize>(sizes_mib: [(u64, u64); COUNT]) -> [Fullness; COUNT] {
+        let settings = Settings { max_data_bytes: 80 * MIB, ..Settings::default() };
+        let mut capacity = Capacity::default();
+        sizes_mib.map(|(stored_mib, record_mib)| {
+            let memory =
+                MemoryUse { stored_bytes: stored_mib * MIB, record_bytes: record_mib * MIB };
+            capacity.record_memory_use(memory, &settings);
+            capacity.get_fullness()
+        })
+    }
+
+    #[test]
+    fn records_exhaust_the_reserve_until_they_expire() {
+        use Fullness::{Available, Exhausted, Full};
+        assert_eq!(
+            list_fullness([(80, 5), (81, 5), (90, 14), (92, 16), (85, 9), (76, 0)]),
+            [Available, Full, Full, Exhausted, Full, Available]
+        );
+    }
+
+    #[test]
+    fn node_far_above_a_lowered_limit_has_its_whole_reserve() {
+        use Fullness::{Exhausted, Full};
+        assert_eq!(list_fullness([(500, 50), (510, 60), (511, 61)]), [Full, Full, Exhausted]);
+    }
+
+    #[test]
+    fn peer_limits_only_its_own_ranges_and_only_while_it_repeats_its_report() {
+        let (own_id, peer) = (NodeId(1), NodeId(2));
+        let mut capacity = Capacity::default();
+        capacity.record_exhausted_peer(peer, 0);
+        capacity.record_full_peers(vec![peer], 1);
+        assert_eq!(capacity.find_fullest(own_id, &[own_id]), None);
+        assert_eq!(capacity.find_fullest(own_id, &[peer]), Some((Fullness::Exhausted, peer)));
+        capacity.record_full_peers(vec![peer], REPORT_DURATION_US);
+        assert_eq!(capacity.find_fullest(own_id, &[peer]), Some((Fullness::Full, peer)));
+    }
+}

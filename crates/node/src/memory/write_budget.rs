@@ -1,0 +1,190 @@
+//! Limits the memory that the writes in flight at this node can take on every replica.
+//!
+//! A replica executes whatever was proposed, so this is also how far it can pass its `max_data_bytes`.
+
+use epochkv_kv::{Command, Condition, MAX_VALUE_SIZE, Operation, Store};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::SMALL_PAYLOAD_BYTES;
+use crate::Settings;
+
+/// An upper bound of what a request record takes beside its key, its ID and a previous value.
+const RECORD_OVERHEAD_BYTES: usize = 48;
+
+/// What one write holds of a [`WriteBudget`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct WriteCharge {
+    /// 0 for a small write.
+    large_bytes: u32,
+    /// A hash of the key, if the budget counts the writes to it.
+    watched_key: Option<u32>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct WriteBudget {
+    large_bytes: usize,
+    /// The count of charges with each [`WriteCharge::watched_key`].
+    watched_keys: FxHashMap<u32, u32>,
+    /// The payloads that the logs of this node's replicas retain.
+    log_bytes: usize,
+}
+
+fn hash_key(command: &Command) -> u32 {
+    xxh3_64(&command.key) as u32
+}
+
+impl WriteCharge {
+    fn new(size: usize, watched_key: Option<u32>) -> Self {
+        Self { large_bytes: if size > SMALL_PAYLOAD_BYTES { size as u32 } else { 0 }, watched_key }
+    }
+
+    /// Returns the charge of a write that stores no more than its own `size`.
+    pub fn from_size(size: usize) -> Self {
+        Self::new(size, None)
+    }
+}
+
+impl WriteBudget {
+    pub fn get_large_bytes(&self) -> usize {
+        self.large_bytes
+    }
+
+    pub fn set_log_bytes(&mut self, log_bytes: usize) {
+        self.log_bytes = log_bytes;
+    }
+
+    /// Returns the charge of `command`, with the previous value that its request record would keep.
+    /// With `watches_keys`, [`Self::frees_memory`] sees the write for as long as it is charged.
+    pub fn compute_charge(
+        &self,
+        command: &Command,
+        store: &Store,
+        watches_keys: bool,
+    ) -> WriteCharge {
+        let Operation::Put { condition, returns_previous: true, .. } = &command.operation else {
+            return WriteCharge::new(command.get_size(), watches_keys.then(|| hash_key(command)));
+        };
+        // A put that applies replaces a large value, so only one record keeps it. Puts whose condition fails each keep
+        // it, and it may come from another node's write that this replica has not seen yet.
+        let watched_key = (*condition != Condition::Always).then(|| hash_key(command));
+        let previous_size =
+            match watched_key.is_some_and(|key| self.watched_keys.contains_key(&key)) {
+                true => MAX_VALUE_SIZE,
+                false => store.get(&command.key).value.map_or(0, |value| value.len()),
+            };
+        WriteCharge::new(command.get_size() + previous_size, watched_key)
+    }
+
+    /// Returns whether `command` is a delete that frees more than it stores, also if each of `member_count` nodes admits
+    /// one for the same key.
+    pub fn frees_memory(&self, command: &Command, store: &Store, member_count: usize) -> bool {
+        let Operation::Delete { condition } = &command.operation else { return false };
+        let state = store.get(&command.key);
+        let Some(value) = state.value else { return false };
+        let holds = match condition {
+            Condition::Always | Condition::Present => true,
+            Condition::Absent => false,
+            Condition::ValueEquals(expected) => *expected == value,
+            Condition::VersionEquals(version) => *version == state.version,
+        };
+        let record_size = command.key.len() + command.request_id.len() + RECORD_OVERHEAD_BYTES;
+        holds
+            && value.len() >= member_count * record_size
+            && !self.watched_keys.contains_key(&hash_key(command))
+    }
+
+    /// Returns whether a write with `charge` may start in a range whose log retains `range_log_bytes`.
+    ///
+    /// A log retains a write until the slowest member has executed it, and the link to that member retains it too.
+    pub fn has_room(
+        &self,
+        charge: WriteCharge,
+        range_log_bytes: usize,
+        settings: &Settings,
+    ) -> bool {
+        let (budget_bytes, log_bytes) =
+            (settings.get_buffer_budget_bytes(), range_log_bytes + self.log_bytes);
+        match charge.large_bytes {
+            0 => log_bytes < 2 * budget_bytes,
+            _ => {
+                log_bytes < budget_bytes && self.large_bytes < 2 * settings.get_write_window_bytes()
+            }
+        }
+    }
+
+    pub fn add_charge(&mut self, charge: WriteCharge) {
+        self.large_bytes += charge.large_bytes as usize;
+        if let Some(key) = charge.watched_key {
+            *self.watched_keys.entry(key).or_default() += 1;
+        }
+    }
+
+    pub fn remove_charge(&mut self, charge: WriteCharge) {
+        self.large_bytes -= charge.large_bytes as usize;
+        if let Some(key) = charge.watched_key
+            && let Some(count @ 2..) = self.watched_keys.remove(&key)
+        {
+            self.watched_keys.insert(key, count - 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_command(operation: Operation) -> Command {
+        Command { key: "key".into(), request_id: "id".into(), operation }
+    }
+
+    fn create_put(value_size: usize, condition: Condition, returns_previous: bool) -> Command {
+        create_command(Operation::Put {
+            value: vec![0; value_size].into(),
+            condition,
+            returns_previous,
+        })
+    }
+
+    fn create_store(value_size: usize) -> Store {
+        let (mut store, mut payload) = (Store::new(0), Vec::new());
+        epochkv_kv::encode_command(&create_put(value_size, Condition::Always, false), &mut payload);
+        store.apply(&payload, 0).unwrap();
+        store
+    }
+
+    /// Admits `command` until the budget refuses it, at most 1,000 times.
+    fn count_admitted(command: &Command, store: &Store) -> usize {
+        let (settings, mut budget) = (Settings::default(), WriteBudget::default());
+        let admit = |_: &usize| {
+            let charge = budget.compute_charge(command, store, false);
+            let has_room = budget.has_room(charge, 0, &settings);
+            budget.add_charge(charge);
+            has_room
+        };
+        (0..1_000).take_while(admit).count()
+    }
+
+    #[test]
+    fn small_put_is_charged_for_the_previous_value_that_it_can_store() {
+        let (small, large) = (create_store(10), create_store(MAX_VALUE_SIZE));
+        assert_eq!(count_admitted(&create_put(1, Condition::Always, false), &large), 1_000);
+        assert_eq!(count_admitted(&create_put(1, Condition::Always, true), &small), 1_000);
+        assert_eq!(count_admitted(&create_put(1, Condition::Always, true), &large), 64);
+        assert_eq!(count_admitted(&create_put(1, Condition::Absent, true), &small), 65);
+    }
+
+    #[test]
+    fn only_the_first_effective_delete_of_a_large_value_frees_memory() {
+        let delete = |condition| create_command(Operation::Delete { condition });
+        let (mut budget, store) = (WriteBudget::default(), create_store(1_000));
+        let command = delete(Condition::Always);
+        assert!(!budget.frees_memory(&command, &create_store(10), 5));
+        assert!(!budget.frees_memory(&delete(Condition::VersionEquals(7)), &store, 5));
+        let charge = budget.compute_charge(&command, &store, true);
+        budget.add_charge(charge);
+        assert!(!budget.frees_memory(&command, &store, 5));
+        budget.remove_charge(charge);
+        assert!(budget.frees_memory(&command, &store, 5));
+    }
+}

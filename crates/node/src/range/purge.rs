@@ -1,0 +1,52 @@
+//! Removes tombstones at once when memory is short.
+//!
+//! An ordinary compaction keeps recent tombstones for deltas, and waits for its interval. After a purge, a replica that
+//! is behind needs a full copy instead.
+
+use epochkv_consensus::Cause;
+use epochkv_control::ClusterVersion;
+
+use super::Range;
+use super::coordinator::restart_timer;
+use super::successors::Intent;
+use crate::shared::Shared;
+
+/// The shortest time between two purges of a range, in intervals of the horizon.
+const HORIZON_INTERVALS_PER_PURGE: u64 = 3;
+/// The share of a range that tombstones must exceed for a full member to purge them, in percent.
+const MIN_TOMBSTONE_PERCENT: u64 = 2;
+
+impl Range {
+    /// Returns whether the range is too large, and a purge would do more about that than a split.
+    pub(super) fn is_oversized_by_tombstones(&self, shared: &Shared) -> bool {
+        self.data.durable.state.get_memory_use().stored_bytes
+            > shared.config.settings.max_range_bytes
+            && self.has_purgeable_share(50, shared)
+    }
+
+    fn has_purgeable_share(&self, percent: u64, shared: &Shared) -> bool {
+        let state = &self.data.durable.state;
+        shared.get_cluster_version() >= ClusterVersion::V2
+            && 100 * state.get_stats().tombstone_bytes
+                > percent * state.get_memory_use().stored_bytes
+    }
+
+    /// Returns the purge that is due.
+    pub(super) fn find_purge_switch(&mut self, shared: &Shared) -> Option<Intent> {
+        let state = &self.data.durable.state;
+        let is_needed = state.find_store()?.has_tombstones_before(state.horizon_s)
+            && (self.is_oversized_by_tombstones(shared)
+                || (self.find_fullest_member(shared).is_some()
+                    && self.has_purgeable_share(MIN_TOMBSTONE_PERCENT, shared)));
+        let interval_us =
+            HORIZON_INTERVALS_PER_PURGE * shared.config.settings.horizon_interval_ms * 1000;
+        let next_purge_us = &mut self.data.activity.coordination.next_purge_us;
+        (is_needed && restart_timer(next_purge_us, interval_us, shared.now_us)).then(|| {
+            let tombstone_bytes = state.get_stats().tombstone_bytes;
+            Intent::new(
+                Cause::Purge,
+                format!("memory is short, and tombstones take {tombstone_bytes} bytes"),
+            )
+        })
+    }
+}
