@@ -257,6 +257,11 @@ impl ServerConfig {
         })
     }
 
+    /// Returns the memory that all client connections share. It has room for the largest message.
+    pub fn get_client_buffer_bytes(&self) -> usize {
+        self.settings.get_buffer_budget_bytes().max(4 * self.limits.max_message_bytes)
+    }
+
     /// Returns the part that the I/O-free node needs.
     pub fn get_node_config(&self) -> NodeConfig {
         let get_address = |advertised: &Option<String>, bound: SocketAddr| {

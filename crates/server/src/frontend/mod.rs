@@ -1,6 +1,7 @@
 //! The client protocols. Each exports `serve(listener, context)`, and all share one thread.
 
 mod accept;
+mod charged_body;
 mod connection_table;
 pub mod grpc;
 pub mod http;

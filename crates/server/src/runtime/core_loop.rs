@@ -145,7 +145,8 @@ impl CoreLoop {
             let deadline_us = node_deadline_us
                 .min(self.transport.get_next_delivery_us())
                 .min(self.transport.get_next_deadline_us());
-            let may_block = deadline_us > get_monotonic_us() && self.handle.request_wake_up();
+            let may_block = deadline_us > get_monotonic_us()
+                && self.handle.request_wake_up(self.node.get_write_room_bytes());
             if may_block {
                 timer.set_deadline(deadline_us)?;
             }
@@ -156,7 +157,7 @@ impl CoreLoop {
             let now_us = get_monotonic_us();
             self.transport.handle_events(events, now_us);
             if node_deadline_us.min(self.transport.get_next_delivery_us()) <= get_monotonic_us()
-                || self.handle.has_inputs()
+                || self.handle.has_inputs(self.node.get_write_room_bytes())
             {
                 return Ok(());
             }
@@ -165,7 +166,11 @@ impl CoreLoop {
 
     /// Gives the node its input. Returns whether requests remain in the queue.
     fn handle_inputs(&mut self, Cycle { inputs, pending, call_replies }: &mut Cycle) -> bool {
-        let has_backlog = self.handle.take_inputs(inputs, self.node.get_max_processing_delay_ms());
+        let has_backlog = self.handle.take_inputs(
+            inputs,
+            self.node.get_max_processing_delay_ms(),
+            self.node.get_write_room_bytes(),
+        );
         let now_us = get_monotonic_us();
         if let Some(is_full) = self.disk_monitor.check_space(now_us) {
             self.node.set_disk_full(is_full);
@@ -178,7 +183,11 @@ impl CoreLoop {
         // A lease read is safe only if the clock is read after the request has arrived.
         self.deliver_frames();
         for (request, caller) in inputs.requests.drain(..) {
-            self.node.handle_request(pending.register(caller), request);
+            self.node.handle_client_request(
+                caller.sink.get_client_id(),
+                pending.register(caller),
+                request,
+            );
         }
         for result in inputs.job_results.drain(..) {
             self.node.handle_job_result(result);

@@ -1,5 +1,6 @@
 //! The queue from the other threads to the core thread.
 
+use std::any::Any;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -9,8 +10,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::faults::FaultInjector;
+use super::large_writes::LargeWrites;
 use super::responses::{self, Caller, ResponseReceiver, ResponseSink};
 use super::throttle::Throttle;
+use super::{ClientMemory, MemoryBudget};
 use crate::request_metrics::RequestMetrics;
 
 /// The largest count of requests that wait for the core thread.
@@ -27,8 +30,11 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// a slow cycle, or from a hot range whose parts are about to move away, and drains by itself.
 const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
 
-/// The largest total size of the keys and values that wait for the core thread.
-const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// A cycle takes large writes until they reach this size, so that it stays short.
+const MAX_WRITE_BYTES_PER_CYCLE: usize = 4 << 20;
+
+/// The most requests of one submission that count as a light client's.
+const MAX_LIGHT_REQUEST_COUNT: usize = 64;
 
 /// The largest count of calls that wait for the core thread. Further callers wait for a permit.
 const MAX_QUEUED_CALLS: usize = 64;
@@ -39,7 +45,7 @@ type Call = Box<dyn FnOnce(&mut Node) -> Box<dyn FnOnce()> + Send>;
 /// What the core thread takes from the queue in one cycle.
 #[derive(Default)]
 pub struct Inputs {
-    /// In submission order.
+    /// In submission order for each client, apart from large writes.
     pub requests: Vec<(Request, Caller)>,
     pub job_results: Vec<JobResult>,
     pub calls: Vec<Call>,
@@ -48,9 +54,13 @@ pub struct Inputs {
 #[derive(Default)]
 struct Queue {
     requests: VecDeque<(Request, Caller)>,
+    /// The requests of clients that have few, which do not wait behind a greedy client's.
+    light_requests: VecDeque<(Request, Caller)>,
+    large_writes: LargeWrites,
     job_results: Vec<JobResult>,
     calls: Vec<Call>,
-    request_bytes: usize,
+    /// Whether the node had room for a large write when the core thread last said so.
+    has_write_room: bool,
     /// Since when the queue has been longer than a cycle's share.
     backlog_since: Option<Instant>,
     throttle: Throttle,
@@ -60,30 +70,71 @@ struct Queue {
 
 impl Queue {
     fn is_empty(&self) -> bool {
-        self.requests.is_empty() && self.job_results.is_empty() && self.calls.is_empty()
+        self.requests.is_empty()
+            && self.light_requests.is_empty()
+            && (self.large_writes.is_empty() || !self.has_write_room)
+            && self.job_results.is_empty()
+            && self.calls.is_empty()
     }
 
-    fn admit_request(&mut self, request: &Request, now: Instant) -> bool {
+    /// Returns whether `request_count` requests for `sink` may pass the others.
+    fn is_light_submission(&self, request_count: usize, sink: &ResponseSink) -> bool {
+        request_count <= MAX_LIGHT_REQUEST_COUNT
+            && self.light_requests.len() < MAX_REQUESTS_PER_CYCLE
+            && sink.is_light()
+    }
+
+    fn admit_request(&mut self, request: &Request, is_light: bool, now: Instant) -> bool {
+        if is_light && !request.has_priority() {
+            return self.throttle.take_light_token();
+        }
         let is_delayed = self.backlog_since.is_some_and(|since| now > since + MAX_BURST_DURATION)
             && now.saturating_duration_since(self.requests[0].1.submitted_at) > MAX_QUEUE_DELAY;
-        self.requests.len() < MAX_QUEUED_REQUESTS
-            && self.request_bytes < MAX_QUEUED_BYTES
+        (is_light || self.requests.len() < MAX_QUEUED_REQUESTS)
             && (!is_delayed || request.has_priority())
             && (request.is_administrative() || self.throttle.take_token(request.has_priority()))
     }
 
-    fn push_request(&mut self, request: Request, caller: Caller) {
+    fn push_request(&mut self, request: Request, is_light: bool, caller: Caller) {
+        if LargeWrites::is_large_write(&request) {
+            return self.large_writes.push_write(request, caller);
+        }
+        if is_light {
+            return self.light_requests.push_back((request, caller));
+        }
         if self.requests.len() >= MAX_REQUESTS_PER_CYCLE {
             self.backlog_since.get_or_insert(caller.submitted_at);
         }
-        self.request_bytes += request.get_size();
         self.requests.push_back((request, caller));
     }
 
-    /// Moves one cycle's share to `requests`.
-    fn take_requests(&mut self, requests: &mut Vec<(Request, Caller)>) {
-        let taken = self.requests.drain(..self.requests.len().min(MAX_REQUESTS_PER_CYCLE));
-        requests.extend(taken.inspect(|(request, _)| self.request_bytes -= request.get_size()));
+    /// Moves large writes to `requests` until they reach `room_bytes` or a cycle's share, and returns their count.
+    fn take_large_writes(
+        &mut self,
+        requests: &mut Vec<(Request, Caller)>,
+        room_bytes: usize,
+        now: Instant,
+    ) -> usize {
+        let (mut size, mut count) = (0, 0);
+        while size < room_bytes.min(MAX_WRITE_BYTES_PER_CYCLE)
+            && count < MAX_REQUESTS_PER_CYCLE / 2
+            && let Some(write) = self.large_writes.take_write(now)
+        {
+            (size, count) = (size + write.0.get_size(), count + 1);
+            requests.push(write);
+        }
+        count
+    }
+
+    /// Moves up to `count` requests to `requests`, of which light clients get at least half. Abandoned reads end here.
+    fn take_requests(&mut self, requests: &mut Vec<(Request, Caller)>, count: usize) {
+        let light_count = self.light_requests.len().min(count - self.requests.len().min(count / 2));
+        let other_count = self.requests.len().min(count - light_count);
+        let taken =
+            self.light_requests.drain(..light_count).chain(self.requests.drain(..other_count));
+        requests.extend(
+            taken.filter(|(request, caller)| request.has_effect() || !caller.sink.is_abandoned()),
+        );
         self.backlog_since.take_if(|_| self.requests.len() <= MAX_REQUESTS_PER_CYCLE);
     }
 }
@@ -95,6 +146,7 @@ struct Shared {
     metrics: RequestMetrics,
     call_permits: Arc<Semaphore>,
     cluster_id: OnceLock<u64>,
+    memory_budget: MemoryBudget,
 }
 
 /// The way to reach the node from any thread.
@@ -103,7 +155,11 @@ pub struct NodeHandle(Arc<Shared>);
 
 impl NodeHandle {
     /// Creates the queue of the core thread that `waker` wakes.
-    pub(super) fn new(waker: Arc<mio::Waker>, faults: Option<FaultInjector>) -> Self {
+    pub(super) fn new(
+        waker: Arc<mio::Waker>,
+        faults: Option<FaultInjector>,
+        buffer_bytes: usize,
+    ) -> Self {
         Self(Arc::new(Shared {
             queue: Mutex::default(),
             waker,
@@ -111,32 +167,47 @@ impl NodeHandle {
             metrics: RequestMetrics::default(),
             call_permits: Arc::new(Semaphore::new(MAX_QUEUED_CALLS)),
             cluster_id: OnceLock::new(),
+            memory_budget: MemoryBudget::new(buffer_bytes),
         }))
     }
 
-    /// Creates a sink for [`Self::submit`] and its receiver.
-    pub fn create_response_channel() -> (ResponseSink, ResponseReceiver) {
-        responses::create_channel()
+    /// Returns the memory that all client connections share.
+    pub fn get_memory_budget(&self) -> &MemoryBudget {
+        &self.0.memory_budget
     }
 
-    /// Queues `requests` in order. Each gets exactly one response in `sink`, under its tag; when
-    /// the queue is full that response is [`Refusal::Overloaded`].
+    /// Creates a sink for [`Self::submit`] and its receiver, for the connection with the account `memory`.
+    pub fn create_response_channel(memory: &ClientMemory) -> (ResponseSink, ResponseReceiver) {
+        responses::create_channel(memory, ())
+    }
+
+    /// Queues `requests`. Each gets exactly one response in `sink`, under its tag; when the queue
+    /// is full that response is [`Refusal::Overloaded`].
     ///
     /// The iterator runs under the queue's lock, so it must not do any slow work.
-    pub fn submit(&self, requests: impl IntoIterator<Item = (u64, Request)>, sink: &ResponseSink) {
-        let submitted_at = Instant::now();
+    pub fn submit(
+        &self,
+        requests: impl IntoIterator<Item = (u64, Request), IntoIter: ExactSizeIterator>,
+        sink: &ResponseSink,
+    ) {
+        let (requests, submitted_at) = (requests.into_iter(), Instant::now());
         self.update_queue(|queue| {
             queue.throttle.refill_tokens(submitted_at);
+            let is_light = queue.is_light_submission(requests.len(), sink);
             for (tag, request) in requests {
-                if !queue.admit_request(&request, submitted_at) {
-                    let response = Response::Refused(Refusal::Overloaded);
-                    self.0.metrics.record(submitted_at, [(&response, submitted_at)]);
-                    sink.send(tag, response);
-                    continue;
+                let caller = Caller { sink: sink.clone(), tag, submitted_at };
+                match queue.admit_request(&request, is_light, submitted_at) {
+                    true => queue.push_request(request, is_light, caller),
+                    false => self.refuse_request(caller, submitted_at),
                 }
-                queue.push_request(request, Caller { sink: sink.clone(), tag, submitted_at });
             }
         });
+    }
+
+    fn refuse_request(&self, caller: Caller, now: Instant) {
+        let response = Response::Refused(Refusal::Overloaded);
+        self.0.metrics.record(now, [(&response, caller.submitted_at)]);
+        caller.sink.send(caller.tag, response);
     }
 
     /// Like [`Self::submit`], but leaves the first request that it would refuse, and all later ones, in `requests`.
@@ -148,17 +219,34 @@ impl NodeHandle {
         let submitted_at = Instant::now();
         self.update_queue(|queue| {
             queue.throttle.refill_tokens(submitted_at);
-            while let Some((tag, request)) =
-                requests.pop_front_if(|(_, request)| queue.admit_request(request, submitted_at))
+            let is_light = queue.is_light_submission(requests.len(), sink);
+            while let Some((tag, request)) = requests
+                .pop_front_if(|(_, request)| queue.admit_request(request, is_light, submitted_at))
             {
-                queue.push_request(request, Caller { sink: sink.clone(), tag, submitted_at });
+                queue.push_request(
+                    request,
+                    is_light,
+                    Caller { sink: sink.clone(), tag, submitted_at },
+                );
             }
         });
     }
 
-    /// Submits one request and waits for its response.
+    /// Submits one request of an operator and waits for its response.
     pub async fn execute(&self, request: Request) -> Response {
-        let (sink, mut receiver) = Self::create_response_channel();
+        self.execute_for(&self.0.memory_budget.create_account(), request, ()).await
+    }
+
+    /// Submits one request of the connection with the account `memory`, and waits for its response.
+    ///
+    /// `request_memory` is dropped once the node has dropped the request, also if the caller stops waiting earlier.
+    pub async fn execute_for(
+        &self,
+        memory: &ClientMemory,
+        request: Request,
+        request_memory: impl Any + Send + Sync,
+    ) -> Response {
+        let (sink, mut receiver) = responses::create_channel(memory, request_memory);
         self.submit([(0, request)], &sink);
         receiver.receive().await.swap_remove(0).1
     }
@@ -209,26 +297,40 @@ impl NodeHandle {
     }
 
     /// For the core thread: returns false if there is input; otherwise the next input wakes the poll.
-    pub(super) fn request_wake_up(&self) -> bool {
+    pub(super) fn request_wake_up(&self, write_room_bytes: usize) -> bool {
         let mut queue = self.0.queue.lock();
+        queue.has_write_room = write_room_bytes > 0;
         queue.is_core_waiting = queue.is_empty();
         queue.is_core_waiting
     }
 
-    pub(super) fn has_inputs(&self) -> bool {
-        !self.0.queue.lock().is_empty()
+    pub(super) fn has_inputs(&self, write_room_bytes: usize) -> bool {
+        let mut queue = self.0.queue.lock();
+        queue.has_write_room = write_room_bytes > 0;
+        !queue.is_empty()
     }
 
     /// For the core thread: moves one cycle's share of the queue to `inputs`, which must be empty, and sets the
     /// processing delay that limits further requests. Returns whether requests remain.
-    pub(super) fn take_inputs(&self, inputs: &mut Inputs, processing_delay_ms: u16) -> bool {
+    pub(super) fn take_inputs(
+        &self,
+        inputs: &mut Inputs,
+        processing_delay_ms: u16,
+        write_room_bytes: usize,
+    ) -> bool {
         let mut queue = self.0.queue.lock();
         queue.throttle.delay_ms = processing_delay_ms;
-        queue.take_requests(&mut inputs.requests);
+        let mut count = MAX_REQUESTS_PER_CYCLE;
+        if !queue.large_writes.is_empty() {
+            let now = Instant::now();
+            queue.large_writes.remove_expired(now, |caller| self.refuse_request(caller, now));
+            count -= queue.take_large_writes(&mut inputs.requests, write_room_bytes, now);
+        }
+        queue.take_requests(&mut inputs.requests, count);
         std::mem::swap(&mut queue.job_results, &mut inputs.job_results);
         std::mem::swap(&mut queue.calls, &mut inputs.calls);
         queue.is_core_waiting = false;
-        !queue.requests.is_empty()
+        !(queue.requests.is_empty() && queue.light_requests.is_empty())
     }
 
     fn update_queue(&self, update: impl FnOnce(&mut Queue)) {
@@ -246,19 +348,51 @@ impl NodeHandle {
 mod tests {
     use super::*;
 
-    #[test]
-    fn old_queue_refuses_requests_only_after_a_lasting_backlog() {
-        let (mut queue, start) = (Queue::default(), Instant::now());
-        let (request, (sink, _)) = (Request::Get("key".into()), responses::create_channel());
+    fn create_channel() -> (ResponseSink, ResponseReceiver) {
+        NodeHandle::create_response_channel(&MemoryBudget::new(0).create_account())
+    }
+
+    /// Returns a read, and a queue with two cycles' shares of it.
+    fn create_backlog(sink: &ResponseSink, submitted_at: Instant) -> (Request, Queue) {
+        let (request, mut queue) = (Request::Get("key".into()), Queue::default());
         for tag in 0..2 * MAX_REQUESTS_PER_CYCLE as u64 {
             queue.push_request(
                 request.clone(),
-                Caller { sink: sink.clone(), tag, submitted_at: start },
+                false,
+                Caller { sink: sink.clone(), tag, submitted_at },
             );
         }
-        assert!(queue.admit_request(&request, start + 2 * MAX_QUEUE_DELAY));
-        assert!(!queue.admit_request(&request, start + 2 * MAX_BURST_DURATION));
-        queue.take_requests(&mut Vec::new());
-        assert!(queue.admit_request(&request, start + 2 * MAX_BURST_DURATION));
+        (request, queue)
+    }
+
+    #[test]
+    fn old_queue_refuses_requests_only_after_a_lasting_backlog() {
+        let (start, (sink, _receiver)) = (Instant::now(), create_channel());
+        let (request, mut queue) = create_backlog(&sink, start);
+        assert!(queue.admit_request(&request, false, start + 2 * MAX_QUEUE_DELAY));
+        assert!(!queue.admit_request(&request, false, start + 2 * MAX_BURST_DURATION));
+        queue.take_requests(&mut Vec::new(), MAX_REQUESTS_PER_CYCLE);
+        assert!(queue.admit_request(&request, false, start + 2 * MAX_BURST_DURATION));
+    }
+
+    #[test]
+    fn light_client_passes_a_lasting_backlog() {
+        let (start, (sink, _receiver)) = (Instant::now(), create_channel());
+        let (request, mut queue) = create_backlog(&sink, start);
+        assert!(queue.admit_request(&request, true, start + 2 * MAX_BURST_DURATION));
+        queue.push_request(request, true, Caller { sink, tag: u64::MAX, submitted_at: start });
+        let mut requests = Vec::new();
+        queue.take_requests(&mut requests, MAX_REQUESTS_PER_CYCLE);
+        assert_eq!((requests[0].1.tag, requests.len()), (u64::MAX, MAX_REQUESTS_PER_CYCLE));
+    }
+
+    #[test]
+    fn abandoned_reads_do_not_reach_the_node() {
+        let (sink, receiver) = create_channel();
+        let (_, mut queue) = create_backlog(&sink, Instant::now());
+        drop(receiver);
+        let mut requests = Vec::new();
+        queue.take_requests(&mut requests, MAX_REQUESTS_PER_CYCLE);
+        assert_eq!((requests.len(), queue.requests.len()), (0, MAX_REQUESTS_PER_CYCLE));
     }
 }

@@ -7,11 +7,13 @@
 //! | `resolver` | Host names of peers; absent if all addresses are numeric |
 //! | the caller's | The frontends and signals |
 
+mod client_memory;
 mod clock;
 mod core_loop;
 mod disk_monitor;
 mod faults;
 mod handle;
+mod large_writes;
 mod listings;
 mod memory_purger;
 mod pacer;
@@ -21,6 +23,9 @@ mod submitter;
 mod throttle;
 mod transport;
 
+pub use client_memory::{
+    Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, MemoryBudget, REQUEST_OVERHEAD,
+};
 pub use faults::{FaultInjector, FaultRules};
 pub use handle::NodeHandle;
 pub use responses::{ResponseReceiver, ResponseSink};

@@ -1,37 +1,68 @@
 //! Carries responses from the core thread to the connections that wait for them.
 
+use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use epochkv_node::Response;
+use epochkv_node::{Response, SMALL_PAYLOAD_BYTES};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
 
+use super::{Awaited, Charge, ClientMemory};
 use crate::request_metrics::RequestMetrics;
 
-#[derive(Default)]
 struct ResponseQueue {
-    responses: Mutex<Vec<(u64, Response)>>,
+    /// The responses, and the charge for the large ones.
+    responses: Mutex<(Vec<(u64, Response)>, Charge)>,
     notification: Notify,
+    memory: ClientMemory,
+    is_abandoned: AtomicBool,
+    /// Lives until the last request has been answered, also an abandoned one.
+    _request_memory: Box<dyn Any + Send + Sync>,
 }
 
 /// The destination of the responses to submitted requests.
 ///
 /// It holds at most one response per submitted request, so its owner bounds it by limiting the
-/// requests whose response it has not yet received.
+/// requests whose response it has not yet received. A large response for which the connection has
+/// no room is discarded.
 #[derive(Clone)]
 pub struct ResponseSink(Arc<ResponseQueue>);
 
-/// Receives what is sent to one [`ResponseSink`]. Dropping it cancels no request.
+/// Receives what is sent to one [`ResponseSink`]. Dropping it cancels the reads and large writes that
+/// have not reached the node.
 pub struct ResponseReceiver(Arc<ResponseQueue>);
 
-pub(super) fn create_channel() -> (ResponseSink, ResponseReceiver) {
-    let queue = Arc::new(ResponseQueue::default());
+pub(super) fn create_channel(
+    memory: &ClientMemory,
+    request_memory: impl Any + Send + Sync,
+) -> (ResponseSink, ResponseReceiver) {
+    let queue = Arc::new(ResponseQueue {
+        responses: Mutex::new((Vec::new(), memory.create_charge(0, Awaited::Node))),
+        notification: Notify::new(),
+        memory: memory.clone(),
+        is_abandoned: AtomicBool::new(false),
+        _request_memory: Box::new(request_memory),
+    });
     (ResponseSink(queue.clone()), ResponseReceiver(queue))
 }
 
 impl ResponseSink {
+    pub(super) fn get_client_id(&self) -> u32 {
+        self.0.memory.get_id()
+    }
+
+    /// Returns whether the connection holds so little that it cannot be the cause of an overload.
+    pub(super) fn is_light(&self) -> bool {
+        !self.0.memory.exceeds_allowance()
+    }
+
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.0.is_abandoned.load(Ordering::Relaxed)
+    }
+
     /// Delivers one response under the caller's `tag`.
     pub fn send(&self, tag: u64, response: Response) {
         if self.push(tag, response) {
@@ -40,8 +71,16 @@ impl ResponseSink {
     }
 
     /// Queues a response, and returns whether the receiver needs a notification.
-    fn push(&self, tag: u64, response: Response) -> bool {
-        let mut responses = self.0.responses.lock();
+    fn push(&self, tag: u64, mut response: Response) -> bool {
+        if self.is_abandoned() {
+            return false;
+        }
+        let (responses, charge) = &mut *self.0.responses.lock();
+        match response.get_size() {
+            ..=SMALL_PAYLOAD_BYTES => {}
+            size if self.0.memory.request_room(size) => charge.increase(size),
+            _ => response = response.into_discarded(),
+        }
         responses.push((tag, response));
         responses.len() == 1
     }
@@ -61,9 +100,18 @@ impl ResponseReceiver {
         }
     }
 
-    /// Returns the responses that have arrived, without waiting.
+    /// Returns the responses that have arrived, without waiting. The caller takes over their charge.
     pub fn take_available(&mut self) -> Vec<(u64, Response)> {
-        std::mem::take(&mut *self.0.responses.lock())
+        let (responses, charge) = &mut *self.0.responses.lock();
+        charge.set_size(0);
+        std::mem::take(responses)
+    }
+}
+
+impl Drop for ResponseReceiver {
+    fn drop(&mut self) {
+        self.0.is_abandoned.store(true, Ordering::Relaxed);
+        self.take_available();
     }
 }
 

@@ -103,7 +103,7 @@ fn create_transport(
     for seed in &config.seeds {
         transport.set_seed_address(seed.id, seed.address.clone());
     }
-    Ok((poll, transport, NodeHandle::new(waker, faults)))
+    Ok((poll, transport, NodeHandle::new(waker, faults, config.get_client_buffer_bytes())))
 }
 
 /// Returns a future that ends if `run` fails or panics.

@@ -12,10 +12,10 @@ use tokio_util::sync::CancellationToken;
 use super::{NodeHandle, ResponseSink};
 
 /// The time after which waiting requests are refused. It is far below the lifetime of a request ID.
-const MAX_WAIT: Duration = Duration::from_secs(4);
+pub(super) const MAX_WAIT: Duration = Duration::from_secs(4);
 /// The time without any admission after which they are refused earlier. Together with the default `request_timeout_ms`
 /// it is below the 5 s without a reply after which redis-py sends a write again.
-const MAX_STALL: Duration = Duration::from_millis(800);
+pub(super) const MAX_STALL: Duration = Duration::from_millis(800);
 
 /// The requests of one connection that wait for admission.
 pub struct Submitter {
@@ -92,7 +92,7 @@ mod tests {
     fn create_node() -> NodeHandle {
         let poll = mio::Poll::new().unwrap();
         let waker = mio::Waker::new(poll.registry(), mio::Token(0)).unwrap();
-        NodeHandle::new(Arc::new(waker), None)
+        NodeHandle::new(Arc::new(waker), None, 0)
     }
 
     fn create_requests(count: u64) -> Vec<(u64, Request)> {
@@ -102,8 +102,9 @@ mod tests {
     /// Offers a pipeline to a node that admits 500 requests/s, and checks that some wait and none is refused.
     fn submit_to_slow_node(now: Instant) -> (Submitter, ResponseReceiver) {
         let node = create_node();
-        node.take_inputs(&mut Inputs::default(), u16::MAX);
-        let (sink, mut receiver) = NodeHandle::create_response_channel();
+        node.take_inputs(&mut Inputs::default(), u16::MAX, 0);
+        let (sink, mut receiver) =
+            NodeHandle::create_response_channel(&node.get_memory_budget().create_account());
         let mut submitter = Submitter::new(node, sink, CancellationToken::new());
         assert!(submitter.submit_requests(now, || create_requests(REQUEST_COUNT)));
         assert_eq!(receiver.take_available(), []);
@@ -115,9 +116,9 @@ mod tests {
         let now = Instant::now();
         let (mut submitter, mut receiver) = submit_to_slow_node(now);
         let mut inputs = Inputs::default();
-        while submitter.node.take_inputs(&mut inputs, 0) {}
+        while submitter.node.take_inputs(&mut inputs, 0, 0) {}
         assert!(!submitter.submit_requests(now, Vec::new));
-        while submitter.node.take_inputs(&mut inputs, 0) {}
+        while submitter.node.take_inputs(&mut inputs, 0, 0) {}
         assert!(inputs.requests.iter().map(|(_, caller)| caller.tag).eq(0..REQUEST_COUNT));
         assert_eq!(receiver.take_available(), []);
     }
@@ -134,12 +135,13 @@ mod tests {
     #[test]
     fn requests_wait_beyond_the_stall_limit_only_while_others_are_admitted() {
         let node = create_node();
-        let (sink, mut receiver) = NodeHandle::create_response_channel();
+        let (sink, mut receiver) =
+            NodeHandle::create_response_channel(&node.get_memory_budget().create_account());
         let mut submitter = Submitter::new(node, sink, CancellationToken::new());
         let start = Instant::now();
         // The node's queue fills, and admits nothing until the core thread takes from it.
         assert!(submitter.submit_requests(start, || create_requests(100_000)));
-        submitter.node.take_inputs(&mut Inputs::default(), 0);
+        submitter.node.take_inputs(&mut Inputs::default(), 0, 0);
         assert!(submitter.submit_requests(start + MAX_STALL, Vec::new));
         assert!(submitter.submit_requests(start + MAX_STALL * 3 / 2, Vec::new));
         assert_eq!(receiver.take_available(), []);

@@ -36,6 +36,8 @@ pub struct Throttle {
     /// The highest processing delay of this node and its peers.
     pub delay_ms: u16,
     used_tokens: f64,
+    /// What light clients have taken beyond the others. It is refilled at half of the rate.
+    used_light_tokens: f64,
     refilled_at: Option<Instant>,
 }
 
@@ -46,7 +48,20 @@ impl Throttle {
         self.refilled_at = self.refilled_at.max(Some(now));
         let delay_s = f64::from(self.delay_ms.max(MIN_DELAY_MS)) / 1e3;
         let rate = REQUESTS_PER_DELAY / delay_s * (KNEE_DELAY_S / delay_s).min(1.0);
-        self.used_tokens = (self.used_tokens - rate.max(MIN_RATE) * elapsed.as_secs_f64()).max(0.0);
+        let token_count = rate.max(MIN_RATE) * elapsed.as_secs_f64();
+        self.used_tokens = (self.used_tokens - token_count).max(0.0);
+        self.used_light_tokens = (self.used_light_tokens - token_count / 2.0).max(0.0);
+    }
+
+    /// Like [`Self::take_token`], for a client with few requests. Such clients have priority for half of the rate.
+    pub fn take_light_token(&mut self) -> bool {
+        if self.take_token(false) {
+            return true;
+        }
+        let has_token =
+            self.used_light_tokens + 1.0 <= REQUESTS_PER_DELAY / 2.0 && self.take_token(true);
+        self.used_light_tokens += f64::from(has_token);
+        has_token
     }
 
     /// Returns whether one more request is admitted, and then charges it.

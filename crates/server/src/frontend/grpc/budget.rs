@@ -1,4 +1,4 @@
-//! Bounds the memory that one connection holds in unanswered requests and unsent responses.
+//! What one connection and one call hold in unanswered requests and unsent responses.
 //!
 //! A response's size is not known when its request is admitted, so a limit on the request count
 //! alone would let a client that stops reading hold gigabytes of values. Past the byte limit, large
@@ -7,12 +7,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use epochkv_node::{Refusal, Response};
+use epochkv_client::{Refusal, RefusalReason};
+use epochkv_node::{Response, SMALL_PAYLOAD_BYTES};
+use parking_lot::Mutex;
 
-/// The size of a connection's unsent values above which large responses are discarded.
+use crate::runtime::{Awaited, Charge, ClientMemory};
+
+/// The size of a connection's unsent responses above which large ones are discarded.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
-/// Responses up to this size are never discarded: the request count bounds them.
-const SMALL_RESPONSE_SIZE: usize = 1 << 10;
+/// What an open call counts for: its task, its headers and tonic's two buffers.
+const CALL_OVERHEAD: usize = 20 << 10;
 
 /// A total that is the sum of its [`Reservation`]s.
 #[derive(Clone, Default)]
@@ -35,9 +39,6 @@ pub struct Reservation {
     counter: Counter,
     amount: usize,
 }
-
-/// A [`Reservation`] in the extensions of a response.
-pub type SharedReservation = Arc<Reservation>;
 
 impl Reservation {
     pub fn get_amount(&self) -> usize {
@@ -62,48 +63,76 @@ impl Drop for Reservation {
 }
 
 /// What the calls of one connection hold together.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct ConnectionBudget {
+    pub memory: ClientMemory,
     /// The open `Execute` streams.
     pub streams: Counter,
     /// The streamed requests whose response has not been sent.
     pub requests: Counter,
-    /// The keys and values in responses that have not been sent.
-    pub unsent_bytes: Counter,
-    /// The buffers of large request messages.
-    pub buffer_bytes: Counter,
 }
 
 impl ConnectionBudget {
-    /// Returns the budget that the accept loop attached to `request`.
-    pub fn from_request<T>(request: &tonic::Request<T>) -> Self {
-        request.extensions().get::<Self>().cloned().unwrap_or_default()
-    }
-
-    /// Returns `response`, or its replacement if it does not fit, with the size to reserve.
-    pub fn fit_response(&self, response: Response) -> (Response, usize) {
-        let size = get_payload_size(&response);
-        if size <= SMALL_RESPONSE_SIZE || self.unsent_bytes.get_total() < MAX_UNSENT_BYTES {
-            return (response, size);
-        }
-        match response {
-            // The write has executed. Its retry gets the stored result.
-            Response::Write(_) => (Response::Unknown, 0),
-            _ => (Response::Refused(Refusal::Overloaded), 0),
-        }
+    pub fn new(memory: ClientMemory) -> Self {
+        Self { memory, streams: Counter::default(), requests: Counter::default() }
     }
 }
 
-/// Returns the size of the keys and values in `response`.
-pub fn get_payload_size(response: &Response) -> usize {
-    match response {
-        Response::Get(result) => result.value.as_ref().map_or(0, |value| value.len()),
-        Response::Write(result) => result.previous_value.as_ref().map_or(0, |value| value.len()),
-        Response::Scan(page) => {
-            let entries = page.entries.iter();
-            entries.map(|entry| size_of_val(entry) + entry.key.len() + entry.value.len()).sum()
+/// Returns `response`, or its replacement if it does not fit, with the size to charge.
+pub fn fit_response(response: Response, memory: &ClientMemory) -> (Response, usize) {
+    let size = response.get_size();
+    let fits = size <= SMALL_PAYLOAD_BYTES
+        || (memory.get_transfer_bytes() < MAX_UNSENT_BYTES && memory.request_room(size));
+    if fits { (response, size) } else { (response.into_discarded(), 0) }
+}
+
+/// Returns the refusal of something for which the connection has no room.
+pub fn create_memory_refusal(size: usize) -> Refusal {
+    let message = format!("the node's client buffers have no room for {size} bytes");
+    Refusal::new(RefusalReason::Overloaded, message)
+}
+
+/// The charge of one call that tonic serves. It ends when the call, its response and its request at the node have.
+#[derive(Clone)]
+pub struct CallMemory {
+    pub client: ClientMemory,
+    charge: Arc<Mutex<Charge>>,
+    base_size: usize,
+}
+
+impl CallMemory {
+    /// Charges a new call, and `extra_size` beside its overhead.
+    pub fn new(client: ClientMemory, extra_size: usize) -> Result<Self, Refusal> {
+        let base_size = CALL_OVERHEAD + extra_size;
+        if !client.request_room(base_size) {
+            return Err(create_memory_refusal(base_size));
         }
-        _ => 0,
+        let charge = Arc::new(Mutex::new(client.create_charge(base_size, Awaited::Client)));
+        Ok(Self { client, charge, base_size })
+    }
+
+    /// Returns the charge that the accept loop attached to `request`.
+    pub fn from_request<T>(request: &tonic::Request<T>) -> Self {
+        request.extensions().get::<Self>().expect("every call has a charge").clone()
+    }
+
+    /// Covers a request message. tonic keeps its buffer for the rest of the call.
+    pub fn record_message(&self, size: usize) {
+        let mut charge = self.charge.lock();
+        let size = charge.get_size().max(self.base_size + size);
+        charge.set_size(size);
+    }
+
+    /// Notes that the request has been received whole, and waits for the node.
+    pub fn record_submission(&self) {
+        self.charge.lock().set_awaited(Awaited::Node);
+    }
+
+    /// Replaces the request by a response of `size` that waits for the client.
+    pub fn record_response(&self, size: usize) {
+        let mut charge = self.charge.lock();
+        charge.set_size(self.base_size + size);
+        charge.set_awaited(Awaited::Client);
     }
 }
 
@@ -112,6 +141,7 @@ mod tests {
     use epochkv_kv::{ReadResult, WriteResult, WriteStatus};
 
     use super::*;
+    use crate::runtime::MemoryBudget;
 
     #[test]
     fn full_budget_discards_only_large_responses_and_never_refuses_a_write() {
@@ -124,15 +154,15 @@ mod tests {
             counter: None,
             previous_value: Some(vec![0; 2000].into()),
         });
-        let budget = ConnectionBudget::default();
-        let reservation = budget.unsent_bytes.reserve(MAX_UNSENT_BYTES);
-        assert_eq!(budget.fit_response(create_read(10)), (create_read(10), 10));
+        let memory = MemoryBudget::new(8 * MAX_UNSENT_BYTES).create_account();
+        let charge = memory.create_charge(MAX_UNSENT_BYTES, Awaited::Client);
+        assert_eq!(fit_response(create_read(10), &memory), (create_read(10), 10));
         assert_eq!(
-            budget.fit_response(create_read(2000)).0,
-            Response::Refused(Refusal::Overloaded)
+            fit_response(create_read(2000), &memory).0,
+            Response::Refused(epochkv_node::Refusal::Overloaded)
         );
-        assert_eq!(budget.fit_response(large_write).0, Response::Unknown);
-        drop(reservation);
-        assert_eq!(budget.fit_response(create_read(2000)), (create_read(2000), 2000));
+        assert_eq!(fit_response(large_write, &memory).0, Response::Unknown);
+        drop(charge);
+        assert_eq!(fit_response(create_read(2000), &memory), (create_read(2000), 2000));
     }
 }

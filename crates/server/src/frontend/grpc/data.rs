@@ -1,7 +1,5 @@
 //! The `KeyValue` service.
 
-use std::sync::Arc;
-
 use epochkv_client::proto::key_value_server::KeyValue;
 use epochkv_client::proto::{self, request::Operation, response::Outcome};
 use epochkv_client::{Refusal, get_unix_ms};
@@ -9,9 +7,8 @@ use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::access::Gate;
-use super::budget::ConnectionBudget;
+use super::budget::{CallMemory, fit_response};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request, scan_ranges};
-use super::stream::{ResponseStream, start_stream};
 use crate::Role;
 
 pub struct DataService {
@@ -28,21 +25,20 @@ impl DataService {
     ) -> Result<Response<R>, Status> {
         let role = self.gate.admit_call(request.metadata(), Role::Read).await?;
         self.gate.check_serving()?;
-        let budget = ConnectionBudget::from_request(&request);
+        let call = CallMemory::from_request(&request);
         let operation = into_operation(request.into_inner());
         let PreparedRequest { request, generated_id } =
             prepare_request(Some(operation), role, get_unix_ms())?;
         let node = &self.gate.context.node;
-        let (response, size) = budget.fit_response(match request {
-            epochkv_node::Request::Scan(scan) => scan_ranges(node, scan).await,
-            request => node.execute(request).await,
-        });
+        call.record_submission();
+        let response = match request {
+            epochkv_node::Request::Scan(scan) => scan_ranges(node, &call.client, scan).await,
+            request => node.execute_for(&call.client, request, call.clone()).await,
+        };
+        let (response, size) = fit_response(response, &call.client);
+        call.record_response(size);
         let result = select_result(encode_outcome(response, generated_id));
-        let mut response = Response::new(result.map_err(convert_failure)?);
-        if size > 0 {
-            response.extensions_mut().insert(Arc::new(budget.unsent_bytes.reserve(size)));
-        }
-        Ok(response)
+        Ok(Response::new(result.map_err(convert_failure)?))
     }
 }
 
@@ -109,13 +105,12 @@ impl KeyValue for DataService {
         self.execute_unary(request, Operation::Scan, select_result!(Scan)).await
     }
 
-    type ExecuteStream = ResponseStream;
+    type ExecuteStream = futures::stream::Empty<Result<proto::ResponseBatch, Status>>;
 
     async fn execute(
         &self,
-        request: Request<Streaming<proto::RequestBatch>>,
-    ) -> Result<Response<ResponseStream>, Status> {
-        self.gate.admit_call(request.metadata(), Role::Read).await?;
-        Ok(Response::new(start_stream(self.gate.clone(), request)?))
+        _: Request<Streaming<proto::RequestBatch>>,
+    ) -> Result<Response<Self::ExecuteStream>, Status> {
+        unreachable!("serve_call passes this path to start_stream")
     }
 }

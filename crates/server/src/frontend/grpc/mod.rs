@@ -13,7 +13,9 @@ mod health;
 mod plaintext;
 mod request_body;
 mod requests;
+mod scan_queue;
 mod stream;
+mod yielding_socket;
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -35,9 +37,11 @@ use tonic_health::pb::health_server::HealthServer;
 
 use self::access::Gate;
 use self::activity::ActivityMonitor;
-use self::budget::{ConnectionBudget, SharedReservation};
+use self::budget::{CallMemory, ConnectionBudget};
 pub(super) use self::plaintext::refuse_plaintext_calls;
-use self::request_body::{MessageMeter, MeteredBody};
+use self::request_body::{MessageReader, MeteredBody};
+use self::yielding_socket::YieldingSocket;
+use super::charged_body::charge_frame;
 use crate::{ClientConnection, FrontendContext, Interface};
 
 /// The largest count of concurrent calls on one connection. Clients queue further calls.
@@ -46,27 +50,28 @@ const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const CONNECTION_WINDOW_SIZE: u32 = 8 << 20;
 /// Smaller than the connection's, so that one paused stream does not stop the other calls.
 const STREAM_WINDOW_SIZE: u32 = 4 << 20;
-const MAX_FRAME_SIZE: u32 = 1 << 20;
+/// Each connection keeps a read buffer of this size.
+const MAX_FRAME_SIZE: u32 = 64 << 10;
 /// The time between pings to a silent client, and the time that it has to answer one.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Serves gRPC on `listener` until the shutdown.
 pub async fn serve(listener: TcpListener, context: FrontendContext) {
-    let (routes, shutdown) = (create_routes(&context), context.shutdown.clone());
-    let max_message_size = context.limits.max_message_bytes;
+    let (gate, shutdown) = (Gate::new(context.clone()), context.shutdown.clone());
+    let routes = create_routes(gate.clone());
     let authenticator = context.authenticator.clone();
     let serve = move |connection, _, activity| {
         let monitor = ActivityMonitor::new(activity, authenticator.clone());
         // A connection that is opened during the handover stays open, for health checks.
         let shutdown = if shutdown.is_cancelled() { <_>::default() } else { shutdown.clone() };
-        serve_connection(connection, routes.clone(), max_message_size, shutdown, monitor)
+        serve_connection(connection, routes.clone(), gate.clone(), shutdown, monitor)
     };
     context.accept_connections(listener, Interface::Grpc, serve).await;
 }
 
-fn create_routes(context: &FrontendContext) -> Routes {
+fn create_routes(gate: Gate) -> Routes {
+    let context = FrontendContext::clone(&gate.context);
     let max_size = context.limits.max_message_bytes;
-    let gate = Gate::new(context.clone());
     let configure_reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(proto::FILE_DESCRIPTOR_SET)
@@ -76,7 +81,7 @@ fn create_routes(context: &FrontendContext) -> Routes {
     let admin = AdminServer::new(admin::AdminService::new(gate));
     Routes::new(data.max_decoding_message_size(max_size))
         .add_service(admin.max_decoding_message_size(max_size))
-        .add_service(HealthServer::new(health::HealthService { context: context.clone() }))
+        .add_service(HealthServer::new(health::HealthService { context }))
         .add_service(configure_reflection().build_v1().expect("the descriptors are built in"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are built in"))
         .prepare()
@@ -85,18 +90,21 @@ fn create_routes(context: &FrontendContext) -> Routes {
 async fn serve_connection(
     socket: ClientConnection,
     routes: Routes,
-    max_message_size: usize,
+    gate: Gate,
     shutdown: CancellationToken,
     monitor: ActivityMonitor,
 ) {
-    let socket = monitor.watch_preface(socket);
-    let budget = ConnectionBudget::default();
-    let service = hyper::service::service_fn(move |mut request: http::Request<Incoming>| {
+    let socket = YieldingSocket::new(monitor.watch_preface(socket));
+    let memory = gate.context.node.get_memory_budget().create_account();
+    let budget = ConnectionBudget::new(memory.clone());
+    let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
         monitor.record_call(request.headers());
-        request.extensions_mut().insert(budget.clone());
-        let meter = MessageMeter::new(budget.buffer_bytes.clone(), max_message_size);
-        let response = routes.clone().call(request.map(|body| MeteredBody { body, meter }));
-        async move { Ok::<_, Infallible>(finish_response(response.await?)) }
+        let response = serve_call(request, routes.clone(), gate.clone(), budget.clone());
+        async {
+            Ok::<_, Infallible>(
+                response.await.unwrap_or_else(|refusal| Status::from(refusal).into_http()),
+            )
+        }
     });
     let connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
@@ -108,45 +116,51 @@ async fn serve_connection(
         .keep_alive_timeout(KEEPALIVE_INTERVAL)
         .serve_connection(TokioIo::new(socket), service);
     let mut connection = std::pin::pin!(connection);
-    let result = match shutdown.run_until_cancelled(connection.as_mut()).await {
-        Some(result) => result,
-        None => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
+    let run_connection = async {
+        if let Some(result) = shutdown.run_until_cancelled(connection.as_mut()).await {
+            return result;
         }
+        connection.as_mut().graceful_shutdown();
+        connection.await
     };
-    if let Err(error) = result {
+    if let Some(Err(error)) = memory.run_until_evicted(run_connection).await {
         tracing::debug!(%error, "gRPC connection failed");
     }
 }
 
-/// Keeps a response's reservation until its body is sent, and marks an oversized request as refused.
-fn finish_response(mut response: http::Response<Body>) -> http::Response<Body> {
-    if let Some(reservation) = response.extensions_mut().remove::<SharedReservation>() {
-        let hold_reservation = move |frame| {
-            let _ = &reservation;
-            frame
-        };
-        return response.map(|body| Body::new(body.map_frame(hold_reservation)));
+/// Serves one call, and charges its messages and its response to the connection.
+async fn serve_call(
+    mut request: http::Request<Incoming>,
+    mut routes: Routes,
+    gate: Gate,
+    budget: ConnectionBudget,
+) -> Result<http::Response<Body>, Refusal> {
+    let path = request.uri().path();
+    if path == stream::EXECUTE_PATH {
+        return stream::start_stream(gate, budget, request).await;
     }
-    match Status::from_header_map(response.headers()) {
-        Some(status) if status.code() == Code::OutOfRange => convert_size_error(status).into_http(),
-        Some(status) if status.code() == Code::Unimplemented => mark_refused(response),
-        _ => response,
-    }
+    // Reflection is the other service that stops reading a stream while its client does not read.
+    let window_size = if path.starts_with("/grpc.reflection.") { STREAM_WINDOW_SIZE } else { 0 };
+    let call = CallMemory::new(budget.memory, window_size as usize)?;
+    request.extensions_mut().insert(call.clone());
+    let max_message_size = gate.context.limits.max_message_bytes;
+    let request = request.map(|body| MeteredBody {
+        reader: MessageReader::new(body, call.client.clone(), max_message_size),
+        call: call.clone(),
+    });
+    let Ok(mut response) = routes.call(request).await;
+    mark_unimplemented_as_refused(response.headers_mut());
+    let charge_frame = move |frame| {
+        call.record_response(0);
+        charge_frame(frame, &call.client)
+    };
+    Ok(response.map(|body| Body::new(body.map_frame(charge_frame))))
 }
 
 /// Marks a call with an unknown method or compression as having had no effect. The status code stays.
-fn mark_refused(mut response: http::Response<Body>) -> http::Response<Body> {
-    let reason = http::HeaderValue::from_static(proto::RefusalReason::Invalid.as_str_name());
-    response.headers_mut().insert(proto::REFUSAL_METADATA_KEY, reason);
-    response
-}
-
-/// Rewrites the status with which tonic rejects a message above the size limit.
-fn convert_size_error(status: Status) -> Status {
-    if status.code() != Code::OutOfRange {
-        return status;
+fn mark_unimplemented_as_refused(headers: &mut http::HeaderMap) {
+    if Status::from_header_map(headers).is_some_and(|status| status.code() == Code::Unimplemented) {
+        let reason = http::HeaderValue::from_static(proto::RefusalReason::Invalid.as_str_name());
+        headers.insert(proto::REFUSAL_METADATA_KEY, reason);
     }
-    Refusal::invalid(format!("the message exceeds max_message_bytes ({})", status.message())).into()
 }

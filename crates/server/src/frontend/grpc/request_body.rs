@@ -1,81 +1,128 @@
-//! Bounds the memory that one connection holds in partly received request messages.
+//! Reads the messages of a call, and charges each as soon as its prefix announces the size.
 //!
-//! tonic buffers a whole message before the service sees it, and keeps that buffer for the rest of the call. So each
-//! call reserves the size of its largest message, as soon as the message's prefix announces it.
+//! tonic would buffer a message before anything could refuse it, and keep that buffer for the rest of a stream.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
-use epochkv_client::{Refusal, RefusalReason};
+use bytes::{Buf, Bytes};
+use epochkv_client::Refusal;
 use hyper::body::{Body, Frame, Incoming};
 use tonic::Status;
 
-use super::budget::{Counter, Reservation};
+use super::budget::{CallMemory, create_memory_refusal};
+use crate::runtime::{Awaited, Charge, ClientMemory};
 
-/// The total size of a connection's message buffers above which a call with a large message is refused.
-const MAX_BUFFER_BYTES: usize = 128 << 20;
-/// Messages up to this size are never refused: the call count bounds them.
-const SMALL_MESSAGE_SIZE: usize = 16 << 10;
 /// A compression flag and a 32-bit size precede each message.
-const PREFIX_SIZE: usize = 5;
+pub const PREFIX_SIZE: usize = 5;
 
-/// Follows the message boundaries of one call, and holds its reservation.
-pub struct MessageMeter {
-    buffer_bytes: Counter,
-    reservation: Reservation,
-    max_message_size: usize,
-    /// The received part of the next message's prefix.
-    prefix: Vec<u8>,
-    /// The bytes of the current message that have not arrived.
-    remaining_size: usize,
+/// A whole message with its prefix.
+pub struct Message {
+    pub bytes: Vec<u8>,
+    pub charge: Charge,
 }
 
-impl MessageMeter {
-    pub fn new(buffer_bytes: Counter, max_message_size: usize) -> Self {
-        let reservation = buffer_bytes.reserve(0);
-        Self { buffer_bytes, reservation, max_message_size, prefix: Vec::new(), remaining_size: 0 }
+/// Why the next message was not read.
+#[derive(Debug)]
+pub enum ReadError {
+    /// The connection has no room for a message of this size. A later read may succeed.
+    NoRoom(usize),
+    /// The call must end.
+    Failed(Status),
+}
+
+impl From<ReadError> for Status {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::NoRoom(size) => create_memory_refusal(size).into(),
+            ReadError::Failed(status) => status,
+        }
+    }
+}
+
+fn create_invalid_error(message: String) -> ReadError {
+    ReadError::Failed(Refusal::invalid(message).into())
+}
+
+/// Divides a request body into messages.
+pub struct MessageReader<B = Incoming> {
+    body: B,
+    memory: ClientMemory,
+    max_message_size: usize,
+    /// The rest of the last frame.
+    input: Bytes,
+    /// The received part of the next message.
+    buffer: Vec<u8>,
+    /// Present once the prefix has been accepted. Its size is the message's.
+    charge: Option<Charge>,
+}
+
+impl<B: Body<Data = Bytes, Error: Into<tonic::codegen::StdError>> + Unpin> MessageReader<B> {
+    pub fn new(body: B, memory: ClientMemory, max_message_size: usize) -> Self {
+        Self {
+            body,
+            memory,
+            max_message_size,
+            input: Bytes::new(),
+            buffer: Vec::new(),
+            charge: None,
+        }
     }
 
-    fn record_data(&mut self, mut data: &[u8]) -> Result<(), Refusal> {
-        while !data.is_empty() {
-            let skipped_size = self.remaining_size.min(data.len());
-            self.remaining_size -= skipped_size;
-            let prefix_end = data.len().min(skipped_size + PREFIX_SIZE - self.prefix.len());
-            self.prefix.extend_from_slice(&data[skipped_size..prefix_end]);
-            data = &data[prefix_end..];
-            if let Ok([_, size @ ..]) = <[u8; PREFIX_SIZE]>::try_from(&self.prefix[..]) {
-                self.prefix.clear();
-                self.remaining_size = u32::from_be_bytes(size) as usize;
-                self.reserve_buffer(self.remaining_size)?;
+    /// Returns the next message, or `None` after the last one.
+    pub fn poll_message(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Option<Message>, ReadError>> {
+        loop {
+            let size = self.charge.as_ref().map_or(PREFIX_SIZE, Charge::get_size);
+            let part_size = self.input.len().min(size - self.buffer.len());
+            self.buffer.extend_from_slice(&self.input[..part_size]);
+            self.input.advance(part_size);
+            if self.buffer.len() == size {
+                if let Some(charge) = self.charge.take() {
+                    let bytes = std::mem::take(&mut self.buffer);
+                    return Poll::Ready(Ok(Some(Message { bytes, charge })));
+                }
+                self.accept_prefix()?;
+                continue;
+            }
+            // An empty slice would keep the connection's read buffer.
+            self.input = Bytes::new();
+            match ready!(Pin::new(&mut self.body).poll_frame(context)) {
+                Some(Ok(frame)) => self.input = frame.into_data().unwrap_or_default(),
+                Some(Err(error)) => Err(ReadError::Failed(Status::from_error(error.into())))?,
+                None if self.buffer.is_empty() => return Poll::Ready(Ok(None)),
+                None => Err(create_invalid_error("the request ends inside a message".to_owned()))?,
             }
         }
-        Ok(())
     }
 
-    fn reserve_buffer(&mut self, message_size: usize) -> Result<(), Refusal> {
-        let increase = message_size.saturating_sub(self.reservation.get_amount());
-        // tonic rejects an oversized message without buffering it.
-        if increase == 0
-            || message_size <= SMALL_MESSAGE_SIZE
-            || message_size > self.max_message_size
-        {
-            return Ok(());
+    fn accept_prefix(&mut self) -> Result<(), ReadError> {
+        let mut prefix = &self.buffer[..];
+        let (is_compressed, size) = (prefix.get_u8() != 0, prefix.get_u32() as usize);
+        if is_compressed {
+            return Err(create_invalid_error("the node accepts no compressed messages".to_owned()));
         }
-        if self.buffer_bytes.get_total() >= MAX_BUFFER_BYTES {
-            let message =
-                format!("the connection's request buffers exceed {MAX_BUFFER_BYTES} bytes");
-            return Err(Refusal::new(RefusalReason::Overloaded, message));
+        if size > self.max_message_size {
+            let max_size = self.max_message_size;
+            return Err(create_invalid_error(format!(
+                "message_size {size} exceeds max_message_bytes {max_size}"
+            )));
         }
-        self.reservation.increase(increase);
+        if !self.memory.request_room(PREFIX_SIZE + size) {
+            return Err(ReadError::NoRoom(PREFIX_SIZE + size));
+        }
+        self.charge = Some(self.memory.create_charge(PREFIX_SIZE + size, Awaited::Client));
+        self.buffer.reserve_exact(size);
         Ok(())
     }
 }
 
-/// A request body that fails if its [`MessageMeter`] refuses a message.
+/// The request body of a call that tonic serves. Each frame is one whole message.
 pub struct MeteredBody {
-    pub body: Incoming,
-    pub meter: MessageMeter,
+    pub reader: MessageReader,
+    pub call: CallMemory,
 }
 
 impl Body for MeteredBody {
@@ -86,53 +133,85 @@ impl Body for MeteredBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
-        Poll::Ready(frame.map(|frame| {
-            let frame = frame.map_err(|error| Status::from_error(error.into()))?;
-            self.meter.record_data(frame.data_ref().map_or(&[], |data| data))?;
-            Ok(frame)
+        let message = ready!(self.reader.poll_message(context))?;
+        Poll::Ready(message.map(|Message { bytes, charge }| {
+            drop(charge);
+            self.call.record_message(bytes.len());
+            Ok(Frame::data(bytes.into()))
         }))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::poll_fn;
+
+    use http_body_util::StreamBody;
+    use tonic::body::Body as BoxedBody;
+
     use super::*;
+    use crate::runtime::MemoryBudget;
 
-    const MAX_MESSAGE_SIZE: usize = 8 << 20;
+    const MAX_MESSAGE_SIZE: usize = 1 << 20;
 
-    fn encode_prefix(message_size: usize) -> Vec<u8> {
-        [&[0][..], &(message_size as u32).to_be_bytes()].concat()
+    fn encode_message(size: usize) -> Vec<u8> {
+        [&[0][..], &(size as u32).to_be_bytes(), &vec![0x7f; size]].concat()
     }
 
-    #[test]
-    fn call_reserves_its_largest_message_however_the_data_is_divided() {
-        let encode_message = |size| [encode_prefix(size), vec![0x7f; size]].concat();
-        let data = [0, 20_000, 3, 50_000, 30_000].map(encode_message).concat();
-        for chunk_size in [1, 3, 4_096, data.len()] {
-            let total = Counter::default();
-            let mut meter = MessageMeter::new(total.clone(), MAX_MESSAGE_SIZE);
-            data.chunks(chunk_size).for_each(|chunk| meter.record_data(chunk).unwrap());
-            assert_eq!(total.get_total(), 50_000);
+    fn create_reader(
+        data: &[u8],
+        frame_size: usize,
+        memory: &ClientMemory,
+    ) -> MessageReader<BoxedBody> {
+        let create_frame = |chunk| Ok::<_, Status>(Frame::data(Bytes::copy_from_slice(chunk)));
+        let frames =
+            futures::stream::iter(Vec::from_iter(data.chunks(frame_size).map(create_frame)));
+        MessageReader::new(
+            BoxedBody::new(StreamBody::new(frames)),
+            memory.clone(),
+            MAX_MESSAGE_SIZE,
+        )
+    }
+
+    async fn read_bytes(
+        reader: &mut MessageReader<BoxedBody>,
+    ) -> Result<Option<Vec<u8>>, ReadError> {
+        Ok(poll_fn(|context| reader.poll_message(context)).await?.map(|message| message.bytes))
+    }
+
+    #[tokio::test]
+    async fn messages_are_whole_however_the_data_is_divided() {
+        let memory = MemoryBudget::new(4 * MAX_MESSAGE_SIZE).create_account();
+        let messages = [0, 20_000, 3, 50_000, 0].map(encode_message);
+        for frame_size in [1, 3, 4_096, usize::MAX] {
+            let mut reader = create_reader(&messages.concat(), frame_size, &memory);
+            for expected in messages.iter().map(Some).chain([None]) {
+                assert_eq!(read_bytes(&mut reader).await.unwrap().as_ref(), expected);
+            }
         }
     }
 
-    #[test]
-    fn full_budget_refuses_only_large_messages_until_a_call_ends() {
-        let total = Counter::default();
-        let start_call = |message_size| {
-            let mut meter = MessageMeter::new(total.clone(), MAX_MESSAGE_SIZE);
-            meter.record_data(&encode_prefix(message_size)).map(|()| meter)
-        };
-        let mut calls: Vec<_> =
-            (0..1_024).map_while(|_| start_call(MAX_MESSAGE_SIZE).ok()).collect();
-        assert_eq!(calls.len(), MAX_BUFFER_BYTES / MAX_MESSAGE_SIZE);
-        assert!(start_call(SMALL_MESSAGE_SIZE).is_ok());
-        calls.pop();
-        assert!(start_call(MAX_MESSAGE_SIZE).is_ok());
+    #[tokio::test]
+    async fn message_without_room_is_read_once_there_is_room() {
+        let memory = MemoryBudget::new(4 * MAX_MESSAGE_SIZE).create_account();
+        let charge = memory.create_charge(MAX_MESSAGE_SIZE, Awaited::Node);
+        let message = encode_message(MAX_MESSAGE_SIZE);
+        let mut reader = create_reader(&message, 4_096, &memory);
+        assert!(matches!(read_bytes(&mut reader).await, Err(ReadError::NoRoom(_))));
+        drop(charge);
+        assert!(read_bytes(&mut reader).await.unwrap() == Some(message));
+    }
+
+    #[tokio::test]
+    async fn bad_framing_is_refused_with_its_cause() {
+        let memory = MemoryBudget::new(4 * MAX_MESSAGE_SIZE).create_account();
+        for (data, expected) in [
+            (&encode_message(10)[..9], "ends inside a message"),
+            (&[1, 0, 0, 0, 0], "compressed"),
+            (&[0, 0, 16, 0, 1], "message_size 1048577 exceeds max_message_bytes 1048576"),
+        ] {
+            let error = read_bytes(&mut create_reader(data, 2, &memory)).await.unwrap_err();
+            assert!(Status::from(error).message().contains(expected), "{expected}");
+        }
     }
 }

@@ -8,7 +8,7 @@ use epochkv_client::{Refusal, Reply};
 use epochkv_kv::{InvalidCommand, MAX_KEY_SIZE, Scan, ScanPage};
 use epochkv_node::{Request, Response};
 
-use super::budget::get_payload_size;
+use crate::runtime::{Awaited, ClientMemory};
 use crate::{NodeHandle, Role};
 
 /// The size of a page from which it is not continued into the next range.
@@ -65,10 +65,10 @@ fn validate_scan(scan: Scan) -> Result<Scan, Refusal> {
 }
 
 /// Reads one page, which continues across ranges until it is full or has taken long enough.
-pub async fn scan_ranges(node: &NodeHandle, scan: Scan) -> Response {
+pub async fn scan_ranges(node: &NodeHandle, memory: &ClientMemory, scan: Scan) -> Response {
     let started_at = Instant::now();
     let mut page = ScanPage { entries: Vec::new(), next_start: Some(scan.start.clone()) };
-    let mut page_size = 0;
+    let mut page_charge = memory.create_charge(0, Awaited::Node);
     while let Some(start) = page.next_start.clone() {
         if scan.end.as_ref().is_some_and(|end| *end <= start) {
             page.next_start = None;
@@ -77,11 +77,13 @@ pub async fn scan_ranges(node: &NodeHandle, scan: Scan) -> Response {
         let limit = scan.limit.saturating_sub(page.entries.len() as u32);
         let is_first_part = start == scan.start;
         let is_late = !is_first_part && started_at.elapsed() >= SCAN_FILL_TIMEOUT;
-        if limit == 0 || page_size >= SCAN_FILL_BYTES || is_late {
+        if limit == 0 || page_charge.get_size() >= SCAN_FILL_BYTES || is_late {
             break;
         }
-        let response = node.execute(Request::Scan(Scan { start, limit, ..scan.clone() })).await;
-        page_size += get_payload_size(&response);
+        let response = node
+            .execute_for(memory, Request::Scan(Scan { start, limit, ..scan.clone() }), ())
+            .await;
+        page_charge.increase(response.get_size());
         match response {
             Response::Scan(part) => {
                 page.entries.extend(part.entries);

@@ -3,58 +3,92 @@
 //! A task takes the node's responses whether or not the client reads them, and stops reading
 //! requests while the connection has too many unsent responses. However the input ends, every
 //! request that was read is answered before the stream ends.
+//!
+//! The stream frames its messages itself. tonic would keep a buffer of the largest message in each
+//! direction for as long as the stream is open, which for a client library is permanently.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use epochkv_client::proto::{self, RequestBatch, ResponseBatch, response::Outcome};
 use epochkv_client::{Refusal, RefusalReason, get_unix_ms};
-use epochkv_node::{Request, Response};
+use epochkv_node::{Request, Response, SMALL_PAYLOAD_BYTES};
+use futures::StreamExt;
+use http_body_util::StreamBody;
+use hyper::body::{Frame, Incoming};
+use prost::Message as _;
 use slab::Slab;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::metadata::MetadataMap;
-use tonic::{Status, Streaming};
+use tonic::Status;
+use tonic::body::Body;
+use tonic::codegen::http;
+use tonic::metadata::{GRPC_CONTENT_TYPE, MetadataMap};
 
+use super::STREAM_WINDOW_SIZE;
 use super::access::Gate;
-use super::budget::{ConnectionBudget, Reservation};
-use super::convert_size_error;
-use super::requests::{PreparedRequest, encode_outcome, prepare_request, scan_ranges};
-use crate::{NodeHandle, ResponseReceiver, ResponseSink};
+use super::budget::{ConnectionBudget, Reservation, create_memory_refusal, fit_response};
+use super::request_body::{Message, MessageReader, PREFIX_SIZE, ReadError};
+use super::requests::{PreparedRequest, encode_outcome, prepare_request};
+use super::scan_queue::ScanQueue;
+use crate::runtime::{Awaited, Charge, REQUEST_OVERHEAD};
+use crate::{NodeHandle, ResponseReceiver, ResponseSink, Role};
+
+/// The path of the call.
+pub const EXECUTE_PATH: &str = "/epochkv.v1.KeyValue/Execute";
 
 const MAX_STREAMS_PER_CONNECTION: usize = 16;
 /// The payload size above which no further response joins a batch. Together with the largest
 /// response it stays below the 4 MiB that gRPC clients accept by default.
 const TARGET_BATCH_BYTES: usize = 512 << 10;
+/// What an unsent response counts for beside its keys and values.
+const RESPONSE_OVERHEAD: usize = 128;
+/// With fewer unanswered requests a stream does not pause for a batch that might not fit, because a pause takes more
+/// memory than they would free.
+const MIN_PAUSING_REQUEST_COUNT: usize = 1_024;
+/// The count of slots that an idle stream keeps.
+const IDLE_CAPACITY: usize = 128;
 
-pub type ResponseStream = ReceiverStream<Result<ResponseBatch, Status>>;
-
-/// Starts the task that serves the stream.
-pub fn start_stream(
+/// Starts the task that serves the stream, and returns the response that it writes to.
+pub async fn start_stream(
     gate: Gate,
-    request: tonic::Request<Streaming<RequestBatch>>,
-) -> Result<ResponseStream, Refusal> {
-    let budget = ConnectionBudget::from_request(&request);
+    budget: ConnectionBudget,
+    request: http::Request<Incoming>,
+) -> Result<http::Response<Body>, Refusal> {
+    let (head, body) = request.into_parts();
+    let metadata = MetadataMap::from_headers(head.headers);
     if budget.streams.get_total() >= MAX_STREAMS_PER_CONNECTION {
         let message = format!("the connection's stream_count exceeds {MAX_STREAMS_PER_CONNECTION}");
         return Err(Refusal::new(RefusalReason::Overloaded, message));
     }
-    let (metadata, _, input) = request.into_parts();
-    let (sink, responses) = NodeHandle::create_response_channel();
-    let (output, receiver) = mpsc::channel(1);
+    let stream = budget.streams.reserve(1);
+    gate.admit_call(&metadata, Role::Read).await?;
+    let memory = &budget.memory;
+    let input = MessageReader::new(body, memory.clone(), gate.context.limits.max_message_bytes);
+    let (sink, responses) = NodeHandle::create_response_channel(memory);
+    let (output, frames) = mpsc::channel(1);
     let session = Session {
+        scans: ScanQueue::new(gate.context.node.clone(), memory.clone()),
         gate,
         metadata,
         sink,
         callers: Slab::new(),
         unsent: VecDeque::new(),
-        _stream: budget.streams.reserve(1),
+        unsent_bytes: 0,
+        blocked_size: 0,
+        _stream: stream,
         requests: budget.requests.reserve(0),
-        unsent_bytes: budget.unsent_bytes.reserve(0),
+        unanswered_charge: memory.create_charge(0, Awaited::Node),
+        unsent_charge: memory.create_charge(0, Awaited::Client),
+        window_charge: memory.create_charge(0, Awaited::Node),
         budget,
     };
     tokio::spawn(session.run(input, responses, output));
-    Ok(ReceiverStream::new(receiver))
+    let frames = ReceiverStream::new(frames).map(Ok::<_, Status>);
+    let mut response = http::Response::new(Body::new(StreamBody::new(frames)));
+    response.headers_mut().insert(http::header::CONTENT_TYPE, GRPC_CONTENT_TYPE);
+    Ok(response)
 }
 
 /// What a response needs from its request.
@@ -69,49 +103,99 @@ struct Session {
     sink: ResponseSink,
     /// By the tag that the node sees. The client's own tags need not be unique.
     callers: Slab<Caller>,
+    scans: ScanQueue,
     /// Responses with their payload sizes.
     unsent: VecDeque<(proto::Response, usize)>,
+    unsent_bytes: usize,
+    /// The size of the next message if there was no room for it, otherwise 0.
+    blocked_size: usize,
     budget: ConnectionBudget,
     _stream: Reservation,
     requests: Reservation,
-    unsent_bytes: Reservation,
+    unanswered_charge: Charge,
+    unsent_charge: Charge,
+    /// While the input is paused, the client can fill the stream's flow-control window.
+    window_charge: Charge,
 }
 
 impl Session {
     async fn run(
         mut self,
-        mut input: Streaming<RequestBatch>,
+        input: MessageReader,
         mut responses: ResponseReceiver,
-        output: mpsc::Sender<Result<ResponseBatch, Status>>,
+        output: mpsc::Sender<Frame<Bytes>>,
     ) {
-        let mut input_end = None;
-        while input_end.is_none() || self.requests.get_amount() > 0 {
+        // The status with which the stream ends replaces the input, which frees what that has buffered.
+        let mut input: Result<MessageReader, Status> = Ok(input);
+        while input.is_ok() || self.requests.get_amount() > 0 {
+            self.window_charge.set_size(0);
+            self.scans.start_scans(!self.unsent.is_empty());
+            let can_read = input.is_ok() && !self.pause_input();
+            let read_message = poll_fn(|context| {
+                input.as_mut().expect("an ended input is not read").poll_message(context)
+            });
             tokio::select! {
                 biased;
                 Ok(permit) = output.reserve(), if !self.unsent.is_empty() => {
-                    permit.send(Ok(self.take_batch()));
+                    permit.send(Frame::data(self.encode_batch()));
                 }
                 responses = responses.receive() => self.handle_responses(responses),
-                message = input.message(), if input_end.is_none() && self.can_read() => {
-                    input_end = match message {
-                        Ok(Some(batch)) => self.handle_batch(batch).err().map(|error| Err(error.into())),
-                        Ok(None) => Some(Ok(())),
-                        Err(status) => Some(Err(convert_size_error(status))),
-                    };
+                Some(response) = self.scans.receive_response() => self.handle_responses([response]),
+                message = read_message, if can_read => {
+                    if let Err(status) = self.handle_message(message) {
+                        input = Err(status);
+                    }
                 }
                 () = output.closed() => return,
             }
         }
-        if let Some(Err(status)) = input_end {
-            let _ = output.send(Err(status)).await;
+        let mut trailers = http::HeaderMap::new();
+        if input.is_err_and(|status| status.add_header(&mut trailers).is_ok()) {
+            let _ = output.send(Frame::trailers(trailers)).await;
         }
     }
 
-    /// A stream without requests always reads, because nothing else would wake it.
-    fn can_read(&self) -> bool {
-        self.requests.get_amount() == 0
-            || self.budget.requests.get_total()
-                < self.gate.context.limits.max_requests_per_connection
+    /// Returns whether to stop reading, and then charges the window. Without memory for that, the stream reads on and
+    /// refuses what does not fit. A stream without requests always reads, because nothing else would wake it.
+    fn pause_input(&mut self) -> bool {
+        let (memory, limits) = (&self.budget.memory, &self.gate.context.limits);
+        let request_count = self.requests.get_amount();
+        let needed_size = match request_count < MIN_PAUSING_REQUEST_COUNT {
+            true => self.blocked_size,
+            false => self.blocked_size + limits.max_batch_requests * REQUEST_OVERHEAD,
+        };
+        let is_paused = request_count > 0
+            && (self.is_at_request_limit() || memory.get_room_bytes() < needed_size)
+            && memory.get_free_bytes() >= STREAM_WINDOW_SIZE as usize;
+        if is_paused {
+            self.window_charge.set_size(STREAM_WINDOW_SIZE as usize);
+        }
+        is_paused
+    }
+
+    fn is_at_request_limit(&self) -> bool {
+        self.budget.requests.get_total() >= self.gate.context.limits.max_requests_per_connection
+    }
+
+    /// Returns the status with which the stream ends if the input does.
+    fn handle_message(
+        &mut self,
+        message: Result<Option<Message>, ReadError>,
+    ) -> Result<(), Status> {
+        let Message { bytes, mut charge } = match message {
+            // The first failure is a chance to pause.
+            Err(ReadError::NoRoom(size)) if self.blocked_size == 0 => {
+                self.blocked_size = size;
+                return Ok(());
+            }
+            message => message?.ok_or_else(|| Status::ok(""))?,
+        };
+        self.blocked_size = 0;
+        // The requests are slices of the message, so the last of them to end frees it.
+        charge.set_awaited(Awaited::Node);
+        let batch = RequestBatch::decode(charge.attach_to(bytes).slice(PREFIX_SIZE..))
+            .map_err(|error| Refusal::invalid(error.to_string()))?;
+        Ok(self.handle_batch(batch)?)
     }
 
     /// Submits the batch. An error ends the input, and none of the batch's requests has an effect.
@@ -127,42 +211,50 @@ impl Session {
             return Err(Refusal::invalid(message));
         }
         self.requests.increase(request_count);
+        let (memory, size) = (&self.budget.memory, request_count * REQUEST_OVERHEAD);
+        let room_bytes = if memory.request_room(size) { size } else { memory.get_room_bytes() };
         let (serving, unix_ms) = (self.gate.check_serving(), get_unix_ms());
         let mut submissions = Vec::with_capacity(request_count);
-        for proto::Request { tag, operation } in batch.requests {
-            match serving.clone().and_then(|()| prepare_request(operation, role, unix_ms)) {
+        for (position, proto::Request { tag, operation }) in (1..).zip(batch.requests) {
+            let admission = match position * REQUEST_OVERHEAD <= room_bytes {
+                true => serving.clone(),
+                false => Err(create_memory_refusal(size)),
+            };
+            match admission.and_then(|()| prepare_request(operation, role, unix_ms)) {
                 Err(refusal) => self.queue_response(tag, refusal.into(), 0),
                 Ok(PreparedRequest { request, generated_id }) => {
                     let index = self.callers.insert(Caller { tag, generated_id }) as u64;
-                    if let Request::Scan(scan) = request {
-                        let (node, sink) = (self.gate.context.node.clone(), self.sink.clone());
-                        tokio::spawn(
-                            async move { sink.send(index, scan_ranges(&node, scan).await) },
-                        );
-                    } else {
-                        submissions.push((index, request));
+                    match request {
+                        Request::Scan(scan) => self.scans.push_scan(index, scan),
+                        request => submissions.push((index, request)),
                     }
                 }
             }
         }
+        self.update_charges();
         self.gate.context.node.submit(submissions, &self.sink);
         Ok(())
     }
 
-    fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
+    fn handle_responses(&mut self, responses: impl IntoIterator<Item = (u64, Response)>) {
         for (index, response) in responses {
             let Caller { tag, generated_id } = self.callers.remove(index as usize);
-            let (response, size) = self.budget.fit_response(response);
+            let (response, size) = fit_response(response, &self.budget.memory);
             self.queue_response(tag, encode_outcome(response, generated_id), size);
         }
+        self.update_charges();
     }
 
     fn queue_response(&mut self, tag: u64, outcome: Outcome, size: usize) {
-        self.unsent_bytes.increase(size);
         self.unsent.push_back((proto::Response { tag, outcome: Some(outcome) }, size));
+        self.unsent_bytes += size;
+        // The next large response must see this one. Small ones are charged per batch.
+        if size > SMALL_PAYLOAD_BYTES {
+            self.update_charges();
+        }
     }
 
-    fn take_batch(&mut self) -> ResponseBatch {
+    fn encode_batch(&mut self) -> Bytes {
         let max_length = self.unsent.len().min(proto::MAX_BATCH_LENGTH);
         let (mut responses, mut batch_size) = (Vec::with_capacity(max_length), 0);
         while responses.len() < max_length
@@ -173,7 +265,24 @@ impl Session {
             batch_size += size;
         }
         self.requests.decrease(responses.len());
-        self.unsent_bytes.decrease(batch_size);
-        ResponseBatch { responses }
+        self.unsent_bytes -= batch_size;
+        self.update_charges();
+        if self.requests.get_amount() == 0
+            && self.callers.capacity() + self.unsent.capacity() > IDLE_CAPACITY
+        {
+            (self.callers, self.unsent) = Default::default();
+        }
+        let batch = ResponseBatch { responses };
+        let size = batch.encoded_len();
+        let mut bytes = Vec::with_capacity(PREFIX_SIZE + size);
+        bytes.put_u8(0);
+        bytes.put_u32(size as u32);
+        batch.encode_raw(&mut bytes);
+        self.budget.memory.create_charge(bytes.len(), Awaited::Client).attach_to(bytes)
+    }
+
+    fn update_charges(&mut self) {
+        self.unanswered_charge.set_size(self.callers.len() * REQUEST_OVERHEAD);
+        self.unsent_charge.set_size(self.unsent_bytes + self.unsent.len() * RESPONSE_OVERHEAD);
     }
 }

@@ -17,6 +17,7 @@ use prometheus_client::registry::Registry;
 use super::credential_metrics::CredentialMetrics;
 use super::{HttpError, read_node};
 use crate::request_metrics::{FAILURE_NAMES, OPERATION_NAMES, RequestTotals};
+use crate::runtime::MemoryBudget;
 use crate::{FrontendContext, machine};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -45,6 +46,7 @@ struct Snapshot {
     replicas: Vec<ReplicaStatus>,
     requests: RequestTotals,
     max_data_bytes: u64,
+    client_memory: MemoryBudget,
     processing_delay_ms: u16,
 }
 
@@ -62,6 +64,7 @@ pub async fn get_metrics(
         replicas,
         requests,
         max_data_bytes: context.max_data_bytes,
+        client_memory: context.node.get_memory_budget().clone(),
         processing_delay_ms,
     };
     registry.register_collector(Box::new(snapshot));
@@ -96,8 +99,27 @@ impl Snapshot {
             encoder,
             [
                 ("ready", "1 if the node votes in all its ranges.", node.is_ready.into()),
-                ("data_bytes", "Memory of keys, values and request records.", node.data_bytes),
+                (
+                    "data_bytes",
+                    "Memory of keys, values, tombstones and request records.",
+                    node.data_bytes,
+                ),
                 ("max_data_bytes", "The limit of data_bytes.", self.max_data_bytes),
+                (
+                    "in_flight_bytes",
+                    "Size of unanswered requests and retained commands.",
+                    node.in_flight_bytes,
+                ),
+                (
+                    "client_buffer_bytes",
+                    "Shared memory that client connections hold.",
+                    self.client_memory.get_used_bytes() as u64,
+                ),
+                (
+                    "max_client_buffer_bytes",
+                    "The limit of client_buffer_bytes.",
+                    self.client_memory.get_limit_bytes() as u64,
+                ),
                 ("log_bytes", "Size of the log that a restart would replay.", node.log_bytes),
                 (
                     "duplicate_processes",
@@ -108,6 +130,8 @@ impl Snapshot {
             ],
         )?;
         let events = node.counters.iter().map(|(name, &count)| (name.as_str(), count));
+        let events =
+            events.chain([("client_evicted", self.client_memory.get_eviction_count() as u64)]);
         encode_counter_family(encoder, "events", "Events since the start.", "event", events)
     }
 

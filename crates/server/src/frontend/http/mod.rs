@@ -13,6 +13,7 @@ mod view;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::{self, HeaderName, HeaderValue};
@@ -20,6 +21,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router, middleware};
 use epochkv_node::Node;
+use futures::TryFutureExt;
+use http_body_util::BodyExt;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -32,6 +35,7 @@ use tokio::time::timeout;
 use self::access::BearerToken;
 use self::poller::ClusterPoller;
 use crate::frontend::ConnectionActivity;
+use crate::frontend::charged_body::charge_frame;
 use crate::{FrontendContext, Interface};
 
 /// The time after which a core thread that does not answer counts as stalled.
@@ -59,12 +63,18 @@ type HttpError = (StatusCode, String);
 pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let service = TowerToHyperService::new(create_router(&context));
     let authenticator = context.authenticator.clone();
+    let budget = context.node.get_memory_budget().clone();
     let serve_connection = move |stream, address, activity: ConnectionActivity| {
+        let memory = budget.create_account();
+        let client = memory.clone();
         let (service, authenticator) = (service.clone(), authenticator.clone());
         let service = service_fn(move |request: Request<Incoming>| {
             let has_role = || BearerToken::from_headers(request.headers()).has_role(&authenticator);
             activity.record_request(has_role);
-            service.call(request)
+            let client = client.clone();
+            let charge_body =
+                |body: Body| body.map_frame(move |frame| charge_frame(frame, &client));
+            service.call(request).map_ok(|response| response.map(charge_body))
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -73,10 +83,11 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
             .serve_connection(TokioIo::new(stream), service);
         async move {
             let mut connection = std::pin::pin!(connection);
-            let mut result = timeout(MAX_CONNECTION_AGE, &mut connection).await;
+            let mut result =
+                timeout(MAX_CONNECTION_AGE, memory.run_until_evicted(&mut connection)).await;
             if result.is_err() {
                 connection.as_mut().graceful_shutdown();
-                result = timeout(HEADER_TIMEOUT, connection).await;
+                result = timeout(HEADER_TIMEOUT, memory.run_until_evicted(connection)).await;
             }
             tracing::trace!(%address, ?result, "an HTTP connection ended");
         }

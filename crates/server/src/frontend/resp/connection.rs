@@ -1,24 +1,24 @@
 //! Moves bytes between one client's socket and its pipeline.
 //!
 //! A connection at its limits stops reading, so TCP slows the client down. It is closed only after
-//! a framing error, or when the client holds shared memory or is unauthenticated, and stalls.
+//! a framing error, at an eviction, or when the client holds shared memory or is unauthenticated, and stalls.
 
 use std::io;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use epochkv_node::Response;
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use super::Shared;
 use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
-use super::memory::{CONNECTION_ALLOWANCE, MemoryCharge};
+use super::output::Output;
 use super::pipeline::Pipeline;
 use super::reply::Reply;
 use super::session::{Action, Session};
 use crate::frontend::ConnectionActivity;
-use crate::runtime::Submitter;
+use crate::runtime::{Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, Submitter};
 use crate::{ClientConnection, NodeHandle};
 
 /// The size of a connection's commands and unsent replies at which it stops reading. Clients such
@@ -40,8 +40,11 @@ struct Connection<'a> {
     decoder: Decoder,
     pipeline: Pipeline,
     input: BytesMut,
-    output: BytesMut,
-    charge: MemoryCharge<'a>,
+    output: Output,
+    memory: &'a ClientMemory,
+    pipeline_charge: Charge,
+    /// The partly received command and the output.
+    transfer_charge: Charge,
     /// Set when no further command is admitted. The admitted ones still get their replies.
     is_closing: bool,
 }
@@ -51,20 +54,21 @@ pub async fn serve_connection(
     stream: ClientConnection,
     shared: &Shared,
     activity: ConnectionActivity,
+    memory: &ClientMemory,
 ) -> io::Result<()> {
     let (mut reader, mut writer) = tokio::io::split(stream);
-    let (sink, mut receiver) = NodeHandle::create_response_channel();
+    let (sink, mut receiver) = NodeHandle::create_response_channel(memory);
     let mut submitter =
         Submitter::new(shared.context.node.clone(), sink, shared.context.shutdown.clone());
     let mut shutdown = std::pin::pin!(shared.context.shutdown.cancelled());
     let cluster_id = shared.context.node.get_cluster_id().await;
-    let mut connection = Connection::new(shared, activity, cluster_id);
+    let mut connection = Connection::new(shared, activity, cluster_id, memory);
     let mut needs_flush = false;
     loop {
         let needs_input = connection.process_commands();
         let needs_admission =
             submitter.submit_requests(Instant::now(), || connection.pipeline.take_requests());
-        let needs_write = needs_flush || !connection.output.is_empty();
+        let needs_write = needs_flush || connection.output.get_size() > 0;
         let needs_response = connection.pipeline.has_unanswered_commands();
         if !(needs_input || needs_write || needs_response) {
             break;
@@ -72,7 +76,7 @@ pub async fn serve_connection(
         let has_stall_timeout = !needs_response && connection.has_stall_timeout();
         tokio::select! {
             biased;
-            result = write_output(&mut writer, &mut connection.output), if needs_write => {
+            result = connection.output.write_part(&mut writer), if needs_write => {
                 needs_flush = result?;
             }
             responses = receiver.receive(), if needs_response => connection.handle_responses(responses),
@@ -95,22 +99,13 @@ pub async fn serve_connection(
     timeout(LINGER_TIMEOUT, linger).await?
 }
 
-/// Writes a part of `output`, or flushes if it is empty. Returns whether a flush is still needed.
-async fn write_output(
-    writer: &mut (impl AsyncWrite + Unpin),
-    output: &mut BytesMut,
-) -> io::Result<bool> {
-    if output.is_empty() {
-        return writer.flush().await.map(|()| false);
-    }
-    match writer.write_buf(output).await? {
-        0 => Err(io::ErrorKind::WriteZero.into()),
-        _ => Ok(true),
-    }
-}
-
 impl<'a> Connection<'a> {
-    fn new(shared: &'a Shared, activity: ConnectionActivity, cluster_id: Option<u64>) -> Self {
+    fn new(
+        shared: &'a Shared,
+        activity: ConnectionActivity,
+        cluster_id: Option<u64>,
+        memory: &'a ClientMemory,
+    ) -> Self {
         Self {
             shared,
             activity,
@@ -118,8 +113,10 @@ impl<'a> Connection<'a> {
             decoder: Decoder::default(),
             pipeline: Pipeline::default(),
             input: BytesMut::new(),
-            output: BytesMut::new(),
-            charge: shared.memory.create_charge(),
+            output: Output::default(),
+            memory,
+            pipeline_charge: memory.create_charge(0, Awaited::Node),
+            transfer_charge: memory.create_charge(0, Awaited::Client),
             is_closing: false,
         }
     }
@@ -127,9 +124,10 @@ impl<'a> Connection<'a> {
     /// Admits buffered commands and encodes finished replies. Returns whether to read more input.
     fn process_commands(&mut self) -> bool {
         self.session.refresh_role();
-        release_large_buffer(&mut self.output);
+        // What the socket has taken counts as progress only if it is released before the output is refilled.
+        self.update_charge();
         loop {
-            self.pipeline.encode_replies(&mut self.output, MAX_CONNECTION_SIZE / 2);
+            self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2);
             self.update_charge();
             if self.is_closing || !self.has_capacity() {
                 return false;
@@ -157,7 +155,8 @@ impl<'a> Connection<'a> {
         } else {
             MAX_UNAUTHENTICATED_SIZE
         };
-        let available_size = CONNECTION_ALLOWANCE + self.shared.memory.get_available_size();
+        let available_size = self.decoder.get_announced_size()
+            + self.memory.get_room_bytes().max(MAX_UNAUTHENTICATED_SIZE);
         let message = match self.decoder.decode_input(&mut self.input, max_size.min(available_size))
         {
             Ok(None) => return None,
@@ -171,6 +170,7 @@ impl<'a> Connection<'a> {
                 format!("ERR command size {size} exceeds the limit of {max_size} bytes")
             }
             Ok(Some(Input::TooLarge(size))) => {
+                self.memory.record_refusal();
                 format!("TRYAGAIN no buffer is free for a command of {size} bytes")
             }
             Err(error) => {
@@ -182,7 +182,7 @@ impl<'a> Connection<'a> {
     }
 
     fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
-        let available_size = self.pipeline.get_size() + self.shared.memory.get_available_size();
+        let available_size = self.pipeline.get_size() + self.memory.get_room_bytes();
         let max_size = available_size.max(CONNECTION_ALLOWANCE);
         for (tag, response) in responses {
             self.pipeline.handle_response(tag, response, &self.shared.cursors, max_size);
@@ -192,27 +192,33 @@ impl<'a> Connection<'a> {
     /// Returns whether another command may be admitted. It is true whenever nothing is in flight,
     /// so a connection never waits for another one.
     fn has_capacity(&self) -> bool {
-        let size = self.pipeline.get_size() + self.output.len();
-        let may_share_memory =
-            self.session.is_authenticated() && self.shared.memory.get_available_size() > 0;
+        let size = self.pipeline.get_size() + self.output.get_size();
+        let reserved_size = self.pipeline.get_reserved_size();
+        // One flush of the node copies at most an eighth of the budget for one client.
+        let room_bytes = self.memory.get_room_bytes().min(self.memory.get_budget_bytes() / 8);
         let max_command_count = self.shared.context.limits.max_requests_per_connection.max(1);
         !self.pipeline.has_scan()
             && self.pipeline.get_command_count() < max_command_count
-            && size + self.pipeline.get_reserved_size() < MAX_CONNECTION_SIZE
-            && (size < CONNECTION_ALLOWANCE || may_share_memory)
+            && size + reserved_size < MAX_CONNECTION_SIZE
+            && (size == 0 || reserved_size < room_bytes)
+            && (size < CONNECTION_ALLOWANCE || self.session.is_authenticated())
     }
 
     fn has_stall_timeout(&self) -> bool {
-        self.charge.exceeds_allowance() || !self.session.is_authenticated()
+        self.memory.exceeds_allowance() || !self.session.is_authenticated()
     }
 
     fn update_charge(&mut self) {
-        let size = self.decoder.get_announced_size() + self.pipeline.get_size() + self.output.len();
-        self.charge.set_size(size);
+        let pipeline_size = self.pipeline.get_size() + self.pipeline.get_request_overhead();
+        let transfer_size = self.decoder.get_announced_size() + self.output.get_size();
+        // Bytes move between the two in both directions, and must not count twice in between.
+        self.transfer_charge.set_size(transfer_size.min(self.transfer_charge.get_size()));
+        self.pipeline_charge.set_size(pipeline_size);
+        self.transfer_charge.set_size(transfer_size);
     }
 }
 
-/// Frees an empty buffer that has grown for a large command or reply.
+/// Frees an empty buffer that has grown for a large command.
 fn release_large_buffer(buffer: &mut BytesMut) {
     if buffer.is_empty() && buffer.try_reclaim(CONNECTION_ALLOWANCE) {
         *buffer = BytesMut::new();

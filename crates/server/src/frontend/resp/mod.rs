@@ -11,7 +11,7 @@ mod cursors;
 mod decoder;
 mod handshake;
 mod inline;
-mod memory;
+mod output;
 mod pattern;
 mod pipeline;
 mod reads;
@@ -31,7 +31,6 @@ use crate::{FrontendContext, Interface};
 struct Shared {
     context: FrontendContext,
     cursors: cursors::CursorTable,
-    memory: memory::MemoryBudget,
     client_ids: std::sync::atomic::AtomicI64,
 }
 
@@ -40,13 +39,14 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let shared = Arc::new(Shared {
         context: context.clone(),
         cursors: cursors::CursorTable::new(),
-        memory: memory::MemoryBudget::default(),
         client_ids: 1.into(),
     });
     let serve_connection = move |stream, address, activity| {
         let shared = shared.clone();
         async move {
-            if let Err(error) = connection::serve_connection(stream, &shared, activity).await {
+            let memory = shared.context.node.get_memory_budget().create_account();
+            let connection = connection::serve_connection(stream, &shared, activity, &memory);
+            if let Some(Err(error)) = memory.run_until_evicted(connection).await {
                 tracing::debug!(%address, %error, "a Redis connection failed");
             }
         }

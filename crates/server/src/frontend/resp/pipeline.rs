@@ -12,9 +12,9 @@ use bytes::{Bytes, BytesMut};
 use epochkv_node::{Request, Response};
 
 use super::cursors::CursorTable;
-use super::memory::CONNECTION_ALLOWANCE;
 use super::reply::{Reply, Version};
 use super::task::{Task, is_retryable};
+use crate::runtime::{CONNECTION_ALLOWANCE, REQUEST_OVERHEAD};
 
 /// The size that is reserved for an unanswered read before the connection has read any value.
 const INITIAL_VALUE_ESTIMATE: usize = 256 << 10;
@@ -171,6 +171,11 @@ impl Pipeline {
     /// Returns the memory that the commands and replies hold.
     pub fn get_size(&self) -> usize {
         self.size
+    }
+
+    /// Returns the memory that the requests at the node take beside their commands.
+    pub fn get_request_overhead(&self) -> usize {
+        self.key_queues.len() * REQUEST_OVERHEAD / 2
     }
 
     /// Returns the expected size of the values that have been requested and have not arrived.

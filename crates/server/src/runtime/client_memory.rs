@@ -1,0 +1,355 @@
+//! Bounds the memory that the connections of all interfaces hold in requests and responses.
+//!
+//! - Each connection has a small allowance of its own, so no other client can stop its ordinary requests.
+//! - Above that it shares the node's budget, and may hold only as much as is still free.
+//! - While a modest client is refused, the connections whose transfers have stalled are evicted.
+//!
+//! The frontends charge per batch, on one thread. The core thread charges only large responses.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio_util::sync::CancellationToken;
+
+/// The memory that a connection may always use.
+pub const CONNECTION_ALLOWANCE: usize = 64 << 10;
+/// What one unanswered request counts for: its slots in the queues and tables, and a small response.
+pub const REQUEST_OVERHEAD: usize = epochkv_node::SMALL_PAYLOAD_BYTES;
+
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection has stalled if it has not transferred what it held this many checks ago.
+const STALL_CHECK_COUNT: u32 = 3;
+
+#[derive(Debug)]
+struct Pool {
+    limit_bytes: usize,
+    /// The total of all connections above their allowances.
+    used_bytes: AtomicUsize,
+    /// How often a client that held little was refused.
+    starvation_count: AtomicUsize,
+    eviction_count: AtomicUsize,
+    last_client_id: AtomicU32,
+}
+
+impl Pool {
+    /// One thread's release can overtake another's charge, and the total is then briefly negative.
+    fn get_used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed).cast_signed().max(0).cast_unsigned()
+    }
+}
+
+/// The memory that all connections of a node share.
+#[derive(Clone, Debug)]
+pub struct MemoryBudget(Arc<Pool>);
+
+impl MemoryBudget {
+    /// Creates a budget of `limit_bytes` above the connections' allowances.
+    pub fn new(limit_bytes: usize) -> Self {
+        let (used_bytes, starvation_count, eviction_count, last_client_id) = Default::default();
+        Self(Arc::new(Pool {
+            limit_bytes,
+            used_bytes,
+            starvation_count,
+            eviction_count,
+            last_client_id,
+        }))
+    }
+
+    /// Returns the account of a new connection.
+    pub fn create_account(&self) -> ClientMemory {
+        let (held_bytes, transfer_bytes, transferred_bytes, eviction) = Default::default();
+        ClientMemory(Arc::new(Account {
+            pool: self.0.clone(),
+            id: self.0.last_client_id.fetch_add(1, Relaxed).wrapping_add(1),
+            held_bytes,
+            transfer_bytes,
+            transferred_bytes,
+            eviction,
+        }))
+    }
+
+    /// Returns the size that [`Self::new`] set.
+    pub fn get_limit_bytes(&self) -> usize {
+        self.0.limit_bytes
+    }
+
+    /// Returns what the connections hold above their allowances.
+    pub fn get_used_bytes(&self) -> usize {
+        self.0.get_used_bytes()
+    }
+
+    /// Returns the count of connections that were closed to free memory.
+    pub fn get_eviction_count(&self) -> usize {
+        self.0.eviction_count.load(Relaxed)
+    }
+}
+
+#[derive(Debug)]
+struct Account {
+    pool: Arc<Pool>,
+    id: u32,
+    held_bytes: AtomicUsize,
+    /// The part of `held_bytes` that waits for the client, and the total that has ever left that part.
+    transfer_bytes: AtomicUsize,
+    transferred_bytes: AtomicUsize,
+    eviction: CancellationToken,
+}
+
+/// One connection's account with the [`MemoryBudget`].
+#[derive(Clone, Debug)]
+pub struct ClientMemory(Arc<Account>);
+
+/// Who has to act for a [`Charge`] to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// The node has to answer a request.
+    Node,
+    /// The client has to send the rest of a request, or to read a response.
+    Client,
+}
+
+impl ClientMemory {
+    /// Returns a number that distinguishes the connection from the other open ones.
+    pub fn get_id(&self) -> u32 {
+        self.0.id
+    }
+
+    /// Returns the size of the node's whole budget.
+    pub fn get_budget_bytes(&self) -> usize {
+        self.0.pool.limit_bytes
+    }
+
+    /// Returns the size of the charges that await the client.
+    pub fn get_transfer_bytes(&self) -> usize {
+        self.0.transfer_bytes.load(Relaxed)
+    }
+
+    /// Returns whether the connection uses the shared budget.
+    pub fn exceeds_allowance(&self) -> bool {
+        self.0.held_bytes.load(Relaxed) > CONNECTION_ALLOWANCE
+    }
+
+    /// Returns the free part of the budget. An eighth stays for the charges that cannot be refused.
+    pub fn get_free_bytes(&self) -> usize {
+        let limit_bytes = self.get_budget_bytes();
+        (limit_bytes - limit_bytes / 8).saturating_sub(self.0.pool.get_used_bytes())
+    }
+
+    /// Returns how much more the connection may hold.
+    pub fn get_room_bytes(&self) -> usize {
+        let held_bytes = self.0.held_bytes.load(Relaxed);
+        let shared_bytes = self.get_free_bytes().saturating_sub(held_bytes) / 2;
+        shared_bytes.max(CONNECTION_ALLOWANCE.saturating_sub(held_bytes))
+    }
+
+    /// Returns whether the connection may hold `size` more. Otherwise the caller must refuse something.
+    pub fn request_room(&self, size: usize) -> bool {
+        let has_room = size <= self.get_room_bytes();
+        if !has_room {
+            self.record_refusal();
+        }
+        has_room
+    }
+
+    /// Notes that something was refused for lack of room.
+    pub fn record_refusal(&self) {
+        if self.0.held_bytes.load(Relaxed) <= self.get_budget_bytes() / 16 {
+            self.0.pool.starvation_count.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Charges `size`, whether or not there is room.
+    pub fn create_charge(&self, size: usize, awaited: Awaited) -> Charge {
+        let mut charge = Charge { client: self.clone(), size: 0, awaited };
+        charge.increase(size);
+        charge
+    }
+
+    /// Runs the future that serves the connection. Returns `None`, and drops that future, at an eviction.
+    pub async fn run_until_evicted<F: Future>(&self, connection: F) -> Option<F::Output> {
+        tokio::select! {
+            biased;
+            () = self.0.eviction.cancelled() => {}
+            output = connection => return Some(output),
+            () = self.wait_for_stall() => {}
+        }
+        self.0.pool.eviction_count.fetch_add(1, Relaxed);
+        tracing::debug!(client = self.0.id, "closed a connection to free memory");
+        None
+    }
+
+    /// Ends when the connection holds shared memory, has stalled, and another client has been refused meanwhile.
+    async fn wait_for_stall(&self) {
+        let Account { pool, transferred_bytes, .. } = &*self.0;
+        loop {
+            let target_bytes = transferred_bytes.load(Relaxed) + self.get_transfer_bytes();
+            let starvation_count = pool.starvation_count.load(Relaxed);
+            for check_count in 1.. {
+                tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+                if transferred_bytes.load(Relaxed) >= target_bytes || !self.exceeds_allowance() {
+                    break;
+                }
+                if check_count >= STALL_CHECK_COUNT
+                    && pool.starvation_count.load(Relaxed) != starvation_count
+                {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+/// A part of what a connection holds. Dropping it releases that part.
+#[derive(Debug)]
+pub struct Charge {
+    client: ClientMemory,
+    size: usize,
+    awaited: Awaited,
+}
+
+/// Returns the part of `size` that the shared budget covers, if `other_bytes` are held beside it.
+fn compute_shared_size(other_bytes: usize, size: usize) -> usize {
+    (other_bytes + size).saturating_sub(CONNECTION_ALLOWANCE).min(size)
+}
+
+impl Charge {
+    /// Returns the charged size.
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
+    /// Adds `size`. If that takes the node above its budget, the connection is evicted.
+    pub fn increase(&mut self, size: usize) {
+        if size == 0 {
+            return;
+        }
+        let account = &*self.client.0;
+        self.size += size;
+        if self.awaited == Awaited::Client {
+            account.transfer_bytes.fetch_add(size, Relaxed);
+        }
+        let shared_size = compute_shared_size(account.held_bytes.fetch_add(size, Relaxed), size);
+        if shared_size > 0 {
+            account.pool.used_bytes.fetch_add(shared_size, Relaxed);
+            if account.pool.get_used_bytes() > account.pool.limit_bytes {
+                account.eviction.cancel();
+            }
+        }
+    }
+
+    /// Releases `size`.
+    pub fn decrease(&mut self, size: usize) {
+        if size == 0 {
+            return;
+        }
+        let account = &*self.client.0;
+        self.size -= size;
+        if self.awaited == Awaited::Client {
+            account.transfer_bytes.fetch_sub(size, Relaxed);
+            account.transferred_bytes.fetch_add(size, Relaxed);
+        }
+        let shared_size =
+            compute_shared_size(account.held_bytes.fetch_sub(size, Relaxed) - size, size);
+        if shared_size > 0 {
+            account.pool.used_bytes.fetch_sub(shared_size, Relaxed);
+        }
+    }
+
+    /// Increases or decreases the charge to `size`.
+    pub fn set_size(&mut self, size: usize) {
+        self.decrease(self.size.saturating_sub(size));
+        self.increase(size - self.size);
+    }
+
+    /// Changes who has to act for the charge to end.
+    pub fn set_awaited(&mut self, awaited: Awaited) {
+        let size = self.size;
+        self.decrease(size);
+        self.awaited = awaited;
+        self.increase(size);
+    }
+
+    /// Returns `buffer` as bytes that keep this charge until their last slice is dropped.
+    pub fn attach_to(self, buffer: impl AsRef<[u8]> + Send + 'static) -> Bytes {
+        struct ChargedBuffer<T> {
+            buffer: T,
+            _charge: Charge,
+        }
+        impl<T: AsRef<[u8]>> AsRef<[u8]> for ChargedBuffer<T> {
+            fn as_ref(&self) -> &[u8] {
+                self.buffer.as_ref()
+            }
+        }
+        Bytes::from_owner(ChargedBuffer { buffer, _charge: self })
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.decrease(self.size);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// Charges 1 MiB at a time for as long as there is room.
+    fn fill_account(client: &ClientMemory, awaited: Awaited) -> Charge {
+        let mut charge = client.create_charge(0, awaited);
+        while client.get_room_bytes() >= MIB {
+            charge.increase(MIB);
+        }
+        charge
+    }
+
+    #[test]
+    fn only_memory_above_the_allowance_is_shared_until_its_last_slice_is_dropped() {
+        let budget = MemoryBudget::new(MIB);
+        let client = budget.create_account();
+        let mut charge = client.create_charge(CONNECTION_ALLOWANCE + 100, Awaited::Node);
+        charge.set_size(CONNECTION_ALLOWANCE - 10);
+        let slice = client.create_charge(30, Awaited::Client).attach_to([0; 30]).slice(..1);
+        assert_eq!(budget.get_used_bytes(), 20);
+        drop(slice);
+        assert_eq!(budget.get_used_bytes(), 0);
+    }
+
+    #[test]
+    fn each_greedy_client_takes_half_of_the_rest_and_none_takes_an_allowance() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let charges = [(); 6].map(|()| fill_account(&budget.create_account(), Awaited::Node));
+        assert_eq!(charges.each_ref().map(|charge| charge.get_size() / MIB), [28, 14, 7, 3, 2, 1]);
+        assert!(budget.create_account().request_room(CONNECTION_ALLOWANCE));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_client_is_evicted_only_once_another_is_refused() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let [stalled, waiting] = [(); 2].map(|()| budget.create_account());
+        let _charges =
+            (fill_account(&stalled, Awaited::Client), fill_account(&waiting, Awaited::Node));
+        let [stalled, waiting] = [stalled, waiting].map(|client| {
+            tokio::spawn(async move { client.run_until_evicted(pending::<()>()).await })
+        });
+        tokio::time::sleep(100 * STALL_CHECK_INTERVAL).await;
+        assert_eq!(budget.get_eviction_count(), 0);
+        assert!(!budget.create_account().request_room(8 * MIB));
+        tokio::time::sleep(100 * STALL_CHECK_INTERVAL).await;
+        assert_eq!((stalled.is_finished(), waiting.is_finished()), (true, false));
+    }
+
+    #[tokio::test]
+    async fn charge_above_the_budget_evicts_its_client() {
+        let client = MemoryBudget::new(MIB).create_account();
+        let _charge = client.create_charge(2 * MIB, Awaited::Node);
+        assert_eq!(client.run_until_evicted(pending::<()>()).await, None);
+    }
+}
