@@ -22,6 +22,8 @@ pub(crate) use checkpoint::Checkpointer;
 pub(crate) use digests::DigestJobs;
 pub use disk::{Job, JobResult, SnapshotWorker, Storage};
 pub(crate) use lost::LostReplicas;
+#[cfg(test)]
+pub(crate) use record::SnapshotChunk;
 pub(crate) use record::{LogRecord, LogWriter, Metadata};
 pub use recovery::{OpenError, open_node};
 pub use salvage::{SalvageDescription, SalvagedDirectory, SalvagedRange, salvage_directory};

@@ -123,7 +123,7 @@ pub(crate) enum LogRecord<R = Record> {
 
 /// One chunk of a snapshot file.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum SnapshotChunk {
+pub(crate) enum SnapshotChunk {
     Image(ImagePart),
     /// The only chunk of a removed replica's file.
     RemovedRange {

@@ -8,6 +8,8 @@
 //! rest on the survey: a node that is downgraded after its answer is only cut off.
 
 mod content;
+#[cfg(test)]
+mod recorded_formats;
 mod survey;
 
 use epochkv_consensus::NodeId;

@@ -170,6 +170,18 @@ mod tests {
     }
 
     #[test]
+    fn hello_and_its_frame_keep_the_encoding_of_version_1() {
+        let expected = include_bytes!("../../../../../testdata/format-1/hello.bin");
+        let hello = Hello::decode(&decode_stream(expected, 100).unwrap()[0].payload).unwrap();
+        let Hello { cluster_name, sender, region, address, receiver, channel, .. } = &hello;
+        assert_eq!([cluster_name, region, address], ["name", "region", "host:1"]);
+        assert_eq!((sender.0, receiver.0, *channel), (200, 3, Channel::Bulk));
+        let mut stream = BytesMut::new();
+        encode_frame(&mut stream, 7, &[&hello.encode()]);
+        assert_eq!(stream, expected[..]);
+    }
+
+    #[test]
     fn hello_of_another_version_is_rejected() {
         assert!(matches!(Hello::decode(&[2, 0xff]), Err(ConnectionError::WireVersion(2))));
     }

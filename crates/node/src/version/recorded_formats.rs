@@ -1,0 +1,150 @@
+//! Compares this release's encodings with the bytes that the code of version 1 wrote to `testdata/format-1`.
+//!
+//! A failure here means that a released format has changed. Undo the change: the recorded files stay as they are.
+
+use epochkv_consensus::{Instance, Order, Proposal, RangeId};
+use epochkv_control::{ClusterVersion, ConfigCommand, ConfigState};
+use epochkv_kv::{BackupItem, Command, Store};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::VersionedContent;
+use crate::durability::{LogRecord, SnapshotChunk};
+use crate::encoding::{decode_exact, encode_value};
+use crate::network::{FrameHeader, PeerMessage};
+use crate::range::{
+    Contents, Outcome, StateMachine, encode_configuration_entry, encode_horizon, encode_write,
+};
+
+const VALUES: &str = include_str!("../../../../testdata/format-1/values.txt");
+const COMMANDS: &str = include_str!("../../../../testdata/format-1/commands.txt");
+/// The horizon of the recorded commands.
+const HORIZON_S: u32 = 1_700_000_000;
+
+/// Returns the fields of each line of `text` that starts with `name`.
+fn list_lines<'a>(text: &'a str, name: &str) -> Vec<Vec<&'a str>> {
+    let lines = text.lines().filter_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    let lines: Vec<_> = lines.map(|line| line.split(' ').collect()).collect();
+    assert!(!lines.is_empty(), "no line starts with {name}");
+    lines
+}
+
+fn decode_hex(text: &str) -> Vec<u8> {
+    let decode_byte = |index| u8::from_str_radix(&text[index..index + 2], 16).unwrap();
+    (0..text.len()).step_by(2).map(decode_byte).collect()
+}
+
+fn load_bytes(name: &str) -> Vec<Vec<u8>> {
+    list_lines(COMMANDS, name).iter().map(|fields| decode_hex(fields[0])).collect()
+}
+
+/// Decodes the recorded values of a type, and checks that they encode to the same bytes. Their JSON forms must be equal
+/// too, which detects an exchange of two fields or variants of the same type.
+fn load_values<T: Serialize + DeserializeOwned>(name: &str) -> Vec<T> {
+    let load_value = |fields: Vec<&str>| {
+        let (bytes, json) = (decode_hex(fields[0]), fields[1]);
+        let value = decode_exact(&bytes).unwrap_or_else(|error| panic!("{name} {json}: {error}"));
+        assert_eq!(encode_value(&value), bytes, "{name} {json}");
+        assert_eq!(serde_json::to_string(&value).as_deref().unwrap_or("null"), json);
+        value
+    };
+    list_lines(VALUES, name).into_iter().map(load_value).collect()
+}
+
+fn check_versioned_values<T: Serialize + DeserializeOwned + VersionedContent>(name: &str) {
+    load_values::<T>(name).iter().for_each(|value| value.assert_supported(ClusterVersion::V1));
+}
+
+fn apply_payload(state: &mut StateMachine, payload: &[u8]) -> Outcome {
+    let proposal = Proposal { key_hash: 0, origin: 0, ticket: 1, payload: payload.to_vec().into() };
+    state.apply(RangeId(7), &Instance { proposal, horizon_s: HORIZON_S, order: Order::Slot })
+}
+
+fn create_state(contents: Contents) -> StateMachine {
+    StateMachine { contents, horizon_s: 0 }
+}
+
+/// Compares `store` with the one that version 1 had after the recorded commands.
+fn check_store(store: &Store) {
+    let digest = store.compute_digest_with_requests(HORIZON_S);
+    assert_eq!([digest.to_be_bytes().to_vec()], load_bytes("digest")[..]);
+    let mut items = Vec::new();
+    store.iter_backup_items().for_each(|item| item.encode_item(&mut items));
+    assert_eq!([items], load_bytes("items")[..]);
+    assert_eq!(store.clone().into_chunks(None).collect::<Vec<_>>(), load_bytes("chunk"));
+}
+
+#[test]
+fn frames_keep_their_encoding() {
+    load_values::<FrameHeader>("FrameHeader");
+    check_versioned_values::<PeerMessage>("PeerMessage");
+}
+
+#[test]
+fn log_records_snapshot_chunks_and_backup_items_keep_their_encoding() {
+    check_versioned_values::<LogRecord>("LogRecord");
+    load_values::<SnapshotChunk>("SnapshotChunk");
+    load_values::<BackupItem>("BackupItem");
+}
+
+#[test]
+fn configuration_keeps_its_encoding_and_digest() {
+    check_versioned_values::<ConfigCommand>("ConfigCommand");
+    for expected in load_values::<ConfigState>("ConfigState").iter().map(encode_value) {
+        let state = ConfigState::decode(&expected).unwrap();
+        assert_eq!(state.encode(), expected);
+        assert_eq!(state.compute_digest(), xxhash_rust::xxh3::xxh3_128(&expected));
+    }
+}
+
+#[test]
+fn commands_keep_their_encoding_results_and_state() {
+    let mut state = create_state(Contents::Keys(Store::new(0)));
+    for fields in list_lines(COMMANDS, "command") {
+        let [payload, command, expected] = [0, 1, 2].map(|index| decode_hex(fields[index]));
+        let command: Command = decode_exact(&command).unwrap();
+        assert_eq!(encode_write(&command), payload, "{command:?}");
+        let Outcome::Write(result) = apply_payload(&mut state, &payload) else {
+            panic!("{command:?} is not executed as a write");
+        };
+        assert_eq!(encode_value(&result), expected, "{command:?} gives {result:?}");
+    }
+    check_store(state.find_store().unwrap());
+}
+
+#[test]
+fn state_chunks_load_whole() {
+    for name in ["chunk", "delta"] {
+        let mut store = Store::new(0);
+        load_bytes(name).iter().for_each(|chunk| store.load_chunk(chunk).unwrap());
+        check_store(&store);
+    }
+}
+
+#[test]
+fn horizons_and_configuration_entries_keep_their_encoding() {
+    assert_eq!([encode_horizon(HORIZON_S)], load_bytes("horizon")[..]);
+    let entry = encode_configuration_entry(&[&ConfigCommand::Verify], 1_000);
+    assert_eq!([entry], load_bytes("entry")[..]);
+}
+
+#[test]
+#[should_panic(expected = "cannot decode a committed command of range 7")]
+fn command_of_a_later_release_stops_the_replica() {
+    let mut payload = load_bytes("command").pop().unwrap();
+    // The last command restores a version floor of two bytes, which follows the operation's tag.
+    let tag_index = payload.len() - 3;
+    payload[tag_index] = 0x0f;
+    apply_payload(&mut create_state(Contents::Keys(Store::new(0))), &payload);
+}
+
+#[test]
+#[should_panic(expected = "needs cluster version 2, and this node has 1")]
+fn message_of_version_2_cannot_be_sent_at_version_1() {
+    let request = crate::Request::Configure(ConfigCommand::RaiseClusterVersion(ClusterVersion::V2));
+    let message: PeerMessage = PeerMessage::Forward { ticket: 1, request: Box::new(request) };
+    let own_id = epochkv_consensus::NodeId(1);
+    let mut network =
+        crate::network::Network::new(own_id, epochkv_consensus::BootId(1), &Default::default());
+    network.send_message(epochkv_consensus::NodeId(2), &message);
+}

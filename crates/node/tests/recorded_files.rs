@@ -1,0 +1,112 @@
+//! The files that a node of version 1 wrote, from `testdata/format-1`.
+
+use std::path::Path;
+use std::process::Command as Program;
+
+use epochkv_consensus::{BootId, NodeId};
+use epochkv_control::NodeInfo;
+use epochkv_kv::{Command, Operation};
+use epochkv_node::{
+    ClusterVersion, Node, NodeConfig, OpenError, Request, Response, Storage, Time, open_node,
+};
+use epochkv_storage::{MarkedPosition, Marker, OsFileSystem};
+use tempfile::TempDir;
+
+const RECORDED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testdata/format-1");
+/// A time shortly after the recording.
+const WALL_MS: u64 = 1_799_328_710_000;
+
+struct Process {
+    node: Node,
+    storage: Storage<OsFileSystem>,
+    now: Time,
+}
+
+impl Process {
+    fn start(
+        directory: &Path,
+        supported_version: ClusterVersion,
+        boot: u64,
+    ) -> Result<Self, OpenError> {
+        let (region, host, peer_address, grpc_address) =
+            ("virginia".into(), "host".into(), "host:1".into(), "host:2".into());
+        let info = NodeInfo { id: NodeId(1), region, host, peer_address, grpc_address };
+        let config =
+            NodeConfig { info, seeds: Vec::new(), settings: Default::default(), supported_version };
+        let data = OsFileSystem::open(directory)?;
+        let markers = OsFileSystem::open_unlocked(directory.join("markers"))?;
+        let now = Time { monotonic_us: 1, wall_ms: WALL_MS };
+        let (node, storage, _) =
+            open_node(config, BootId(boot), data, (markers, "marker", "kernel"), now)?;
+        Ok(Self { node, storage, now })
+    }
+
+    /// Runs the node until it has answered `request`, which it does within its request timeout.
+    fn execute_request(&mut self, request: Request) -> Response {
+        self.node.handle_request(1, request);
+        loop {
+            self.now.monotonic_us += 50_000;
+            self.node.set_time(self.now);
+            let batch = self.node.flush();
+            self.storage.persist_batch(&batch).unwrap();
+            if let Some((_, response)) =
+                batch.early_responses.into_iter().chain(batch.responses).next()
+            {
+                return response;
+            }
+        }
+    }
+
+    fn check_contents(&mut self) {
+        for (key, value, version) in
+            [("counter", Some("498"), 2), ("deleted", None, 2), ("other", Some("last"), 12)]
+        {
+            let expected = epochkv_kv::ReadResult { value: value.map(Into::into), version };
+            assert_eq!(self.execute_request(Request::Get(key.into())), Response::Get(expected));
+        }
+        // The first request is in a snapshot, and the second in the log.
+        for (request_id, expected_version) in [("first", 1), ("booking", 2)] {
+            let (key, request_id) = ("counter".into(), request_id.into());
+            let command = Command { key, request_id, operation: Operation::Resolve };
+            let Response::Write(result) = self.execute_request(Request::Write(command)) else {
+                panic!("the resolve has no result");
+            };
+            assert_eq!(
+                (result.status, result.version),
+                (epochkv_kv::WriteStatus::Applied, expected_version)
+            );
+        }
+    }
+}
+
+fn extract_data_directory() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let archive = format!("{RECORDED_DIRECTORY}/data.tar.gz");
+    let status = Program::new("tar").args(["-xzf", &archive]).current_dir(&directory).status();
+    assert!(status.unwrap().success());
+    directory
+}
+
+#[test]
+fn data_directory_opens_whole_and_then_refuses_version_1() {
+    let directory = extract_data_directory();
+    let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 1).unwrap();
+    assert_eq!(process.node.get_cluster_version(), ClusterVersion::V1);
+    process.check_contents();
+    process.execute_request(Request::Configure(epochkv_control::ConfigCommand::Verify));
+    assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
+    drop(process);
+
+    let error = Process::start(directory.path(), ClusterVersion::V1, 2).err().unwrap().to_string();
+    assert!(error.contains("format_version 2, above the supported version 1"), "{error}");
+    let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
+    assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
+    process.check_contents();
+}
+
+#[test]
+fn marker_keeps_its_format() {
+    let markers = OsFileSystem::open_unlocked(Path::new(RECORDED_DIRECTORY)).unwrap();
+    let expected = MarkedPosition { log_id: 300, position: 7 };
+    assert_eq!(Marker::read(&markers, "marker.bin", "kernel"), Some(expected));
+}
