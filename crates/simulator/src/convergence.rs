@@ -35,6 +35,7 @@ impl Simulation {
                 self.start_process(index)?;
             }
         }
+        self.wait_for_latest_version()?;
         self.resolve_open_writes()?;
         self.check_progress()?;
         let epochs = self.wait_for_epochs(|simulation, epochs| simulation.check_members(epochs))?;

@@ -35,6 +35,7 @@ mod report;
 mod scenario;
 mod script;
 mod simulation;
+mod upgrade;
 mod workload;
 
 pub use faults::{FaultKind, NetworkFault, NodeFault};

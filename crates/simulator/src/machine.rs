@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, Epoch, NodeId, RangeId};
 use epochkv_control::{NodeInfo, NodeState};
-use epochkv_node::{NodeConfig, ReplicaState, ReplicaStatus, open_node};
+use epochkv_node::{ClusterVersion, NodeConfig, OpenError, ReplicaState, ReplicaStatus, open_node};
 
 use crate::clock::{Clock, NOMINAL_RATE_PPM};
 use crate::disk::Disk;
@@ -30,6 +30,8 @@ const DAMAGE_COUNTERS: &[&str] = &[
 
 pub(crate) struct Machine {
     pub config: NodeConfig,
+    /// Whether it has ever had a release that supports the latest cluster version.
+    pub has_run_latest_release: bool,
     pub clock: Clock,
     pub disk: Disk,
     pub process: Option<Process>,
@@ -70,9 +72,11 @@ impl Machine {
             + random.draw_uniform(0..=2 * scenario.max_drift_ppm);
         let wall_offset_ms =
             random.draw_uniform(0..=2 * scenario.max_skew_ms) as i64 - scenario.max_skew_ms as i64;
+        let is_old = scenario.is_upgrade && index < scenario.initial_node_count;
         Self {
+            has_run_latest_release: !is_old,
             config: NodeConfig {
-                supported_version: epochkv_control::ClusterVersion::LATEST,
+                supported_version: if is_old { ClusterVersion::V1 } else { ClusterVersion::LATEST },
                 info,
                 seeds,
                 settings: scenario.settings.clone(),
@@ -165,6 +169,11 @@ impl Simulation {
         match opened {
             Ok((node, storage, worker)) => {
                 machine.process = Some(Process::new(node, storage, worker, boot))
+            }
+            Err(OpenError::Format(_))
+                if machine.config.supported_version < ClusterVersion::LATEST =>
+            {
+                return self.handle_version_refusal(index);
             }
             Err(_) if is_interrupted => {
                 self.count_event(index, "sim_crash_in_recovery");

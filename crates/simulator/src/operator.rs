@@ -41,7 +41,7 @@ impl Simulation {
         let indexes = 0..self.scenario.initial_node_count;
         indexes.clone().try_for_each(|index| self.start_process(index))?;
         let genesis = Genesis {
-            cluster_version: epochkv_control::ClusterVersion::LATEST,
+            cluster_version: self.machines[0].config.supported_version,
             cluster_id: self.random.draw_bits() | 1,
             nodes: self
                 .machines

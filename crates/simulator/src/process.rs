@@ -46,6 +46,8 @@ pub(crate) struct Process {
     inputs: Vec<Input>,
     /// The last step served only lease reads.
     has_unflushed_inputs: bool,
+    /// It has refused a frame of a later cluster version.
+    has_refused_version: bool,
     /// The time of the only [`Event::Step`] that counts.
     step_at_us: Option<u64>,
 }
@@ -68,6 +70,7 @@ impl Process {
             traced_lines,
             inputs,
             has_unflushed_inputs: false,
+            has_refused_version: false,
             step_at_us,
         }
     }
@@ -85,6 +88,7 @@ impl Process {
         match input {
             Input::Frame(frame) => match self.node.handle_frame(&frame) {
                 Ok(()) | Err(FrameError::Fenced(_)) => {}
+                Err(FrameError::Version { .. }) => self.has_refused_version = true,
                 Err(error) => return Err(error.to_string()),
             },
             Input::Request(token, request) => self.node.handle_request(token, request),
@@ -144,6 +148,10 @@ impl Simulation {
                 FailureKind::NodeError,
                 format!("node {}: {error}", get_node_id(index)),
             ));
+        }
+        if process.has_refused_version {
+            process.has_unflushed_inputs = true;
+            return self.handle_version_refusal(index);
         }
         let early_probability = if process.node.serves_lease_reads() { 0.6 } else { 0.2 };
         process.has_unflushed_inputs = self.random.draw_bool(early_probability);

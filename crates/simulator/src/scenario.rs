@@ -73,6 +73,8 @@ pub struct Scenario {
     pub max_fault_us: u64,
     /// The duration of the phase with load and faults.
     pub duration_us: u64,
+    /// Whether the initial nodes support only cluster version 1, and are upgraded during that phase.
+    pub is_upgrade: bool,
     /// Fixed actions, each with its time from the start of that phase. Drawn scenarios have none.
     pub script: Vec<(u64, Action)>,
 }
@@ -118,6 +120,7 @@ impl Scenario {
             fault_interval_us: random.draw_log_uniform(250_000..=3_000_000),
             max_fault_us: random.choose_item(&[1_500_000, 4_000_000, 8_000_000]),
             duration_us,
+            is_upgrade: random.draw_bool(0.15),
             script: Vec::new(),
         }
         .draw_memory_pressure()
@@ -151,6 +154,7 @@ impl Scenario {
             fault_interval_us: 1_000_000,
             max_fault_us: 1_500_000,
             duration_us: script.iter().map(|&(time_us, _)| time_us).max().unwrap_or(0) + 1_000_000,
+            is_upgrade: false,
             script,
         }
     }

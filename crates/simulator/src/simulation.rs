@@ -38,6 +38,8 @@ pub(crate) enum Event {
     /// The oldest background job ends.
     JobFinished(usize, BootId),
     Start(usize),
+    /// The node restarts with the release that supports this version.
+    InstallRelease(usize, epochkv_node::ClusterVersion),
     Client(ClientEvent),
     Fault(FaultEvent),
 }
@@ -102,6 +104,7 @@ impl Simulation {
         self.initialize_cluster()?;
         self.start_load();
         self.start_faults();
+        self.schedule_upgrades();
         self.run_script()?;
         self.stop_load();
         self.stop_faults();
@@ -177,6 +180,7 @@ impl Simulation {
             Event::Synced(index, boot) => self.finish_sync(index, boot),
             Event::JobFinished(index, boot) => self.finish_job(index, boot),
             Event::Start(index) => self.start_process(index),
+            Event::InstallRelease(index, version) => self.install_release(index, version),
             Event::Client(event) => {
                 self.handle_client_event(event);
                 Ok(())
