@@ -18,6 +18,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 - [Packed in-memory state](packed-state.md)
 - [Write-ahead log I/O](write-ahead-log.md)
+- [The cluster version](cluster-version.md)
 - [Versions and request IDs after a restore](restore-versions.md)
 - [A backup is a read](backup-reads.md)
 
