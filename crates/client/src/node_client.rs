@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochkv_consensus::{Epoch, NodeId, RangeId};
+use epochkv_consensus::{BootId, Epoch, NodeId, RangeId};
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, Directory, Genesis};
 use epochkv_kv::BackupItem;
 use epochkv_node::{NodeStatus, ReplicaStatus};
@@ -125,6 +125,12 @@ impl NodeClient {
     pub async fn declare_lost(&self, node: NodeId) -> Result<(), Error> {
         let request = proto::DeclareLostRequest { node_id: node.0 };
         self.call(|mut stub| async move { stub.declare_lost(request).await }).await.map(drop)
+    }
+
+    /// Tells the node whether the unverified data directory of its `boot` was restored from an older copy.
+    pub async fn confirm_disk(&self, boot: BootId, is_restored: bool) -> Result<(), Error> {
+        let request = proto::ConfirmDiskRequest { boot: boot.0, is_restored };
+        self.call(|mut stub| async move { stub.confirm_disk(request).await }).await.map(drop)
     }
 
     /// Replaces the injected faults of the node's incoming links.

@@ -100,6 +100,11 @@ async fn admin_calls_need_their_role() {
                 created_at_ms: 0,
             };
             assert_access(node.initialize(&genesis).await, role, Role::Admin);
+            assert_access(
+                node.confirm_disk(epochkv_consensus::BootId(1), false).await,
+                role,
+                Role::Admin,
+            );
             assert_access(node.declare_lost(NodeId(2)).await, role, Role::Admin);
         }
     }

@@ -250,10 +250,10 @@ impl<'a> Labeler<'a> {
 
 impl Node {
     /// Takes an operator's word on the directory that `boot` found: it `is_restored` from an older copy, or it is not.
-    /// The unverified replicas become unusable or trusted. Returns their count.
+    /// The unverified replicas become unusable or trusted.
     ///
     /// Trust is not logged, so a restart may withdraw it.
-    pub fn confirm_directory(&mut self, boot: BootId, is_restored: bool) -> Result<u64, String> {
+    pub fn confirm_directory(&mut self, boot: BootId, is_restored: bool) -> Result<(), String> {
         if boot != self.shared.boot {
             let (own_id, own_boot) = (self.shared.get_own_id(), self.shared.boot);
             return Err(format!("node {own_id} has restarted: it has boot {own_boot}, not {boot}"));
@@ -279,6 +279,6 @@ impl Node {
         }
         tracing::warn!(is_restored, replica_count, "an operator has confirmed the data directory");
         self.wake_ranges();
-        Ok(replica_count)
+        Ok(())
     }
 }

@@ -6,6 +6,7 @@ use epochkv_client::{NodeReport, RangeReport, Survey};
 use epochkv_consensus::RangeId;
 use epochkv_control::NodeState;
 
+use super::confirm_disks::UnverifiedStall;
 use crate::output::{format_count, join_items};
 
 /// How well a range or the cluster serves. Ordered from best to worst.
@@ -56,20 +57,10 @@ pub fn list_problems(survey: &Survey) -> Vec<String> {
         let ranges = survey.ranges.iter().filter(|range| Health::from_range(range) == health);
         problems.extend(describe_ranges(ranges, health.get_name()));
     }
-    problems.extend(describe_undecidable_closing(survey));
+    problems.extend(UnverifiedStall::from_survey(survey).map(|stall| {
+        format!("{}; if that lasts, run `cluster confirm-disks`", stall.describe_cause())
+    }));
     problems
-}
-
-/// Explains the one stall that does not end by itself, if a range is stalled and some node has met it.
-fn describe_undecidable_closing(survey: &Survey) -> Option<String> {
-    let is_stalled = survey.ranges.iter().any(|range| Health::from_range(range) == Health::Stalled);
-    let mut statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
-    let status = statuses
-        .find(|status| is_stalled && status.counters.contains_key("closing_undecidable"))?;
-    Some(format!(
-        "node {} cannot decide a closing: one member lost its disk and the others rebooted; see docs/operations.md",
-        status.info.id
-    ))
 }
 
 /// Describes `ranges` in one line per set of awaited nodes.

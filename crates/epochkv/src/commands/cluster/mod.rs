@@ -1,5 +1,6 @@
 //! `cluster`: inspects the cluster and changes its membership.
 
+mod confirm_disks;
 mod health;
 mod membership;
 mod status;
@@ -49,6 +50,8 @@ pub enum ClusterCommand {
     CanStop(status::CanStopArguments),
     /// Permanently fence the ID of a node whose disk is gone, and rebuild its replicas
     DeclareLost(membership::DeclareLostArguments),
+    /// End a stall after reboots, by stating whether a data directory was restored from an older copy
+    ConfirmDisks(confirm_disks::ConfirmDisksArguments),
 }
 
 /// Runs one subcommand of `cluster`.
@@ -75,6 +78,9 @@ pub async fn run_cluster_command(
             membership::run_remove(arguments, admin, is_json).await
         }
         ClusterCommand::CanStop(arguments) => status::run_can_stop(arguments, admin, is_json).await,
+        ClusterCommand::ConfirmDisks(arguments) => {
+            confirm_disks::run_confirm_disks(arguments, admin, is_json).await
+        }
         ClusterCommand::DeclareLost(arguments) => {
             membership::run_declare_lost(arguments, admin, is_json).await
         }

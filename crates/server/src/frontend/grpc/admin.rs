@@ -3,7 +3,7 @@
 use epochkv_client::Refusal;
 use epochkv_client::proto::admin_server::Admin;
 use epochkv_client::proto::{self, Empty, Json, decode_json, encode_json};
-use epochkv_consensus::{NodeId, RangeId};
+use epochkv_consensus::{BootId, NodeId, RangeId};
 use epochkv_control::{ConfigAnswer, ConfigCommand, Genesis};
 use serde::Serialize;
 use tonic::{Request, Response, Status};
@@ -137,6 +137,15 @@ impl Admin for AdminService {
     async fn declare_lost(&self, request: Request<proto::DeclareLostRequest>) -> CallResult<Empty> {
         let lost_node = NodeId(self.admit_node_call(request, Role::Admin).await?.node_id);
         self.get_node().call(move |node| node.declare_lost(lost_node)).await;
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn confirm_disk(&self, request: Request<proto::ConfirmDiskRequest>) -> CallResult<Empty> {
+        let proto::ConfirmDiskRequest { boot, is_restored } =
+            self.admit_call(request, Role::Admin).await?;
+        let result =
+            self.get_node().call(move |node| node.confirm_directory(BootId(boot), is_restored));
+        result.await.map_err(Refusal::invalid)?;
         Ok(Response::new(Empty {}))
     }
 
