@@ -15,7 +15,7 @@ pub struct NodeInfo {
     pub id: NodeId,
     /// The region's name.
     pub region: String,
-    /// The machine's label. Nodes with different labels have independent clocks.
+    /// The machine's label. Nodes with the same label never confirm each other's lease reads.
     pub host: String,
     /// The `host:port` of the peer listener.
     pub peer_address: String,

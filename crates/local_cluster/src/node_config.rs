@@ -1,6 +1,7 @@
 //! Generates the configuration file of a local node.
 
 use epochkv_consensus::NodeId;
+use epochkv_node::SIMULATED_HOST_PREFIX;
 use epochkv_server::config::{Seed, ServerConfig};
 use epochkv_server::machine;
 use epochkv_server::security::{TOKEN_FILE_NAME, TlsFiles};
@@ -34,7 +35,7 @@ pub fn render_config(state: &ClusterState, layout: &Layout, node: NodeId) -> Res
     set_field(&mut table, "cluster_name", &state.cluster_name)?;
     set_field(&mut table, "id", node)?;
     set_field(&mut table, "region", state.get_region(node))?;
-    set_field(&mut table, "host", format!("node-{node}"))?;
+    set_field(&mut table, "host", format!("{SIMULATED_HOST_PREFIX}node-{node}"))?;
     set_field(&mut table, "data_directory", layout.get_data_directory(node))?;
     set_field(&mut table, "marker_directory", &state.marker_directory)?;
     set_field(&mut table, "allow_counters_without_id", true)?;

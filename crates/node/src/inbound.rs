@@ -30,8 +30,18 @@ impl Node {
             FrameKind::ClockReading { .. } if !frame.is_empty() => {
                 self.handle_version_message(sender, decode_next(&mut frame)?)
             }
-            FrameKind::ClockReading { prober_boot, probed_at_us, boot, reading_us } => {
-                if prober_boot == self.shared.boot && network.second_clock.node == Some(sender) {
+            // It may be from this node's own kernel, so reads take a majority round trip until the upgrade is complete.
+            FrameKind::ClockReading { .. } => {}
+            FrameKind::SourcedClockReading {
+                prober_boot,
+                probed_at_us,
+                boot,
+                reading_us,
+                source,
+            } => {
+                if prober_boot == self.shared.boot
+                    && network.second_clock.admit_reading(sender, source, now_us)
+                {
                     network.second_clock.record_reading(now_us, probed_at_us, boot, reading_us);
                 }
             }

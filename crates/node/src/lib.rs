@@ -49,7 +49,7 @@ pub use durability::{
 };
 pub use epochkv_control::ClusterVersion;
 pub use memory::SMALL_PAYLOAD_BYTES;
-pub use network::FrameError;
+pub use network::{FrameError, SIMULATED_HOST_PREFIX};
 pub use node::Node;
 pub use range_copy::RangeCopy;
 pub use status::*;

@@ -46,7 +46,7 @@ pub struct ServerConfig {
     pub id: NodeId,
     /// A range's replicas are spread over regions.
     pub region: String,
-    /// Nodes with different labels have independent clocks.
+    /// Nodes with the same label, or on the same kernel, never confirm each other's lease reads.
     #[serde(default = "machine::get_host_name")]
     pub host: String,
     /// Holds the write-ahead log and the snapshots.

@@ -5,7 +5,9 @@ mod common;
 #[path = "../scenario/mod.rs"]
 mod scenario;
 
+mod confirm_disks;
 mod markers;
+mod second_clock;
 
 use epochkv_consensus::Cause;
 use scenario::load::{GROUP_COUNT, format_group_start};

@@ -231,7 +231,7 @@ impl Node {
     pub(crate) fn select_second_clock(&mut self) {
         let shared = &mut self.shared;
         if shared.network.second_clock.handle_tick(shared.now_us) {
-            let (own, previous) = (&shared.config.info, shared.network.second_clock.node);
+            let (own, previous) = (&shared.config.info, shared.network.second_clock.get_node());
             let is_independent = |state, host: &str| state == NodeState::Active && host != own.host;
             let entries = shared
                 .directory
@@ -239,7 +239,8 @@ impl Node {
                 .filter(|entry| is_independent(entry.state, &entry.info.host));
             let nodes = entries
                 .map(|entry| entry.info.id)
-                .filter(|&node| node != own.id && !shared.network.is_suspected(node));
+                .filter(|&node| node != own.id && !shared.network.is_suspected(node))
+                .filter(|&node| !shared.network.second_clock.is_excluded(node, shared.now_us));
             // The order of IDs from the previous choice on spreads the probes, and passes over a node that is silent.
             let first_id = previous.unwrap_or(own.id).0 + 1;
             let get_cost = |&node: &NodeId| {

@@ -12,6 +12,7 @@ use super::replay::{Replayed, replay_directory};
 use super::salvage::find_snapshot_writer;
 use super::trust::label_boot;
 use super::{Checkpointer, LostReplicas, SetAsideFiles, SnapshotWorker, Storage};
+use crate::network::ClockSource;
 use crate::range::ImageError;
 use crate::{Node, NodeConfig, Time};
 
@@ -83,6 +84,8 @@ pub fn open_node<F: FileSystem>(
         }
     }
     let (log, _) = Log::open(data.clone())?;
+    node.shared.network.second_clock.own_source =
+        ClockSource::new(&node.shared.config.info.host, marker.2);
     let marker = label_boot(&mut node, marker, log_damage.is_some())?;
     node.checkpointer = Checkpointer::new(files);
     if let Some(position) = salvage_position {

@@ -7,6 +7,7 @@ use epochkv_consensus::{BootId, Closing, Epoch, Frontier, Message, NodeId, Range
 use epochkv_control::{ClusterVersion, DirectoryDelta, PlannedChange};
 use serde::{Deserialize, Serialize};
 
+use super::ClockSource;
 use crate::range::ImagePart;
 use crate::{Channel, Request, Response, StateDigest};
 
@@ -62,6 +63,14 @@ pub(crate) enum FrameKind {
         probed_at_us: u64,
         boot: BootId,
         reading_us: u64,
+    },
+    /// Replaces `ClockReading` from cluster version 2 on.
+    SourcedClockReading {
+        prober_boot: BootId,
+        probed_at_us: u64,
+        boot: BootId,
+        reading_us: u64,
+        source: ClockSource,
     },
 }
 

@@ -16,7 +16,8 @@ pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
 use self::peer::Handshake;
 pub(crate) use self::peer::Peer;
-pub(crate) use self::second_clock::{GRANT_DURATION_US, SecondClock};
+pub use self::second_clock::SIMULATED_HOST_PREFIX;
+pub(crate) use self::second_clock::{ClockSource, GRANT_DURATION_US, SecondClock};
 use crate::encoding::{encode_into, encode_value};
 use crate::version::VersionedContent;
 use crate::{Batch, Channel, ClusterVersion, MAX_FRAME_SIZE, OutgoingFrame, Settings};
@@ -224,11 +225,16 @@ impl Network {
         probed_at_us: u64,
         now_us: u64,
     ) {
-        let reading = FrameKind::ClockReading {
-            prober_boot,
-            probed_at_us,
-            boot: self.boot,
-            reading_us: now_us,
+        let (boot, reading_us, source) = (self.boot, now_us, self.second_clock.own_source);
+        let reading = match self.cluster_version >= ClusterVersion::V2 {
+            true => FrameKind::SourcedClockReading {
+                prober_boot,
+                probed_at_us,
+                boot,
+                reading_us,
+                source,
+            },
+            false => FrameKind::ClockReading { prober_boot, probed_at_us, boot, reading_us },
         };
         self.clock_replies.push((sender, reading));
     }

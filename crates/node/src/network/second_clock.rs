@@ -3,10 +3,15 @@
 //! A leader whose machine was frozen, clock included, cannot tell that its lease has expired. So it confirms its reads
 //! against a nearby node on another host: if that node's clock advanced by less than the lease duration between a reading
 //! from before the lease request and one from after the read arrived, the lease was unexpired.
+//!
+//! The node list only suggests that node. Each reading names its own source, because containers on one kernel have
+//! different host names and freeze together, and a node may have moved since the list was written.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use epochkv_consensus::{BootId, Lease, NodeId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// How long a member withholds its seal report after an echo.
 pub(crate) const GRANT_DURATION_US: u64 = 900_000;
@@ -16,10 +21,37 @@ const LEASE_DURATION_US: u64 = GRANT_DURATION_US / 10 * 8;
 const READING_INTERVAL_US: u64 = 20_000;
 /// How long after the last read the readings are kept fresh.
 const ACTIVE_DURATION_US: u64 = 10_000_000;
+/// How long a node whose clock can stop together with this one's is not chosen again.
+const EXCLUSION_DURATION_US: u64 = 60_000_000;
+
+/// A `host` label with this prefix counts as a kernel of its own, for clusters that simulate machines on one kernel.
+pub const SIMULATED_HOST_PREFIX: &str = "simulated:";
+
+/// What a monotonic clock stops together with.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ClockSource {
+    host_hash: u64,
+    kernel_hash: u64,
+}
+
+impl ClockSource {
+    pub fn new(host: &str, kernel_boot_id: &str) -> Self {
+        let kernel = if host.starts_with(SIMULATED_HOST_PREFIX) { host } else { kernel_boot_id };
+        Self { host_hash: xxh3_64(host.as_bytes()), kernel_hash: xxh3_64(kernel.as_bytes()) }
+    }
+
+    fn is_independent_of(self, other: Self) -> bool {
+        self.host_hash != other.host_hash && self.kernel_hash != other.kernel_hash
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct SecondClock {
-    pub node: Option<NodeId>,
+    /// The source of this node's own clock.
+    pub own_source: ClockSource,
+    /// The nodes whose reading had no independent source, with the end of their exclusion.
+    excluded_until_us: BTreeMap<NodeId, u64>,
+    node: Option<NodeId>,
     boot: BootId,
     /// The local time of receipt and the value of recent readings.
     readings: VecDeque<(u64, u64)>,
@@ -48,8 +80,27 @@ impl SecondClock {
         self.needs_probe && (self.node.is_none() || is_silent)
     }
 
+    pub fn get_node(&self) -> Option<NodeId> {
+        self.node
+    }
+
     pub fn set_node(&mut self, node: Option<NodeId>) {
-        *self = Self { node, active_until_us: self.active_until_us, ..Self::default() };
+        let Self { own_source, excluded_until_us, active_until_us, .. } = std::mem::take(self);
+        *self = Self { node, own_source, excluded_until_us, active_until_us, ..Self::default() };
+    }
+
+    pub fn is_excluded(&self, node: NodeId, now_us: u64) -> bool {
+        self.excluded_until_us.get(&node).is_some_and(|&until_us| now_us < until_us)
+    }
+
+    /// Returns whether a reading of `sender` from `source` counts. The next tick replaces a node that shares this clock:
+    /// after a freeze of both, its readings would show an expired lease as fresh.
+    pub fn admit_reading(&mut self, sender: NodeId, source: ClockSource, now_us: u64) -> bool {
+        if self.node == Some(sender) && !source.is_independent_of(self.own_source) {
+            self.excluded_until_us.insert(sender, now_us + EXCLUSION_DURATION_US);
+            self.set_node(None);
+        }
+        self.node == Some(sender)
     }
 
     /// Returns the node to probe in this flush.

@@ -43,6 +43,7 @@ impl VersionedContent for FrameKind {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
             Self::Link(_) | Self::ClockProbe { .. } | Self::ClockReading { .. } => V1,
+            Self::SourcedClockReading { .. } => V2,
         }
     }
 }
