@@ -1,5 +1,6 @@
 //! A machine's data directory and marker directory.
 
+use epochkv_consensus::BootId;
 use epochkv_storage::MemoryFileSystem;
 
 use crate::random::Random;
@@ -9,10 +10,33 @@ const MAX_OPERATIONS_BEFORE_CRASH: u64 = 24;
 /// The count of earlier copies that a rollback chooses from.
 const MAX_BACKUP_COUNT: usize = 3;
 
+/// The name of the marker of release 1.
+pub(crate) const MARKER_NAME: &str = "marker";
+
+/// A snapshot of a virtual machine whose process is stopped: its disk and its kernel's memory.
+#[derive(Debug)]
+pub(crate) struct MachineImage {
+    data: MemoryFileSystem,
+    marker: MemoryFileSystem,
+    reboot_count: u64,
+    /// The boots that started after it.
+    pub later_boots: Vec<BootId>,
+}
+
+impl MachineImage {
+    pub fn from_disk(disk: &Disk) -> Self {
+        let (data, marker) = (disk.data.create_deep_copy(), disk.marker.create_deep_copy());
+        Self { data, marker, reboot_count: disk.reboot_count, later_boots: Vec::new() }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Disk {
     pub data: MemoryFileSystem,
     pub marker: MemoryFileSystem,
+    /// The marker directory of another machine on which the node has run since its last damage.
+    pub stale_marker: Option<MemoryFileSystem>,
+    pub image: Option<MachineImage>,
     /// No sync and no job ends before this time.
     pub stalled_until_us: u64,
     is_full: bool,
@@ -21,8 +45,13 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub fn get_kernel_boot_id(&self) -> String {
-        self.reboot_count.to_string()
+    pub fn get_reboot_count(&self) -> u64 {
+        self.reboot_count
+    }
+
+    pub fn restore_image(&mut self, image: MachineImage) {
+        (self.data, self.marker, self.reboot_count) =
+            (image.data, image.marker, image.reboot_count);
     }
 
     /// Makes the file operations fail from a random one on, so that the next storage call ends as in a crash.

@@ -7,7 +7,7 @@ use epochkv_control::{NodeInfo, NodeState};
 use epochkv_node::{ClusterVersion, NodeConfig, OpenError, ReplicaState, ReplicaStatus, open_node};
 
 use crate::clock::{Clock, NOMINAL_RATE_PPM};
-use crate::disk::Disk;
+use crate::disk::{Disk, MARKER_NAME};
 use crate::faults::DamageRecord;
 use crate::process::{Input, Process};
 use crate::random::Random;
@@ -20,6 +20,8 @@ const RESTART_DELAY_US: u64 = 500_000;
 
 /// The events in which a node discards data. With an intact disk, that would use up the redundancy for real faults.
 const DAMAGE_COUNTERS: &[&str] = &[
+    "marker_distrusted",
+    "rollback_detected_by_epoch",
     "boot_rolled_back",
     "damaged_log_found",
     "damaged_snapshot_found",
@@ -32,6 +34,10 @@ pub(crate) struct Machine {
     pub config: NodeConfig,
     /// Whether it has ever had a release that supports the latest cluster version.
     pub has_run_latest_release: bool,
+    /// The physical host, whose machines freeze together.
+    pub host: String,
+    /// Whether the node is a container, which has a host name of its own and shares the host's kernel.
+    pub is_container: bool,
     pub clock: Clock,
     pub disk: Disk,
     pub process: Option<Process>,
@@ -57,9 +63,12 @@ impl Machine {
     pub fn new(index: usize, scenario: &Scenario, random: &mut Random) -> Self {
         let id = get_node_id(index);
         let region = format_region(scenario.machine_regions[index]);
+        let host = if scenario.shares_hosts { region.clone() } else { format!("host-{id}") };
+        let is_container =
+            scenario.shares_hosts && scenario.machine_regions[index].is_multiple_of(2);
         let info = NodeInfo {
             id,
-            host: if scenario.shares_hosts { region.clone() } else { format!("host-{id}") },
+            host: if is_container { format!("container-{id}") } else { host.clone() },
             region,
             peer_address: format!("node-{id}:1"),
             grpc_address: format!("node-{id}:2"),
@@ -81,6 +90,8 @@ impl Machine {
                 seeds,
                 settings: scenario.settings.clone(),
             },
+            host,
+            is_container,
             clock: Clock::new(rate_ppm, wall_offset_ms),
             disk: Disk::default(),
             process: None,
@@ -92,6 +103,22 @@ impl Machine {
             down_until_us: 0,
             paused_until_us: 0,
             impaired_until_us: 0,
+        }
+    }
+
+    pub fn get_kernel_boot_id(&self) -> String {
+        match self.is_container {
+            true => self.host.clone(),
+            false => format!("node-{}-{}", self.config.info.id, self.disk.get_reboot_count()),
+        }
+    }
+
+    /// Drops or tears the unsynced writes, and ends the validity of the markers.
+    pub fn lose_power(&mut self, seed: u64) {
+        self.disk.lose_power(seed);
+        // A container's kernel keeps its boot ID here, since the other containers continue.
+        if self.is_container {
+            (self.disk.marker, self.disk.stale_marker) = Default::default();
         }
     }
 
@@ -155,14 +182,15 @@ impl Simulation {
         machine.knows_address[..self.scenario.initial_node_count].fill(true);
         let boot = BootId(self.random.draw_bits());
         machine.last_damage.iter_mut().for_each(|record| record.later_boots.push(boot));
+        machine.disk.image.iter_mut().for_each(|image| image.later_boots.push(boot));
         let (data, marker) = (machine.disk.data.clone(), machine.disk.marker.clone());
-        let kernel_boot_id = machine.disk.get_kernel_boot_id();
+        let kernel_boot_id = machine.get_kernel_boot_id();
         let time = machine.clock.read_time(now_us);
         let opened = open_node(
             machine.config.clone(),
             boot,
             data,
-            (marker, "marker", &kernel_boot_id),
+            (marker, MARKER_NAME, &kernel_boot_id),
             time,
         );
         machine.disk.clear_crash_point();

@@ -609,6 +609,55 @@ fn leader_frozen_with_its_clock_stopped_answers_no_stale_read() {
 }
 
 #[test]
+fn leader_frozen_with_the_other_container_of_its_kernel_answers_no_stale_read() {
+    for leader in [1, 6] {
+        let script = [
+            send_reads(6_000..7_000, leader),
+            inject_fault(7_000, &[leader], NodeFault::Freeze, 3_000),
+            cut_links(7_000, &[2, 3, 4, 5, 7, 8, 9, 10], &[1, 6], 3_500),
+            send_puts(9_500, &[2], 1),
+            send_reads(10_000..10_100, leader),
+        ];
+        for seed in 0..8 {
+            assert_passes(Scenario {
+                seed,
+                shares_hosts: true,
+                initial_protocol: Some(pin_leader_to_node_1()),
+                duration_us: 11_000_000,
+                ..create_ten_node_scenario(&script)
+            });
+        }
+    }
+}
+
+#[test]
+fn node_reverted_with_its_marker_closes_no_epoch_with_two_stale_members() {
+    let script = [
+        inject_fault(START_MS, &[3], NodeFault::Revert, 100),
+        cut_links(7_000, &[1, 2, 3], &[4, 5], 600),
+        send_puts(7_000, &[1], 1),
+        inject_fault(7_300, &[3], NodeFault::Revert, 400),
+        inject_fault(7_300, &[4, 5], NodeFault::Kill, 400),
+        inject_fault(7_300, &[1, 2], NodeFault::Kill, 8_000),
+        send_reads(14_000..14_100, 4),
+    ];
+    let scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+    let counters = assert_passes(Scenario { duration_us: 16_000_000, ..scenario });
+    assert_eq!(counters.get_count("sim_machine_reverted"), 1);
+    assert_ne!(counters.get_count("rollback_detected_by_epoch"), 0);
+}
+
+#[test]
+fn stale_and_foreign_markers_on_all_nodes_leave_the_data_usable() {
+    for fault in [NodeFault::StaleMarker, NodeFault::ForeignMarker, NodeFault::UnmountedStart] {
+        let script = [3_000, 7_000].map(|ms| inject_fault(ms, &[1, 2, 3, 4, 5], fault, 100));
+        let counters = assert_passes(Scenario::from_script(LEADER, script.concat()));
+        let expected_count = if fault == NodeFault::UnmountedStart { 0 } else { 10 };
+        assert_eq!(counters.get_count("boot_unverified"), expected_count, "{fault:?}");
+    }
+}
+
+#[test]
 fn leader_cut_off_while_it_holds_a_grant_answers_no_stale_read() {
     // Node 2 is the second clock, and node 3 renews its grant until shortly before the seal.
     for cut_ms in (3_600..4_000).step_by(100) {

@@ -33,12 +33,13 @@ impl Simulation {
         pivot: usize,
         minority: &[usize],
     ) -> Result<(), Failure> {
-        use NodeFault::{Corruption, Kill, PowerLoss, Rollback, Wipe};
+        use NodeFault::{Corruption, Kill, PowerLoss, Revert, Rollback, Wipe};
         let duration_us = self.random.draw_uniform(MAX_STAGE_US..=3 * MAX_STAGE_US);
         self.cut_group(minority, duration_us);
         let fault = self
             .random
             .choose_item(&[Kill, PowerLoss, Wipe, Corruption, Rollback, Rollback, Rollback]);
+        let fault = if self.is_revert_evident(pivot) { Revert } else { fault };
         if self.admit_fault(pivot, fault)? {
             let downtime_us = self.random.draw_log_uniform(1_000..=300_000);
             self.apply_node_fault(pivot, fault, downtime_us)?;
@@ -74,9 +75,8 @@ impl Simulation {
 
     /// Returns the nearest machine on another host, against whose clock a leader at `index` confirms its reads.
     fn find_second_clock(&mut self, index: usize) -> Option<usize> {
-        let host = &self.machines[index].config.info.host;
-        let candidates =
-            self.list_machines(|machine| machine.is_member() && machine.config.info.host != *host);
+        let host = &self.machines[index].host;
+        let candidates = self.list_machines(|machine| machine.is_member() && machine.host != *host);
         candidates.into_iter().min_by_key(|&other| self.network.get_round_trip_us(index, other))
     }
 

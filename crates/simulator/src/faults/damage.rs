@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{BootId, Epoch, Label};
 use epochkv_node::ReplicaState;
 
+use crate::Failure;
 use crate::machine::{get_machine_index, get_node_id};
 use crate::simulation::Simulation;
-use crate::{Failure, NodeFault};
 
 /// The time from the end of the faults until an operator looks at a stalled range.
 const OPERATOR_DELAY_US: u64 = 15_000_000;
@@ -66,6 +66,8 @@ impl Simulation {
         let detection_deadline_us =
             self.get_time_us() + 2 * self.scenario.settings.failure_timeout_ms * 1000;
         let machine = &mut self.machines[index];
+        // Such a marker may be ahead of the restored log, which would be a second rollback.
+        machine.disk.stale_marker = None;
         let current_epochs = machine.statuses.iter().map(|status| &status.epoch);
         let held_epochs = current_epochs.chain(machine.learned_epochs.values()).cloned().collect();
         machine.last_damage = Some(DamageRecord {
@@ -90,19 +92,7 @@ impl Simulation {
         }
     }
 
-    /// Returns whether each range of the machine at `index` keeps an undamaged majority without it.
-    fn is_redundant(&self, index: usize) -> bool {
-        let epochs = self.monitor.latest_epochs.iter();
-        epochs.filter(|epoch| epoch.find_member(get_node_id(index)).is_some()).all(|epoch| {
-            let indexes = epoch.members.iter().map(|member| get_machine_index(member.node));
-            let is_intact =
-                |other: &usize| *other != index && !self.faults.damaged.contains_key(other);
-            indexes.filter(is_intact).count() >= epoch.get_quorum_size()
-        })
-    }
-
-    /// Does what `docs/protocol.md` asks of an operator when a closing is undecidable: empties the disk that was rolled
-    /// back, or else that of a stalled member which each of its ranges can lose.
+    /// Runs `cluster confirm-disks` with the true answer, if a closing is undecidable although every node runs.
     pub fn resolve_undecidable_closing(&mut self) -> Result<(), Failure> {
         if self.faults.is_running
             || self.faults.damaged.is_empty()
@@ -123,19 +113,12 @@ impl Simulation {
         if !is_reported {
             return Ok(());
         }
-        let is_undetected = |index: usize| {
-            self.machines[index].statuses.iter().any(|status| status.label == Label::Unverified)
-        };
-        let rolled_back = self
-            .faults
-            .damaged
-            .iter()
-            .find(|&(&index, &damage)| damage == Damage::Rollback && is_undetected(index));
-        let candidates = rolled_back.map_or(stalled, |(&index, _)| vec![index]);
-        if let Some(index) = candidates.into_iter().find(|&index| self.is_redundant(index)) {
-            self.record_damage(index, Damage::Evident);
-            self.count_event(index, "sim_undecidable_closing_resolved");
-            self.apply_node_fault(index, NodeFault::Wipe, 1_000)?;
+        self.count_event(stalled[0], "sim_undecidable_closing_resolved");
+        for index in stalled {
+            let is_restored = self.faults.damaged.get(&index) == Some(&Damage::Rollback);
+            if let Some(process) = &mut self.machines[index].process {
+                process.node.confirm_directory(process.boot, is_restored).expect("the boot runs");
+            }
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 mod compound;
 mod damage;
+mod markers;
 mod network;
 mod node;
 

@@ -40,11 +40,19 @@ pub enum NodeFault {
     ClockJump,
     /// Restarts the process after a handover.
     Handover,
+    /// Restarts the process with earlier markers.
+    StaleMarker,
+    /// Restarts the process with the markers of another log.
+    ForeignMarker,
+    /// Restarts the process, at first without its data directory.
+    UnmountedStart,
+    /// Takes an image of the stopped machine, or reverts its data and markers to that image.
+    Revert,
 }
 
 impl NodeFault {
     /// Every fault.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 16] = [
         Self::Kill,
         Self::PowerLoss,
         Self::Wipe,
@@ -57,6 +65,10 @@ impl NodeFault {
         Self::DiskFull,
         Self::ClockJump,
         Self::Handover,
+        Self::StaleMarker,
+        Self::ForeignMarker,
+        Self::UnmountedStart,
+        Self::Revert,
     ];
 }
 
@@ -105,6 +117,10 @@ impl Simulation {
             }
             NodeFault::DiskFull => self.fill_disk(index, duration_us),
             NodeFault::ClockJump => self.jump_clock(index),
+            NodeFault::StaleMarker => self.restore_stale_markers(index, duration_us)?,
+            NodeFault::ForeignMarker => self.write_foreign_markers(index, duration_us)?,
+            NodeFault::UnmountedStart => self.start_without_volume(index, duration_us)?,
+            NodeFault::Revert => self.revert_machine(index, duration_us)?,
             NodeFault::Handover => {
                 self.push_input(index, Input::BeginHandover);
                 self.finish_handover(index, now_us + HANDOVER_TIMEOUT_US)?;
@@ -120,6 +136,10 @@ impl Simulation {
             NodeFault::Wipe => self.admit_damage(index, Damage::Evident)?,
             NodeFault::Rollback | NodeFault::Corruption => {
                 self.admit_damage(index, Damage::Rollback)?
+            }
+            NodeFault::Revert => {
+                self.observe_cluster()?;
+                !self.is_revert_evident(index) || self.admit_damage(index, Damage::Rollback)?
             }
             NodeFault::Freeze => {
                 self.scenario.settings.reads == ReadMode::Quorum
@@ -160,7 +180,7 @@ impl Simulation {
         self.kill_process(index)?;
         self.schedule_start(index, duration_us);
         if loses_power {
-            self.machines[index].disk.lose_power(self.random.draw_bits());
+            self.machines[index].lose_power(self.random.draw_bits());
             self.faults.has_untrusted_disks = true;
         }
         Ok(())
@@ -215,9 +235,9 @@ impl Simulation {
     }
 
     fn freeze_host(&mut self, index: usize, duration_us: u64) {
-        let (now_us, host) = (self.get_time_us(), self.machines[index].config.info.host.clone());
+        let (now_us, host) = (self.get_time_us(), self.machines[index].host.clone());
         self.faults.next_freeze_us = now_us + duration_us + FREEZE_GAP_US;
-        for index in self.list_machines(|machine| machine.config.info.host == host) {
+        for index in self.list_machines(|machine| machine.host == host) {
             self.machines[index].clock.set_frozen(now_us, true);
             self.queue.schedule_event(duration_us, Event::Fault(FaultEvent::Unfreeze(index)));
             self.pause_process(index, duration_us);
