@@ -2,7 +2,10 @@
 //!
 //! No match here has a wildcard, so a new variant does not compile until it names its version.
 
-use epochkv_consensus::{DependencyMessage, Message, Record, SwitchMessage};
+use epochkv_consensus::{
+    Cause, Closing, DependencyMessage, Epoch, Message, PinnedProtocol, ProtocolKind, Record,
+    SwitchMessage,
+};
 use epochkv_control::{Change, ClusterVersion, ConfigAnswer, ConfigCommand, ConfigQuery};
 use epochkv_kv::{Condition, Operation, RestoredRecord, WriteStatus};
 
@@ -57,10 +60,9 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::Reply { response, .. } => response.get_min_version(),
             Self::Stream { item, .. } => item.get_min_version(),
             Self::ReserveExhausted => V2,
-            Self::Holds { .. }
-            | Self::QueryHolding(_)
+            Self::Holds { epoch, .. } | Self::Learn(epoch) => epoch.get_min_version(),
+            Self::QueryHolding(_)
             | Self::Recorded { .. }
-            | Self::Learn(_)
             | Self::Digest { .. }
             | Self::Redirect { .. }
             | Self::Follow { .. }
@@ -79,7 +81,8 @@ impl VersionedContent for StreamItem {
         match self {
             Self::Image(part) => part.get_min_version(),
             Self::Record(_, record) => record.get_min_version(),
-            Self::ImageEnd | Self::Close(..) | Self::CaughtUp | Self::End => V1,
+            Self::Close(_, closing) => closing.get_min_version(),
+            Self::ImageEnd | Self::CaughtUp | Self::End => V1,
         }
     }
 }
@@ -87,7 +90,8 @@ impl VersionedContent for StreamItem {
 impl VersionedContent for ImagePart {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
-            Self::Header(_) | Self::Entries(_) | Self::State(_) => V1,
+            Self::Header(header) => header.log.epoch.get_min_version(),
+            Self::Entries(_) | Self::State(_) => V1,
             Self::HeaderExtension(_) => V2,
         }
     }
@@ -99,8 +103,8 @@ impl<R: VersionedContent> VersionedContent for LogRecord<R> {
             Self::Consensus { record, .. } => record.get_min_version(),
             Self::ImagePart { part, .. } => part.get_min_version(),
             Self::Metadata(metadata) => metadata.format_version,
-            Self::Close { .. }
-            | Self::Install { .. }
+            Self::Close { closing, .. } => closing.get_min_version(),
+            Self::Install { .. }
             | Self::LowerLabel { .. }
             | Self::Remove { .. }
             | Self::Checkpoint(_) => V1,
@@ -117,8 +121,8 @@ impl VersionedContent for Record {
             | Self::Decide(..)
             | Self::Execute(_)
             | Self::Collect { .. }
-            | Self::Promise(_)
-            | Self::Accept(..) => V1,
+            | Self::Promise(_) => V1,
+            Self::Accept(_, closing) => closing.get_min_version(),
         }
     }
 }
@@ -126,6 +130,9 @@ impl VersionedContent for Record {
 impl VersionedContent for Message {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
+            Self::Switch(SwitchMessage::Close { closing, .. } | SwitchMessage::Closed(closing)) => {
+                closing.get_min_version()
+            }
             Self::Opened
             | Self::Submit(_)
             | Self::Propose { .. }
@@ -142,13 +149,48 @@ impl VersionedContent for Message {
                 SwitchMessage::Seal(_)
                 | SwitchMessage::Report { .. }
                 | SwitchMessage::Reject(_)
-                | SwitchMessage::Close { .. }
                 | SwitchMessage::Accepted { .. }
                 | SwitchMessage::Chosen(_)
-                | SwitchMessage::Closed(_)
                 | SwitchMessage::Fetch { .. }
                 | SwitchMessage::Supply(..),
             ) => V1,
+        }
+    }
+}
+
+impl VersionedContent for Closing {
+    fn get_min_version(&self) -> ClusterVersion {
+        self.successors.iter().map(Epoch::get_min_version).fold(V1, Ord::max)
+    }
+}
+
+impl VersionedContent for Epoch {
+    fn get_min_version(&self) -> ClusterVersion {
+        let protocol_version = match self.protocol {
+            ProtocolKind::MultiPaxos { .. }
+            | ProtocolKind::Dependency
+            | ProtocolKind::Timestamp { .. } => V1,
+        };
+        let cause_version = match self.cause {
+            Cause::Initialization
+            | Cause::Recovery
+            | Cause::Escape
+            | Cause::Improvement
+            | Cause::Pin
+            | Cause::Split
+            | Cause::Move
+            | Cause::Verification
+            | Cause::Compaction => V1,
+            Cause::Purge => V2,
+        };
+        protocol_version.max(cause_version)
+    }
+}
+
+impl VersionedContent for PinnedProtocol {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::MultiPaxos { .. } | Self::Dependency | Self::Timestamp => V1,
         }
     }
 }
@@ -241,10 +283,11 @@ impl VersionedContent for ConfigCommand {
             | Self::ReportUnreachable { .. }
             | Self::ReportStarted(_)
             | Self::Split { .. }
-            | Self::Pin { .. }
+            | Self::Pin { pin: None, .. }
             | Self::Verify
             | Self::AddNode(_)
             | Self::SetNodeState { .. } => V1,
+            Self::Pin { pin: Some(pin), .. } => pin.protocol.get_min_version(),
             Self::RaiseClusterVersion(version) => V2.max(*version),
         }
     }
