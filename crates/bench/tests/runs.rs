@@ -135,3 +135,16 @@ async fn a_region_outside_the_cluster_is_an_error() {
     let error = run_workload(workload, target, RunOptions::default(), &|_| {}).await.unwrap_err();
     assert!(error.to_string().contains("region \"north\" is not one of"), "{error}");
 }
+
+#[tokio::test]
+async fn a_keyset_of_large_values_does_not_limit_the_load_of_the_others() {
+    let large_keyset = r#"{ name = "large", prefix = "large/", count = 2, kind = "record", value_bytes = [0, 1048576] },"#;
+    let text = WORKLOAD.replace("keyset = [", &format!("keyset = [{large_keyset}"));
+    let workload = Workload::parse(&text.replace("count = 300", "count = 20000")).unwrap();
+    let target = MemoryTarget::new(Defect::Absent);
+    let run =
+        run_workload(workload, Arc::new(target.clone()), RunOptions::default(), &|_| {}).await;
+    assert!(run.unwrap().report.is_ok());
+    let first_request_count = target.batch_lengths.lock().unwrap()[0];
+    assert!(first_request_count >= 256, "the load starts with {first_request_count} requests");
+}

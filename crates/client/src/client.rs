@@ -13,7 +13,7 @@ use epochkv_consensus::KeyInterval;
 use epochkv_kv::{
     Command, Condition, Operation, ReadResult, Scan, ScanEntry, ScanPage, WriteResult,
 };
-use futures::{Stream, TryStreamExt, future::BoxFuture, stream};
+use futures::{Stream, future::BoxFuture};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -114,15 +114,21 @@ impl Client {
         }
     }
 
-    /// Streams the entries of all pages, starting with `scan`.
+    /// Streams the entries of all pages, starting with `scan`. Once the first page is consumed it reads ahead, in up
+    /// to 16 ranges at a time. With a `limit` of 0 the later pages have the largest size.
     pub fn scan_all(&self, scan: Scan) -> impl Stream<Item = Result<ScanEntry, Error>> + '_ {
-        let pages = stream::try_unfold(Some(scan), move |scan| async move {
-            let Some(scan) = scan else { return Ok::<_, Error>(None) };
-            let page = self.scan(scan.clone()).await?;
-            let next_scan = page.next_start.map(|start| Scan { start, ..scan });
-            Ok(Some((stream::iter(page.entries.into_iter().map(Ok)), next_scan)))
-        });
-        pages.try_flatten()
+        crate::scan::stream_entries(self, scan)
+    }
+
+    /// Returns at most `max_count` starts of ranges in `interval`, from the client's copy of the directory.
+    pub(crate) async fn list_range_starts(
+        &self,
+        interval: KeyInterval,
+        max_count: usize,
+    ) -> Vec<Bytes> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.inputs.send(Input::RangeStarts(interval, max_count, sender));
+        receiver.await.unwrap_or_default()
     }
 
     /// Streams the entries whose keys start with `prefix`.

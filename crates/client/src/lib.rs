@@ -27,6 +27,7 @@ mod procedures;
 pub mod proto;
 mod recent_latency;
 mod request;
+mod scan;
 mod transport;
 
 pub use admin::AdminClient;

@@ -11,7 +11,8 @@ pub struct ClientOptions {
     /// The cluster to use. The nodes of any other are skipped. With `None`, the client takes that of a
     /// majority of the endpoints, or else the one on which all reachable endpoints agree.
     pub cluster_id: Option<u64>,
-    /// The region whose nodes take the requests; `None` for that of the first endpoint to answer.
+    /// The region whose nodes take the requests; `None` for that of the first endpoint, or, if no node
+    /// advertises that address, of the first endpoint to answer.
     pub region: Option<String>,
     /// `None` for plaintext.
     pub tls: Option<TlsOptions>,

@@ -15,7 +15,10 @@ use crate::cluster_identity::ClusterIdentity;
 use crate::{ClientOptions, Error, Refusal, RefusalReason, TlsOptions, proto};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// The silence after which a ping is sent, and the time for its answer. Their sum is below the default
+/// [`ClientOptions::timeout`], so a request outlives a connection that the network has dropped without a reset.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The HTTP/2 flow-control window, sized for a link between regions.
 const WINDOW_SIZE: u32 = 8 << 20;
 const MAX_FRAME_SIZE: u32 = 1 << 20;
@@ -84,11 +87,32 @@ impl Connector {
         let endpoint = self.create_endpoint(address).map_err(|error| {
             Refusal::invalid(format!("endpoint {address:?} is invalid: {}", find_cause(&error)))
         })?;
-        let channel = endpoint.connect().await.map_err(|error| {
-            let message = format!("cannot connect to {address}: {}", find_cause(&error));
-            Refusal::new(RefusalReason::Unavailable, message)
-        })?;
+        let channel = endpoint
+            .connect()
+            .await
+            .map_err(|error| self.convert_connect_error(address, &error))?;
         Ok(InterceptedService::new(channel, self.credentials.clone()))
+    }
+
+    fn convert_connect_error(&self, address: &str, error: &tonic::transport::Error) -> Refusal {
+        let cause = find_cause(error).to_string();
+        // rustls names this when the answer to its handshake is not a TLS record.
+        if !cause.contains("InvalidContentType") {
+            return Refusal::new(
+                RefusalReason::Unavailable,
+                format!("cannot connect to {address}: {cause}"),
+            );
+        }
+        // A client that knows the cluster's ID has reached another node with TLS, so it should fail over.
+        let reason = match self.credentials.identity.get_cluster_id() {
+            Some(_) => RefusalReason::Unavailable,
+            None => RefusalReason::Unauthenticated,
+        };
+        let message = format!(
+            "{address} has no TLS, and the client connected with it; omit --ca-file, or ca_file in \
+             a client library"
+        );
+        Refusal::new(reason, message)
     }
 
     fn create_endpoint(&self, address: &str) -> Result<Endpoint, tonic::transport::Error> {
@@ -96,7 +120,7 @@ impl Connector {
         let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(KEEPALIVE_INTERVAL)
+            .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .initial_stream_window_size(WINDOW_SIZE)
             .initial_connection_window_size(WINDOW_SIZE)
             .max_frame_size(MAX_FRAME_SIZE);

@@ -181,6 +181,20 @@ impl Directory {
         self.key_routes.get_segment_count()
     }
 
+    /// Returns, in ascending order, at most `max_count` starts of ranges that lie in `interval` after its start.
+    pub fn list_range_starts(&self, interval: &KeyInterval, max_count: usize) -> Vec<Bytes> {
+        // A route that a later split has partly replaced keeps its whole interval, so its start can be out of order.
+        let mut starts = Vec::new();
+        for route in self.iter_overlapping_routes(interval).take(max_count + 1) {
+            if route.interval.start > *starts.last().unwrap_or(&interval.start) {
+                starts.push(route.interval.start.clone());
+            }
+        }
+        starts.retain(|start| interval.end.as_ref().is_none_or(|end| start < end));
+        starts.truncate(max_count);
+        starts
+    }
+
     /// Returns the route of the configuration log's range.
     pub fn get_configuration_route(&self) -> Option<&Route> {
         self.configuration_route.as_ref().map(|route| &route.value)

@@ -40,6 +40,15 @@ pub(crate) fn get_stamp_s(record: &[u8]) -> u32 {
     Reader(record).read_u32().expect("a stored record starts with a stamp")
 }
 
+/// Returns whether `record`, read as a key record, has no value. Any bytes are accepted.
+#[inline]
+pub(crate) fn is_tombstone(record: &[u8]) -> bool {
+    // A stamp and the longest version.
+    const MAX_TOMBSTONE_SIZE: usize = 4 + 10;
+    record.len() <= MAX_TOMBSTONE_SIZE
+        && KeyRecord::decode(record).is_some_and(|record| record.value.is_none())
+}
+
 /// The state of a key. Without a value it is a tombstone, which keeps the version.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyRecord<'a> {

@@ -99,7 +99,26 @@ fn a_large_value_is_not_copied_by_reads_or_by_writes_to_its_neighbours() {
 }
 
 #[test]
-fn a_scan_page_is_bounded_by_tombstones_and_by_size() {
+fn a_scan_skips_runs_of_tombstones_and_is_bounded_by_scattered_ones() {
+    let mut store = Store::new(0);
+    let format_key = |index| Bytes::from(format!("{index:06}"));
+    for index in 0..200_000 {
+        apply(&mut store, &create_put(format_key(index), "put", 0), 0);
+        apply(&mut store, &create_delete(format_key(index)), 0);
+    }
+    let scan = Scan { start: Bytes::new(), end: None, limit: 10_000, omits_values: false };
+    assert_eq!(store.scan(&scan), ScanPage { entries: Vec::new(), next_start: None });
+    apply(&mut store, &create_put(format_key(199_990), "again", 0), 0);
+    assert_eq!(store.scan(&scan).entries[0].key, format_key(199_990));
+    for index in (0..200_000).step_by(20) {
+        apply(&mut store, &create_put(format_key(index), "again", 0), 0);
+    }
+    let page = store.scan(&scan);
+    assert_eq!((page.entries.len(), page.next_start), (2_500, Some(format_key(50_000))));
+}
+
+#[test]
+fn a_scan_page_is_bounded_by_size() {
     let mut store = Store::new(0);
     for key in (0..10_001).map(|index| format!("a/{index:05}")) {
         apply(&mut store, &create_put(key.clone(), "put", 1), 0);
@@ -110,8 +129,6 @@ fn a_scan_page_is_bounded_by_tombstones_and_by_size() {
     }
     let scan = Scan { start: Bytes::new(), end: None, limit: 100, omits_values: false };
     let page = store.scan(&scan);
-    assert_eq!(page, ScanPage { entries: Vec::new(), next_start: Some("a/10000".into()) });
-    let page = store.scan(&Scan { start: "a/10000".into(), ..scan });
     assert_eq!((page.entries.len(), page.next_start), (1, Some("b/2".into())));
 }
 

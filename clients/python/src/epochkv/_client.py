@@ -8,6 +8,7 @@ from types import TracebackType
 from epochkv._conditions import Condition, encode_bytes, encode_condition
 from epochkv._outcomes import ReadResult, ScanEntry, WriteResult, WriteStatus
 from epochkv._request_id import create_request_id
+from epochkv._scan import iterate_pages
 from epochkv._transport import Transport
 from epochkv.v1 import epochkv_pb2 as proto
 
@@ -38,7 +39,8 @@ class Client:
         """Creates a client, which connects on first use.
 
         Args:
-            endpoints: The `host:port` of gRPC listeners, the nearest first.
+            endpoints: The `host:port` of gRPC listeners, the nearest first. The client returns
+                to an earlier one as soon as that serves again.
             token: The bearer token.
             ca_file: The PEM file of the certificate authority; `None` for plaintext.
             timeout_s: The time after which a request fails, retries included.
@@ -142,11 +144,13 @@ class Client:
         *,
         start: bytes | str = b"",
         end: bytes | str | None = None,
-        page_size: int = 1000,
+        page_size: int | None = None,
     ) -> Iterator[ScanEntry]:
         """Yields the keys with `prefix` from `start` to before `end`, in byte order.
 
-        Each entry is linearizable. The whole scan is not a snapshot.
+        Each entry is linearizable. The whole scan is not a snapshot. Once the first page is
+        consumed it reads ahead, in up to 16 ranges at a time. By default the first page has up to
+        1,000 entries, and each later one up to 10,000.
         """
         request = proto.ScanRequest(
             prefix=encode_bytes(prefix),
@@ -154,13 +158,8 @@ class Client:
             end=None if end is None else encode_bytes(end),
             limit=page_size,
         )
-        while True:
-            encoded = self._transport.call(_SERVICE + "Scan", request.SerializeToString())
-            page = proto.ScanResponse.FromString(encoded)
+        for page in iterate_pages(self._transport, request):
             yield from (ScanEntry(entry.key, entry.value, entry.version) for entry in page.entries)
-            if not page.HasField("next_start"):
-                return
-            request.start = page.next_start
 
     def _write(
         self, method: str, request: _WriteRequest, key: bytes | str, request_id: bytes | str | None

@@ -34,6 +34,10 @@ class ClusterIdentity:
         self._ask = ask
         self._lock = threading.Lock()
 
+    def is_pinned(self) -> bool:
+        """Returns whether the cluster is known."""
+        return self._cluster_id is not None
+
     def get_metadata(self, timeout_s: float) -> tuple[str, str]:
         """Returns the metadata entry that names the cluster, and pins it first if necessary.
 

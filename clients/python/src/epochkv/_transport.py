@@ -1,6 +1,7 @@
 """Unary calls with failover between endpoints."""
 
 import random
+import threading
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -9,6 +10,7 @@ import grpc
 
 from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST, ClusterIdentity
 from epochkv._outcomes import RefusalReason, RefusedError, UnknownOutcomeError
+from epochkv.v1 import epochkv_pb2 as proto
 
 _HEALTH_METHOD = "/grpc.health.v1.Health/Check"
 _REFUSAL_TRAILER = "epochkv-refusal"
@@ -20,7 +22,19 @@ _FINAL_REASONS = {
 }
 _MIN_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 0.5
+# A read needs a majority, so its result shows that the node also reaches its peers.
+_PROBE_METHOD = "/epochkv.v1.KeyValue/Get"
+_PROBE_REQUEST = proto.GetRequest(key=b"epochkv-probe").SerializeToString()
+_PROBE_INTERVAL_S = 0.5
 _CHANNEL_OPTIONS = [
+    # The pings find a dead idle connection, and keep a NAT from forgetting a live one.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 5_000),
+    ("grpc.http2.ping_timeout_ms", 5_000),
+    ("grpc.keepalive_permit_without_calls", 1),
+    ("grpc.http2.max_pings_without_data", 0),
+    # Otherwise a new channel would share the connection of the one that it replaces.
+    ("grpc.use_local_subchannel_pool", 1),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
     ("grpc.max_receive_message_length", 16 << 20),
@@ -38,16 +52,32 @@ def _find_refusal(error: grpc.RpcError) -> RefusedError | None:
     return RefusedError(reason, error.details() or "")
 
 
+class _PlaintextNodeError(RefusedError):
+    """A node without TLS. Once another node has named the cluster, the call fails over."""
+
+
 class _Endpoint:
     """One node's channel."""
 
     def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
         self.address = address
-        if credentials is None:
-            self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        else:
-            self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
+        self._credentials = credentials
+        self._channel = self._create_channel()
+        self._lock = threading.Lock()
         self._is_connected = False
+        self._has_connected = False
+        self._is_closed = False
+
+    def _create_channel(self) -> grpc.Channel:
+        if self._credentials is None:
+            return grpc.insecure_channel(self.address, _CHANNEL_OPTIONS)
+        return grpc.secure_channel(self.address, self._credentials, _CHANNEL_OPTIONS)
+
+    def close(self) -> None:
+        """Closes the channel."""
+        with self._lock:
+            self._is_closed = True
+            self._channel.close()
 
     def call(
         self, method: str, request: bytes, metadata: tuple[tuple[str, str], ...], timeout_s: float
@@ -74,22 +104,42 @@ class _Endpoint:
         # call without effect comes first, so that an unreachable node is a refusal, not unknown.
         if self._is_connected:
             return
+        channel = self._channel
         try:
             self._send(_HEALTH_METHOD, b"", (), timeout_s)
         except grpc.RpcError as error:
-            message = f"cannot connect to {self.address}: {error.details()}"
-            raise _find_refusal(error) or RefusedError(RefusalReason.UNAVAILABLE, message) from None
-        self._is_connected = True
+            if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
+                self._replace_channel(channel)
+            raise _find_refusal(error) or self._convert_connect_error(error) from None
+        self._is_connected = self._has_connected = True
+
+    def _replace_channel(self, silent_channel: grpc.Channel) -> None:
+        # The old channel closes when the last call of another thread releases it. A first
+        # connection that is only slow keeps its channel, or it would never be established.
+        with self._lock:
+            if self._channel is silent_channel and self._has_connected and not self._is_closed:
+                self._channel, self._has_connected = self._create_channel(), False
+
+    def _convert_connect_error(self, error: grpc.RpcError) -> RefusedError:
+        # BoringSSL names this when the answer to its handshake is not a TLS record.
+        if "WRONG_VERSION_NUMBER" in (error.details() or ""):
+            message = f"{self.address} has no TLS, and the client connected with it; omit ca_file"
+            return _PlaintextNodeError(RefusalReason.UNAUTHENTICATED, message)
+        message = f"cannot connect to {self.address}: {error.details()}"
+        return RefusedError(RefusalReason.UNAVAILABLE, message)
 
     def _send(
         self, method: str, request: bytes, metadata: tuple[tuple[str, str], ...], timeout_s: float
     ) -> bytes:
-        stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
+        stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
         return stub(request, timeout=timeout_s, metadata=metadata)
 
 
 class Transport:
-    """Sends each call to the endpoint that answered last, and on a failure to the next one."""
+    """Sends each call to the endpoint that answered last, and on a failure to the next one.
+
+    While that is not the first endpoint, calls start a background probe of the earlier ones.
+    """
 
     def __init__(
         self,
@@ -113,6 +163,8 @@ class Transport:
         self._timeout_s = timeout_s
         self._attempt_timeout_s = attempt_timeout_s
         self._preferred_index = 0
+        self._probe_lock = threading.Lock()
+        self._next_probe_at = 0.0
         self._identity = ClusterIdentity(cluster_id, endpoints, self._read_directory)
 
     def _read_directory(self, index: int, timeout_s: float) -> bytes:
@@ -126,12 +178,41 @@ class Transport:
     def close(self) -> None:
         """Closes every channel."""
         for endpoint in self._endpoints:
-            endpoint.channel.close()
+            endpoint.close()
+
+    def try_call(self, method: str, request: bytes) -> bytes | None:
+        """Makes one attempt at a call without effect, and returns `None` if it fails."""
+        return self._try_endpoint(self._preferred_index, method, request)
+
+    def _try_endpoint(self, index: int, method: str, request: bytes) -> bytes | None:
+        try:
+            metadata = (*self._metadata, self._identity.get_metadata(self._attempt_timeout_s))
+            return self._endpoints[index].call(method, request, metadata, self._attempt_timeout_s)
+        except (RefusedError, grpc.RpcError, ValueError):  # A closed channel raises ValueError.
+            return None
+
+    def _start_probe(self) -> None:
+        if time.monotonic() >= self._next_probe_at and self._probe_lock.acquire(blocking=False):
+            threading.Thread(
+                target=self._probe_endpoints, name="epochkv-probe", daemon=True
+            ).start()
+
+    def _probe_endpoints(self) -> None:
+        try:
+            for index in range(self._preferred_index):
+                if self._try_endpoint(index, _PROBE_METHOD, _PROBE_REQUEST) is not None:
+                    self._preferred_index = index
+                    return
+        finally:
+            self._next_probe_at = time.monotonic() + _PROBE_INTERVAL_S
+            self._probe_lock.release()
 
     def call(self, method: str, request: bytes, request_id: bytes | None = None) -> bytes:
         """Repeats a call until it has a result. `request_id` is `None` for a read."""
         deadline = time.monotonic() + self._timeout_s
         index = self._preferred_index
+        if index > 0:
+            self._start_probe()
         backoff_s, attempt_count, has_unknown_attempt = _MIN_BACKOFF_S, 0, False
         refusal = RefusedError(RefusalReason.UNAVAILABLE, "no node answered")
         while time.monotonic() < deadline:
@@ -141,6 +222,9 @@ class Transport:
                 metadata = (*self._metadata, self._identity.get_metadata(timeout_s))
                 timeout_s = min(timeout_s, deadline - time.monotonic())
                 return endpoint.call(method, request, metadata, timeout_s)
+            except _PlaintextNodeError as error:
+                reason = RefusalReason.UNAVAILABLE if self._identity.is_pinned() else error.reason
+                refusal = RefusedError(reason, error.message)
             except RefusedError as error:
                 refusal = error
             except grpc.RpcError as error:

@@ -14,7 +14,7 @@ const INITIAL_WINDOW_SIZE: usize = 512;
 /// The windows of all workers can accumulate on one slow node. Five of this size drain from there
 /// within about the client's hedge delay.
 const MAX_WINDOW_SIZE: usize = 20_000;
-/// The most value bytes that one worker has in flight.
+/// The most value bytes that one worker has in flight. Each request counts with its own keyset's largest value.
 const MAX_WINDOW_BYTES: usize = 32 << 20;
 /// The window shrinks while any requests take this much longer than the fastest one.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(500);
@@ -90,21 +90,20 @@ async fn execute_all(
     mut session: Session,
     mut requests: impl Iterator<Item = (KeyIndex, Request)>,
 ) -> Session {
-    let value_sizes =
-        session.context.workload.keysets.iter().filter_map(|keyset| keyset.value_bytes);
-    let max_value_size = value_sizes.map(|[_, max]| max).max().unwrap_or(0);
-    let max_window_size =
-        (MAX_WINDOW_BYTES / max_value_size.max(1)).clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
-    let mut window_size = INITIAL_WINDOW_SIZE.min(max_window_size);
+    let mut window_size = INITIAL_WINDOW_SIZE;
     let (mut min_latency, mut shrinks_until) = (Duration::MAX, Instant::now());
     while session.bulk_error.is_none() {
         let now = Instant::now();
-        let batch = requests.by_ref().take(window_size.saturating_sub(session.get_pending_count()));
-        session.submit(
-            batch
-                .map(|(key_index, request)| Pending::new(key_index, request, Purpose::Bulk, now))
-                .collect(),
-        );
+        let (mut batch, mut pending_bytes) = (Vec::new(), session.bulk_pending_bytes);
+        while session.get_pending_count() + batch.len() < window_size
+            && pending_bytes < MAX_WINDOW_BYTES
+            && let Some((key_index, request)) = requests.next()
+        {
+            pending_bytes += session.get_max_value_size(key_index);
+            batch.push(Pending::new(key_index, request, Purpose::Bulk, now));
+        }
+        session.bulk_pending_bytes = pending_bytes;
+        session.submit(batch);
         if session.get_pending_count() == 0 {
             break;
         }
@@ -115,9 +114,13 @@ async fn execute_all(
             shrinks_until = Instant::now() + SHRINK_DURATION;
         }
         let is_queueing = Instant::now() < shrinks_until;
+        if is_queueing {
+            // While the bytes limit the window, its count may have grown far above the requests in flight.
+            window_size = window_size.min(session.get_pending_count() + 2 * change);
+        }
         window_size =
             if is_queueing { window_size.saturating_sub(change) } else { window_size + change }
-                .clamp(MIN_WINDOW_SIZE, max_window_size);
+                .clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
     }
     session
 }

@@ -96,6 +96,8 @@ pub(crate) struct Session {
     pub(crate) bulk_error: Option<String>,
     /// The latency of the last finished request of the load or the final reads.
     pub(super) bulk_latency: Duration,
+    /// The sum of [`Self::get_max_value_size`] over the unfinished requests of the load or the final reads.
+    pub(super) bulk_pending_bytes: usize,
     samples: SharedSamples,
     /// One per region of the cluster.
     drivers: Vec<Arc<dyn Driver>>,
@@ -121,6 +123,7 @@ impl Session {
             history,
             bulk_error,
             bulk_latency,
+            bulk_pending_bytes: 0,
             samples,
             drivers,
             pending,
@@ -128,6 +131,11 @@ impl Session {
             completions,
             arrival_count,
         }
+    }
+
+    /// Returns the size of the largest value in the keyset of `key_index`, or 0 for counters.
+    pub(super) fn get_max_value_size(&self, key_index: KeyIndex) -> usize {
+        self.context.workload.keysets[key_index.keyset_index].value_bytes.map_or(0, |[_, max]| max)
     }
 
     pub(super) fn get_pending_count(&self) -> usize {
@@ -291,6 +299,7 @@ impl Session {
         // A write that stays unknown is so in the history, and the check counts it.
         if matches!(pending.purpose, Purpose::Bulk) {
             self.bulk_latency = elapsed;
+            self.bulk_pending_bytes -= self.get_max_value_size(pending.key_index);
             self.context.bulk_done_count.fetch_add(1, Ordering::Relaxed);
             if let Some(failure) = failure {
                 let KeyIndex { keyset_index, index } = pending.key_index;

@@ -38,6 +38,8 @@ pub struct MemoryTarget {
     state: Arc<Mutex<(Store, u64)>>,
     /// Each state that the run has injected.
     pub fault_states: Arc<Mutex<Vec<FaultState>>>,
+    /// The count of requests in each submission.
+    pub batch_lengths: Arc<Mutex<Vec<usize>>>,
 }
 
 impl MemoryTarget {
@@ -45,7 +47,13 @@ impl MemoryTarget {
     pub fn new(defect: Defect) -> Self {
         let (node_regions, state) =
             (vec!["west".into(), "east".into()], Arc::new(Mutex::new((Store::new(0), 0))));
-        Self { defect, node_regions, state, fault_states: Arc::default() }
+        Self {
+            defect,
+            node_regions,
+            state,
+            fault_states: Arc::default(),
+            batch_lengths: Arc::default(),
+        }
     }
 
     fn execute(&self, request: Request) -> Result<Reply, Error> {
@@ -90,6 +98,7 @@ fn apply_command(store: &mut Store, command: &Command) -> Result<Reply, Error> {
 
 impl Driver for MemoryTarget {
     fn submit(&self, submissions: Vec<Submission>, sink: &CompletionSink) {
+        self.batch_lengths.lock().unwrap().push(submissions.len());
         for Submission { tag, request, .. } in submissions {
             let outcome = self.execute(request);
             sink.send(Completion { tag, outcome, attempt_count: 1, completed_at: Instant::now() })

@@ -21,9 +21,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
+use epochkv_consensus::KeyInterval;
 use epochkv_control::{Directory, DirectoryDelta};
 use prost::Message;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 pub(crate) use self::pending::Recipient;
 use self::{
@@ -63,6 +65,8 @@ const BURSTS_PER_TIMEOUT: u32 = 4;
 pub(crate) enum Input {
     Single(Request, Recipient),
     Bulk(Vec<Submission>, CompletionSink),
+    /// Asks for at most that many starts of ranges in the interval.
+    RangeStarts(KeyInterval, usize, oneshot::Sender<Vec<Bytes>>),
 }
 
 /// A message from one of the dispatcher's own tasks.
@@ -105,7 +109,12 @@ impl Dispatcher {
         let answer = admin.get_directory_delta(0).await?;
         let mut directory = Directory::default();
         directory.apply_delta(decode_json(&answer.delta)?);
-        let region = connector.options.region.clone().unwrap_or(answer.region);
+        // The first endpoint may be restarting. The region of the one that answered would then stay for good.
+        let first_endpoint = connector.options.endpoints.first();
+        let first_node =
+            directory.iter_nodes().find(|node| Some(&node.info.grpc_address) == first_endpoint);
+        let default_region = first_node.map_or(answer.region, |node| node.info.region.clone());
+        let region = connector.options.region.clone().unwrap_or(default_region);
         crate::admin::validate_region(&region, &directory)?;
         let limits = BatchLimits::new(
             answer.max_batch_requests,
@@ -191,6 +200,10 @@ impl Dispatcher {
             Input::Single(request, recipient) => {
                 let tag = self.pending.insert(Pending::new(request, recipient, deadline));
                 self.start_attempt(tag);
+            }
+            Input::RangeStarts(interval, max_count, sender) => {
+                let _ = sender
+                    .send(self.router.get_directory().list_range_starts(&interval, max_count));
             }
             Input::Bulk(submissions, sink) => {
                 let unix_ms = get_unix_ms();

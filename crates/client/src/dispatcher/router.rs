@@ -44,6 +44,10 @@ impl Router {
         router
     }
 
+    pub(super) fn get_directory(&self) -> &Directory {
+        &self.directory
+    }
+
     /// Changes the directory, and creates the links to new addresses.
     pub(super) fn update_directory(&mut self, update: impl FnOnce(&mut Directory)) {
         update(&mut self.directory);

@@ -1,6 +1,5 @@
 //! Drives the dispatcher with scripted events and a virtual clock.
 
-use bytes::Bytes;
 use epochkv_kv::{Command, Operation, ReadResult, WriteResult, WriteStatus};
 
 use super::*;

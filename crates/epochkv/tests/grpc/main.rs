@@ -7,7 +7,9 @@ mod failover;
 mod limits;
 mod operations;
 mod quorum_loss;
+mod reconnection;
 mod roles;
+mod scans;
 
 use epochkv_client::proto::{self, key_value_client::KeyValueClient};
 use epochkv_client::{Error, RefusalReason};

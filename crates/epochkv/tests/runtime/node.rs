@@ -140,3 +140,26 @@ fn check_refuses_what_a_node_cannot_use() {
         );
     }
 }
+
+#[tokio::test]
+async fn commands_skip_an_emptied_endpoint() {
+    let cluster = common::start_cluster(3).await;
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let mut command = create_node_command(directory.path(), ports.get_base_port(), "");
+    let _empty_node = Process::spawn(command.stderr(Stdio::null()));
+    let empty = AdminClient::new(create_client_options(ports.get_base_port())).unwrap();
+    empty.get_directory().await.unwrap();
+    let mut endpoints = empty.get_options().endpoints.clone();
+    endpoints.extend(cluster.load_cluster_file().unwrap().list_endpoints(None));
+    for line in
+        ["cluster can-stop 3", "cluster status", "range list", "cluster declare-lost 3 --force"]
+    {
+        let mut command = common::create_command();
+        let output = command
+            .args(line.split(' '))
+            .args(["--endpoints", &endpoints.join(",")])
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+    }
+}

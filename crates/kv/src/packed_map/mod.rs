@@ -110,6 +110,20 @@ impl PackedMap {
             .skip(slot)
     }
 
+    /// Like [`Self::iter_entries_from`], but of each page that has only tombstones it gives only the first entry.
+    pub fn iter_entries_skipping_tombstones(
+        &self,
+        start: &[u8],
+    ) -> impl Iterator<Item = (Entry<'_>, &Page)> {
+        let Position { mut cursor, slot: Ok(mut first_slot) | Err(mut first_slot) } =
+            self.find_position(start);
+        std::iter::from_fn(move || self.read_page(&mut cursor)).flat_map(move |page| {
+            let slots = std::mem::take(&mut first_slot)..page.get_entry_count();
+            let max_count = if page.has_only_tombstones() { 1 } else { usize::MAX };
+            slots.take(max_count).map(move |slot| (page.get_entry(slot), page))
+        })
+    }
+
     /// Inserts or replaces the entry of `key`, whose position is `position`.
     pub fn put(&mut self, position: Position, key: &[u8], value: &[u8]) {
         let new_entry = Entry::new(key, value);

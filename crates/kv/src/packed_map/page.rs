@@ -17,6 +17,7 @@ use bytes::Bytes;
 use super::entry::{Entry, count_common_bytes, get_head};
 use super::prefetch::{CACHE_LINE_SIZE, prefetch_bytes};
 use crate::codec::{Reader, Writer, get_sized_length};
+use crate::records::is_tombstone;
 
 /// The largest entry count of a page.
 pub(super) const MAX_ENTRY_COUNT: usize = 96;
@@ -34,6 +35,8 @@ pub(super) const ENTRY_OVERHEAD_SIZE: usize = HEAD_SIZE + OFFSET_SIZE + 2;
 #[derive(Clone, Copy)]
 struct Header {
     entry_count: usize,
+    /// The count of entries for which [`is_tombstone`] holds.
+    tombstone_count: usize,
     slot_capacity: usize,
     prefix_size: usize,
     /// The used part of the heap, garbage included.
@@ -48,7 +51,8 @@ impl Header {
         let bytes = &page[..HEADER_SIZE];
         let read_u16 = |at: usize| usize::from(u16::from_le_bytes([bytes[at], bytes[at + 1]]));
         Self {
-            entry_count: read_u16(0),
+            entry_count: bytes[0].into(),
+            tombstone_count: bytes[1].into(),
             slot_capacity: read_u16(2),
             prefix_size: read_u16(4),
             garbage_size: read_u16(6),
@@ -57,7 +61,8 @@ impl Header {
     }
 
     fn write(self, mut page: &mut [u8]) {
-        for field in [self.entry_count, self.slot_capacity, self.prefix_size, self.garbage_size] {
+        page.write_slice(&[self.entry_count as u8, self.tombstone_count as u8]);
+        for field in [self.slot_capacity, self.prefix_size, self.garbage_size] {
             page.write_slice(&(field as u16).to_le_bytes());
         }
         page.write_slice(&(self.heap_size as u32).to_le_bytes());
@@ -138,8 +143,15 @@ impl Page {
     fn build(entries: &[Entry], prefix_size: usize, heap_size: usize) -> Self {
         let entry_count = entries.len();
         let slot_capacity = entry_count;
-        let mut header =
-            Header { entry_count, slot_capacity, prefix_size, heap_size: 0, garbage_size: 0 };
+        let tombstone_count = entries.iter().filter(|entry| is_tombstone(entry.value)).count();
+        let mut header = Header {
+            entry_count,
+            tombstone_count,
+            slot_capacity,
+            prefix_size,
+            heap_size: 0,
+            garbage_size: 0,
+        };
         Self::allocate(header.locate_heap() + heap_size, |page| {
             for (target, byte) in
                 page[HEADER_SIZE..][..prefix_size].iter_mut().zip(entries[0].iter_key())
@@ -161,6 +173,12 @@ impl Page {
 
     pub fn get_entry_count(&self) -> usize {
         Header::read(&self.0).entry_count
+    }
+
+    /// Returns whether this page of key records has no value, without reading its entries.
+    pub fn has_only_tombstones(&self) -> bool {
+        let header = Header::read(&self.0);
+        header.tombstone_count == header.entry_count
     }
 
     /// Returns the size of the entries, without the prefix.
@@ -268,10 +286,17 @@ impl Page {
         }
         let entry = Entry::new(key, value);
         let size = entry.get_packed_size(header.prefix_size);
-        let old_size =
-            slot.map_or(0, |slot| self.get_entry(slot).get_packed_size(header.prefix_size));
+        let old_entry = slot.ok().map(|slot| self.get_entry(slot));
+        let old_size = old_entry.map_or(0, |old| old.get_packed_size(header.prefix_size));
+        let tombstone_count = header.tombstone_count + usize::from(is_tombstone(value))
+            - usize::from(old_entry.is_some_and(|old| is_tombstone(old.value)));
         if let (Ok(slot), true) = (slot, size <= old_size) {
-            return self.try_overwrite(slot, value, old_size - size);
+            return self.try_overwrite(
+                Header { tombstone_count, ..header },
+                slot,
+                value,
+                old_size - size,
+            );
         }
         let entry_count = header.entry_count + usize::from(slot.is_err());
         let heap_end = header.locate_heap() + header.heap_size;
@@ -289,14 +314,20 @@ impl Page {
         }
         let (Ok(slot) | Err(slot)) = slot;
         header.garbage_size += old_size;
+        header.tombstone_count = tombstone_count;
         header.append_entry(page, slot, entry);
         header.write(page);
         true
     }
 
     /// Replaces a value with one that is `freed_size` bytes smaller.
-    fn try_overwrite(&mut self, slot: usize, value: &[u8], freed_size: usize) -> bool {
-        let mut header = Header::read(&self.0);
+    fn try_overwrite(
+        &mut self,
+        mut header: Header,
+        slot: usize,
+        value: &[u8],
+        freed_size: usize,
+    ) -> bool {
         header.garbage_size += freed_size;
         // Repacking keeps the allocation within 1.5 times the size that the store accounts for.
         let heap_capacity = self.0.len() - header.locate_heap();

@@ -23,8 +23,11 @@ use request_table::{RequestTable, split_request_key};
 /// A larger value has a page of its own, which a read shares without a copy.
 pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::MAX_HEAP_SIZE;
 
-/// A scan page ends after this many records, tombstones included.
-const MAX_SCAN_RECORD_COUNT: usize = 10_000;
+/// A scan page ends after this many entries.
+const MAX_SCAN_ENTRY_COUNT: usize = 10_000;
+/// A scan page ends after reading this many records. A page of the map that has only
+/// tombstones counts as one.
+const MAX_SCAN_RECORD_COUNT: usize = 50_000;
 /// A scan page ends with the entry that takes its keys and values to this size.
 const MAX_SCAN_PAGE_SIZE: usize = 1 << 20;
 
@@ -92,14 +95,15 @@ impl Store {
     pub fn scan(&self, scan: &Scan) -> ScanPage {
         let mut entries = Vec::new();
         let mut size = 0;
-        let records = self.keys.get_map().iter_entries_from(&scan.start);
+        let records = self.keys.get_map().iter_entries_skipping_tombstones(&scan.start);
         for (record_count, (entry, page)) in records.enumerate() {
             let key = entry.copy_key();
             if scan.end.as_ref().is_some_and(|end| key[..] >= end[..]) {
                 break;
             }
             let KeyRecord { value, version, .. } = KeyRecord::decode_stored(entry.value);
-            let is_full = entries.len() >= scan.limit.max(1) as usize || size >= MAX_SCAN_PAGE_SIZE;
+            let is_full = entries.len() >= (scan.limit as usize).clamp(1, MAX_SCAN_ENTRY_COUNT)
+                || size >= MAX_SCAN_PAGE_SIZE;
             if record_count == MAX_SCAN_RECORD_COUNT || (is_full && value.is_some()) {
                 return ScanPage { entries, next_start: Some(Bytes::copy_from_slice(&key)) };
             }

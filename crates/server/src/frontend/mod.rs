@@ -5,6 +5,7 @@ mod charged_body;
 mod connection_table;
 pub mod grpc;
 pub mod http;
+pub(crate) mod read_ahead;
 pub mod resp;
 
 pub use connection_table::ConnectionActivity;

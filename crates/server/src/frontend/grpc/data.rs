@@ -10,6 +10,7 @@ use super::access::Gate;
 use super::budget::{CallMemory, fit_response};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request, scan_ranges};
 use crate::Role;
+use crate::frontend::read_ahead;
 
 pub struct DataService {
     pub gate: Gate,
@@ -103,6 +104,18 @@ impl KeyValue for DataService {
         request: Request<proto::ScanRequest>,
     ) -> Result<Response<proto::ScanResponse>, Status> {
         self.execute_unary(request, Operation::Scan, select_result!(Scan)).await
+    }
+
+    async fn list_range_starts(
+        &self,
+        request: Request<proto::ScanRequest>,
+    ) -> Result<Response<proto::RangeStarts>, Status> {
+        self.gate.admit_call(request.metadata(), Role::Read).await?;
+        let scan = epochkv_kv::Scan::from(request.into_inner());
+        let starts =
+            read_ahead::list_range_starts(&self.gate.context.node, &scan, scan.limit as usize)
+                .await;
+        Ok(Response::new(proto::RangeStarts { starts }))
     }
 
     type ExecuteStream = futures::stream::Empty<Result<proto::ResponseBatch, Status>>;

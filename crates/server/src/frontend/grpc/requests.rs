@@ -8,6 +8,7 @@ use epochkv_client::{Refusal, Reply};
 use epochkv_kv::{InvalidCommand, MAX_KEY_SIZE, Scan, ScanPage};
 use epochkv_node::{Request, Response};
 
+use crate::frontend::read_ahead::skip_empty_ranges;
 use crate::runtime::{Awaited, ClientMemory};
 use crate::{NodeHandle, Role};
 
@@ -86,8 +87,13 @@ pub async fn scan_ranges(node: &NodeHandle, memory: &ClientMemory, scan: Scan) -
         page_charge.increase(response.get_size());
         match response {
             Response::Scan(part) => {
+                page.next_start = match part.next_start {
+                    Some(start) if part.entries.is_empty() => {
+                        skip_empty_ranges(node, memory, start, scan.end.clone()).await
+                    }
+                    next_start => next_start,
+                };
                 page.entries.extend(part.entries);
-                page.next_start = part.next_start;
             }
             failure if is_first_part => return failure,
             _ => break,

@@ -18,6 +18,7 @@ use super::pipeline::Pipeline;
 use super::reply::Reply;
 use super::session::{Action, Session};
 use crate::frontend::ConnectionActivity;
+use crate::frontend::read_ahead::extend_sparse_page;
 use crate::runtime::{Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, Submitter};
 use crate::{ClientConnection, NodeHandle};
 
@@ -79,7 +80,15 @@ pub async fn serve_connection(
             result = connection.output.write_part(&mut writer), if needs_write => {
                 needs_flush = result?;
             }
-            responses = receiver.receive(), if needs_response => connection.handle_responses(responses),
+            mut responses = receiver.receive(), if needs_response => {
+                // A scan is the connection's only unanswered command.
+                if let Some(scan) = connection.pipeline.find_submitted_scan().cloned()
+                    && let [(_, Response::Scan(page))] = &mut responses[..]
+                {
+                    extend_sparse_page(&shared.context.node, memory, scan, page).await;
+                }
+                connection.handle_responses(responses);
+            }
             result = reader.read_buf(&mut connection.input), if needs_input => {
                 connection.is_closing = result? == 0;
             }

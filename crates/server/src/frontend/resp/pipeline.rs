@@ -183,6 +183,13 @@ impl Pipeline {
         self.expected_value_count * self.value_estimate.unwrap_or(INITIAL_VALUE_ESTIMATE)
     }
 
+    /// Returns the scan that is at the node.
+    pub fn find_submitted_scan(&self) -> Option<&epochkv_kv::Scan> {
+        let Some((sequence, true)) = self.scan else { return None };
+        let Task::Scan { scan, .. } = self.get_task(sequence) else { return None };
+        Some(scan)
+    }
+
     /// Returns whether a scan is unanswered.
     pub fn has_scan(&self) -> bool {
         self.scan.is_some()

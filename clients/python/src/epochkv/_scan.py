@@ -1,0 +1,66 @@
+"""Yields the pages of a scan in key order, and reads ahead of the caller.
+
+The first page is requested alone, because most scans need no other. Afterwards the rest is cut at
+the starts of the next ranges, and each part has one page in flight. The last part extends to the
+scan's end, so the parts cover it whether or not the node's directory is current.
+"""
+
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from epochkv._transport import Transport
+from epochkv.v1 import epochkv_pb2 as proto
+
+_SCAN_METHOD = "/epochkv.v1.KeyValue/Scan"
+_RANGE_STARTS_METHOD = "/epochkv.v1.KeyValue/ListRangeStarts"
+# The largest count of pages in flight. A page has about 1 MiB at most.
+_MAX_PART_COUNT = 16
+_MAX_PAGE_SIZE = 10_000
+
+_Part = tuple[proto.ScanRequest, "Future[proto.ScanResponse]"]
+
+
+def iterate_pages(transport: Transport, request: proto.ScanRequest) -> Iterator[proto.ScanResponse]:
+    """Yields every page of `request`. With a `limit` of 0, later pages have the largest size."""
+    page = _read_page(transport, request)
+    yield page
+    if not page.HasField("next_start"):
+        return
+    request.start, request.limit = page.next_start, request.limit or _MAX_PAGE_SIZE
+    executor = ThreadPoolExecutor(_MAX_PART_COUNT, "epochkv-scan")
+
+    def request_part(part: proto.ScanRequest) -> _Part:
+        return part, executor.submit(_read_page, transport, part)
+
+    try:
+        parts = deque(map(request_part, _divide_request(transport, request)))
+        while parts:
+            part, future = parts.popleft()
+            page = future.result()
+            if page.HasField("next_start"):
+                part.start = page.next_start
+                rest = [part] if parts else _divide_request(transport, part)
+                parts.extendleft(reversed([request_part(each) for each in rest]))
+            yield page
+    finally:
+        executor.shutdown(wait=False, cancel_futures=True)
+
+
+def _read_page(transport: Transport, request: proto.ScanRequest) -> proto.ScanResponse:
+    return proto.ScanResponse.FromString(transport.call(_SCAN_METHOD, request.SerializeToString()))
+
+
+def _divide_request(transport: Transport, request: proto.ScanRequest) -> list[proto.ScanRequest]:
+    """Cuts `request` at the starts of its first ranges. Without an answer it stays whole."""
+    query = proto.ScanRequest(prefix=request.prefix, start=request.start, limit=_MAX_PART_COUNT - 1)
+    if request.HasField("end"):
+        query.end = request.end
+    answer = transport.try_call(_RANGE_STARTS_METHOD, query.SerializeToString())
+    parts = [request]
+    for start in proto.RangeStarts.FromString(answer or b"").starts:
+        rest = proto.ScanRequest()
+        rest.CopyFrom(parts[-1])
+        parts[-1].end = rest.start = start
+        parts.append(rest)
+    return parts

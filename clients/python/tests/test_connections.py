@@ -1,0 +1,126 @@
+"""Dead connections, the return to the first endpoint, and a node without TLS."""
+
+import contextlib
+import os
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import TIMEOUT_S, Cluster, start_cluster
+
+from epochkv import Client, RefusedError
+
+
+class Proxy:
+    """Forwards TCP connections to `target`, and records what clients send."""
+
+    def __init__(self, target: str) -> None:
+        """Starts to listen."""
+        host, port = target.rsplit(":", 1)
+        self._target = (host, int(port))
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._sockets = [self._listener]
+        self._generation = 0
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self.received = bytearray()
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def drop_open_connections(self) -> None:
+        """Discards all further data of the open connections, and closes none."""
+        self._generation += 1
+
+    def close(self) -> None:
+        """Closes the listener and every connection."""
+        for each in self._sockets:
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+            each.close()
+
+    def _accept_connections(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                client, _ = self._listener.accept()
+                try:
+                    node = socket.create_connection(self._target)
+                except ConnectionError:
+                    client.close()
+                    continue
+                self._sockets += [client, node]
+                for arguments in ((client, node, self.received), (node, client, bytearray())):
+                    threading.Thread(target=self._forward_data, args=arguments, daemon=True).start()
+
+    def _forward_data(self, source: socket.socket, target: socket.socket, log: bytearray) -> None:
+        generation = self._generation
+        with contextlib.suppress(OSError):
+            while (data := source.recv(65536)) and generation == self._generation:
+                log += data
+                target.sendall(data)
+        if generation == self._generation:
+            with contextlib.suppress(OSError):
+                target.shutdown(socket.SHUT_RDWR)
+
+
+@contextlib.contextmanager
+def start_proxy(target: str) -> Iterator[Proxy]:
+    with contextlib.closing(Proxy(target)) as proxy:
+        yield proxy
+
+
+def test_write_outlives_a_connection_that_carries_nothing(cluster: Cluster, prefix: str) -> None:
+    with start_proxy(cluster.list_endpoints()[0]) as proxy, Client([proxy.address]) as client:
+        assert client.add(prefix, 1).counter == 1
+        proxy.drop_open_connections()
+        assert client.add(prefix, 1).counter == 2
+
+
+def test_client_returns_to_its_first_endpoint_after_a_restart() -> None:
+    with (
+        start_cluster("--nodes", "3") as cluster,
+        start_proxy(cluster.list_endpoints()[0]) as proxy,
+        Client([proxy.address, *cluster.list_endpoints()[1:]], timeout_s=TIMEOUT_S) as client,
+    ):
+        client.put("key", "before")
+        cluster.inject_fault("kill", 1)
+        client.put("key", "during")
+        cluster.inject_fault("start", 1)
+        deadline = time.monotonic() + TIMEOUT_S
+        while b"after-restart" not in proxy.received:
+            assert time.monotonic() < deadline, "the client stays at another endpoint"
+            client.put("key", "after-restart")
+
+
+def test_tls_client_is_told_that_the_node_has_no_tls(cluster: Cluster, tmp_path: Path) -> None:
+    command = [os.environ["EPOCHKV"], "certs", "node", "--output-dir", str(tmp_path)]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    with (
+        Client(cluster.list_endpoints(), ca_file=tmp_path / "ca.pem") as client,
+        pytest.raises(RefusedError, match=r"UNAUTHENTICATED.*has no TLS"),
+    ):
+        client.get("key")
+
+
+def test_scan_reads_the_following_ranges_ahead(cluster: Cluster, prefix: str) -> None:
+    keys = [f"{prefix}{index:03}" for index in range(120)]
+    command = [os.environ["EPOCHKV"], "range", "split", *keys[3::3], "--cluster", str(cluster.path)]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    with (
+        start_proxy(cluster.list_endpoints()[0]) as proxy,
+        Client([proxy.address], timeout_s=TIMEOUT_S) as client,
+    ):
+        for key in keys:
+            client.put(key, key)
+        for page_size in (None, 2, 3):
+            entries = client.scan(prefix, end=keys[-1], page_size=page_size)
+            assert [entry.value.decode() for entry in entries] == keys[:-1]
+
+        proxy.received.clear()
+        entries = client.scan(prefix, page_size=1)
+        assert [next(entries).key.decode() for _ in range(2)] == keys[:2]
+        deadline = time.monotonic() + TIMEOUT_S
+        while keys[30].encode() not in proxy.received:
+            assert time.monotonic() < deadline, "the client has not requested a later range"
+            time.sleep(0.02)
