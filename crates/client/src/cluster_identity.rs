@@ -17,6 +17,10 @@ const MAX_VOTE_COUNT: usize = 5;
 const MAX_CONCURRENT_CALL_COUNT: usize = 2 * MAX_VOTE_COUNT - 1;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
+/// The extension of a call that carries no cluster ID, because its answer names the node's cluster.
+#[derive(Clone, Copy)]
+pub(crate) struct AnyCluster;
+
 /// The pinned cluster ID, which never changes once it is set. Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct ClusterIdentity(Arc<OnceLock<u64>>);
@@ -28,6 +32,17 @@ impl ClusterIdentity {
 
     pub(crate) fn get_cluster_id(&self) -> Option<u64> {
         self.0.get().copied()
+    }
+
+    /// Refuses the answer of a node that is in another cluster than the pinned one.
+    pub(crate) fn check_answer(&self, cluster_id: Option<u64>) -> Result<(), Refusal> {
+        match cluster_id.zip(self.get_cluster_id()) {
+            Some((actual, expected)) if actual != expected => {
+                let message = format!("the node's cluster_id is {actual}, not {expected}");
+                Err(Refusal::new(RefusalReason::Uninitialized, message))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Pins the cluster of `endpoints`, unless one is pinned or none of them is initialized yet.

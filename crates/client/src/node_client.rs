@@ -11,6 +11,7 @@ use tonic::{Status, Streaming};
 
 use crate::{
     ClientOptions, Error, FaultRules, ProcessUsage, RecentLatency, Refusal,
+    cluster_identity::AnyCluster,
     proto::{self, Empty, admin_client::AdminClient as Stub, decode_json, encode_json},
     transport::{Connection, Connector, MAX_RESPONSE_SIZE},
 };
@@ -43,10 +44,14 @@ impl NodeClient {
         &self.address
     }
 
-    /// Returns the node's status.
+    /// Returns the node's status. An empty node of any release answers, and one of another cluster is refused.
     pub async fn get_status(&self) -> Result<NodeStatus, Error> {
-        let json = self.read(|mut stub| async move { stub.get_node_status(Empty {}).await });
-        Ok(decode_json(&json.await?.text)?)
+        let mut request = tonic::Request::new(Empty {});
+        request.extensions_mut().insert(AnyCluster);
+        let json = self.read(|mut stub| async move { stub.get_node_status(request).await });
+        let status: NodeStatus = decode_json(&json.await?.text)?;
+        self.connector.get_identity().check_answer(status.cluster_id)?;
+        Ok(status)
     }
 
     /// Returns the status of each of the node's replicas.

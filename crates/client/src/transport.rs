@@ -11,7 +11,7 @@ use tonic::{
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 
-use crate::cluster_identity::ClusterIdentity;
+use crate::cluster_identity::{AnyCluster, ClusterIdentity};
 use crate::{ClientOptions, Error, Refusal, RefusalReason, TlsOptions, proto};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,7 +44,9 @@ impl Interceptor for Credentials {
         if let Some(authorization) = &self.authorization {
             request.metadata_mut().insert("authorization", authorization.clone());
         }
-        if let Some(cluster_id) = self.identity.get_cluster_id().or(self.default_cluster_id) {
+        if let Some(cluster_id) = self.identity.get_cluster_id().or(self.default_cluster_id)
+            && request.extensions().get::<AnyCluster>().is_none()
+        {
             request.metadata_mut().insert(proto::CLUSTER_ID_METADATA_KEY, cluster_id.into());
         }
         Ok(request)

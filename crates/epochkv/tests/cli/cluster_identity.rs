@@ -35,6 +35,9 @@ async fn commands_skip_or_refuse_an_endpoint_of_another_cluster() {
     let summary = runner.run_json(format!("backup backup {minority}"), 0);
     assert_eq!((&summary["cluster_id"], &summary["key_count"]), (cluster_id, &1.into()));
 
+    let output = runner.run_line(format!("cluster add {foreign} --timeout 2s"), 3);
+    output.assert_error_contains("cluster_id is");
+
     let tie = format!("--endpoints {foreign},{} --timeout 1m", own[0]);
     let output = runner.create_command(format!("get a {tie}")).output().unwrap();
     let message = String::from_utf8(output.stderr).unwrap();
