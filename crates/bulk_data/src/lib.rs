@@ -11,7 +11,10 @@ pub mod format;
 mod import;
 mod load;
 
-pub use backup::{BackupSummary, RestoreSummary, check_backup, create_backup, restore_backup};
+pub use backup::{
+    BackupSummary, RestoreSummary, SalvageReport, SalvagedInterval, check_backup, create_backup,
+    restore_backup, salvage_backup,
+};
 pub use error::{Error, Result};
 pub use export::export_records;
 pub use import::{ImportOptions, ImportSource, ImportSummary, check_import, import_records};

@@ -21,11 +21,7 @@ pub async fn create_backup(
 ) -> Result<BackupSummary> {
     let started_at_ms = get_unix_ms();
     let cluster_id = admin.get_cluster_id().await?;
-    fs_err::create_dir_all(directory)?;
-    if fs_err::read_dir(directory)?.next().is_some() {
-        let message = "the directory is not empty".into();
-        return Err(Error::InvalidBackup { path: directory.into(), message });
-    }
+    create_empty_directory(directory)?;
     let next_file_number = AtomicU64::new(1);
     let ranges = read_range_copies(admin, progress, async |stream, keys| {
         save_stream(stream, keys, directory, next_file_number.fetch_add(1, Ordering::Relaxed)).await
@@ -34,6 +30,15 @@ pub async fn create_backup(
     let manifest = Manifest { cluster_id, started_at_ms, finished_at_ms: get_unix_ms(), ranges };
     manifest.save(directory)?;
     Ok(manifest.get_summary())
+}
+
+pub(super) fn create_empty_directory(directory: &Path) -> Result<()> {
+    fs_err::create_dir_all(directory)?;
+    if fs_err::read_dir(directory)?.next().is_some() {
+        let message = "the directory is not empty".into();
+        return Err(Error::InvalidBackup { path: directory.into(), message });
+    }
+    Ok(())
 }
 
 async fn save_stream(

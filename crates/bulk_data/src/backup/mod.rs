@@ -5,12 +5,14 @@ mod manifest;
 mod range_copies;
 mod range_file;
 mod restore;
+mod salvage;
 mod target;
 
 use serde::Serialize;
 
 pub use self::create::create_backup;
 pub use self::restore::{RestoreSummary, check_backup, restore_backup};
+pub use self::salvage::{SalvageReport, SalvagedInterval, salvage_backup};
 
 /// The content of a backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]

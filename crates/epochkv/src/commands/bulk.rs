@@ -43,6 +43,8 @@ pub enum BulkCommand {
         #[arg(long)]
         dry_run: bool,
     },
+    /// Write a backup from the data directories of stopped nodes, also damaged ones; needs no cluster
+    Salvage(super::salvage::SalvageArguments),
 }
 
 /// The arguments of `import`.
@@ -105,6 +107,9 @@ async fn execute_command(
     match command {
         BulkCommand::Import(arguments) => run_import(arguments, connection).await?,
         BulkCommand::Export(arguments) => run_export(arguments, connection).await?,
+        BulkCommand::Salvage(arguments) => {
+            return super::salvage::run_salvage(arguments, connection.json);
+        }
         BulkCommand::Backup { directory } => {
             let admin = connection.connect_admin().await?;
             let outcome = bulk_data::create_backup(&admin, &directory, &Progress::start()).await;
@@ -223,7 +228,7 @@ impl Write for EscapingStdout {
     }
 }
 
-fn describe_backup(summary: &BackupSummary) -> String {
+pub(super) fn describe_backup(summary: &BackupSummary) -> String {
     format!(
         "{} and {} of cluster {} ({})",
         format_count(summary.key_count, "key"),
@@ -233,7 +238,7 @@ fn describe_backup(summary: &BackupSummary) -> String {
     )
 }
 
-fn convert_error(error: Error) -> anyhow::Error {
+pub(super) fn convert_error(error: Error) -> anyhow::Error {
     match error {
         Error::Format(_) | Error::InvalidBackup { .. } => ExitStatus::Usage.into_error(error),
         Error::Precondition(_) => ExitStatus::Refused.into_error(error),

@@ -11,6 +11,7 @@ mod dev;
 mod fault;
 mod node;
 mod range;
+mod salvage;
 
 use anyhow::{Context, Result};
 

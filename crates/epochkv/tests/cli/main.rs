@@ -10,3 +10,4 @@ mod data;
 mod import_export;
 mod range;
 mod runner;
+mod salvage;

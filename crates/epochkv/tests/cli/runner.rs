@@ -55,7 +55,7 @@ impl Runner {
         Self::start_with(ClusterOptions { overrides, ..common::create_options(1) }).await
     }
 
-    async fn start_with(options: ClusterOptions) -> Self {
+    pub async fn start_with(options: ClusterOptions) -> Self {
         Self {
             cluster: common::start_cluster_with(options).await,
             directory: TempDir::new().unwrap(),

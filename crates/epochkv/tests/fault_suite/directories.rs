@@ -64,7 +64,7 @@ pub async fn check_no_answers(cluster: &TestCluster, load: &Load, nodes: &[NodeI
 }
 
 /// Has the first three nodes alone acknowledge writes, and then kills all nodes.
-async fn write_on_bare_majority(cluster: &TestCluster, load: &Load) {
+pub async fn write_on_bare_majority(cluster: &TestCluster, load: &Load) {
     cluster.kill_nodes(&NODES[3..]).await.unwrap();
     load.wait_for_progress().await;
     cluster.kill_nodes(&NODES).await.unwrap();

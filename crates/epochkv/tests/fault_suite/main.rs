@@ -11,6 +11,7 @@ mod many_ranges;
 mod scenario;
 
 mod consecutive_switches;
+mod damaged_files;
 mod directories;
 mod disks;
 mod leaders;

@@ -1,0 +1,91 @@
+//! `salvage`: a backup from the data directories of stopped nodes.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use epochkv_bulk_data::{SalvageReport, SalvagedInterval, salvage_backup};
+use epochkv_consensus::KeyInterval;
+use serde_json::{Value, json, to_value};
+
+use super::bulk::{convert_error, describe_backup};
+use crate::exit_status::ExitStatus;
+use crate::output::{escape_bytes, format_time, insert_bytes, print_outcome};
+use crate::progress::Progress;
+
+const STALENESS_NOTICE: &str = "The backup may be stale: it has only the writes that reached these directories. \
+    Intact directories of a majority of a range's replicas hold all of its acknowledged writes.";
+
+/// The arguments of `salvage`.
+#[derive(Debug, clap::Args)]
+pub struct SalvageArguments {
+    /// Data directories of one cluster; each key comes from the one with its newest state
+    #[arg(value_name = "DATA_DIR", required = true)]
+    data_directories: Vec<PathBuf>,
+    /// An empty or new directory for the backup
+    #[arg(long, short, value_name = "DIR")]
+    output: PathBuf,
+}
+
+/// Writes the backup. The status is a failure if it lacks some keys.
+pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitStatus> {
+    let report = salvage_backup(&arguments.data_directories, &arguments.output, &Progress::start())
+        .map_err(convert_error)?;
+    print_outcome(is_json, create_json(&report)?, format_report(&report))?;
+    Ok(ExitStatus::from_check(report.missing_keys.is_empty()))
+}
+
+fn format_keys(KeyInterval { start, end }: &KeyInterval) -> String {
+    let end =
+        end.as_ref().map_or("the end".into(), |end| format!("before \"{}\"", escape_bytes(end)));
+    format!("keys from \"{}\" to {end}", escape_bytes(start))
+}
+
+fn format_report(report: &SalvageReport) -> String {
+    let mut lines = vec![format!("salvaged {}", describe_backup(&report.backup))];
+    lines.extend(
+        report.damages.iter().map(|(path, text)| format!("damage in {}: {text}", path.display())),
+    );
+    for SalvagedInterval { keys, data_directory, description } in &report.intervals {
+        if let Some(defect) = &description.defect {
+            let time = match description.horizon_s {
+                0 => "an unknown time".into(),
+                horizon_s => format!("about {}", format_time(u64::from(horizon_s) * 1000)),
+            };
+            lines.push(format!(
+                "incomplete: {}, from {} as of {time}, may lack request records and later writes: {defect}",
+                format_keys(keys),
+                data_directory.display()
+            ));
+        }
+    }
+    lines.extend(report.missing_keys.iter().map(|keys| format!("missing: {}", format_keys(keys))));
+    lines.push(STALENESS_NOTICE.into());
+    lines.join("\n")
+}
+
+fn add_keys(mut object: Value, keys: &KeyInterval) -> Value {
+    insert_bytes(&mut object, "start", Some(&keys.start));
+    insert_bytes(&mut object, "end", keys.end.as_deref());
+    object
+}
+
+fn create_json(report: &SalvageReport) -> Result<Value> {
+    let describe_interval = |SalvagedInterval { keys, data_directory, description }: &_| {
+        let object = json!({
+            "data_directory": data_directory.to_string_lossy(),
+            "range": description.range.0,
+            "epoch": description.epoch_number,
+            "horizon_s": description.horizon_s,
+            "defect": description.defect,
+        });
+        add_keys(object, keys)
+    };
+    let describe_damage = |(path, text): &(PathBuf, String)| json!({"data_directory": path.to_string_lossy(), "damage": text});
+    let mut json = to_value(report.backup)?;
+    json["intervals"] = report.intervals.iter().map(describe_interval).collect();
+    json["missing_keys"] =
+        report.missing_keys.iter().map(|keys| add_keys(json!({}), keys)).collect();
+    json["damages"] = report.damages.iter().map(describe_damage).collect();
+    json["notice"] = STALENESS_NOTICE.into();
+    Ok(json)
+}

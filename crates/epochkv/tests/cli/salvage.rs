@@ -1,0 +1,111 @@
+//! `salvage`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use epochkv_consensus::NodeId;
+use epochkv_local_cluster::ClusterOptions;
+use serde_json::json;
+
+use crate::common;
+use crate::runner::{Runner, create_counter_csv};
+
+const RECORD_COUNT: usize = 40_000;
+
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// Restores the backup `name` of `source` into a new cluster.
+async fn restore_backup(source: &Runner, name: &str) -> Runner {
+    let target = Runner::start(1).await;
+    target.run_line(format!("restore {}", source.get_path(name).display()), 0);
+    target
+}
+
+#[tokio::test]
+async fn salvage_combines_directories_and_takes_the_newest_state_of_each_range() {
+    let source = Runner::start(3).await;
+    source.write_file("capacity.csv", create_counter_csv(1_000));
+    source.run_line("import capacity.csv", 0);
+    let directories = [1, 2].map(|id| source.cluster.get_layout().get_data_directory(NodeId(id)));
+    let [stale, current] = directories.each_ref().map(|path| path.display());
+    source.run_line(format!("salvage {stale} -o locked"), 3).assert_error_contains("stop its node");
+    source.cluster.kill_nodes(&[NodeId(1)]).await.unwrap();
+    source.run_line("range split cap/000500 --timeout 1m", 0);
+    source.run_line("del cap/000900", 0);
+    let mut expected = String::from_utf8(source.run_line("export", 0).stdout).unwrap();
+    let booking = source.run_json("reserve cap/000007 2 --request-id booking", 0);
+    expected = expected.replace("cap/000007,500", "cap/000007,498");
+    source.cluster.kill_nodes(&[NodeId(2), NodeId(3)]).await.unwrap();
+
+    let files = directories.each_ref().map(|path| read_files(path));
+    let output = source.run_line(format!("salvage {current} {stale} -o backup"), 0);
+    assert!(output.get_text().contains("may be stale"), "{}", output.get_text());
+    assert_eq!(
+        source.run_json(format!("salvage {stale} {current} -o reversed"), 0)["key_count"],
+        999
+    );
+    assert!(files == directories.each_ref().map(|path| read_files(path)));
+    source.run_line("salvage absent -o empty", 2).assert_error_contains("absent");
+    source.run_line("salvage backup -o empty", 3).assert_error_contains("no readable key range");
+
+    let target = restore_backup(&source, "backup").await;
+    assert_eq!(target.run_line("export", 0).get_text(), expected.trim_end());
+    assert_eq!(target.run_json("reserve cap/000007 2 --request-id booking", 0), booking);
+    target.cluster.kill_nodes(&[NodeId(1)]).await.unwrap();
+    let foreign = target.cluster.get_layout().get_data_directory(NodeId(1));
+    let line = format!("salvage {current} {} -o mixed", foreign.display());
+    source.run_line(line, 3).assert_error_contains("different clusters");
+}
+
+#[tokio::test]
+async fn salvage_names_the_keys_of_a_damaged_chunk_before_and_after_a_restart() {
+    let overrides = vec!["max_log_bytes=262144".into()];
+    let source =
+        Runner::start_with(ClusterOptions { overrides, ..common::create_options(1) }).await;
+    let (node, admin) = (NodeId(1), source.cluster.create_admin_client().unwrap());
+    source.write_file("capacity.csv", create_counter_csv(RECORD_COUNT));
+    source.run_line("import capacity.csv", 0);
+    common::wait_until("the import is in the snapshots", async || {
+        source.run_line(format!("put cap/000000 {}", "9".repeat(20_000)), 0);
+        admin.get_endpoints()[0].get_status().await.unwrap().log_bytes < 200_000
+    })
+    .await;
+    source.run_line("put cap/000000 only-in-the-log", 0);
+    let expected = source.run_line("export", 0).get_text().to_owned();
+    source.cluster.kill_nodes(&[node]).await.unwrap();
+
+    let directory = source.cluster.get_layout().get_data_directory(node);
+    let is_snapshot =
+        |path: &Path| path.extension().is_some_and(|extension| extension == "snapshot");
+    let snapshots = read_files(&directory).into_iter().filter(|(path, _)| is_snapshot(path));
+    let (path, mut content) = snapshots.max_by_key(|(_, content)| content.len()).unwrap();
+    let offset = content.windows(4).position(|bytes| bytes == b"cap/").unwrap() + 200_000;
+    content[offset] ^= 1;
+    fs::write(path, content).unwrap();
+
+    let report = source.run_json(format!("salvage {} -o before", directory.display()), 1);
+    let [missing] = &report["missing_keys"].as_array().unwrap()[..] else { panic!("{report}") };
+    let missing = missing["start"].as_str().unwrap()..missing["end"].as_str().unwrap();
+    let is_kept = |line: &&str| !missing.contains(&line.split(',').next().unwrap());
+    let expected: Vec<_> = expected.lines().filter(is_kept).collect();
+    assert!((RECORD_COUNT / 2..RECORD_COUNT).contains(&expected.len()), "{report}");
+
+    // The node discards the replica, and no peer can replace it.
+    source.cluster.start_nodes(&[node]).await.unwrap();
+    source.run_line("get cap/000000 --timeout 1s", 3);
+    source.cluster.kill_nodes(&[node]).await.unwrap();
+    let later_report = source.run_json(format!("salvage {} -o after", directory.display()), 1);
+    assert_eq!(later_report["missing_keys"], report["missing_keys"]);
+    assert_ne!(later_report["intervals"][0]["defect"], json!(null));
+    for name in ["before", "after"] {
+        let target = restore_backup(&source, name).await;
+        assert!(
+            target.run_line("export", 0).get_text().lines().eq(expected.iter().copied()),
+            "{name}"
+        );
+    }
+}
