@@ -1,7 +1,7 @@
 //! A machine's data directory and marker directory.
 
 use epochkv_consensus::BootId;
-use epochkv_storage::MemoryFileSystem;
+use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem};
 
 use crate::random::Random;
 
@@ -28,6 +28,22 @@ impl MachineImage {
         let (data, marker) = (disk.data.create_deep_copy(), disk.marker.create_deep_copy());
         Self { data, marker, reboot_count: disk.reboot_count, later_boots: Vec::new() }
     }
+}
+
+/// What happens to one file.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum FileDamage {
+    FlippedBit,
+    Truncation,
+    Removal,
+    OlderCopy,
+}
+
+fn read_file(directory: &MemoryFileSystem, name: &str) -> Option<Vec<u8>> {
+    let file = directory.open_file(name, Caching::Buffered).ok()?;
+    let mut content = vec![0; file.get_size().ok()? as usize];
+    file.read_at(0, &mut content).ok()?;
+    Some(content)
 }
 
 #[derive(Debug, Default)]
@@ -94,6 +110,39 @@ impl Disk {
         if let Some(backup) = random.find_item(&self.backups[first_index..]) {
             self.data = backup.create_deep_copy();
         }
+    }
+
+    /// Durably damages the file `name` of the data directory, if it exists.
+    pub fn damage_file(&mut self, name: &str, random: &mut Random) -> FileDamage {
+        use FileDamage::{FlippedBit, OlderCopy, Removal, Truncation};
+        let mut content = read_file(&self.data, name).unwrap_or_default();
+        let older_copy =
+            random.find_item(&self.backups).and_then(|backup| read_file(&backup, name));
+        // The end of a file is padding or unused space.
+        let used_size = content.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+        let (kind, content) = match (
+            random.choose_item(&[FlippedBit, Truncation, Removal, OlderCopy, OlderCopy]),
+            older_copy,
+        ) {
+            (OlderCopy, Some(older_copy)) => (OlderCopy, Some(older_copy)),
+            (Truncation, _) if used_size > 0 => {
+                content.truncate(random.draw_index(0..used_size));
+                (Truncation, Some(content))
+            }
+            (FlippedBit | OlderCopy, _) if used_size > 0 => {
+                content[random.draw_index(0..used_size)] ^= 1 << random.draw_index(0..8);
+                (FlippedBit, Some(content))
+            }
+            _ => (Removal, None),
+        };
+        let data = self.data.create_deep_copy();
+        data.remove_file(name).expect("a copy has no fault");
+        if let Some(content) = content {
+            let file = data.create_file(name, Caching::Buffered);
+            file.and_then(|mut file| file.write_at(0, &content)).expect("a copy has no fault");
+        }
+        self.data = data.create_deep_copy();
+        kind
     }
 
     pub fn is_full(&self) -> bool {

@@ -23,12 +23,17 @@ pub(crate) struct Monitor {
 }
 
 /// Returns whether both epochs replicate the configuration log, or a common key.
-fn is_same_chain(left: &Epoch, right: &Epoch) -> bool {
+pub(crate) fn is_same_chain(left: &Epoch, right: &Epoch) -> bool {
     (left.range == RangeId::CONFIGURATION) == (right.range == RangeId::CONFIGURATION)
         && left.interval.overlaps(&right.interval)
 }
 
 impl Monitor {
+    /// Returns any observed epoch of `range`.
+    pub fn find_epoch(&self, range: RangeId) -> Option<&Epoch> {
+        self.epochs.values().flatten().find(|epoch| epoch.range == range)
+    }
+
     /// Returns whether `epoch` is new, or the error that it has a rival.
     fn record_epoch(&mut self, epoch: &Epoch) -> Result<bool, String> {
         let same_number = self.epochs.entry(epoch.number).or_default();
@@ -85,6 +90,7 @@ impl Simulation {
         };
         let statuses = process.node.get_replica_statuses();
         for status in &statuses {
+            self.check_lost_votes(index, status)?;
             self.record_status(status)
                 .map_err(|message| self.create_failure(FailureKind::Divergence, message))?;
         }

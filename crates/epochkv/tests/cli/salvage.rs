@@ -11,11 +11,26 @@ use serde_json::json;
 use crate::common;
 use crate::runner::{Runner, create_counter_csv};
 
-const RECORD_COUNT: usize = 40_000;
+const RECORD_COUNT: usize = 5_000;
 
 fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// Returns the offsets of a snapshot's chunks of records; see `docs/storage.md`.
+fn list_state_chunk_offsets(content: &[u8]) -> Vec<usize> {
+    const STATE_CHUNK_TAGS: [u8; 2] = [0, 2];
+    let (mut offsets, mut offset) = (Vec::new(), 64);
+    loop {
+        let size = u64::from_le_bytes(content[offset..][..8].try_into().unwrap());
+        if size == u64::MAX {
+            return offsets;
+        }
+        offset += 12;
+        offsets.extend(content[offset..].starts_with(&STATE_CHUNK_TAGS).then_some(offset));
+        offset += size as usize;
+    }
 }
 
 /// Restores the backup `name` of `source` into a new cluster.
@@ -67,7 +82,10 @@ async fn salvage_names_the_keys_of_a_damaged_chunk_before_and_after_a_restart() 
     let source =
         Runner::start_with(ClusterOptions { overrides, ..common::create_options(1) }).await;
     let (node, admin) = (NodeId(1), source.cluster.create_admin_client().unwrap());
-    source.write_file("capacity.csv", create_counter_csv(RECORD_COUNT));
+    source.write_file(
+        "capacity.csv",
+        create_counter_csv(RECORD_COUNT).replace(",500,", &format!(",{},", "7".repeat(200))),
+    );
     source.run_line("import capacity.csv", 0);
     common::wait_until("the import is in the snapshots", async || {
         source.run_line(format!("put cap/000000 {}", "9".repeat(20_000)), 0);
@@ -83,7 +101,7 @@ async fn salvage_names_the_keys_of_a_damaged_chunk_before_and_after_a_restart() 
         |path: &Path| path.extension().is_some_and(|extension| extension == "snapshot");
     let snapshots = read_files(&directory).into_iter().filter(|(path, _)| is_snapshot(path));
     let (path, mut content) = snapshots.max_by_key(|(_, content)| content.len()).unwrap();
-    let offset = content.windows(4).position(|bytes| bytes == b"cap/").unwrap() + 200_000;
+    let offset = list_state_chunk_offsets(&content)[1] + 100;
     content[offset] ^= 1;
     fs::write(path, content).unwrap();
 

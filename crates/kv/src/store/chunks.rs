@@ -50,6 +50,11 @@ impl Store {
         }
     }
 
+    /// Returns whether `chunk` starts an export, so that no record precedes it.
+    pub fn is_first_chunk(chunk: &[u8]) -> bool {
+        chunk.starts_with(&[FORMAT_VERSION, FIELDS_TAG])
+    }
+
     /// Imports the next chunk: of a full export into `Store::new(0)`, or of a delta into an older
     /// copy of the same range. After an error the store holds a part of the chunk.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {

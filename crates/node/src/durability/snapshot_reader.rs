@@ -72,7 +72,9 @@ pub(super) fn salvage_snapshot(
         let chunk = postcard::from_bytes(&chunk)?;
         if let SnapshotChunk::Image(ImagePart::State(state)) = &chunk {
             let (keys, has_requests) = inspect_chunk(state)?;
-            if let Some(start) = next_key.clone().filter(|_| follows_gap) {
+            if let Some(start) =
+                next_key.clone().filter(|_| follows_gap && !Store::is_first_chunk(state))
+            {
                 let end = keys.as_ref().map(|(first, _)| first.clone());
                 defect.missing_keys.push(KeyInterval { start, end });
             }

@@ -60,7 +60,8 @@ impl Simulation {
         Ok(is_permitted)
     }
 
-    fn record_damage(&mut self, index: usize, damage: Damage) {
+    pub(super) fn record_damage(&mut self, index: usize, damage: Damage) {
+        self.faults.snapshot_damages.remove(&index);
         self.faults.damaged.insert(index, damage);
         self.faults.has_untrusted_disks = true;
         let detection_deadline_us =

@@ -5,17 +5,19 @@
 
 mod compound;
 mod damage;
+mod file_damage;
 mod markers;
 mod network;
 mod node;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_consensus::RangeId;
 use epochkv_node::ReplicaState;
 
 use self::damage::DamagedNodes;
 pub(crate) use self::damage::{Damage, DamageRecord};
+use self::file_damage::SnapshotDamage;
 pub use self::network::NetworkFault;
 pub use self::node::NodeFault;
 use crate::machine::get_machine_index;
@@ -42,6 +44,8 @@ pub enum FaultKind {
     QuorumShift,
     /// A machine loses its links one after the other.
     GradualPartition,
+    /// Several machines stop, and one file of each is damaged.
+    FileDamage,
 }
 
 impl FaultKind {
@@ -60,6 +64,7 @@ impl FaultKind {
                 Self::ClusterPowerLoss,
                 Self::QuorumShift,
                 Self::GradualPartition,
+                Self::FileDamage,
             ])
             .collect()
     }
@@ -122,6 +127,8 @@ pub(crate) struct Faults {
     /// The machines whose wall clock has ever jumped.
     pub wrong_clocks: BTreeSet<usize>,
     damaged: DamagedNodes,
+    /// By machine index.
+    snapshot_damages: BTreeMap<usize, SnapshotDamage>,
     armed: Option<ArmedFault>,
     /// No other host's clock may stop before this time.
     next_freeze_us: u64,
@@ -219,7 +226,9 @@ impl Simulation {
     /// Schedules one fault, or two that overlap, inside a burst.
     fn draw_fault(&mut self) {
         self.schedule_arrival();
-        if self.scenario.faults.contains(&FaultKind::Node(NodeFault::Rollback)) {
+        if self.scenario.faults.contains(&FaultKind::Node(NodeFault::Rollback))
+            || self.scenario.faults.contains(&FaultKind::FileDamage)
+        {
             self.take_backups();
         }
         let window_us = self.random.draw_log_uniform(2_000..=500_000);
@@ -246,6 +255,7 @@ impl Simulation {
                 if self.get_time_us() < self.faults.next_compound_us => {}
             FaultKind::QuorumShift => self.start_quorum_shift(),
             FaultKind::GradualPartition => self.start_gradual_partition(),
+            FaultKind::FileDamage => self.damage_files()?,
             FaultKind::ClusterKill => self.stop_cluster(false)?,
             FaultKind::ClusterPowerLoss => self.stop_cluster(true)?,
         }
