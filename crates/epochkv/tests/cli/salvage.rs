@@ -87,9 +87,14 @@ async fn salvage_names_the_keys_of_a_damaged_chunk_before_and_after_a_restart() 
         create_counter_csv(RECORD_COUNT).replace(",500,", &format!(",{},", "7".repeat(200))),
     );
     source.run_line("import capacity.csv", 0);
-    common::wait_until("the import is in the snapshots", async || {
-        source.run_line(format!("put cap/000000 {}", "9".repeat(20_000)), 0);
-        admin.get_endpoints()[0].get_status().await.unwrap().log_bytes < 200_000
+    let get_checkpoint_count = async || {
+        let status = admin.get_endpoints()[0].get_status().await.unwrap();
+        status.counters.get("checkpoint").copied().unwrap_or(0)
+    };
+    let expected_count = get_checkpoint_count().await + 2;
+    common::wait_until("the import is in the snapshot", async || {
+        source.run_line(format!("put cap/000000 {}", "9".repeat(100_000)), 0);
+        get_checkpoint_count().await >= expected_count
     })
     .await;
     source.run_line("put cap/000000 only-in-the-log", 0);

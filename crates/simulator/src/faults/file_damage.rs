@@ -48,11 +48,13 @@ impl Simulation {
         let Some(name) = self.random.find_item(&names) else { return Ok(()) };
         self.observe_cluster()?;
         let range = name.strip_suffix(".snapshot").and_then(|id| id.parse().ok()).map(RangeId);
-        // After any other damage, an older copy of a snapshot can be ahead of the log.
-        let epoch = range.and_then(|range| self.monitor.find_epoch(range)).cloned().filter(|_| {
-            self.machines[index].last_damage.is_none()
-                || self.faults.snapshot_damages.contains_key(&index)
-        });
+        // After any other damage, an older copy can be from an earlier log, which has its own positions and marker.
+        let has_single_log = self.machines[index].last_damage.is_none()
+            || self.faults.snapshot_damages.contains_key(&index);
+        let epoch = range
+            .and_then(|range| self.monitor.find_epoch(range))
+            .filter(|_| has_single_log)
+            .cloned();
         let is_admitted = match epoch {
             Some(epoch) => self.admit_snapshot_damage(index, epoch),
             None => self.admit_damage(index, Damage::Rollback)?,
@@ -63,7 +65,8 @@ impl Simulation {
         let (duration_us, loses_power) = (self.draw_duration_us(), self.random.draw_bool(0.3));
         // A crash can leave one batch beyond the marker. Nothing depends on it, so its loss may go unnoticed.
         let process = self.machines[index].process.as_ref();
-        let is_marked = process.is_some_and(|process| !process.has_unsynced_state());
+        let is_marked =
+            has_single_log && process.is_some_and(|process| !process.has_unsynced_state());
         self.stop_machine(index, duration_us, loses_power)?;
         let expected = self.recover_copy(index)?;
         let kind = self.machines[index].disk.damage_file(&name, &mut self.random);
