@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, Epoch, Label, RangeId};
-use epochkv_node::{ReplicaStatus, Time, open_node};
+use epochkv_node::{ReplicaStatus, Time, open_node, salvage_directory};
 use epochkv_storage::FileSystem;
 
 use super::Damage;
@@ -69,6 +69,7 @@ impl Simulation {
             has_single_log && process.is_some_and(|process| !process.has_unsynced_state());
         self.stop_machine(index, duration_us, loses_power)?;
         let expected = self.recover_copy(index)?;
+        self.check_multiple_damages(index)?;
         let kind = self.machines[index].disk.damage_file(&name, &mut self.random);
         self.count_event(index, &format!("sim_file_{kind:?}"));
         self.trace_event(index, format_args!("in {name}"));
@@ -107,6 +108,22 @@ impl Simulation {
                 .insert(index, SnapshotDamage { scope, ..Default::default() });
         }
         is_permitted
+    }
+
+    /// Checks that a copy of the directory at `index` can be exported and started, whatever has happened to its files.
+    fn check_multiple_damages(&mut self, index: usize) -> Result<(), Failure> {
+        let original = self.machines[index].disk.data.clone();
+        let names = original.list_files().expect("listing cannot fail");
+        for _ in 0..self.random.draw_uniform(2..=5) {
+            if let Some(name) = self.random.find_item(&names) {
+                self.machines[index].disk.damage_file(&name, &mut self.random);
+            }
+        }
+        self.recover_copy(index)?;
+        let damaged = std::mem::replace(&mut self.machines[index].disk.data, original);
+        salvage_directory(&damaged).map(drop).map_err(|error| {
+            self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
+        })
     }
 
     /// Returns the replicas that a start would find on the machine at `index`, whose disk stays as it is.
