@@ -28,7 +28,7 @@ round reverted.
 | Nodes that share no range with the configuration log gossip only among themselves, and a non-voting replica did not poll | A replica of a split range was never deleted | Every replica without a voting majority polls | `replica_of_a_split_range_is_deleted_without_gossip_from_the_configuration_log`. It needs two nodes that miss the split together: a node without a reachable peer polls anyway. |
 | An idle range stopped its ticks within the opening's grace period | A named member that never opened stayed named for a minute | It is idle only with every named member connected | `idle_range_replaces_a_named_member_that_never_opens_its_epoch` |
 | A peer that had been cut off reported a rollback that was already repaired | A trusted replica became unusable, and one more loss stalled a range of three | A peer's report lowers only unverified labels | `late_report_of_a_repaired_rollback_leaves_a_trusted_replica_usable` |
-| After a rollback with a reboot, log positions repeat. A second backup that ended exactly at the marker passed for current | **Safety:** its report dropped an executed command, and an assertion stopped the node. Once in over 700,000 seeds | Every boot that is not trusted gives the log a new identity | `backup_at_the_marked_position_of_another_history_is_not_trusted` in `crates/node/tests/durability.rs` |
+| After a rollback with a reboot, log positions repeat. A second backup that ended exactly at the marker passed for current | **Safety:** its report dropped an executed command, and an assertion stopped the node. Once in over 700,000 seeds | Every boot that is not trusted gives the log a new identity | `backup_at_the_marked_position_of_another_history_is_not_trusted` in `crates/node/tests/durability/main.rs` |
 | A member that had heard of an epoch asked donors only for that one | If its only holder was then lost, the member never got the state to help close the predecessor again. 11 of a million seeds stalled. | Every second pass over the donors accepts an earlier epoch | `unnamed_member_copies_the_closed_epoch_when_the_only_holder_of_its_successor_is_lost` |
 | The records that wait for the end of an image were limited to `max_link_buffer_bytes` | With a low limit and steady requests the transfer started again, for ever | The limit grows by the image bytes sent | `image_completes_while_its_backlog_exceeds_max_link_buffer_bytes` |
 | Log positions started again after an emptied disk and a reboot. After another reboot, a peer that had been cut off reported a position of the old log | Intact replicas became unusable, and the range stalled after a further loss (2 of 1,000,000 seeds) | The log continues above every position that a peer reports. A position that only the cut-off peer saw can still do this | `late_report_of_an_emptied_disk_does_not_reject_the_rebuilt_log` |

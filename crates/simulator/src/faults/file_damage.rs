@@ -9,6 +9,7 @@ use epochkv_node::{ReplicaStatus, Time, open_node, salvage_directory};
 use epochkv_storage::FileSystem;
 
 use super::Damage;
+use crate::disk::MARKER_NAME;
 use crate::machine::get_node_id;
 use crate::monitor::is_same_chain;
 use crate::simulation::Simulation;
@@ -129,7 +130,11 @@ impl Simulation {
     /// Returns the replicas that a start would find on the machine at `index`, whose disk stays as it is.
     fn recover_copy(&self, index: usize) -> Result<Vec<ReplicaStatus>, Failure> {
         let (config, disk) = (self.machines[index].config.clone(), &self.machines[index].disk);
-        let marker = (disk.marker.create_deep_copy(), "marker", &*disk.get_kernel_boot_id());
+        let marker = (
+            disk.marker.create_deep_copy(),
+            MARKER_NAME,
+            &*self.machines[index].get_kernel_boot_id(),
+        );
         match open_node(
             config,
             BootId(u64::MAX),

@@ -255,6 +255,12 @@ impl Simulation {
                 if self.get_time_us() < self.faults.next_compound_us => {}
             FaultKind::QuorumShift => self.start_quorum_shift(),
             FaultKind::GradualPartition => self.start_gradual_partition(),
+            // Until the next checkpoint, the parts of a split depend on the parent's file.
+            FaultKind::FileDamage if self.random.draw_bool(0.3) => {
+                self.run_operator_command(OperatorCommand::Split)?;
+                let delay_us = self.random.draw_uniform(200_000..=1_500_000);
+                self.queue.schedule_event(delay_us, Event::Fault(FaultEvent::Inject(kind)));
+            }
             FaultKind::FileDamage => self.damage_files()?,
             FaultKind::ClusterKill => self.stop_cluster(false)?,
             FaultKind::ClusterPowerLoss => self.stop_cluster(true)?,

@@ -1,9 +1,14 @@
 //! What a single node may answer and trust, given what its disk holds.
 
+mod damaged_files;
+
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::{ConfigCommand, Genesis, NodeInfo};
 use epochkv_kv::{Command, Condition, Operation};
-use epochkv_node::{Batch, Node, NodeConfig, Request, Response, Storage, Time, open_node};
+use epochkv_node::{
+    Batch, Node, NodeConfig, OpenError, Request, Response, Settings, SnapshotWorker, Storage, Time,
+    open_node,
+};
 use epochkv_storage::MemoryFileSystem;
 
 const CREATED_AT_MS: u64 = 1_800_000_000_000;
@@ -12,6 +17,7 @@ const STEP_US: u64 = 10_000;
 struct Process {
     node: Node,
     storage: Storage<MemoryFileSystem>,
+    worker: SnapshotWorker<MemoryFileSystem>,
     now: Time,
 }
 
@@ -24,17 +30,24 @@ fn create_node_info() -> NodeInfo {
 impl Process {
     /// Starts from `data`. A new `marker` stands for a reboot of the machine.
     fn start(boot: u64, data: &MemoryFileSystem, marker: &MemoryFileSystem) -> Self {
+        Self::try_start(boot, data, marker).unwrap()
+    }
+
+    fn try_start(
+        boot: u64,
+        data: &MemoryFileSystem,
+        marker: &MemoryFileSystem,
+    ) -> Result<Self, OpenError> {
         let config = NodeConfig {
             supported_version: epochkv_control::ClusterVersion::LATEST,
             info: create_node_info(),
             seeds: Vec::new(),
-            settings: Default::default(),
+            settings: Settings { max_log_bytes: 4 << 20, ..Default::default() },
         };
         let now = Time { monotonic_us: 1, wall_ms: CREATED_AT_MS };
         let marker = (marker.clone(), "marker", "kernel");
-        let (node, storage, _) =
-            open_node(config, BootId(boot), data.clone(), marker, now).unwrap();
-        Self { node, storage, now }
+        let (node, storage, worker) = open_node(config, BootId(boot), data.clone(), marker, now)?;
+        Ok(Self { node, storage, worker, now })
     }
 
     /// Starts the only node of a new cluster.

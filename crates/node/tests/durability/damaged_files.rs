@@ -1,0 +1,150 @@
+//! Which replicas a damaged file costs, and what a crash during the recovery leaves.
+
+use epochkv_consensus::Label;
+use epochkv_control::ConfigCommand;
+use epochkv_kv::{Command, Condition, Operation};
+use epochkv_node::{Request, salvage_directory};
+use epochkv_storage::{
+    Caching, FileHandle, FileSystem, MemoryFileSystem, SnapshotHeader, Snapshots,
+};
+
+use crate::{Process, create_put};
+
+/// A node with the ranges 2 and 3, which are split at `m` and have snapshots.
+struct Fixture {
+    data: MemoryFileSystem,
+    marker: MemoryFileSystem,
+    process: Process,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+        let mut fixture = Self { process: Process::initialize(&data, &marker), data, marker };
+        fixture.split_range("m");
+        fixture.write_until(|fixture| fixture.process.get_counter("checkpoint") == 1);
+        fixture
+    }
+
+    fn split_range(&mut self, key: &'static str) {
+        let expected_count = self.process.node.get_status().replica_count + 1;
+        let split = ConfigCommand::Split { keys: vec![key.into()], reason: "test".into() };
+        self.process.run_step([Request::Configure(split)]);
+        (0..200).for_each(|_| drop(self.process.run_step([])));
+        assert_eq!(self.process.node.get_status().replica_count, expected_count);
+    }
+
+    /// Writes large values to range 3 and runs the jobs, until `is_done`.
+    fn write_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        for _ in 0..1000 {
+            let (value, condition) = (vec![7; 50_000].into(), Condition::Always);
+            let operation = Operation::Put { value, condition, returns_previous: false };
+            let request_id = self.process.now.monotonic_us.to_string().into();
+            let write = Request::Write(Command { key: "z".into(), request_id, operation });
+            for job in self.process.run_step([write]).jobs {
+                let result = self.process.worker.run(job, drop);
+                self.process.node.handle_job_result(result);
+            }
+            if is_done(self) {
+                return;
+            }
+        }
+        panic!("the condition is false after 1000 writes");
+    }
+
+    /// Restarts twice, and checks that only the first start reports losses, and that the others stay trusted.
+    fn check_losses(&self, expected_lost_count: u64, expected_ranges: &[u64]) {
+        for (boot, lost_count) in [(2, expected_lost_count), (3, 0)] {
+            let mut process = Process::start(boot, &self.data, &self.marker);
+            let statuses = process.node.get_replica_statuses();
+            let ranges: Vec<_> = statuses.iter().map(|status| status.epoch.range.0).collect();
+            assert_eq!(ranges, expected_ranges);
+            assert!(statuses.iter().all(|status| status.label == Label::Trusted));
+            assert_eq!(process.get_counter("replica_lost"), lost_count, "boot {boot}");
+            process.run_step([]);
+        }
+    }
+}
+
+fn read_header(data: &MemoryFileSystem, id: u64) -> SnapshotHeader {
+    Snapshots::new(data.clone()).read(id).unwrap().0
+}
+
+fn overwrite_bytes(data: &MemoryFileSystem, name: &str, offset: u64) {
+    let mut file = data.open_file(name, Caching::Buffered).unwrap();
+    file.write_at(offset, b"damage").unwrap();
+    file.sync_data().unwrap();
+}
+
+#[test]
+fn parts_of_a_split_are_lost_with_the_snapshot_of_their_parent() {
+    for is_removed in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.split_range("x");
+        let size = fixture.data.open_file("3.snapshot", Caching::Buffered).unwrap().get_size();
+        match is_removed {
+            true => fixture.data.remove_file("3.snapshot").unwrap(),
+            false => overwrite_bytes(&fixture.data, "3.snapshot", size.unwrap() - 10_000),
+        }
+        fixture.check_losses(2, &[0, 2]);
+    }
+}
+
+/// The part has no log record, and no checkpoint record lists its file yet.
+#[test]
+fn part_without_its_file_is_lost_once_the_parent_has_none() {
+    let mut fixture = Fixture::new();
+    let position = read_header(&fixture.data, 2).position;
+    fixture.split_range("c");
+    fixture.write_until(|fixture| read_header(&fixture.data, 2).position > position);
+    assert_eq!(fixture.process.get_counter("checkpoint"), 1);
+    fixture.data.remove_file("4.snapshot").unwrap();
+    fixture.check_losses(1, &[0, 3, 5]);
+}
+
+#[test]
+fn snapshot_of_another_node_or_of_an_unknown_boot_is_not_used() {
+    for is_foreign_node in [true, false] {
+        let mut fixture = Fixture::new();
+        (0..10).for_each(|number| drop(fixture.process.run_step([create_put(number)])));
+        let position = fixture.process.run_step([]).log_position;
+        let mut snapshots = Snapshots::new(fixture.data.clone());
+        let (header, chunks) = snapshots.read(2).unwrap();
+        let header = match is_foreign_node {
+            true => SnapshotHeader { node: 2, ..header },
+            false => SnapshotHeader { boot: 99, position, ..header },
+        };
+        snapshots.write(header, [(2, chunks.map(Result::unwrap).collect::<Vec<_>>())]).unwrap();
+        fixture.check_losses(1, &[0, 3]);
+    }
+}
+
+#[test]
+fn crash_while_a_damaged_log_is_replaced_keeps_the_sound_writes_and_trusts_nothing() {
+    let (original, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let mut process = Process::initialize(&original, &marker);
+    (1..=40).for_each(|number| drop(process.run_step([create_put(number)])));
+    let read_value = |data: &MemoryFileSystem| {
+        let ranges = salvage_directory(data).unwrap().ranges;
+        ranges[0].store.get(b"key").value.expect("a write precedes the damage")
+    };
+    let final_value = read_value(&original);
+    overwrite_bytes(&original, "0.segment", 3000);
+    overwrite_bytes(&original, "0.segment", 3064);
+    let expected = read_value(&original);
+    assert_ne!(expected, final_value);
+    for seed in 0..300 {
+        let (data, marker) = (original.create_deep_copy(), marker.create_deep_copy());
+        data.fail_after(Some(seed % 30));
+        drop(Process::try_start(2, &data, &marker));
+        data.lose_power(seed);
+        for boot in [3, 4] {
+            let mut process = Process::start(boot, &data, &marker);
+            let statuses = process.node.get_replica_statuses();
+            assert_eq!(statuses.len(), 2, "seed {seed}");
+            assert!(statuses.iter().all(|status| status.label == Label::Unusable), "seed {seed}");
+            process.run_step([]);
+        }
+        assert_eq!(read_value(&data), expected, "seed {seed}");
+    }
+}
