@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use epochkv_client::{AdminClient, NodeClient, NodeReport};
 use epochkv_consensus::NodeId;
-use epochkv_control::{ConfigCommand, NodeInfo, NodeState};
+use epochkv_control::{ClusterSummary, ClusterVersion, ConfigCommand, NodeInfo, NodeState};
 use epochkv_local_cluster::{initialize_cluster, retry_call, wait_until_ready};
 use futures::future::{join_all, select_ok};
 use serde_json::json;
@@ -87,9 +87,7 @@ pub(super) async fn run_add(
 ) -> Result<ExitStatus> {
     let summary = admin.get_summary().await?;
     let infos = find_nodes(&arguments.nodes, admin).await?;
-    let members = admin.survey_cluster().await?.nodes;
-    let statuses = members.iter().flat_map(|node| &node.status);
-    let version = statuses.map(|status| status.cluster_version).max().unwrap_or_default();
+    let version = find_cluster_version(&summary, admin).await?;
     for info in &infos {
         let address = &info.grpc_address;
         let status = admin.get_node(address).get_status().await;
@@ -117,6 +115,23 @@ pub(super) async fn run_add(
         .run_with_progress("moving replicas", async |wait| admin.wait_until_settled(wait).await)
         .await?;
     print_change("added", infos.iter().map(|info| info.id).collect(), is_json)
+}
+
+/// Returns the cluster version of the first member of the configuration log that answers and has joined.
+async fn find_cluster_version(
+    summary: &ClusterSummary,
+    admin: &AdminClient,
+) -> Result<ClusterVersion> {
+    let infos = summary.nodes.iter().map(|(entry, _)| &entry.info);
+    let members = infos.filter(|info| summary.configuration_epoch.find_member(info.id).is_some());
+    let calls = members.map(|info| {
+        Box::pin(async move {
+            let status = admin.get_node(&info.grpc_address).get_status().await?;
+            anyhow::ensure!(status.cluster_id.is_some(), "node {} has not joined", info.id);
+            Ok(status.cluster_version)
+        })
+    });
+    Ok(select_ok(calls).await.context("cannot read the cluster version")?.0)
 }
 
 pub(super) async fn run_drain(
