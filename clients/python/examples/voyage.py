@@ -9,7 +9,8 @@ Nothing in epochkv is atomic across keys, so the booking is a saga. It neither o
 capacity, wherever the process is killed and however many processes work on one booking:
 
 - A record names the legs before any is reserved, so `recover` finds every unfinished booking.
-- Request IDs derive from the booking reference, so a repeated step takes effect once.
+- The record holds the request IDs, so a repeated step takes effect once. They expire after a day, so
+  finished bookings leave none behind; run `recover` more often than that.
 - `resolve` tells whether a leg was reserved, and otherwise cancels the reservation's ID, so a
   reservation that is still in flight cannot take capacity after the cancellation.
 - The record changes only by compare-and-swap: pending -> confirmed -> cancelling -> cancelled,
@@ -23,9 +24,10 @@ import sys
 from collections.abc import Sequence
 from typing import Literal
 
-from epochkv import Absent, Client, ValueEquals, WriteStatus
+from epochkv import Absent, Client, ValueEquals, WriteStatus, create_request_id
 
 RECORD_PREFIX = "booking/"
+REQUEST_ID_LIFETIME_S = 24 * 3600
 State = Literal["pending", "confirmed", "cancelling", "cancelled"]
 
 
@@ -37,6 +39,11 @@ class Booking:
     legs: list[str]
     units: int
     state: State
+    reserve_id: str
+    release_id: str = ""
+    """Created when the cancellation starts, which can be months after the booking."""
+    was_confirmed: bool = False
+    """Whether every leg is known to be reserved, also after `reserve_id` has expired."""
 
     def encode(self) -> str:
         """Returns the record's value."""
@@ -54,6 +61,10 @@ def read_booking(client: Client, reference: str) -> Booking:
 def change_state(client: Client, booking: Booking, state: State) -> Booking:
     """Sets `state` unless another process has changed the record, and returns the record."""
     changed = dataclasses.replace(booking, state=state)
+    if state == "cancelling":
+        release_id = create_request_id(REQUEST_ID_LIFETIME_S)
+        was_confirmed = booking.state == "confirmed"
+        changed = dataclasses.replace(changed, release_id=release_id, was_confirmed=was_confirmed)
     key, condition = RECORD_PREFIX + booking.reference, ValueEquals(booking.encode())
     if client.put(key, changed.encode(), condition=condition).is_applied:
         return changed
@@ -64,15 +75,15 @@ def book_voyage(client: Client, reference: str, legs: Sequence[str], units: int)
     """Reserves `units` on every leg, or on none. Repeating the call continues the booking."""
     if units <= 0 or len(set(legs)) < len(legs):
         raise ValueError(f"units {units} is not positive, or legs {legs} has a duplicate")
-    booking = Booking(reference, list(legs), units, "pending")
+    reserve_id = create_request_id(REQUEST_ID_LIFETIME_S)
+    booking = Booking(reference, list(legs), units, "pending", reserve_id)
     if not client.put(RECORD_PREFIX + reference, booking.encode(), condition=Absent()).is_applied:
         booking = read_booking(client, reference)
         if (booking.legs, booking.units) != (list(legs), units):
             raise ValueError(f"reference {reference!r} belongs to another booking: {booking}")
     if booking.state == "pending":
-        request_id = f"{reference}/reserve"
         is_reserved = all(
-            client.reserve(leg, units, request_id=request_id).is_applied for leg in legs
+            client.reserve(leg, units, request_id=booking.reserve_id).is_applied for leg in legs
         )
         booking = change_state(client, booking, "confirmed" if is_reserved else "cancelling")
     return finish_cancellation(client, booking).state
@@ -91,8 +102,8 @@ def finish_cancellation(client: Client, booking: Booking) -> Booking:
     if booking.state != "cancelling":
         return booking
     for leg in booking.legs:
-        if client.resolve(leg, f"{booking.reference}/reserve").is_applied:
-            release = client.add(leg, booking.units, request_id=f"{booking.reference}/release")
+        if booking.was_confirmed or client.resolve(leg, booking.reserve_id).is_applied:
+            release = client.add(leg, booking.units, request_id=booking.release_id)
             if release.status is not WriteStatus.APPLIED:
                 raise RuntimeError(f"the release of leg {leg!r} has status {release.status.name}")
     return change_state(client, booking, "cancelled")

@@ -11,6 +11,8 @@ from conftest import TIMEOUT_S, start_cluster
 from epochkv import (
     Absent,
     Client,
+    IdExpiredError,
+    IdMismatchError,
     Present,
     RefusalReason,
     RefusedError,
@@ -52,7 +54,8 @@ def test_request_ids_make_writes_repeatable(client: Client, prefix: str) -> None
     assert (booking.is_applied, booking.counter) == (True, 0)
     assert client.reserve(prefix, 5, request_id="first") == booking
     assert client.resolve(prefix, "first") == booking
-    assert client.reserve(prefix, 1, request_id="first").status is WriteStatus.ID_MISMATCH
+    with pytest.raises(IdMismatchError, match="another operation"):
+        client.reserve(prefix, 1, request_id="first")
     assert client.reserve(prefix, 1).status is WriteStatus.OUT_OF_BOUNDS
     assert client.resolve(prefix, "second").status is WriteStatus.CANCELLED
     assert client.add(prefix, 1, request_id="second").status is WriteStatus.CANCELLED
@@ -135,3 +138,13 @@ def test_write_is_unknown_if_it_was_sent_and_refused_if_it_was_not() -> None:
                 restarted.resolve("key", unknown.value.request_id).status is WriteStatus.CANCELLED
             )
             assert restarted.get("key").value == b"0"
+
+
+def test_an_expired_request_id_raises_and_writes_nothing(client: Client, prefix: str) -> None:
+    request_id = "01890a5d-ac96-774b-bcce-b302099a8057/60"
+    with pytest.raises(IdExpiredError, match="check the clocks") as raised:
+        client.put(prefix, "value", request_id=request_id)
+    assert raised.value.request_id == request_id.encode()
+    with pytest.raises(IdExpiredError):
+        client.resolve(prefix, request_id)
+    assert client.get(prefix).value is None

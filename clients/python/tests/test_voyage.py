@@ -87,7 +87,7 @@ def test_cancellation_killed_at_every_step_returns_capacity_once(
         assert read_capacities(client, legs) == [5, 5, 5]
         if not was_killed:
             break
-    assert fatal_step == 18
+    assert fatal_step == 12
 
 
 def test_reservation_that_arrives_after_the_recovery_takes_no_capacity(
@@ -97,7 +97,8 @@ def test_reservation_that_arrives_after_the_recovery_takes_no_capacity(
     assert run_until_step(cluster, 4, "book", prefix, str(UNITS), *legs)
     assert read_capacities(client, legs) == [3, 5, 5]
     voyage.recover_bookings(client)
-    late = client.reserve(legs[1], UNITS, request_id=f"{prefix}/reserve")
+    reserve_id = voyage.read_booking(client, prefix).reserve_id
+    late = client.reserve(legs[1], UNITS, request_id=reserve_id)
     assert late.status is WriteStatus.CANCELLED
     assert read_capacities(client, legs) == [5, 5, 5]
 

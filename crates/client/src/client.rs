@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use epochkv_consensus::KeyInterval;
 use epochkv_kv::{
-    Command, Condition, Operation, ReadResult, Scan, ScanEntry, ScanPage, WriteResult,
+    Command, Condition, Operation, ReadResult, Scan, ScanEntry, ScanPage, WriteResult, WriteStatus,
 };
 use futures::{Stream, future::BoxFuture};
 use tokio::sync::{mpsc, oneshot};
@@ -20,7 +20,7 @@ use crate::{
     ClientOptions, Completion, CompletionSink, Error, Refusal, RefusalReason, Reply, Request,
     Submission,
     dispatcher::{Dispatcher, Input, Recipient},
-    request::get_unix_ms,
+    request::{create_request_id, get_unix_ms},
 };
 
 /// Reads and writes keys.
@@ -138,6 +138,9 @@ impl Client {
     }
 
     /// Executes one request. Dropping the future does not stop its attempts.
+    ///
+    /// Like [`Self::submit`] it gives the node's reply as it is, so the caller must handle the
+    /// statuses `IdExpired` and `IdMismatch`.
     pub async fn execute(&self, mut request: Request) -> Result<Reply, Error> {
         request.assign_request_id(get_unix_ms());
         let request_id = match &request {
@@ -220,9 +223,16 @@ impl<'a> IntoFuture for WriteBuilder<'a> {
             if request_id.as_ref().is_some_and(Bytes::is_empty) {
                 return Err(Refusal::invalid("request_id is empty").into());
             }
-            let command = Command { key, request_id: request_id.unwrap_or_default(), operation };
+            let is_resolve = operation == Operation::Resolve;
+            let request_id =
+                request_id.or_else(|| (!is_resolve).then(create_request_id)).unwrap_or_default();
+            let command = Command { key, request_id: request_id.clone(), operation };
             match client.execute(Request::Write(command)).await? {
-                Reply::Write(result) => Ok(result),
+                Reply::Write(result) => match result.status {
+                    WriteStatus::IdExpired => Err(Error::IdExpired { request_id }),
+                    WriteStatus::IdMismatch => Err(Error::IdMismatch { request_id }),
+                    _ => Ok(result),
+                },
                 _ => unreachable!("the dispatcher checks the reply's variant"),
             }
         })

@@ -20,6 +20,20 @@ pub enum Error {
         /// Why the last attempt failed.
         message: String,
     },
+    /// The request ID has expired. An earlier attempt may have executed, and no later one does.
+    #[error(
+        "request_id {request_id:?} has expired, and its outcome is unknown; if it is new, check the clocks"
+    )]
+    IdExpired {
+        /// The ID of the write.
+        request_id: Bytes,
+    },
+    /// The request ID belongs to another operation on the key, so this one did not execute.
+    #[error("request_id {request_id:?} was used for another operation on this key")]
+    IdMismatch {
+        /// The ID of the write.
+        request_id: Bytes,
+    },
 }
 
 impl Error {
@@ -35,6 +49,7 @@ impl Error {
                 !matches!(refusal.reason, Invalid | Full | Unauthenticated | PermissionDenied)
             }
             Self::Unknown { .. } => true,
+            Self::IdExpired { .. } | Self::IdMismatch { .. } => false,
         }
     }
 
@@ -42,7 +57,7 @@ impl Error {
     pub fn get_refusal_reason(&self) -> Option<RefusalReason> {
         match self {
             Self::Refused(refusal) => Some(refusal.reason),
-            Self::Unknown { .. } => None,
+            Self::Unknown { .. } | Self::IdExpired { .. } | Self::IdMismatch { .. } => None,
         }
     }
 
@@ -51,6 +66,7 @@ impl Error {
         match self {
             Self::Refused(refusal) => refusal,
             Self::Unknown { message, .. } => Refusal::new(RefusalReason::Unavailable, message),
+            Self::IdExpired { .. } | Self::IdMismatch { .. } => Refusal::invalid(self.to_string()),
         }
     }
 

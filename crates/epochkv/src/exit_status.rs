@@ -56,6 +56,8 @@ impl ExitStatus {
         match error.chain().find_map(|cause| cause.downcast_ref()) {
             Some(epochkv_client::Error::Refused(_)) => Self::Refused,
             Some(epochkv_client::Error::Unknown { .. }) => Self::Unknown,
+            Some(epochkv_client::Error::IdExpired { .. }) => Self::IdExpired,
+            Some(epochkv_client::Error::IdMismatch { .. }) => Self::Usage,
             None => error.downcast_ref::<StatusError>().map_or(Self::Failure, |error| error.status),
         }
     }

@@ -62,7 +62,7 @@ impl From<&kv::Operation> for Operation {
                 Self::Add { delta, min, max, if_present }
             }
             kv::Operation::Resolve => Self::Resolve,
-            kv::Operation::Restore(..) => {
+            kv::Operation::Restore(..) | kv::Operation::RemoveRequestIds { .. } => {
                 panic!("a history cannot hold the operation {operation:?}")
             }
         }

@@ -36,6 +36,9 @@ pub enum RestoredRecord {
     /// A version floor for the key's whole range. It takes effect with
     /// [`Store::activate_version_floor`](crate::Store::activate_version_floor).
     VersionFloor(u64),
+    /// The Unix second before which every request ID of the key's whole range counts as expired, whatever the clocks
+    /// say. It takes effect at the next closing, and until then the status is `ConditionFailed`.
+    ExpiryFloor(u32),
 }
 
 /// An item that [`BackupItem::decode_items`] cannot decode.

@@ -55,6 +55,13 @@ pub enum Operation {
     Resolve,
     /// Replays one record of a backup; see [`BackupItem::into_command`](crate::BackupItem::into_command).
     Restore(Box<RestoredRecord>),
+    /// Starts to remove permanent request records of the key's range, from the key on. A removed ID can execute again.
+    RemoveRequestIds {
+        /// The first key whose records stay; `None` for no upper bound.
+        end: Option<Bytes>,
+        /// Younger records stay.
+        min_age_s: u32,
+    },
 }
 
 /// A precondition, evaluated when the command executes.

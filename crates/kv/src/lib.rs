@@ -22,7 +22,7 @@ pub use payload::{encode_command, get_encoded_key};
 pub use records::parse_counter;
 pub use request_id::{format_request_id, get_request_expiry_s};
 pub use store::{
-    ACCESS_GROUP_SIZE, Access, MAX_COPIED_VALUE_SIZE, MemoryUse, Store, StoreChunks, StoreStats,
-    prefetch_accesses,
+    ACCESS_GROUP_SIZE, Access, ExpiryChange, MAX_COPIED_VALUE_SIZE, MemoryUse,
+    PermanentRequestStats, Store, StoreChunks, StoreStats, prefetch_accesses,
 };
 pub use validation::{InvalidCommand, validate_key};

@@ -18,12 +18,15 @@ const RESOLVE: u8 = 3;
 const RESTORE_KEY: u8 = 4;
 const RESTORE_REQUEST: u8 = 5;
 const RESTORE_VERSION_FLOOR: u8 = 6;
+const RESTORE_EXPIRY_FLOOR: u8 = 7;
+const REMOVE_REQUEST_IDS: u8 = 8;
 
 const RETURNS_PREVIOUS_FLAG: u8 = 0x10;
 const MIN_FLAG: u8 = 0x10;
 const MAX_FLAG: u8 = 0x20;
 const IF_PRESENT_FLAG: u8 = 0x40;
 const VALUE_FLAG: u8 = 0x10;
+const END_FLAG: u8 = 0x10;
 
 const ALWAYS: u8 = 0;
 const ABSENT: u8 = 1;
@@ -50,6 +53,11 @@ pub fn encode_command(command: &Command, output: &mut Vec<u8>) {
         }
         Operation::Resolve => output.push(RESOLVE),
         Operation::Restore(record) => encode_restored_record(record, output),
+        Operation::RemoveRequestIds { end, min_age_s } => {
+            output.push(REMOVE_REQUEST_IDS | select_flag(end.is_some(), END_FLAG));
+            output.write_slice(&min_age_s.to_le_bytes());
+            output.write_slice(end.as_deref().unwrap_or_default());
+        }
     }
 }
 
@@ -92,6 +100,10 @@ fn encode_restored_record(record: &RestoredRecord, output: &mut Vec<u8>) {
             EncodedId::write(request_id, output);
             RequestRecord::write(0, *fingerprint, result, output);
         }
+        RestoredRecord::ExpiryFloor(floor_s) => {
+            output.push(RESTORE_EXPIRY_FLOOR);
+            output.write_slice(&floor_s.to_le_bytes());
+        }
         RestoredRecord::VersionFloor(version) => {
             output.push(RESTORE_VERSION_FLOOR);
             output.write_varint(*version);
@@ -119,6 +131,8 @@ pub(crate) enum OperationView<'a> {
     RestoreKey { value: Option<&'a [u8]>, version: u64 },
     RestoreRequest { id: EncodedId<'a>, record: RequestRecord<'a> },
     RestoreVersionFloor(u64),
+    RestoreExpiryFloor(u32),
+    RemoveRequestIds { end: Option<&'a [u8]>, min_age_s: u32 },
 }
 
 /// An operation that a client uses to change a key.
@@ -179,6 +193,7 @@ fn has_known_flags(tag: u8) -> bool {
         PUT => RETURNS_PREVIOUS_FLAG,
         ADD => MIN_FLAG | MAX_FLAG | IF_PRESENT_FLAG,
         RESTORE_KEY => VALUE_FLAG,
+        REMOVE_REQUEST_IDS => END_FLAG,
         _ => 0,
     };
     tag & !(KIND_MASK | known_flags) == 0
@@ -209,6 +224,11 @@ fn read_operation<'a>(reader: &mut Reader<'a>) -> Option<OperationView<'a>> {
             record: RequestRecord::decode(reader.read_rest())?,
         },
         RESTORE_VERSION_FLOOR => OperationView::RestoreVersionFloor(reader.read_varint()?),
+        RESTORE_EXPIRY_FLOOR => OperationView::RestoreExpiryFloor(reader.read_u32()?),
+        REMOVE_REQUEST_IDS => OperationView::RemoveRequestIds {
+            min_age_s: reader.read_u32()?,
+            end: (tag & END_FLAG != 0).then(|| reader.read_rest()),
+        },
         _ => return None,
     })
 }

@@ -8,6 +8,9 @@
 //! expiring:  expiry_s (u32 BE) | milliseconds << 2 | flags (u16 BE) | UUID bytes 6..16 | lifetime_s
 //! permanent: 0xffffffff | size | bytes
 //! ```
+//!
+//! The form keeps the letter case, because cluster version 1 told the cases of a UUID apart. Since version 2 the store
+//! looks for every case, and stores lower case.
 
 use std::io::Write;
 
@@ -15,11 +18,11 @@ use bytes::Bytes;
 use uuid::fmt::Hyphenated;
 use uuid::{Builder, Uuid, Variant};
 
-use crate::codec::{Reader, Writer, select_flag};
+use crate::codec::{Reader, Scratch, Writer, select_flag};
 
 /// The expiry of an ID that is remembered permanently.
 pub(crate) const NO_EXPIRY: u32 = u32::MAX;
-const DEFAULT_LIFETIME_S: u32 = 3600;
+pub(crate) const DEFAULT_LIFETIME_S: u32 = 3600;
 const GENERATED_ID_SUFFIX: &[u8; 3] = b"/60";
 const UPPERCASE_FLAG: u8 = 1;
 const SUFFIX_FLAG: u8 = 2;
@@ -40,7 +43,24 @@ pub fn format_request_id(unix_ms: u64, random: u128) -> Bytes {
 
 /// Returns the last Unix second in which `request_id` is remembered; `None` means permanently.
 pub fn get_request_expiry_s(request_id: &[u8]) -> Option<u32> {
-    TimedId::parse(request_id)?.get_expiry_s()
+    let [lowercase, _] = find_case_variants(request_id)?;
+    TimedId::parse(&lowercase)?.get_expiry_s()
+}
+
+/// Returns the UUID of an ID that is a hyphenated UUID of any version, alone or followed by `/` and a suffix.
+fn find_uuid_text(request_id: &[u8]) -> Option<&[u8]> {
+    let (text, suffix) = request_id.split_at_checked(Hyphenated::LENGTH)?;
+    (matches!(suffix, [] | [b'/', ..]) && Uuid::try_parse_ascii(text).is_ok()).then_some(text)
+}
+
+/// Returns `request_id` with its UUID in lower case and in upper case, if it has one.
+pub(crate) fn find_case_variants(request_id: &[u8]) -> Option<[Scratch; 2]> {
+    let uuid_size = find_uuid_text(request_id)?.len();
+    Some([<[u8]>::make_ascii_lowercase, <[u8]>::make_ascii_uppercase].map(|convert_case| {
+        let mut variant = Scratch::from_slice(request_id);
+        convert_case(&mut variant[..uuid_size]);
+        variant
+    }))
 }
 
 /// A request ID with an embedded time.
@@ -140,6 +160,23 @@ impl<'a> EncodedId<'a> {
             return None;
         }
         Some(Self { expiry_s, bytes: &input[..input.len() - reader.0.len()] })
+    }
+
+    /// Returns the Unix second that is embedded in an ID that expires.
+    pub fn get_created_s(self) -> u32 {
+        let id = TimedId::read(&mut Reader(&self.bytes[size_of::<u32>()..]), self.expiry_s);
+        (id.expect("EncodedId::read validated the bytes").unix_ms / 1000) as u32
+    }
+
+    /// Returns whether the ID is a UUID with an upper-case letter.
+    #[inline]
+    pub fn has_uppercase_uuid(self) -> bool {
+        let rest = &self.bytes[size_of::<u32>()..];
+        match self.expiry_s {
+            NO_EXPIRY => (Reader(rest).read_sized().and_then(find_uuid_text))
+                .is_some_and(|text| text.iter().any(u8::is_ascii_uppercase)),
+            _ => rest[1] & UPPERCASE_FLAG != 0,
+        }
     }
 
     /// Returns the ID as the client sent it.

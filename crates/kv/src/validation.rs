@@ -9,6 +9,9 @@ use crate::{
 /// How far the time in a request ID may be ahead of the node's clock.
 const MAX_REQUEST_ID_LEAD_S: u64 = 3600;
 
+/// How far a restore's expiry floor may be ahead of the node's clock. It is below the lifetime of generated IDs.
+const MAX_EXPIRY_FLOOR_LEAD_S: u64 = 20;
+
 /// The highest version that a restore may set. Writes cannot raise a version from it to an overflow.
 const MAX_RESTORED_VERSION: u64 = 1 << 62;
 
@@ -30,6 +33,14 @@ pub enum InvalidCommand {
     )]
     FutureRequestId {
         /// The embedded time minus the node's time.
+        lead_s: u64,
+    },
+    /// A restore would expire the request IDs that clients create now.
+    #[error(
+        "expiry_floor is {lead_s} s in the future; the clock of the backup or of the cluster is wrong"
+    )]
+    FutureExpiryFloor {
+        /// The floor minus the node's time.
         lead_s: u64,
     },
     /// A restored version leaves too little room for later writes.
@@ -61,20 +72,40 @@ fn validate_request_id_size(request_id: &[u8]) -> Result<(), InvalidCommand> {
 }
 
 impl Command {
-    /// Checks sizes, bounds, and the request ID's time against the Unix time `wall_ms`.
+    /// Checks sizes, bounds, and the command's times against the Unix time `wall_ms`.
     pub fn validate(&self, wall_ms: u64) -> Result<(), InvalidCommand> {
-        validate_key(&self.key)?;
-        validate_request_id_size(&self.request_id)?;
-        if let Some(size) = self.get_value_sizes().into_iter().find(|&size| size > MAX_VALUE_SIZE) {
-            return Err(InvalidCommand::ValueSize(size));
-        }
+        self.validate_arguments()?;
+        self.validate_times(wall_ms)
+    }
+
+    /// Checks that no time in the command is far after the Unix time `wall_ms`.
+    pub fn validate_times(&self, wall_ms: u64) -> Result<(), InvalidCommand> {
         if let Some(id) = TimedId::parse(&self.request_id) {
             let lead_s = id.unix_ms.saturating_sub(wall_ms) / 1000;
             if lead_s > MAX_REQUEST_ID_LEAD_S {
                 return Err(InvalidCommand::FutureRequestId { lead_s });
             }
         }
+        if let Operation::Restore(record) = &self.operation
+            && let RestoredRecord::ExpiryFloor(floor_s) = **record
+        {
+            let lead_s = u64::from(floor_s).saturating_sub(wall_ms / 1000);
+            if lead_s > MAX_EXPIRY_FLOOR_LEAD_S {
+                return Err(InvalidCommand::FutureExpiryFloor { lead_s });
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks sizes and bounds. Every attempt of the command gets the same result.
+    pub fn validate_arguments(&self) -> Result<(), InvalidCommand> {
+        validate_key(&self.key)?;
+        validate_request_id_size(&self.request_id)?;
+        if let Some(size) = self.get_value_sizes().into_iter().find(|&size| size > MAX_VALUE_SIZE) {
+            return Err(InvalidCommand::ValueSize(size));
+        }
         match &self.operation {
+            Operation::RemoveRequestIds { end: Some(end), .. } => validate_key(end),
             &Operation::Add { min: Some(min), max: Some(max), .. } if min > max => {
                 Err(InvalidCommand::EmptyBounds { min, max })
             }
@@ -85,7 +116,9 @@ impl Command {
                 {
                     Err(InvalidCommand::RestoredVersion(version))
                 }
-                RestoredRecord::Key { .. } | RestoredRecord::VersionFloor(_) => Ok(()),
+                RestoredRecord::Key { .. }
+                | RestoredRecord::VersionFloor(_)
+                | RestoredRecord::ExpiryFloor(_) => Ok(()),
             },
             _ => Ok(()),
         }
@@ -101,7 +134,9 @@ impl Command {
             Operation::Add { if_present, .. } => {
                 !if_present || crate::get_request_expiry_s(&self.request_id).is_none()
             }
-            Operation::Delete { .. } | Operation::Resolve => false,
+            Operation::Delete { .. } | Operation::Resolve | Operation::RemoveRequestIds { .. } => {
+                false
+            }
         }
     }
 
@@ -120,11 +155,12 @@ impl Command {
             Operation::Put { value, condition, .. } => [value.len(), get_condition_size(condition)],
             Operation::Delete { condition } => [0, get_condition_size(condition)],
             Operation::Add { .. } | Operation::Resolve => [0, 0],
+            Operation::RemoveRequestIds { end, .. } => [0, end.as_ref().map_or(0, |end| end.len())],
             Operation::Restore(record) => {
                 let value = match &**record {
                     RestoredRecord::Key { value, .. } => value,
                     RestoredRecord::Request { result, .. } => &result.previous_value,
-                    RestoredRecord::VersionFloor(_) => &None,
+                    RestoredRecord::VersionFloor(_) | RestoredRecord::ExpiryFloor(_) => &None,
                 };
                 [value.as_ref().map_or(0, |value| value.len()), 0]
             }

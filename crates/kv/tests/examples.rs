@@ -30,11 +30,12 @@ fn only_exact_uuid_forms_expire() {
     let get_lifetime_s = |id: &str| get_request_expiry_s(id.as_bytes()).map(|at| at - UUID_TIME_S);
     assert_eq!(get_lifetime_s(UUID), Some(3600));
     assert_eq!(get_lifetime_s(&UUID.to_uppercase()), Some(3600));
+    assert_eq!(get_lifetime_s(&UUID.replace("abc", "ABC")), Some(3600));
     assert_eq!(get_lifetime_s(&format!("{UUID}/86400")), Some(86_400));
     for suffix in ["/", "/060", "/-1", "/+1", "/1s", " ", "/4294967295", "/99999999999999999999"] {
         assert_eq!(get_lifetime_s(&format!("{UUID}{suffix}")), None, "{suffix}");
     }
-    for (from, to) in [("-7", "-4"), ("-8", "-c"), ("abc", "ABC"), ("-", "")] {
+    for (from, to) in [("-7", "-4"), ("-8", "-c"), ("-", "")] {
         assert_eq!(get_lifetime_s(&UUID.replace(from, to)), None, "{from} replaced by {to}");
     }
 }

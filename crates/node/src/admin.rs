@@ -8,7 +8,7 @@ use crate::durability::LogRecord;
 use crate::range::{Activity, Contents, DurableState, Range, Recipient, StateMachine};
 use crate::{Node, NodeStatus, PeerStatus, ReplicaState, ReplicaStatus};
 
-/// How far the time of a genesis may be ahead of a node's clock. It becomes the first expiry horizon, which never falls.
+/// How far the time of a genesis may be ahead of a node's clock. It becomes the first horizon.
 const MAX_GENESIS_LEAD_MS: u64 = 20_000;
 
 impl Node {
@@ -51,11 +51,14 @@ impl Node {
         let (configuration, epochs) = ConfigState::from_genesis(genesis);
         self.apply_directory_delta(configuration.get_directory().get_delta(0));
         for epoch in epochs.into_iter().filter(|epoch| epoch.find_member(own_id).is_some()) {
+            let horizon_s = (created_at_ms / 1000) as u32;
             let contents = match epoch.range {
                 RangeId::CONFIGURATION => Contents::Configuration(Box::new(configuration.clone())),
+                _ if version >= crate::ClusterVersion::V2 => {
+                    Contents::Keys(Store::create_first(horizon_s))
+                }
                 _ => Contents::Keys(Store::new(0)),
             };
-            let horizon_s = (created_at_ms / 1000) as u32;
             self.create_first_replica(epoch, StateMachine { contents, horizon_s });
         }
         Ok(())
@@ -210,6 +213,8 @@ impl Node {
                 && !self.shared.is_lost(node)
         };
         let stats = range.data.durable.state.get_stats();
+        let store = range.data.durable.state.find_store();
+        let permanent = store.map(Store::get_permanent_request_stats).unwrap_or_default();
         ReplicaStatus {
             epoch: epoch.clone(),
             state,
@@ -220,6 +225,9 @@ impl Node {
                 .collect(),
             key_count: stats.key_count,
             data_bytes: range.data.durable.state.get_memory_use().stored_bytes,
+            permanent_id_count: permanent.record_count,
+            permanent_id_bytes: permanent.record_bytes,
+            is_removing_ids: store.is_some_and(Store::is_removing_requests),
             backlog_count: range.replica.get_log().get_unexecuted_count() as u64,
             writes_per_s: activity.policy.get_writes_per_s(now_us),
             reads_per_s: activity.policy.get_reads_per_s(now_us),

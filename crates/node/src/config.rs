@@ -43,6 +43,8 @@ pub struct Settings {
     pub replacement_timeout_ms: u64,
     /// The time between advances of a written range's expiry horizon.
     pub horizon_interval_ms: u64,
+    /// How long the wall clocks must run steadily after a jump or a start before the deletion of request IDs follows them.
+    pub clock_settling_ms: u64,
     /// The time between background comparisons of a range's replicas.
     pub verification_interval_ms: u64,
     /// The shortest time between two switches of a range that remove old tombstones.
@@ -78,6 +80,7 @@ impl Default for Settings {
             failure_timeout_ms: 800,
             replacement_timeout_ms: 300_000,
             horizon_interval_ms: 10_000,
+            clock_settling_ms: 600_000,
             verification_interval_ms: 86_400_000,
             compaction_interval_ms: 1_200_000,
             max_tombstone_percent: 12,

@@ -39,6 +39,7 @@ mod tick;
 mod transfer;
 mod transitions;
 mod version;
+mod wall_clock;
 
 pub use api::*;
 pub use cluster_choice::check_genesis_seeds;

@@ -56,6 +56,7 @@ impl Node {
             booted_at_us: now_us,
             now_us,
             wall_ms: now.wall_ms,
+            wall_clock: Default::default(),
             metadata,
             lost_replicas: Default::default(),
             log,

@@ -10,6 +10,7 @@ use crate::memory::Capacity;
 use crate::network::Network;
 use crate::range::Execution;
 use crate::requests::Requests;
+use crate::wall_clock::WallClock;
 use crate::{Batch, NodeConfig};
 
 #[derive(Debug)]
@@ -21,6 +22,7 @@ pub(crate) struct Shared {
     /// values shows which event came first.
     pub now_us: u64,
     pub wall_ms: u64,
+    pub wall_clock: WallClock,
     pub metadata: Metadata,
     pub lost_replicas: LostReplicas,
     pub directory: Directory,

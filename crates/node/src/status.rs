@@ -106,6 +106,15 @@ pub struct ReplicaStatus {
     pub key_count: u64,
     /// The memory that keys, values, tombstones and request records use.
     pub data_bytes: u64,
+    /// The count of request IDs that never expire.
+    #[serde(default)]
+    pub permanent_id_count: u64,
+    /// The size of their records, which is a part of `data_bytes`.
+    #[serde(default)]
+    pub permanent_id_bytes: u64,
+    /// Whether a removal of such IDs is unfinished.
+    #[serde(default)]
+    pub is_removing_ids: bool,
     /// The count of received commands that have not executed.
     pub backlog_count: u64,
     /// The recent write rate of the whole range.

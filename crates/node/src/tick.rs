@@ -38,6 +38,7 @@ impl Node {
             .for_each(|node| self.handle_reachability_change(node));
         self.adjacent_epochs.remove_old(now_us, self.shared.config.settings.max_link_buffer_bytes);
 
+        self.shared.update_wall_clock();
         self.synchronize_directory();
         self.lead_configuration();
         let urgent = self.visit_urgent_ranges();

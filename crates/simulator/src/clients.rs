@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use epochkv_history_checker::{self as checker, CheckOptions, History, Outcome};
 use epochkv_kv::{Command, Operation, Scan, ScanPage, WriteStatus, get_request_expiry_s};
-use epochkv_node::{Refusal, Request, Response};
+use epochkv_node::{ClusterVersion, Refusal, Request, Response};
 
 use crate::process::Input;
 use crate::simulation::{Event, Simulation};
@@ -35,6 +35,8 @@ struct Attempt {
     request: Request,
     machine_index: usize,
     invoked_us: u64,
+    /// Whether the request is a write whose ID had a result before.
+    is_duplicate: bool,
 }
 
 pub(crate) struct Clients {
@@ -49,6 +51,8 @@ pub(crate) struct Clients {
     uncertain_ids: BTreeSet<Bytes>,
     /// The writes with a result.
     pub settled_writes: Vec<Command>,
+    /// The request IDs with a result.
+    settled_ids: BTreeSet<Bytes>,
     /// The tokens whose response is kept for the caller.
     awaited_responses: BTreeMap<u64, Option<Response>>,
 }
@@ -64,6 +68,7 @@ impl Clients {
             unsettled_writes: BTreeMap::new(),
             uncertain_ids: BTreeSet::new(),
             settled_writes: Vec::new(),
+            settled_ids: BTreeSet::new(),
             awaited_responses: BTreeMap::new(),
         }
     }
@@ -91,6 +96,7 @@ impl Clients {
             Request::Get(key) => self
                 .history
                 .record(key, &checker::Event::from_get(outcome, attempt.invoked_us, now_us)),
+            Request::Write(Command { operation: Operation::RemoveRequestIds { .. }, .. }) => {}
             Request::Write(command) => {
                 let event =
                     checker::Event::from_command(command, outcome, attempt.invoked_us, now_us);
@@ -134,6 +140,11 @@ impl Clients {
         now_us: u64,
     ) -> Result<(), String> {
         match (&attempt.request, response) {
+            (_, Response::Refused(Refusal::Full(_) | Refusal::Invalid(_)))
+                if attempt.is_duplicate =>
+            {
+                return Err(format!("{attempt:?} had a result, and now gets {response:?}"));
+            }
             (_, Response::Refused(_)) => self.record_attempt(attempt, Outcome::Refused, now_us),
             (_, Response::Unknown) => self.record_attempt(attempt, Outcome::Unknown, now_us),
             (Request::Get(key), Response::Get(result)) => {
@@ -147,7 +158,10 @@ impl Clients {
                 if result.status != WriteStatus::IdExpired {
                     self.uncertain_ids.remove(&command.request_id);
                 }
-                self.settled_writes.extend(self.unsettled_writes.remove(&command.request_id));
+                if let Some(command) = self.unsettled_writes.remove(&command.request_id) {
+                    self.settled_ids.insert(command.request_id.clone());
+                    self.settled_writes.push(command);
+                }
             }
             (Request::Scan(scan), Response::Scan(page)) => {
                 self.record_page(scan, page, attempt.invoked_us, now_us)?
@@ -216,7 +230,9 @@ impl Simulation {
     }
 
     fn send_new_operation(&mut self) {
-        let wall_ms = self.get_wall_ms();
+        // Some clients run on the nodes' machines.
+        let index = self.random.draw_index(0..2 * self.machines.len());
+        let wall_ms = self.get_client_wall_ms(index);
         let may_expire = self.clients.uncertain_ids.len() < MAX_UNCERTAIN_ID_COUNT;
         let request = self.clients.workload.draw_request(
             &self.scenario,
@@ -242,6 +258,13 @@ impl Simulation {
         self.machines[0].clock.start_wall_ms + self.get_time_us() / 1000
     }
 
+    /// Returns the Unix time of a client that shares the jumps of the machine at `index`, if there is one.
+    pub fn get_client_wall_ms(&self, index: usize) -> u64 {
+        let has_jumped = self.faults.wrong_clocks.contains(&index);
+        let offset_ms = if has_jumped { self.machines[index].clock.wall_offset_ms } else { 0 };
+        self.get_wall_ms().saturating_add_signed(offset_ms)
+    }
+
     /// Sends `request` to a random running process, whatever its role.
     pub fn send_to_any_node(&mut self, request: Request) {
         let running = self.list_machines(|machine| machine.process.is_some());
@@ -251,12 +274,22 @@ impl Simulation {
     }
 
     /// Sends `request` to the running process at `machine_index`, and returns its token.
-    pub fn send_request(&mut self, machine_index: usize, request: Request) -> u64 {
+    pub fn send_request(&mut self, machine_index: usize, mut request: Request) -> u64 {
         self.clients.token_count += 1;
         let token = self.clients.token_count;
         self.trace_event(machine_index, format_args!("request {token}: {request:?}"));
-        let attempt =
-            Attempt { request: request.clone(), machine_index, invoked_us: self.get_time_us() };
+        let is_duplicate = matches!(&request, Request::Write(command) if self.clients.settled_ids.contains(&command.request_id));
+        let invoked_us = self.get_time_us();
+        let attempt = Attempt { request: request.clone(), machine_index, invoked_us, is_duplicate };
+        // The history keeps the lower-case ID, so a second execution in upper case is a violation.
+        let node = self.machines[machine_index].process.as_ref().map(|process| &process.node);
+        if let Request::Write(Command { request_id, .. }) = &mut request
+            && node.is_some_and(|node| node.get_cluster_version() >= ClusterVersion::V2)
+            && get_request_expiry_s(request_id).is_some()
+            && self.random.draw_bool(0.2)
+        {
+            *request_id = request_id.to_ascii_uppercase().into();
+        }
         self.clients.attempts.insert(token, attempt);
         self.push_input(machine_index, Input::Request(token, request));
         token
@@ -297,7 +330,7 @@ impl Simulation {
             return Ok(());
         };
         let latest_ms = self.get_wall_ms() + self.scenario.max_skew_ms;
-        // The horizon follows the median of the members' clocks.
+        // Expiry follows a majority of the clocks.
         if self.faults.wrong_clocks.len() > self.get_minority_size() {
             return Ok(());
         }

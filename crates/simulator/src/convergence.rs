@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use epochkv_consensus::Epoch;
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, NodeState};
-use epochkv_kv::{Command, Operation};
+use epochkv_kv::{Command, Operation, WriteStatus, format_request_id};
 use epochkv_node::{ReplicaState, ReplicaStatus, Request, Response};
 
 use crate::machine::{get_machine_index, get_node_id};
@@ -38,6 +38,7 @@ impl Simulation {
         self.wait_for_latest_version()?;
         self.resolve_open_writes()?;
         self.check_progress()?;
+        self.check_new_ids()?;
         let epochs = self.wait_for_epochs(|simulation, epochs| simulation.check_members(epochs))?;
         self.check_digests(&epochs)?;
         self.wait_until(STEP_TIMEOUT_US, |simulation| simulation.clients.check_all_answered())
@@ -114,10 +115,34 @@ impl Simulation {
         self.random.shuffle_items(&mut commands);
         commands.truncate(MAX_RETRY_COUNT);
         commands.extend(self.clients.unsettled_writes.values().cloned());
+        // An ID from a clock that was ahead is refused until its time comes, unless it has executed.
+        let earliest_ms = self.get_wall_ms() - self.scenario.max_skew_ms;
+        commands.retain(|command| {
+            let is_settled = !self.clients.unsettled_writes.contains_key(&command.request_id);
+            is_settled || command.validate_times(earliest_ms).is_ok()
+        });
         for command in commands.iter_mut().filter(|_| self.random.draw_bool(0.5)) {
             command.operation = Operation::Resolve;
         }
         self.execute_requests(commands.into_iter().map(Request::Write).collect()).map(drop)
+    }
+
+    /// Checks that the request IDs that clients generate with corrected clocks work on every key.
+    fn check_new_ids(&mut self) -> Result<(), Failure> {
+        let now_ms = self.get_wall_ms();
+        let create_write = |key: &Bytes| {
+            let request_id = format_request_id(now_ms, self.random.draw_bits().into());
+            let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+            Request::Write(Command { key: key.clone(), request_id, operation })
+        };
+        let writes = self.clients.workload.keys.iter().map(create_write).collect();
+        let is_expired = |response: &Response| matches!(response, Response::Write(result) if result.status == WriteStatus::IdExpired);
+        if self.execute_requests(writes)?.iter().any(is_expired) && !self.may_expire_new_ids() {
+            let message =
+                format!("a request ID from {now_ms} ms is expired, although the clocks are right");
+            return Err(self.create_failure(FailureKind::Response, message));
+        }
+        Ok(())
     }
 
     fn list_running_members(&self) -> Vec<usize> {

@@ -38,6 +38,7 @@ impl OperatorCommand {
 impl Simulation {
     /// Starts and initializes the nodes, then applies the scenario's first splits and pin.
     pub(crate) fn initialize_cluster(&mut self) -> Result<(), Failure> {
+        self.draw_initial_clocks();
         let indexes = 0..self.scenario.initial_node_count;
         indexes.clone().try_for_each(|index| self.start_process(index))?;
         let genesis = Genesis {
@@ -49,7 +50,7 @@ impl Simulation {
                 .filter_map(|machine| Some((machine.config.info.clone(), machine.get_boot()?)))
                 .collect(),
             replica_count: self.scenario.replica_count,
-            created_at_ms: self.get_wall_ms(),
+            created_at_ms: self.get_client_wall_ms(0),
         };
         // `cluster init` reaches the nodes one after the other.
         for index in indexes {

@@ -214,6 +214,7 @@ fn draw_settings(random: &mut Random) -> Settings {
     Settings {
         replacement_timeout_ms: draw_limit(0.3, 2_000..=8_000, settings.replacement_timeout_ms),
         horizon_interval_ms: draw_limit(0.6, 200..=2_000, settings.horizon_interval_ms),
+        clock_settling_ms: draw_limit(0.5, 300..=5_000, settings.clock_settling_ms),
         verification_interval_ms: draw_limit(
             0.1,
             8_000..=20_000,

@@ -4,6 +4,8 @@ from epochkv._client import Client
 from epochkv._conditions import Absent, Condition, Present, ValueEquals, VersionEquals
 from epochkv._outcomes import (
     EpochKvError,
+    IdExpiredError,
+    IdMismatchError,
     ReadResult,
     RefusalReason,
     RefusedError,
@@ -19,6 +21,8 @@ __all__ = [
     "Client",
     "Condition",
     "EpochKvError",
+    "IdExpiredError",
+    "IdMismatchError",
     "Present",
     "ReadResult",
     "RefusalReason",

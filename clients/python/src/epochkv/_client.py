@@ -6,7 +6,14 @@ from pathlib import Path
 from types import TracebackType
 
 from epochkv._conditions import Condition, encode_bytes, encode_condition
-from epochkv._outcomes import ReadResult, ScanEntry, WriteResult, WriteStatus
+from epochkv._outcomes import (
+    IdExpiredError,
+    IdMismatchError,
+    ReadResult,
+    ScanEntry,
+    WriteResult,
+    WriteStatus,
+)
 from epochkv._request_id import create_request_id
 from epochkv._scan import iterate_pages
 from epochkv._transport import Transport
@@ -23,7 +30,8 @@ class Client:
     through the next endpoint with the same request ID, so a write takes effect at most once.
 
     Every operation raises `RefusedError` if no attempt had an effect. A write raises
-    `UnknownOutcomeError` if one may have. A failed condition is a result, not an exception.
+    `UnknownOutcomeError` if one may have, and `IdExpiredError` or `IdMismatchError` if its request
+    ID cannot be used. A failed condition is a result, not an exception.
     """
 
     def __init__(
@@ -173,6 +181,10 @@ class Client:
             _SERVICE + method, request.SerializeToString(), request.request_id
         )
         response = proto.WriteResponse.FromString(encoded)
+        if response.status == proto.WRITE_STATUS_ID_EXPIRED:
+            raise IdExpiredError(request.request_id)
+        if response.status == proto.WRITE_STATUS_ID_MISMATCH:
+            raise IdMismatchError(request.request_id)
         return WriteResult(
             status=WriteStatus(response.status),
             version=response.version,

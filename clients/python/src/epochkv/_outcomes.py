@@ -1,4 +1,4 @@
-"""The three outcomes of a request: a result, a refusal, or unknown."""
+"""The outcomes of a request: a result, a refusal, unknown, or an unusable request ID."""
 
 import enum
 from dataclasses import dataclass
@@ -24,9 +24,9 @@ class WriteStatus(enum.Enum):
     CANCELLED = proto.WRITE_STATUS_CANCELLED
     """`resolve` cancelled the request ID before the write executed."""
     ID_EXPIRED = proto.WRITE_STATUS_ID_EXPIRED
-    """The request ID has expired: its outcome is unknown, and it never executes again."""
+    """Never in a result: the client raises `IdExpiredError`."""
     ID_MISMATCH = proto.WRITE_STATUS_ID_MISMATCH
-    """The request ID was used for another operation on this key."""
+    """Never in a result: the client raises `IdMismatchError`."""
 
 
 @dataclass(frozen=True)
@@ -113,3 +113,28 @@ class UnknownOutcomeError(EpochKvError):
 
     def __str__(self) -> str:
         return f"the outcome of request_id {self.request_id!r} is unknown: {self.message}"
+
+
+class IdExpiredError(EpochKvError):
+    """`request_id` has expired. An earlier attempt may have executed, and no later one does."""
+
+    def __init__(self, request_id: bytes) -> None:
+        super().__init__(request_id)
+        self.request_id = request_id
+
+    def __str__(self) -> str:
+        return (
+            f"request_id {self.request_id!r} has expired, and its outcome is unknown; "
+            "if it is new, check the clocks"
+        )
+
+
+class IdMismatchError(EpochKvError):
+    """`request_id` belongs to another operation on the key, so this one did not execute."""
+
+    def __init__(self, request_id: bytes) -> None:
+        super().__init__(request_id)
+        self.request_id = request_id
+
+    def __str__(self) -> str:
+        return f"request_id {self.request_id!r} was used for another operation on this key"

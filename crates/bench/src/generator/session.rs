@@ -226,7 +226,7 @@ impl Session {
             Ok(Reply::Get(result)) => result.into(),
             Ok(Reply::Write(result)) => result.into(),
             Err(Error::Refused(_)) => Outcome::Refused,
-            Ok(Reply::Scan(_)) | Err(Error::Unknown { .. }) => Outcome::Unknown,
+            Ok(Reply::Scan(_)) | Err(_) => Outcome::Unknown,
         };
         let invoked_us = self.context.convert_to_unix_us(pending.created_at);
         let completed_us = self.context.convert_to_unix_us(completion.completed_at);

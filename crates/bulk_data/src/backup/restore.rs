@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use epochkv_client::{AdminClient, WriteResult, WriteStatus, get_unix_ms};
+use epochkv_client::{AdminClient, WriteResult, WriteStatus};
 use epochkv_kv::{BackupItem, RestoredRecord, get_request_expiry_s};
 use serde::Serialize;
 
@@ -12,9 +12,6 @@ use super::range_file::read_items;
 use super::target::Target;
 use crate::load::{KeySample, LoadObserver, split_ranges, write_commands};
 use crate::{Error, ProgressReporter, Result};
-
-/// How far the expiry horizon of a written range is usually behind this machine's clock, at most.
-const HORIZON_LAG_MS: u64 = 30_000;
 
 /// What a restore has written.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -53,7 +50,8 @@ pub async fn restore_backup(
     progress: &dyn ProgressReporter,
 ) -> Result<RestoreSummary> {
     let manifest = Manifest::load(directory)?;
-    let horizon_ms = manifest.finished_at_ms.max(get_unix_ms().saturating_sub(HORIZON_LAG_MS));
+    // Not this machine's time: a clock that is ahead would expire the request IDs that clients are yet to create.
+    let horizon_ms = manifest.finished_at_ms;
     // A damaged backup is reported before a wrong target.
     let target = Target::open(admin, &manifest, progress).await;
     let (mut sample, mut total_count) = (KeySample::default(), 0);

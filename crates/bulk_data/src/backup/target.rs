@@ -2,7 +2,7 @@
 //!
 //! Those clients may hold versions that the source issued after the backup, and may retry request
 //! IDs whose records had expired before it. So every range needs a version floor above the former
-//! and an expiry horizon past the latter.
+//! and an expiry floor past the latter.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
@@ -82,7 +82,7 @@ impl<'a> Target<'a> {
         let tombstone = RestoredRecord::Key { value: None, version: version_floor };
         let operation = Operation::Restore(Box::new(tombstone));
         write_keys(&self.client, self.contents.deleted_keys, &operation, "restore".into()).await?;
-        wait_for_horizon(self.admin, &self.client, horizon_ms).await?;
+        raise_expiry_floor(self.admin, &self.client, horizon_ms).await?;
         Ok(version_floor)
     }
 
@@ -148,23 +148,19 @@ fn choose_version_floor(manifest: &Manifest, now_ms: u64) -> u64 {
     max_version + age_ms * VERSIONS_PER_MS + VERSION_MARGIN
 }
 
-/// Waits until every range treats a request ID that expires at `unix_ms` as expired. Only a written
-/// range advances its horizon, and each probe is a write.
-async fn wait_for_horizon(admin: &AdminClient, client: &Client, unix_ms: u64) -> Result<()> {
-    const ID_LIFETIME_MS: u64 = 60_000;
+/// Makes every range treat the request IDs that expire before `unix_ms` as expired, also if the clocks go back later.
+async fn raise_expiry_floor(admin: &AdminClient, client: &Client, unix_ms: u64) -> Result<()> {
+    let floor_s = u32::try_from(unix_ms / 1000).unwrap_or(u32::MAX);
+    let operation = Operation::Restore(Box::new(RestoredRecord::ExpiryFloor(floor_s)));
     let started_at = Instant::now();
     while started_at.elapsed() < TIMEOUT {
-        let created_at_ms = unix_ms.saturating_sub(ID_LIFETIME_MS);
-        let request_id = epochkv_kv::format_request_id(created_at_ms, rand::random());
-        let results = write_every_range(admin, client, &Operation::Resolve, request_id).await?;
-        if results.iter().all(|result| result.status == WriteStatus::IdExpired) {
+        let results = write_every_range(admin, client, &operation, "restore".into()).await?;
+        if results.iter().all(|result| result.status == WriteStatus::Applied) {
             return Ok(());
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Err(Error::Precondition(format!(
-        "the expiry horizon has not passed Unix time {unix_ms} ms; check the clocks"
-    )))
+    Err(create_target_error(format!("a range has not reached expiry floor {floor_s}")))
 }
 
 /// Executes `operation` on the lowest key of every range.

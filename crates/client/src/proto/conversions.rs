@@ -55,7 +55,7 @@ impl From<Command> for request::Operation {
                 Self::Add(proto::AddRequest { key, request_id, delta, min, max, if_present })
             }
             Operation::Resolve => Self::Resolve(proto::ResolveRequest { key, request_id }),
-            Operation::Restore(..) => {
+            Operation::Restore(..) | Operation::RemoveRequestIds { .. } => {
                 let operation = postcard::to_stdvec(&operation).expect("operations serialize");
                 Self::Restore(proto::RestoreRequest {
                     key,
@@ -101,7 +101,7 @@ impl TryFrom<request::Operation> for Request {
             }
             Encoded::Resolve(resolve) => (resolve.key, resolve.request_id, Operation::Resolve),
             Encoded::Restore(restore) => match postcard::from_bytes(&restore.operation) {
-                Ok(operation @ Operation::Restore(..)) => {
+                Ok(operation @ (Operation::Restore(..) | Operation::RemoveRequestIds { .. })) => {
                     (restore.key, restore.request_id, operation)
                 }
                 _ => return Err(Refusal::invalid("restore.operation is not a backup record")),

@@ -12,6 +12,7 @@ mod fault;
 mod node;
 mod range;
 mod salvage;
+mod request_id;
 
 use anyhow::{Context, Result};
 
@@ -31,6 +32,9 @@ pub enum Command {
     Certs(certs::Arguments),
     #[command(flatten)]
     Data(data::DataCommand),
+    /// Create request IDs that expire, and remove permanent ones
+    #[command(subcommand)]
+    RequestId(request_id::RequestIdCommand),
     /// Inspect, split and pin ranges
     #[command(subcommand)]
     Range(range::RangeCommand),
@@ -56,6 +60,9 @@ pub fn run_command(command: Command, connection: &ConnectionOptions) -> Result<E
         Command::Node(arguments) => run_future(node::run_node(arguments)),
         Command::Certs(arguments) => certs::run_certs(arguments),
         Command::Data(command) => run_future(data::run_data_command(command, connection)),
+        Command::RequestId(command) => {
+            run_future(request_id::run_request_id_command(command, connection))
+        }
         Command::Range(command) => run_future(range::run_range_command(command, connection)),
         Command::Cluster(command) => run_future(cluster::run_cluster_command(command, connection)),
         Command::Bulk(command) => bulk::run_bulk_command(command, connection),

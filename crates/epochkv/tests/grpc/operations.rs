@@ -39,7 +39,10 @@ async fn conditions_counters_and_request_ids_give_typed_results() {
     assert_eq!((booking.status, booking.counter), (Applied, Some(2)));
     assert_eq!(reserve(3, "first").await.unwrap(), booking);
     assert_eq!(client.resolve("seats", "first").await.unwrap(), booking);
-    assert_eq!(reserve(1, "first").await.unwrap().status, IdMismatch);
+    assert_eq!(
+        reserve(1, "first").await,
+        Err(epochkv_client::Error::IdMismatch { request_id: "first".into() })
+    );
     assert_eq!(reserve(3, "second").await.unwrap().status, OutOfBounds);
     assert_eq!(client.resolve("seats", "third").await.unwrap().status, Cancelled);
     assert_eq!(reserve(1, "third").await.unwrap().status, Cancelled);

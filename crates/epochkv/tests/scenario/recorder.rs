@@ -40,7 +40,7 @@ impl Recorder {
         let outcome = match result {
             Ok(result) => result.into(),
             Err(Error::Refused(_)) => Outcome::Refused,
-            Err(Error::Unknown { .. }) => Outcome::Unknown,
+            Err(_) => Outcome::Unknown,
         };
         self.record_write(command, outcome, invoked_us);
     }

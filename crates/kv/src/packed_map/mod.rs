@@ -103,7 +103,10 @@ impl PackedMap {
     }
 
     /// Iterates over the entries whose keys are `start` or above, each with its page.
-    pub fn iter_entries_from(&self, start: &[u8]) -> impl Iterator<Item = (Entry<'_>, &Page)> {
+    pub fn iter_entries_from(
+        &self,
+        start: &[u8],
+    ) -> impl Iterator<Item = (Entry<'_>, &Page)> + use<'_> {
         let Position { mut cursor, slot: Ok(slot) | Err(slot) } = self.find_position(start);
         std::iter::from_fn(move || self.read_page(&mut cursor))
             .flat_map(|page| page.iter_entries().map(move |entry| (entry, page)))
@@ -179,6 +182,11 @@ impl PackedMap {
 
     fn append_page(&mut self, page: Page) {
         self.size += page.iter_entries().map(measure_entry).sum::<u64>();
+        self.link_page(page);
+    }
+
+    /// Appends `page` without counting its size.
+    fn link_page(&mut self, page: Page) {
         let Some(root) = &mut self.root else {
             self.root = Some(Arc::new(Root::new([Arc::new(Branch::new([page]))])));
             return;
@@ -233,6 +241,43 @@ impl PackedMap {
     /// Removes the entries for which `is_selected` holds.
     pub fn remove_entries(&mut self, mut is_selected: impl FnMut(Entry) -> bool) {
         *self = self.partition_entries(1, |entry| (!is_selected(entry)).then_some(0)).remove(0);
+    }
+
+    /// Removes the selected entries with keys from `start` until before `end`. It reads only the pages of those keys.
+    pub fn remove_entries_between(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        mut is_selected: impl FnMut(Entry) -> bool,
+    ) {
+        let locate_key = |key| {
+            let Position { cursor, slot: Ok(slot) | Err(slot) } = self.find_position(key);
+            (cursor.branch, cursor.page, slot)
+        };
+        let (first, last) = (locate_key(start), end.map_or((usize::MAX, 0, 0), locate_key));
+        let (mut map, mut size, mut kept) = (Self::default(), self.size, Vec::new());
+        let mut cursor = PageCursor::default();
+        while let (PageCursor { branch, page: index }, Some(page)) =
+            (cursor, self.read_page(&mut cursor))
+        {
+            if (branch, index) < (first.0, first.1) || (branch, index, 0) >= last {
+                map.append_entries(&std::mem::take(&mut kept));
+                map.link_page(page.clone());
+                continue;
+            }
+            for (slot, entry) in page.iter_entries().enumerate() {
+                if (first..last).contains(&(branch, index, slot)) && is_selected(entry) {
+                    size -= measure_entry(entry);
+                } else {
+                    kept.push(entry);
+                }
+            }
+            if kept.len() >= MAX_ENTRY_COUNT {
+                map.append_entries(&std::mem::take(&mut kept));
+            }
+        }
+        map.append_entries(&kept);
+        *self = Self { size, ..map };
     }
 
     /// Removes the entries whose keys are below `key`.

@@ -16,6 +16,8 @@ const FORMAT_VERSION: u8 = 1;
 const FIELDS_TAG: u8 = 0;
 const KEYS_TAG: u8 = 1;
 const REQUESTS_TAG: u8 = 2;
+/// Since cluster version 2. It precedes the fields, whose floor removes records by the expired intervals.
+const RETENTION_TAG: u8 = 3;
 
 /// A chunk ends with the page that takes it to this size.
 const TARGET_CHUNK_SIZE: usize = 120 << 10;
@@ -69,6 +71,12 @@ impl Store {
                 FIELDS_TAG => {
                     self.load_fields(&mut reader).ok_or(DecodeError::Malformed("store fields"))?;
                 }
+                RETENTION_TAG => {
+                    let retention =
+                        reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
+                    self.requests.retention =
+                        retention.ok_or(DecodeError::Malformed("retention"))?;
+                }
                 KEYS_TAG => {
                     read_entries(&mut reader, is_valid_key_entry, &mut entries)
                         .ok_or(DecodeError::Malformed("key records"))?;
@@ -87,6 +95,10 @@ impl Store {
 
     fn write_fields(&self, chunk: &mut Vec<u8>) {
         let state = self.keys.purge_state;
+        if let Some(retention) = self.requests.retention.encode_changes() {
+            chunk.push(RETENTION_TAG);
+            chunk.write_sized(&retention);
+        }
         chunk.push(FIELDS_TAG);
         chunk.write_varint(state.version_floor);
         chunk.write_varint(state.requested_version_floor);

@@ -4,38 +4,57 @@ use bytes::Bytes;
 
 use super::Store;
 use super::request_table::RequestSlot;
+use super::retention::Removal;
 use crate::codec::Scratch;
 use crate::packed_map::Position;
 use crate::payload::{Addition, Change, CommandView, ConditionView, OperationView};
 use crate::records::{KeyRecord, RequestRecord, parse_counter};
-use crate::request_id::EncodedId;
-use crate::{DecodeError, WriteResult, WriteStatus};
+use crate::request_id::{EncodedId, NO_EXPIRY};
+use crate::{Command, DecodeError, WriteResult, WriteStatus, encode_command};
 
 impl Store {
     /// Executes a payload from [`encode_command`](crate::encode_command), at most once per ID.
     ///
-    /// `horizon_s` is the Unix time that the proposer assigned; it need not rise from command to
-    /// command. An ID that expires before it gives `IdExpired` whether or not its record still
+    /// `horizon_s` is the time that the proposer assigned; it need not rise from command to
+    /// command. An ID that has expired at it gives `IdExpired` whether or not its record still
     /// exists. A payload that this release cannot decode changes nothing and is an error. The caller
     /// must then stop, because a replica of a later release may execute it.
     pub fn apply(&mut self, payload: &[u8], horizon_s: u32) -> Result<WriteResult, DecodeError> {
-        let command = CommandView::decode(payload).ok_or(DecodeError::Malformed("command"))?;
-        Ok(self.execute_command(command, horizon_s))
+        self.apply_at(payload, horizon_s, None)
     }
 
-    fn execute_command(&mut self, command: CommandView, horizon_s: u32) -> WriteResult {
+    /// Like [`Self::apply`]. Since cluster version 2 a command has its origin's Unix time `time_s`: an ID that expires
+    /// before it gives `IdExpired` too, and a UUID is one ID in any letter case.
+    pub fn apply_at(
+        &mut self,
+        payload: &[u8],
+        horizon_s: u32,
+        time_s: Option<u32>,
+    ) -> Result<WriteResult, DecodeError> {
+        let command = CommandView::decode(payload).ok_or(DecodeError::Malformed("command"))?;
+        Ok(self.execute_command(command, horizon_s, time_s))
+    }
+
+    fn execute_command(
+        &mut self,
+        command: CommandView,
+        horizon_s: u32,
+        time_s: Option<u32>,
+    ) -> WriteResult {
         let position = self.keys.get_map().find_position(command.key);
         match &command.operation {
             OperationView::Change(change) => {
-                self.execute_once(&command, Some(change), position, horizon_s)
+                self.execute_once(&command, Some(change), position, horizon_s, time_s)
             }
-            OperationView::Resolve => self.execute_once(&command, None, position, horizon_s),
+            OperationView::Resolve => {
+                self.execute_once(&command, None, position, horizon_s, time_s)
+            }
             &OperationView::RestoreKey { value, version } => {
                 let record = KeyRecord { stamp_s: horizon_s, version, value };
                 self.restore_key(position, command.key, record)
             }
             OperationView::RestoreRequest { id, record } => {
-                let status = self.restore_request(*id, command.key, record, horizon_s);
+                let status = self.restore_request(*id, command.key, record, horizon_s, time_s);
                 describe_state(status, self.keys.get_state(position))
             }
             &OperationView::RestoreVersionFloor(version) => {
@@ -43,7 +62,44 @@ impl Store {
                 *requested = version.max(*requested);
                 describe_state(WriteStatus::Applied, self.keys.get_state(position))
             }
+            &OperationView::RestoreExpiryFloor(floor_s) => {
+                let status = match self.requests.retention.request_floor(floor_s, horizon_s) {
+                    true => WriteStatus::Applied,
+                    false => WriteStatus::ConditionFailed,
+                };
+                describe_state(status, self.keys.get_state(position))
+            }
+            &OperationView::RemoveRequestIds { end, min_age_s } => {
+                self.requests.retention.request_removal(Removal {
+                    start: Bytes::copy_from_slice(command.key),
+                    end: end.map(Bytes::copy_from_slice),
+                    before_s: match min_age_s {
+                        0 => u32::MAX,
+                        _ => time_s.unwrap_or(0).saturating_sub(min_age_s),
+                    },
+                    cursor: Bytes::new(),
+                });
+                describe_state(WriteStatus::Applied, self.keys.get_state(position))
+            }
         }
+    }
+
+    /// Returns what a duplicate of `command` gets, or `None` if its ID has not executed. It changes nothing.
+    pub fn find_result(&self, command: &Command) -> Option<WriteResult> {
+        let mut payload = Vec::new();
+        encode_command(command, &mut payload);
+        let command = CommandView::decode(&payload)?;
+        let fingerprint = match command.operation {
+            OperationView::Change(_) => Some(command.compute_fingerprint()),
+            OperationView::Resolve => None,
+            _ => return None,
+        };
+        let state = self.keys.get_state(self.keys.get_map().find_position(command.key));
+        let slot = self.requests.find_slot_in_any_case(command.id, command.key);
+        if self.requests.is_given_up(slot.get_id()) {
+            return Some(describe_state(WriteStatus::IdExpired, state));
+        }
+        Some(answer_duplicate(&self.requests.get_record(&slot)?, fingerprint, state))
     }
 
     /// Returns the stored result of the command's ID, or else executes `change` (`None` for a
@@ -54,30 +110,32 @@ impl Store {
         change: Option<&Change>,
         position: Position,
         horizon_s: u32,
+        time_s: Option<u32>,
     ) -> WriteResult {
-        let state = self.keys.get_state(position);
-        let slot = self.requests.find_slot(command.id, command.key);
-        let fingerprint = command.compute_fingerprint();
-        let is_expired = command.id.expiry_s < horizon_s;
+        let slot = match time_s {
+            Some(_) => self.requests.find_slot_in_any_case(command.id, command.key),
+            None => self.requests.find_slot(command.id, command.key),
+        };
+        let (id, time_s) = (slot.get_id(), time_s.unwrap_or(0));
+        let is_given_up = self.requests.retention.has_given_up(id, horizon_s);
+        if is_given_up {
+            self.requests.retention.record_rejection(time_s, horizon_s);
+        }
+        let is_expired = is_given_up || id.expiry_s < time_s;
+        let (state, fingerprint) = (self.keys.get_state(position), command.compute_fingerprint());
         if let Some(record) = self.requests.get_record(&slot) {
-            let is_match = change.is_none()
-                || record.status == WriteStatus::Cancelled
-                || record.fingerprint == fingerprint;
-            return if is_expired || record.status == WriteStatus::IdExpired {
-                describe_state(WriteStatus::IdExpired, state)
-            } else if is_match {
-                record.to_result()
-            } else {
-                describe_state(WriteStatus::IdMismatch, state)
+            return match is_expired {
+                true => describe_state(WriteStatus::IdExpired, state),
+                false => answer_duplicate(&record, change.map(|_| fingerprint), state),
             };
         }
-        // An expired ID gets a record too: a slower attempt with a lower horizon must not execute.
+        // An expired ID gets a record too: a slower attempt with a lower horizon or time must not execute.
         let result = match change {
             _ if is_expired => describe_state(WriteStatus::IdExpired, state),
             None => describe_state(WriteStatus::Cancelled, state),
             Some(change) => self.execute_change(command.key, change, position, horizon_s),
         };
-        self.store_result(&slot, fingerprint, &result, horizon_s);
+        self.store_result(&slot, fingerprint, &result, horizon_s, time_s);
         result
     }
 
@@ -86,8 +144,13 @@ impl Store {
         slot: &RequestSlot,
         fingerprint: u64,
         result: &WriteResult,
-        stamp_s: u32,
+        horizon_s: u32,
+        time_s: u32,
     ) {
+        // An idle range's horizon is old, so a removal by age would take a young record. A later stamp only puts the
+        // record into more deltas.
+        let stamp_s =
+            if slot.get_id().expiry_s == NO_EXPIRY { horizon_s.max(time_s) } else { horizon_s };
         let mut record = Scratch::new();
         RequestRecord::write(stamp_s, fingerprint, result, &mut record);
         self.requests.insert(slot, &record);
@@ -147,14 +210,38 @@ impl Store {
         key: &[u8],
         record: &RequestRecord,
         horizon_s: u32,
+        time_s: Option<u32>,
     ) -> WriteStatus {
         let slot = self.requests.find_slot(id, key);
         // Replicas differ in which expired records they still hold; the status must not.
-        if id.expiry_s >= horizon_s && self.requests.get_record(&slot).is_some() {
+        if !self.requests.retention.has_given_up(id, horizon_s)
+            && self.requests.get_record(&slot).is_some()
+        {
             return WriteStatus::ConditionFailed;
         }
-        self.store_result(&slot, record.fingerprint, &record.to_result(), horizon_s);
+        self.store_result(
+            &slot,
+            record.fingerprint,
+            &record.to_result(),
+            horizon_s,
+            time_s.unwrap_or(0),
+        );
         WriteStatus::Applied
+    }
+}
+
+/// Returns the answer to a duplicate of the request `record`. A resolve has no `fingerprint`.
+fn answer_duplicate(
+    record: &RequestRecord,
+    fingerprint: Option<u64>,
+    state: KeyRecord,
+) -> WriteResult {
+    let is_match = record.status == WriteStatus::Cancelled
+        || fingerprint.is_none_or(|fingerprint| fingerprint == record.fingerprint);
+    match record.status {
+        WriteStatus::IdExpired => describe_state(WriteStatus::IdExpired, state),
+        _ if is_match => record.to_result(),
+        _ => describe_state(WriteStatus::IdMismatch, state),
     }
 }
 

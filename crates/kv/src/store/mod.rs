@@ -2,10 +2,12 @@
 
 mod chunks;
 mod execution;
+mod expired_intervals;
 mod key_table;
 mod median;
 mod prefetch;
 mod request_table;
+mod retention;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,7 +20,9 @@ use crate::{BackupItem, ReadResult, RestoredRecord, Scan, ScanEntry, ScanPage};
 pub use chunks::StoreChunks;
 use key_table::KeyTable;
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
+pub use request_table::PermanentRequestStats;
 use request_table::{RequestTable, split_request_key};
+pub use retention::ExpiryChange;
 
 /// A larger value has a page of its own, which a read shares without a copy.
 pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::MAX_HEAP_SIZE;
@@ -116,7 +120,7 @@ impl Store {
         ScanPage { entries, next_start: None }
     }
 
-    /// Removes the request records that expire before `floor_s`.
+    /// Removes the request records that have expired at the horizon `floor_s`.
     ///
     /// Every later command must have `horizon_s >= floor_s`. Then no result depends on whether or
     /// when a replica calls this.
@@ -169,8 +173,13 @@ impl Store {
     /// Returns the logical size, in constant time.
     pub fn get_stats(&self) -> StoreStats {
         let mut stats = self.keys.get_stats();
-        stats.data_bytes += self.requests.get_permanent_size();
+        stats.data_bytes += self.get_permanent_request_stats().record_bytes;
         stats
+    }
+
+    /// Returns the count and size of the request records that never expire, in constant time.
+    pub fn get_permanent_request_stats(&self) -> PermanentRequestStats {
+        self.requests.get_permanent_stats()
     }
 
     /// Hashes the version floor, the key records and the request records that never expire.
@@ -180,7 +189,7 @@ impl Store {
         self.compute_digest_with_requests(NO_EXPIRY)
     }
 
-    /// Like [`Self::compute_digest`], with the request records that expire at `floor_s` or later.
+    /// Like [`Self::compute_digest`], with the request records that have not expired at the horizon `floor_s`.
     ///
     /// Replicas agree if none has called [`Self::remove_expired_requests`] with a higher floor.
     pub fn compute_digest_with_requests(&self, floor_s: u32) -> u128 {
@@ -191,9 +200,8 @@ impl Store {
         }
         // No key has this size, so the boundary between the tables is unambiguous.
         hasher.update(&u64::MAX.to_le_bytes());
-        for (entry, _) in self.requests.get_map().iter_entries_from(&floor_s.to_be_bytes()) {
-            hash_entry(entry, &mut hasher);
-        }
+        self.requests.iter_unexpired(floor_s).for_each(|entry| hash_entry(entry, &mut hasher));
+        hasher.update(&self.requests.retention.encode_changes().unwrap_or_default());
         hasher.digest128()
     }
 

@@ -6,24 +6,61 @@
 
 use bytes::Bytes;
 
-use crate::codec::Reader;
+use super::retention::{Removal, Retention};
+use crate::codec::{Reader, Scratch};
 use crate::packed_map::{Entry, KeyBuffer, PackedMap, Position};
-use crate::records::RequestRecord;
-use crate::request_id::{EncodedId, NO_EXPIRY};
+use crate::records::{RequestRecord, get_stamp_s};
+use crate::request_id::{EncodedId, NO_EXPIRY, find_case_variants};
 
 #[derive(Clone, Default)]
 pub(super) struct RequestTable {
     map: PackedMap,
-    /// No record expires before this.
+    pub retention: Retention,
+    /// No record's expiry is in the expired intervals of this horizon.
     floor_s: u32,
-    /// The size of the records that never expire.
-    permanent_size: u64,
+    summary: Summary,
+}
+
+/// The count and size of the request records that never expire.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PermanentRequestStats {
+    /// The count of records.
+    pub record_count: u64,
+    /// Their size, which is a part of `data_bytes`.
+    pub record_bytes: u64,
+}
+
+/// What the table knows about its records without reading them.
+#[derive(Clone, Copy, Default)]
+struct Summary {
+    permanent: PermanentRequestStats,
+    /// Whether a record may have a UUID with upper-case letters. Without one, a lower-case ID takes one lookup.
+    has_uppercase_uuids: bool,
+}
+
+impl Summary {
+    #[inline]
+    fn count_record(&mut self, id: EncodedId, entry: Entry) {
+        self.has_uppercase_uuids |= id.has_uppercase_uuid();
+        if id.expiry_s == NO_EXPIRY {
+            self.permanent.record_count += 1;
+            self.permanent.record_bytes += measure_record(entry);
+        }
+    }
 }
 
 /// The key and position of one request's record, valid until the table changes.
 pub(super) struct RequestSlot {
     key: KeyBuffer,
+    id_size: usize,
+    expiry_s: u32,
     position: Position,
+}
+
+impl RequestSlot {
+    pub fn get_id(&self) -> EncodedId<'_> {
+        EncodedId { expiry_s: self.expiry_s, bytes: &self.key[..self.id_size] }
+    }
 }
 
 /// Returns the request ID and the command's key that `request_key` consists of.
@@ -32,14 +69,17 @@ pub(super) fn split_request_key(request_key: &[u8]) -> Option<(EncodedId<'_>, &[
     Some((EncodedId::read(&mut reader)?, reader.0))
 }
 
+fn split_stored_key(request_key: &[u8]) -> (EncodedId<'_>, &[u8]) {
+    split_request_key(request_key).expect("a stored key has a request ID")
+}
+
 fn get_expiry_s(entry: Entry) -> u32 {
     let bytes = entry.prefix.iter().chain(entry.suffix).take(size_of::<u32>());
     bytes.fold(0, |expiry_s, &byte| expiry_s << 8 | u32::from(byte))
 }
 
-fn measure_permanent_size(entry: Entry) -> u64 {
-    let size = entry.get_key_size() + entry.value.len();
-    if get_expiry_s(entry) == NO_EXPIRY { size as u64 } else { 0 }
+fn measure_record(entry: Entry) -> u64 {
+    (entry.get_key_size() + entry.value.len()) as u64
 }
 
 impl RequestTable {
@@ -51,46 +91,126 @@ impl RequestTable {
         self.floor_s
     }
 
-    pub fn get_permanent_size(&self) -> u64 {
-        self.permanent_size
+    pub fn get_permanent_stats(&self) -> PermanentRequestStats {
+        self.summary.permanent
     }
 
     #[inline]
-    pub fn find_slot(&self, id: EncodedId, key: &[u8]) -> RequestSlot {
-        let key = Entry { prefix: id.bytes, suffix: key, value: &[] }.copy_key();
-        RequestSlot { position: self.map.find_position(&key), key }
+    pub fn find_slot(&self, id: EncodedId, command_key: &[u8]) -> RequestSlot {
+        let key = Entry { prefix: id.bytes, suffix: command_key, value: &[] }.copy_key();
+        let position = self.map.find_position(&key);
+        RequestSlot { key, id_size: id.bytes.len(), expiry_s: id.expiry_s, position }
+    }
+
+    /// Returns the slot that has a record of `id` as sent, in lower case or in upper case; or else the lower-case slot.
+    #[inline]
+    pub fn find_slot_in_any_case(&self, id: EncodedId, key: &[u8]) -> RequestSlot {
+        let slot = self.find_slot(id, key);
+        if !self.summary.has_uppercase_uuids && !id.has_uppercase_uuid() {
+            return slot;
+        }
+        let variants = find_case_variants(&id.format_text());
+        let Some(variants) = variants.filter(|_| self.get_record(&slot).is_none()) else {
+            return slot;
+        };
+        let [lowercase, uppercase] = variants.map(|text| {
+            let mut bytes = Scratch::new();
+            EncodedId::write(&text, &mut bytes);
+            self.find_slot(split_stored_key(&bytes).0, key)
+        });
+        let is_uppercase =
+            self.get_record(&lowercase).is_none() && self.get_record(&uppercase).is_some();
+        if is_uppercase { uppercase } else { lowercase }
     }
 
     pub fn get_record(&self, slot: &RequestSlot) -> Option<RequestRecord<'_>> {
         self.map.get_value(slot.position).map(|(bytes, _)| RequestRecord::decode_stored(bytes))
     }
 
-    /// Stores the encoded `record` unless `slot` has one, or its ID expired before the floor.
+    /// Returns whether every command that has yet to execute finds `id` expired.
+    #[inline]
+    pub fn is_given_up(&self, id: EncodedId) -> bool {
+        self.retention.has_given_up(id, self.floor_s)
+    }
+
+    /// Stores the encoded `record` unless `slot` has one, or no command can need it.
     pub fn insert(&mut self, slot: &RequestSlot, record: &[u8]) {
-        let entry = Entry::new(&slot.key, record);
-        if get_expiry_s(entry) >= self.floor_s && self.map.get_value(slot.position).is_none() {
-            self.permanent_size += measure_permanent_size(entry);
+        if !self.is_given_up(slot.get_id()) && self.map.get_value(slot.position).is_none() {
+            self.summary.count_record(slot.get_id(), Entry::new(&slot.key, record));
             self.map.put(slot.position, &slot.key, record);
         }
     }
 
     /// Inserts sorted, non-empty `entries` that hold valid records.
     pub fn load_entries(&mut self, entries: &[Entry]) {
-        if self.map.ends_before(entries[0]) && get_expiry_s(entries[0]) >= self.floor_s {
-            self.permanent_size += entries.iter().copied().map(measure_permanent_size).sum::<u64>();
+        let is_needed = |&entry: &Entry| {
+            !self.retention.intervals.contains_expiry(get_expiry_s(entry), self.floor_s)
+        };
+        if self.map.ends_before(entries[0]) && entries.iter().all(is_needed) {
+            for &entry in entries {
+                self.summary.count_record(split_stored_key(&entry.copy_key()).0, entry);
+            }
             return self.map.append_entries(entries);
         }
         for entry in entries {
-            let key = entry.copy_key();
-            self.insert(&RequestSlot { position: self.map.find_position(&key), key }, entry.value);
+            let request_key = entry.copy_key();
+            let (id, key) = split_stored_key(&request_key);
+            self.insert(&self.find_slot(id, key), entry.value);
         }
     }
 
+    /// Raises the floor to the horizon `floor_s`, and removes the records that no command can need any longer.
     pub fn remove_expired(&mut self, floor_s: u32) {
-        if floor_s > self.floor_s {
-            self.floor_s = floor_s;
-            self.map.remove_before(&floor_s.to_be_bytes());
+        self.floor_s = self.floor_s.max(floor_s);
+        for interval in self.retention.intervals.clone().get_intervals() {
+            let (start_s, end_s) = (interval.start_s, interval.get_end_s(self.floor_s));
+            let Some(first_s) = self.find_next_expiry_s(start_s).filter(|&first_s| first_s < end_s)
+            else {
+                continue;
+            };
+            let (start, end) = (start_s.to_be_bytes(), end_s.to_be_bytes());
+            if self.find_next_expiry_s(0) == Some(first_s) {
+                self.map.remove_before(&end);
+            } else {
+                self.map.remove_entries_between(&start, Some(&end), |_| true);
+            }
         }
+    }
+
+    /// Examines up to `max_count` permanent records for `removal`. Returns the next cursor, unless they were the last.
+    pub fn remove_permanent(&mut self, removal: &Removal, max_count: usize) -> Option<Bytes> {
+        let first_key = NO_EXPIRY.to_be_bytes();
+        let start = (&removal.cursor[..]).max(&first_key);
+        let next =
+            self.map.iter_entries_from(start).nth(max_count).map(|(entry, _)| entry.copy_key());
+        let stats = &mut self.summary.permanent;
+        self.map.remove_entries_between(start, next.as_deref(), |entry| {
+            let request_key = entry.copy_key();
+            let (_, key) = split_stored_key(&request_key);
+            let is_selected = get_stamp_s(entry.value) < removal.before_s
+                && *key >= removal.start[..]
+                && removal.end.as_ref().is_none_or(|end| *key < end[..]);
+            if is_selected {
+                stats.record_count -= 1;
+                stats.record_bytes -= measure_record(entry);
+            }
+            is_selected
+        });
+        next.map(|key| Bytes::copy_from_slice(&key))
+    }
+
+    pub fn find_next_expiry_s(&self, start_s: u32) -> Option<u32> {
+        let (entry, _) = self.map.iter_entries_from(&start_s.to_be_bytes()).next()?;
+        Some(get_expiry_s(entry)).filter(|&expiry_s| expiry_s != NO_EXPIRY)
+    }
+
+    /// Iterates over the records that have not expired at `horizon_s`. For `NO_EXPIRY` those are the permanent ones.
+    pub fn iter_unexpired(&self, horizon_s: u32) -> impl Iterator<Item = Entry<'_>> {
+        let start_s = if horizon_s == NO_EXPIRY { NO_EXPIRY } else { 0 };
+        let entries = self.map.iter_entries_from(&start_s.to_be_bytes()).map(|(entry, _)| entry);
+        entries.filter(move |&entry| {
+            !self.retention.intervals.contains_expiry(get_expiry_s(entry), horizon_s)
+        })
     }
 
     pub fn has_expiring_records(&self) -> bool {
@@ -98,15 +218,19 @@ impl RequestTable {
     }
 
     pub fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
-        let mut permanent_sizes = vec![0; split_keys.len() + 1];
-        let maps = self.map.partition_entries(permanent_sizes.len(), |entry| {
+        let mut summaries = vec![Summary::default(); split_keys.len() + 1];
+        let maps = self.map.partition_entries(summaries.len(), |entry| {
             let request_key = entry.copy_key();
-            let (_, key) = split_request_key(&request_key).expect("a stored key has a request ID");
+            let (id, key) = split_stored_key(&request_key);
             let index = split_keys.partition_point(|split_key| split_key[..] <= *key);
-            permanent_sizes[index] += measure_permanent_size(entry);
+            summaries[index].count_record(id, entry);
             Some(index)
         });
-        let parts = maps.into_iter().zip(permanent_sizes);
-        parts.map(|(map, permanent_size)| Self { map, floor_s: self.floor_s, permanent_size })
+        maps.into_iter().zip(summaries).map(|(map, summary)| Self {
+            map,
+            retention: self.retention.clone(),
+            floor_s: self.floor_s,
+            summary,
+        })
     }
 }

@@ -72,7 +72,9 @@ fn evaluate_operation(
             Ok(Some(sum.to_string().into()))
         }
         Operation::Resolve => Err(WriteStatus::Cancelled),
-        Operation::Restore(_) => unreachable!("the generator makes no restore"),
+        Operation::Restore(_) | Operation::RemoveRequestIds { .. } => {
+            unreachable!("the generator makes only client operations")
+        }
     }
 }
 

@@ -49,6 +49,7 @@ impl Range {
         let intent = (self.take_planned_change(is_reminder_due, shared))
             .or_else(|| self.run_policy(shared))
             .or_else(|| self.find_maintenance_switch(shared))
+            .or_else(|| self.find_retention_switch(shared.now_us))
             .or_else(|| self.find_purge_switch(shared));
         if let Some(intent) = intent {
             self.start_switch(intent, shared);

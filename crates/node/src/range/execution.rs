@@ -91,8 +91,7 @@ impl RangeData {
             Outcome::Configuration(results) if is_origin => {
                 shared.finish_configuration_entry(ticket, results)
             }
-            Outcome::Configuration(_) => {}
-            Outcome::Horizon => activity.coordination.horizon.record_advance(now_us),
+            Outcome::Configuration(_) | Outcome::Horizon => {}
         }
     }
 }
@@ -109,6 +108,12 @@ impl Range {
                 let mut page = store.scan(scan);
                 page.next_start = page.next_start.or_else(|| self.find_next_range_start(scan));
                 Response::Scan(page)
+            }
+            (Some(Request::Write(command)), Contents::Keys(store)) => {
+                let Some(refusal) = shared.requests.find_deferred_refusal(ticket) else { return };
+                store
+                    .find_result(command)
+                    .map_or_else(|| Response::Refused(refusal.clone()), Response::Write)
             }
             (Some(Request::Query(query)), Contents::Configuration(state)) => {
                 Response::Query(Box::new(state.query(query)))

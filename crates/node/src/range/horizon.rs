@@ -1,77 +1,130 @@
-//! How the coordinator advances the expiry horizon, before which request IDs are expired.
+//! How the coordinator advances the horizon, by which request records and tombstones age.
+//!
+//! The horizon never advances by more than the time that has passed, whatever the wall clocks say. The range's expiry
+//! time, before which it deletes request records, moves with the horizon and stays behind the wall clocks. When the
+//! clocks have settled far from it, after a jump or a downtime, a switch realigns it and leaves the horizon as it is.
 
-use epochkv_consensus::MemberSet;
+use epochkv_consensus::Cause;
+use epochkv_kv::{ExpiryChange, Store};
 
 use super::coordinator::restart_timer;
+use super::successors::Intent;
 use super::{HORIZON_TICKET, Range, encode_horizon};
+use crate::ClusterVersion;
 use crate::shared::Shared;
+
+/// The expiry time needs no realignment if it is this near to a time that the settled clocks have shown. It is below
+/// the lifetime of generated request IDs.
+const MAX_MISALIGNMENT_S: u32 = 30;
+/// The time in which a range serves between two switches that change its request records.
+const RETENTION_SWITCH_INTERVAL_US: u64 = 1_000_000;
 
 /// The timers of the horizon.
 #[derive(Debug, Default)]
 pub(crate) struct HorizonState {
     pub has_new_writes: bool,
-    /// When the horizon last advanced. `None` if that was before this replica started.
-    advanced_at_us: Option<u64>,
+    /// The highest horizon minus the monotonic time at which this replica held it, in milliseconds.
+    offset_ms: Option<i64>,
     next_proposal_us: u64,
+    next_switch_us: u64,
 }
 
 impl HorizonState {
-    pub fn record_advance(&mut self, now_us: u64) {
-        self.advanced_at_us = Some(now_us);
+    /// Notes that the replica holds `horizon_s`, and returns the highest horizon that the time since the start of the
+    /// replica justifies.
+    pub fn observe_horizon(&mut self, horizon_s: u32, now_us: u64) -> u32 {
+        let now_ms = (now_us / 1000) as i64;
+        let offset_ms = i64::from(horizon_s) * 1000 - now_ms;
+        let offset_ms =
+            *self.offset_ms.insert(self.offset_ms.map_or(offset_ms, |known| known.max(offset_ms)));
+        u32::try_from((now_ms + offset_ms) / 1000).unwrap_or(horizon_s)
+    }
+
+    /// Returns the next horizon, and the change of the expiry time that the clocks call for.
+    fn plan_advance(
+        &mut self,
+        store: &Store,
+        horizon_s: u32,
+        shared: &Shared,
+    ) -> Option<(u32, Option<ExpiryChange>)> {
+        let now_s = shared.wall_clock.get_trusted_s(shared.now_us)?;
+        let can_change = shared.get_cluster_version() >= ClusterVersion::V2;
+        if can_change && store.must_reopen(now_s, horizon_s) {
+            return Some((horizon_s, Some(ExpiryChange::Reopen { now_s })));
+        }
+        let expiry_time_s = store.get_expiry_time_s(horizon_s);
+        let wall_limit_s = horizon_s.saturating_add(now_s.saturating_sub(expiry_time_s));
+        let elapsed_limit_s = self.observe_horizon(horizon_s, shared.now_us);
+        let Some(steady_since_s) = shared.wall_clock.find_settled_since_s() else {
+            // The clocks may be a year ahead until they are corrected in a few seconds.
+            return Some((wall_limit_s.min(elapsed_limit_s), None));
+        };
+        let elapsed_expiry_time_s = expiry_time_s.saturating_add(elapsed_limit_s - horizon_s);
+        // Time that passed while the clocks were behind must not let a later jump move the horizon.
+        self.offset_ms = None;
+        let is_aligned = expiry_time_s <= now_s.saturating_add(MAX_MISALIGNMENT_S)
+            && (expiry_time_s.saturating_add(MAX_MISALIGNMENT_S) >= steady_since_s
+                || elapsed_expiry_time_s.saturating_add(MAX_MISALIGNMENT_S) >= now_s);
+        let next_s = if is_aligned || !can_change {
+            wall_limit_s
+        } else {
+            wall_limit_s.min(elapsed_limit_s)
+        };
+        self.observe_horizon(next_s, shared.now_us);
+        let unreached_s =
+            store.find_unreached_expiry_s(if is_aligned { now_s } else { steady_since_s }, next_s);
+        let change = (can_change && (!is_aligned || unreached_s.is_some())).then(|| {
+            let start_s = store
+                .find_next_expiry_s(steady_since_s)
+                .map_or(now_s, |start_s| start_s.min(now_s));
+            ExpiryChange::Realign { now_s, start_s, unreached_s }
+        });
+        Some((next_s, change))
     }
 }
 
 impl Range {
-    /// Proposes a later horizon when one is due. Returns whether the range will need one.
+    /// Proposes a later horizon when one is due. Returns whether the range will need one, or a switch for its records.
     pub(super) fn advance_horizon(&mut self, shared: &mut Shared) -> bool {
         let (state, horizon) =
             (&self.data.durable.state, &mut self.data.activity.coordination.horizon);
-        let Some(store) = state
-            .find_store()
-            .filter(|store| horizon.has_new_writes || store.has_expiring_requests())
-        else {
+        let Some(store) = state.find_store() else { return false };
+        // An idle range is confirmed too, so that it never takes a later backward jump for a horizon in the future.
+        let must_confirm =
+            shared.get_cluster_version() >= ClusterVersion::V2 && store.has_unconfirmed_horizon();
+        let has_work = must_confirm
+            || store.has_expiring_requests()
+            || store.has_expiry_changes()
+            || store.is_removing_requests();
+        if !has_work && !horizon.has_new_writes {
             return false;
-        };
-        let has_expiring_requests = store.has_expiring_requests();
-        if !restart_timer(
-            &mut horizon.next_proposal_us,
-            shared.config.settings.horizon_interval_ms * 1000,
-            shared.now_us,
-        ) {
+        }
+        let interval_us = shared.config.settings.horizon_interval_ms * 1000;
+        if shared.wall_clock.get_trusted_s(shared.now_us).is_none()
+            || !restart_timer(&mut horizon.next_proposal_us, interval_us, shared.now_us)
+        {
             return true;
         }
         horizon.has_new_writes = false;
-        if let Some(horizon_s) = self
-            .compute_horizon_s(shared)
-            .filter(|&horizon_s| horizon_s > self.data.durable.state.horizon_s)
+        if let Some((horizon_s, change)) = horizon.plan_advance(store, state.horizon_s, shared)
+            && (horizon_s > state.horizon_s || change.is_some() || must_confirm)
         {
-            self.submit_payload(HORIZON_TICKET, 0, encode_horizon(horizon_s), shared);
+            let payload = encode_horizon(horizon_s, change, shared.get_cluster_version());
+            self.submit_payload(HORIZON_TICKET, 0, payload, shared);
         }
-        has_expiring_requests
+        has_work
     }
 
-    /// Returns the median of the members' wall clocks, limited to twice the rate of the monotonic clock, so that a jump
-    /// of the clocks does not expire every request ID. After downtime no monotonic reference exists, and the horizon may
-    /// advance to the slowest clock.
-    fn compute_horizon_s(&self, shared: &Shared) -> Option<u32> {
-        let named: MemberSet = self.get_epoch().get_named_members();
-        let peer_clocks = self.iter_other_nodes(named).map(|node| {
-            let offset_ms = shared.network.find_peer(node)?.wall_offset_ms?;
-            Some((shared.now_us / 1000).saturating_add_signed(offset_ms))
-        });
-        let mut clocks_ms: Vec<u64> =
-            peer_clocks.chain([Some(shared.wall_ms)]).collect::<Option<_>>()?;
-        let limit_ms = match self.data.activity.coordination.horizon.advanced_at_us {
-            Some(at_us) => {
-                u64::from(self.data.durable.state.horizon_s) * 1000
-                    + 2 * (shared.now_us - at_us) / 1000
-            }
-            None => *clocks_ms.iter().min()?,
+    /// Returns the switch whose closing makes the requested changes of the request records.
+    pub(super) fn find_retention_switch(&mut self, now_us: u64) -> Option<Intent> {
+        let store = self.data.durable.state.find_store()?;
+        let reason = match (store.has_expiry_changes(), store.is_removing_requests()) {
+            (true, _) => "the expiry of request IDs follows the clocks",
+            (_, true) => "removal of permanent request IDs",
+            _ => return None,
         };
-        // An unnamed member counts as the slowest clock, so that a minority of fast ones never decides.
-        clocks_ms.sort_unstable();
-        let median_ms =
-            clocks_ms[clocks_ms.len().checked_sub(self.get_epoch().get_quorum_size())?];
-        u32::try_from(median_ms.min(limit_ms) / 1000).ok()
+        let next_us = &mut self.data.activity.coordination.horizon.next_switch_us;
+        restart_timer(next_us, RETENTION_SWITCH_INTERVAL_US, now_us)
+            .then(|| Intent::new(Cause::Compaction, reason.to_owned()))
     }
 }

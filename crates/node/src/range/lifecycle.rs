@@ -114,7 +114,9 @@ impl RangeTable {
 fn divide_state(mut state: StateMachine, successors: &[Epoch]) -> Vec<(&Epoch, StateMachine)> {
     let horizon_s = state.horizon_s;
     if let Some(store) = state.find_store_mut() {
+        store.activate_expiry_changes(horizon_s);
         if successors[0].cause == Cause::Compaction {
+            store.advance_request_removal(horizon_s);
             store.purge_tombstones(horizon_s.saturating_sub(TOMBSTONE_RETENTION_S));
         }
         if successors[0].cause == Cause::Purge {

@@ -122,6 +122,7 @@ impl Range {
         let epoch = log.get_epoch();
         let own_index = epoch.find_member(shared.get_own_id());
         activity.policy.record_epoch(shared.now_us, epoch);
+        activity.coordination.horizon.observe_horizon(durable.state.horizon_s, shared.now_us);
         durable.named_boots.retain(|&node, _| epoch.find_member(node).is_some());
         durable
             .named_boots

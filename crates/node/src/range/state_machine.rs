@@ -3,14 +3,19 @@
 use bytes::Bytes;
 use epochkv_consensus::{Instance, RangeId};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
-use epochkv_kv::{Command, MemoryUse, Store, StoreStats, WriteResult};
+use epochkv_kv::{Command, ExpiryChange, MemoryUse, Store, StoreStats, WriteResult};
 
+use crate::ClusterVersion;
 use crate::encoding::{decode_exact, encode_into};
 
 /// The first byte of a payload: a command of the range's [`Contents`].
 const COMMAND_TAG: u8 = 0;
 /// The first byte of a payload: a new expiry horizon.
 const HORIZON_TAG: u8 = 1;
+/// The first byte of a payload since cluster version 2: the origin's Unix second, and a command on a key.
+const TIMED_COMMAND_TAG: u8 = 2;
+/// The first byte of a payload since cluster version 2: a new horizon, and an optional [`ExpiryChange`].
+const EXPIRY_TAG: u8 = 3;
 
 /// The ticket of a horizon command, for which no request waits. Tickets of requests start at 1.
 pub(crate) const HORIZON_TICKET: u64 = 0;
@@ -48,9 +53,14 @@ pub(crate) struct StateMachine {
     pub horizon_s: u32,
 }
 
-pub(crate) fn encode_write(command: &Command) -> Bytes {
-    let mut payload = Vec::with_capacity(command.get_size() + 16);
-    payload.push(COMMAND_TAG);
+pub(crate) fn encode_write(command: &Command, time_s: u32, version: ClusterVersion) -> Bytes {
+    let mut payload = Vec::with_capacity(command.get_size() + 20);
+    if version >= ClusterVersion::V2 {
+        payload.push(TIMED_COMMAND_TAG);
+        payload.extend_from_slice(&time_s.to_le_bytes());
+    } else {
+        payload.push(COMMAND_TAG);
+    }
     epochkv_kv::encode_command(command, &mut payload);
     payload.into()
 }
@@ -61,15 +71,28 @@ pub(crate) fn encode_configuration_entry(commands: &[&ConfigCommand], wall_ms: u
     payload.into()
 }
 
-pub(crate) fn encode_horizon(horizon_s: u32) -> Bytes {
-    let mut payload = vec![HORIZON_TAG];
-    encode_into(&horizon_s, &mut payload);
+pub(crate) fn encode_horizon(
+    horizon_s: u32,
+    change: Option<ExpiryChange>,
+    version: ClusterVersion,
+) -> Bytes {
+    let mut payload = Vec::new();
+    if version >= ClusterVersion::V2 {
+        encode_into(&(EXPIRY_TAG, horizon_s, change), &mut payload);
+    } else {
+        encode_into(&(HORIZON_TAG, horizon_s), &mut payload);
+    }
     payload.into()
 }
 
 /// Returns the encoded command, unless `instance` only advances the horizon.
 pub(crate) fn find_command(instance: &Instance) -> Option<&[u8]> {
-    instance.proposal.payload.strip_prefix(&[COMMAND_TAG])
+    match &instance.proposal.payload[..] {
+        [COMMAND_TAG, command @ ..] | [TIMED_COMMAND_TAG, _, _, _, _, command @ ..] => {
+            Some(command)
+        }
+        _ => None,
+    }
 }
 
 impl StateMachine {
@@ -97,6 +120,22 @@ impl StateMachine {
                 let (commands, wall_ms): (Vec<ConfigCommand>, u64) =
                     decode_exact(entry).map_err(PayloadError::Configuration)?;
                 Outcome::Configuration(state.apply(&commands, wall_ms))
+            }
+            (Some((&TIMED_COMMAND_TAG, timed)), Contents::Keys(store)) => {
+                let (time, command) = timed
+                    .split_first_chunk()
+                    .ok_or(epochkv_kv::DecodeError::Malformed("command time"))?;
+                Outcome::Write(store.apply_at(
+                    command,
+                    horizon_s,
+                    Some(u32::from_le_bytes(*time)),
+                )?)
+            }
+            (Some((&EXPIRY_TAG, expiry)), Contents::Keys(store)) => {
+                let (horizon_s, change) = decode_exact(expiry).map_err(PayloadError::Horizon)?;
+                store.request_expiry_change(change, horizon_s);
+                self.horizon_s = self.horizon_s.max(horizon_s);
+                Outcome::Horizon
             }
             (Some((&HORIZON_TAG, horizon)), _) => {
                 let horizon_s = decode_exact(horizon).map_err(PayloadError::Horizon)?;

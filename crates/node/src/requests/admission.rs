@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use epochkv_consensus::{MemberIndex, Proposal};
+use epochkv_kv::{Command, Operation};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::congestion::STALLED_AGE_US;
@@ -20,7 +21,7 @@ impl Shared {
     /// Checks a request that has just arrived.
     pub(super) fn check_admission(&self, request: &Request, caller: Caller) -> Result<(), Refusal> {
         let validity = match request {
-            Request::Write(command) => command.validate(self.wall_ms),
+            Request::Write(command) => command.validate_arguments(),
             Request::Get(key) => epochkv_kv::validate_key(key),
             Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),
             Request::Copy(_) => Ok(()),
@@ -69,24 +70,50 @@ impl Shared {
 }
 
 impl Range {
-    /// Starts `request` at this serving replica.
+    /// Starts an attempt of `pending` at this serving replica.
     pub(super) fn submit_request(
         &mut self,
         ticket: u64,
-        request: &Request,
+        pending: &mut PendingRequest,
         shared: &mut Shared,
     ) -> Result<(), Refusal> {
-        match request {
-            Request::Write(command) => {
-                self.admit_write(command, shared)?;
-                self.submit_payload(ticket, xxh3_64(&command.key), encode_write(command), shared);
-            }
+        match &pending.request {
+            Request::Write(command) => match self.check_write(command, shared) {
+                Ok(()) => {
+                    let payload = encode_write(
+                        command,
+                        shared.get_command_time_s(),
+                        shared.get_cluster_version(),
+                    );
+                    self.submit_payload(ticket, xxh3_64(&command.key), payload, shared);
+                }
+                // Clients do not retry these refusals, so they would take a booking for failed whose earlier attempt
+                // was applied. A linearizable read of the key finds that attempt's result.
+                Err(refusal @ (Refusal::Full(_) | Refusal::Invalid(_))) => {
+                    pending.deferred_refusal = Some(Box::new(refusal));
+                    return self.start_read(ticket, Some(xxh3_64(&command.key)), shared);
+                }
+                Err(refusal) => return Err(refusal),
+            },
             Request::Configure(_) => shared.requests.configuration_batch.push(ticket),
             Request::Get(key) => self.start_read(ticket, Some(xxh3_64(key)), shared)?,
             Request::Scan(_) | Request::Query(_) => self.start_read(ticket, None, shared)?,
             Request::Copy(_) => self.start_read(ticket, None, shared)?,
         }
+        pending.open_attempt_count += 1;
         Ok(())
+    }
+
+    /// Checks what can differ between the attempts of `command`.
+    fn check_write(&self, command: &Command, shared: &Shared) -> Result<(), Refusal> {
+        let agreed_ms = shared.wall_clock.get_agreed_ms(shared.now_us).unwrap_or(0);
+        (command.validate_times(shared.wall_ms.max(agreed_ms)))
+            .map_err(|error| Refusal::Invalid(error.to_string()))?;
+        match command.operation {
+            // It is how an operator empties a full cluster.
+            Operation::RemoveRequestIds { .. } => Ok(()),
+            _ => self.admit_write(command, shared),
+        }
     }
 
     /// Orders a payload of the range's state machine. The replica must be voting.
@@ -116,7 +143,7 @@ impl Range {
         self.get_proposers().iter().min_by_key(get_distance).expect("an epoch has a proposer")
     }
 
-    fn admit_write(&self, command: &epochkv_kv::Command, shared: &Shared) -> Result<(), Refusal> {
+    fn admit_write(&self, command: &Command, shared: &Shared) -> Result<(), Refusal> {
         let (log, settings) = (self.replica.get_log(), &shared.config.settings);
         if log.get_unexecuted_count() >= settings.max_range_backlog
             || log.get_entry_count() >= RETAINED_ENTRIES_PER_BACKLOG * settings.max_range_backlog

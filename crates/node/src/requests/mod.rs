@@ -73,6 +73,8 @@ pub(crate) struct PendingRequest {
     pub open_attempt_count: u32,
     /// The nodes that were tried, in order.
     pub tried: SmallVec<[NodeId; 4]>,
+    /// The answer to a write that must not execute, unless a read finds the result of its request ID.
+    deferred_refusal: Option<Box<Refusal>>,
 }
 
 #[derive(Debug, Default)]
@@ -132,6 +134,10 @@ impl Requests {
             Location::Local(id) => Some(id),
             Location::Queued | Location::Forwarded(_) => None,
         })
+    }
+
+    pub fn find_deferred_refusal(&self, ticket: u64) -> Option<&Refusal> {
+        self.pending.find(ticket)?.deferred_refusal.as_deref()
     }
 
     pub fn prefetch_request(&self, ticket: u64) {

@@ -90,6 +90,7 @@ impl Node {
             moved_at_us: now_us,
             open_attempt_count: 0,
             tried: SmallVec::new(),
+            deferred_refusal: None,
         };
         match admission {
             Ok(()) => {
@@ -134,10 +135,9 @@ impl Node {
             if !pending.charge_write(range, &self.shared) {
                 return self.refuse_request(pending, Refusal::Overloaded);
             }
-            if let Err(refusal) = range.submit_request(ticket, &pending.request, &mut self.shared) {
+            if let Err(refusal) = range.submit_request(ticket, &mut pending, &mut self.shared) {
                 return self.refuse_request(pending, refusal);
             }
-            pending.open_attempt_count += 1;
         } else if !is_about_to_serve {
             return self.forward_request(ticket, pending);
         }

@@ -250,9 +250,11 @@ impl VersionedContent for Operation {
                 | Condition::VersionEquals(_) => V1,
             },
             Self::Add { .. } | Self::Resolve => V1,
+            Self::RemoveRequestIds { .. } => V2,
             Self::Restore(record) => match &**record {
                 RestoredRecord::Request { result, .. } => result.status.get_min_version(),
                 RestoredRecord::Key { .. } | RestoredRecord::VersionFloor(_) => V1,
+                RestoredRecord::ExpiryFloor(_) => V2,
             },
         }
     }

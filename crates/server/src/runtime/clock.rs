@@ -17,9 +17,9 @@ pub fn get_monotonic_us() -> u64 {
     read_clock_us(ClockId::Boottime)
 }
 
-/// Reads both clocks.
+/// Reads both clocks. The wall clock goes through the C library, where tools such as libfaketime can move it.
 pub fn get_time() -> Time {
-    Time { monotonic_us: get_monotonic_us(), wall_ms: read_clock_us(ClockId::Realtime) / 1_000 }
+    Time { monotonic_us: get_monotonic_us(), wall_ms: epochkv_client::get_unix_ms() }
 }
 
 fn read_clock_us(clock: ClockId) -> u64 {

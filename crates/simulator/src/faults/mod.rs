@@ -3,6 +3,7 @@
 //! Most faults coincide with a burst of conflicting operations. A fault of one node may also wait for a [`Trigger`], so
 //! that it hits the short intervals in which a protocol is most exposed.
 
+mod clocks;
 mod compound;
 mod damage;
 mod file_damage;
@@ -46,6 +47,10 @@ pub enum FaultKind {
     GradualPartition,
     /// Several machines stop, and one file of each is damaged.
     FileDamage,
+    /// The wall clocks of some or all machines jump by the same amount, and are corrected later.
+    ClusterClockJump,
+    /// An operator removes permanent request IDs.
+    RequestIdRemoval,
 }
 
 impl FaultKind {
@@ -65,6 +70,8 @@ impl FaultKind {
                 Self::QuorumShift,
                 Self::GradualPartition,
                 Self::FileDamage,
+                Self::ClusterClockJump,
+                Self::RequestIdRemoval,
             ])
             .collect()
     }
@@ -108,6 +115,8 @@ pub(crate) enum FaultEvent {
     },
     /// The monotonic clock of this machine runs again.
     Unfreeze(usize),
+    /// The wall clock of this machine is right again.
+    CorrectClock(usize),
     /// The disk of this machine has space again.
     FreeDisk(usize),
     /// Stops the process of this machine once it has handed over, or at the deadline.
@@ -126,6 +135,8 @@ pub(crate) struct Faults {
     pub has_untrusted_disks: bool,
     /// The machines whose wall clock has ever jumped.
     pub wrong_clocks: BTreeSet<usize>,
+    /// Whether a wall clock has shown a later time that the run can reach.
+    has_shown_near_future: bool,
     damaged: DamagedNodes,
     /// By machine index.
     snapshot_damages: BTreeMap<usize, SnapshotDamage>,
@@ -167,6 +178,7 @@ impl Simulation {
             }
             FaultEvent::CutLinks { ends, until_us } => self.cut_links(ends, until_us),
             FaultEvent::Unfreeze(index) => self.unfreeze_clock(index),
+            FaultEvent::CorrectClock(index) => self.set_wall_offset(index, 0),
             FaultEvent::FreeDisk(index) => self.free_disk(index),
             FaultEvent::FinishHandover { index, deadline_us } => {
                 self.finish_handover(index, deadline_us)?
@@ -262,6 +274,8 @@ impl Simulation {
                 self.queue.schedule_event(delay_us, Event::Fault(FaultEvent::Inject(kind)));
             }
             FaultKind::FileDamage => self.damage_files()?,
+            FaultKind::ClusterClockJump => self.jump_cluster_clocks(),
+            FaultKind::RequestIdRemoval => self.remove_request_ids(),
             FaultKind::ClusterKill => self.stop_cluster(false)?,
             FaultKind::ClusterPowerLoss => self.stop_cluster(true)?,
         }

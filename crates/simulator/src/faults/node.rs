@@ -266,13 +266,6 @@ impl Simulation {
         self.set_wall_offset(index, offset_ms);
     }
 
-    pub(crate) fn set_wall_offset(&mut self, index: usize, offset_ms: i64) {
-        self.machines[index].clock.wall_offset_ms = offset_ms;
-        if offset_ms != 0 {
-            self.faults.wrong_clocks.insert(index);
-        }
-    }
-
     pub(super) fn finish_handover(
         &mut self,
         index: usize,

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::health::{Health, describe_ranges, list_problems};
 use super::print_problems;
+use crate::commands::request_id::sum_permanent_ids;
 use crate::exit_status::ExitStatus;
 use crate::output::{format_count, join_items, print_json, print_line, print_table};
 
@@ -146,12 +147,15 @@ impl StatusReport {
     fn convert_report(&self) -> Value {
         let ranges = self.survey.ranges.iter();
         let unhealthy = ranges.filter(|range| Health::from_range(range) != Health::Healthy);
+        let (permanent_id_count, permanent_id_bytes) = sum_permanent_ids(&self.survey);
         json!({
             "health": self.health.get_name(),
             "cluster_id": self.find_cluster_id(),
             "cluster_version": self.find_cluster_version(),
             "range_count": self.iter_key_ranges().count(),
             "key_count": self.count_keys(),
+            "permanent_id_count": permanent_id_count,
+            "permanent_id_bytes": permanent_id_bytes,
             "protocols": self.count_protocols(),
             "configuration_log": self.summary.as_ref().map(|summary| json!({
                 "replica_count": summary.replica_count,
@@ -176,6 +180,9 @@ impl StatusReport {
             format_count(self.iter_key_ranges().count(), "range"),
             join_items(protocols.iter().map(|(name, count)| format!("{count} {name}")), ", "),
         ))?;
+        if let (count @ 1.., bytes) = sum_permanent_ids(&self.survey) {
+            print_line(format!("Permanent request IDs: {count} ({}).", BinaryBytes(bytes)))?;
+        }
         if let Some(summary) = &self.summary {
             print_line(format!(
                 "Replicas per range: {}. Switches: {}. Unfinished changes: {}.",

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bytes::Bytes;
-use epochkv_client::{Command, Condition, Error, Operation, WriteResult, WriteStatus};
+use epochkv_client::{
+    Command, Condition, Error, Operation, Reply, Request, WriteResult, WriteStatus,
+};
 use epochkv_kv::MAX_VALUE_SIZE;
 use serde_json::json;
 
@@ -112,8 +114,7 @@ impl WriteArguments {
             None => uuid::Uuid::now_v7().to_string().into(),
         };
         let command = Command { key: self.key.decode_key()?, request_id, operation };
-        let wall_ms = epochkv_client::get_unix_ms();
-        command.validate(wall_ms).map_err(|error| ExitStatus::Usage.into_error(error))?;
+        command.validate_arguments().map_err(|error| ExitStatus::Usage.into_error(error))?;
         Ok(command)
     }
 }
@@ -191,8 +192,11 @@ pub(super) async fn run_write(
     connection: &ConnectionOptions,
 ) -> Result<ExitStatus> {
     let client = connection.connect_client().await?;
-    let write = client.write(command.key.clone(), command.operation.clone());
-    let outcome = write.with_request_id(command.request_id.clone()).await;
+    // The reply, unlike the library's error for an expired or mismatched ID, has the key's version.
+    let outcome = client.execute(Request::Write(command.clone())).await.map(|reply| match reply {
+        Reply::Write(result) => result,
+        _ => unreachable!("the client checks the reply's variant"),
+    });
     if connection.json {
         print_json_outcome(&command, &outcome)?;
     }
@@ -229,6 +233,7 @@ fn print_json_outcome(command: &Command, outcome: &Result<WriteResult, Error>) -
         }),
         Err(Error::Refused(refusal)) => json!({"status": "refused", "error": refusal.message}),
         Err(Error::Unknown { message, .. }) => json!({"status": "unknown", "error": message}),
+        Err(error) => json!({"status": "unknown", "error": error.to_string()}),
     };
     insert_bytes(&mut object, "key", Some(&command.key));
     insert_bytes(&mut object, "request_id", Some(&command.request_id));
@@ -269,7 +274,9 @@ fn describe_result(command: &Command, result: &WriteResult) -> String {
         WriteStatus::NotAnInteger => format!("not an integer: {key} is not a 64-bit counter"),
         WriteStatus::Overflow => format!("overflow: the new value of {key} exceeds 64 bits"),
         WriteStatus::Cancelled => format!("cancelled: request ID {id} never takes effect on {key}"),
-        WriteStatus::IdExpired => format!("expired: the outcome of request ID {id} is unknown"),
+        WriteStatus::IdExpired => format!(
+            "expired: the outcome of request ID {id} is unknown; if it is new, check the clocks"
+        ),
         WriteStatus::IdMismatch => {
             format!("mismatch: request ID {id} was used for another operation on {key}")
         }

@@ -47,7 +47,7 @@ pub fn prepare_request(
             Request::Get(key)
         }
         epochkv_client::Request::Write(command) => {
-            command.validate(unix_ms).map_err(refuse)?;
+            command.validate_arguments().map_err(refuse)?;
             Request::Write(command)
         }
         epochkv_client::Request::Scan(scan) => Request::Scan(validate_scan(scan)?),

@@ -1,0 +1,127 @@
+//! Writes work as soon as wrong wall clocks are corrected, nothing applies twice, and expired records are freed.
+
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+use crate::cluster::{TestCluster, YEAR_S, create_request_id};
+use crate::common::wait_until;
+
+/// How long the clocks stay wrong: enough for every node to hear of them, and for several advances of the horizon.
+const JUMP_DURATION: Duration = Duration::from_secs(3);
+
+/// A write from before a jump, with the default lifetime.
+struct Booking {
+    line: String,
+    result: Value,
+}
+
+impl Booking {
+    fn create(cluster: &TestCluster) -> Self {
+        let line = format!("add booked 1 --request-id {}", create_request_id(0, 3600));
+        Self { result: cluster.run_successfully(&line), line }
+    }
+}
+
+/// Keeps the ranges of two keys written, so that their horizons advance.
+async fn write_during_jump(cluster: &TestCluster) {
+    let started_at = Instant::now();
+    while started_at.elapsed() < JUMP_DURATION {
+        cluster.run_line("add a 1");
+        cluster.run_line("add z 1");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Corrects the clocks, and checks that new IDs work at the first attempt, and that `booking` is remembered.
+async fn correct_and_check(cluster: &TestCluster, booking: &Booking) {
+    cluster.set_all_offsets(0);
+    for key in ["a", "z"] {
+        cluster.run_successfully(&format!("add {key} 1 --request-id {}", create_request_id(0, 60)));
+    }
+    assert_eq!(cluster.run_successfully(&booking.line), booking.result);
+    cluster.run_successfully("cluster verify");
+}
+
+#[tokio::test]
+async fn writes_work_after_a_start_with_clocks_a_year_ahead() {
+    let cluster = TestCluster::start(3, &[]).await;
+    let booking = Booking::create(&cluster);
+    cluster.restart_with_offset(YEAR_S).await;
+    write_during_jump(&cluster).await;
+    correct_and_check(&cluster, &booking).await;
+}
+
+#[tokio::test]
+async fn writes_work_after_a_split_with_clocks_a_year_ahead() {
+    let cluster = TestCluster::start(3, &[]).await;
+    let booking = Booking::create(&cluster);
+    cluster.set_all_offsets(YEAR_S);
+    write_during_jump(&cluster).await;
+    cluster.run_successfully("range split m");
+    write_during_jump(&cluster).await;
+    correct_and_check(&cluster, &booking).await;
+}
+
+#[tokio::test]
+async fn clients_with_right_clocks_write_while_a_majority_is_a_year_ahead_or_behind() {
+    let cluster = TestCluster::start(3, &[]).await;
+    let booking = Booking::create(&cluster);
+    cluster.run_successfully("range split m");
+    for offset_s in [YEAR_S, -YEAR_S] {
+        cluster.set_node_offsets(&cluster.nodes[1..], offset_s);
+        write_during_jump(&cluster).await;
+        assert_eq!(cluster.run_successfully(&booking.line), booking.result);
+    }
+    correct_and_check(&cluster, &booking).await;
+}
+
+#[tokio::test]
+async fn writes_work_after_wrong_clocks_have_settled_and_their_ids_stay_expired() {
+    let cluster = TestCluster::start(3, &["clock_settling_ms=500"]).await;
+    let booking = Booking::create(&cluster);
+    cluster.set_all_offsets(YEAR_S);
+    write_during_jump(&cluster).await;
+    let line = format!("add counter 1 --request-id {}", create_request_id(YEAR_S, 5));
+    cluster.run_successfully(&line);
+    let record_count = cluster.count_request_records();
+    wait_until("the record is deleted", async || cluster.count_request_records() < record_count)
+        .await;
+
+    correct_and_check(&cluster, &booking).await;
+    assert_eq!(cluster.run_line(&line).1["status"], "id_expired");
+    assert_eq!(cluster.run_successfully("get counter")["value"], "1");
+}
+
+#[tokio::test]
+async fn records_are_freed_after_a_year_of_downtime() {
+    let cluster = TestCluster::start(3, &["clock_settling_ms=2000"]).await;
+    let earlier = format!("add counter 1 --request-id {}", create_request_id(0, 5));
+    cluster.run_successfully(&earlier);
+    cluster.restart_with_offset(YEAR_S).await;
+    cluster
+        .run_successfully(&format!("add counter 1 --request-id {}", create_request_id(YEAR_S, 5)));
+    wait_until("both records are deleted", async || cluster.count_request_records() == 0).await;
+
+    // With the old time on every clock, only the expired intervals keep the first ID from executing again.
+    cluster.restart_with_offset(-60).await;
+    assert_eq!(cluster.run_line(&earlier).1["status"], "id_expired");
+    assert_eq!(cluster.run_successfully("get counter")["value"], "2");
+}
+
+#[tokio::test]
+async fn writes_work_in_a_cluster_that_was_initialized_a_year_ahead() {
+    let cluster = TestCluster::start(3, &[]).await;
+    cluster.local.wipe_nodes(&cluster.nodes).await.unwrap();
+    cluster.local.remove_markers().await.unwrap();
+    cluster.set_all_offsets(YEAR_S);
+    cluster.local.start_nodes(&cluster.nodes).await.unwrap();
+    let addresses =
+        cluster.local.load_cluster_file().unwrap().nodes.into_iter().map(|node| node.grpc);
+    let endpoints = format!("--endpoints {}", addresses.collect::<Vec<_>>().join(","));
+    cluster.run_successfully(&format!("cluster init {endpoints}"));
+    cluster.run_successfully(&format!("add a 1 {endpoints}"));
+    cluster.set_all_offsets(0);
+    let request_id = create_request_id(0, 60);
+    cluster.run_successfully(&format!("add a 1 --request-id {request_id} {endpoints}"));
+}

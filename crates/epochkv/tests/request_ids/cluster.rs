@@ -1,0 +1,108 @@
+//! A cluster whose nodes and command line have adjustable wall clocks. `clock_faults.c` moves them.
+
+use std::fs::File;
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::Path;
+use std::process::Command;
+
+use epochkv_client::get_unix_ms;
+use epochkv_consensus::NodeId;
+use epochkv_local_cluster::{ClusterOptions, LocalCluster};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::common;
+
+pub const YEAR_S: i64 = 365 * 24 * 3600;
+
+/// Returns a request ID with `lifetime_s`, from a clock that is wrong by `offset_s`.
+pub fn create_request_id(offset_s: i64, lifetime_s: u32) -> String {
+    let unix_ms = get_unix_ms().saturating_add_signed(offset_s * 1000);
+    let generated = epochkv_kv::format_request_id(unix_ms, rand::random());
+    str::from_utf8(&generated).unwrap().replace("/60", &format!("/{lifetime_s}"))
+}
+
+pub struct TestCluster {
+    pub local: LocalCluster,
+    pub nodes: Vec<NodeId>,
+    directory: TempDir,
+}
+
+fn write_offset(directory: &Path, name: &str, offset_s: i64) {
+    let path = directory.join(format!("{name}.offset"));
+    let file = File::options().create(true).truncate(false).write(true).open(path).unwrap();
+    file.write_all_at(&offset_s.to_ne_bytes(), 0).unwrap();
+}
+
+impl TestCluster {
+    /// Starts a cluster with right clocks, whose horizons advance five times per second.
+    pub async fn start(node_count: u32, overrides: &[&str]) -> Self {
+        let directory = TempDir::new().unwrap();
+        let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/request_ids");
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "-o"]).arg(directory.path().join("clock_faults.so"));
+        assert!(compiler.arg(sources.join("clock_faults.c")).status().unwrap().success());
+        let binary = directory.path().join("clock_faults.sh");
+        symlink(sources.join("clock_faults.sh"), &binary).unwrap();
+        symlink(common::BINARY, directory.path().join("epochkv")).unwrap();
+        let nodes: Vec<_> = (1..=node_count).map(NodeId).collect();
+        write_offset(directory.path(), "client", 0);
+        nodes.iter().for_each(|node| write_offset(directory.path(), &format!("node-{node}"), 0));
+        let overrides = ["horizon_interval_ms=200"]
+            .iter()
+            .chain(overrides)
+            .map(|&line| line.to_owned())
+            .collect();
+        let options = ClusterOptions { binary, overrides, ..common::create_options(node_count) };
+        Self { local: common::start_cluster_with(options).await, nodes, directory }
+    }
+
+    /// Sets the error of the wall clocks of `nodes`.
+    pub fn set_node_offsets(&self, nodes: &[NodeId], offset_s: i64) {
+        nodes.iter().for_each(|node| {
+            write_offset(self.directory.path(), &format!("node-{node}"), offset_s)
+        });
+    }
+
+    /// Sets the error of every wall clock, also the command line's.
+    pub fn set_all_offsets(&self, offset_s: i64) {
+        self.set_node_offsets(&self.nodes, offset_s);
+        write_offset(self.directory.path(), "client", offset_s);
+    }
+
+    /// Kills every node, and starts it with a clock that is wrong by `offset_s`.
+    pub async fn restart_with_offset(&self, offset_s: i64) {
+        self.local.kill_nodes(&self.nodes).await.unwrap();
+        self.set_all_offsets(offset_s);
+        self.local.start_nodes(&self.nodes).await.unwrap();
+        common::wait_until_ready(&self.local).await;
+    }
+
+    /// Runs the command line with the words of `line`, and returns its exit status and its JSON output.
+    pub fn run_line(&self, line: &str) -> (i32, Value) {
+        let mut command = Command::new(self.directory.path().join("clock_faults.sh"));
+        command.env_clear().env("PATH", std::env::var_os("PATH").unwrap());
+        command.env("EPOCHKV_CLUSTER", self.local.get_layout().get_cluster_path());
+        let output = command.args(line.split_whitespace()).arg("--json").output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr).into_owned();
+        (
+            output.status.code().unwrap(),
+            serde_json::from_slice(&output.stdout).unwrap_or(stderr.into()),
+        )
+    }
+
+    /// Runs the command line, checks that it succeeds, and returns its JSON output.
+    #[track_caller]
+    pub fn run_successfully(&self, line: &str) -> Value {
+        let (status, output) = self.run_line(line);
+        assert_eq!(status, 0, "{line}: {output}");
+        output
+    }
+
+    /// Returns the count of request records, from a backup.
+    pub fn count_request_records(&self) -> u64 {
+        let directory = TempDir::new().unwrap();
+        let line = format!("backup {}", directory.path().join("backup").display());
+        self.run_successfully(&line)["request_count"].as_u64().unwrap()
+    }
+}

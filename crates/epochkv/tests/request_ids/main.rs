@@ -1,0 +1,7 @@
+//! Request IDs on real processes: under wrong wall clocks, at the data limit, and their removal.
+
+mod clock_jumps;
+mod cluster;
+#[path = "../common/mod.rs"]
+mod common;
+mod outcomes;

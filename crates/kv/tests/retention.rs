@@ -1,0 +1,237 @@
+//! Which request records a store keeps: after clock jumps, with records of cluster version 1, and after a removal.
+
+use bytes::Bytes;
+use epochkv_kv::WriteStatus::{Applied, ConditionFailed, IdExpired};
+use epochkv_kv::{
+    Command, ExpiryChange, Operation, RestoredRecord, Store, WriteResult, encode_command,
+    format_request_id,
+};
+
+const NOW_S: u32 = 1_800_000_000;
+const YEAR_S: u32 = 365 * 86_400;
+const INCREMENT: Operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+
+fn create_id(created_s: u32, lifetime_s: u32) -> String {
+    let generated = format_request_id(u64::from(created_s) * 1000, 0xabcd_efab_cdef);
+    str::from_utf8(&generated).unwrap().replace("/60", &format!("/{lifetime_s}"))
+}
+
+/// Executes a command. Without `time_s` it is one of cluster version 1.
+fn execute_command(
+    store: &mut Store,
+    key: &str,
+    request_id: &str,
+    operation: Operation,
+    horizon_s: u32,
+    time_s: Option<u32>,
+) -> WriteResult {
+    let [key, request_id] = [key, request_id].map(|text| Bytes::from(text.to_owned()));
+    let mut payload = Vec::new();
+    encode_command(&Command { key, request_id, operation }, &mut payload);
+    store.apply_at(&payload, horizon_s, time_s).unwrap()
+}
+
+fn increment_counter(
+    store: &mut Store,
+    request_id: &str,
+    horizon_s: u32,
+    time_s: Option<u32>,
+) -> WriteResult {
+    execute_command(store, "counter", request_id, INCREMENT, horizon_s, time_s)
+}
+
+fn close_epoch(store: &mut Store, horizon_s: u32) {
+    store.remove_expired_requests(horizon_s);
+    store.activate_expiry_changes(horizon_s);
+    store.advance_request_removal(horizon_s);
+}
+
+fn copy_store(store: &Store) -> Store {
+    let mut copy = Store::new(0);
+    store.clone().into_chunks(None).for_each(|chunk| copy.load_chunk(&chunk).unwrap());
+    copy
+}
+
+fn count_records(store: &Store) -> usize {
+    store
+        .iter_backup_items()
+        .filter(|item| matches!(item.record, RestoredRecord::Request { .. }))
+        .count()
+}
+
+#[test]
+fn version_1_horizon_a_year_ahead_is_reopened_only_for_new_ids() {
+    let (mut store, horizon_s) = (Store::new(0), NOW_S + YEAR_S);
+    let (booking, wrong) = (create_id(NOW_S, 3600), create_id(horizon_s - 200, 60));
+    assert_eq!(increment_counter(&mut store, &booking, NOW_S, None).status, Applied);
+    assert_eq!(increment_counter(&mut store, &wrong, horizon_s - 200, None).status, Applied);
+    store.remove_expired_requests(horizon_s);
+    assert_eq!(count_records(&store), 0);
+
+    assert!(store.must_reopen(NOW_S + 100, horizon_s));
+    store.request_expiry_change(Some(ExpiryChange::Reopen { now_s: NOW_S + 100 }), horizon_s);
+    let rejected = create_id(NOW_S + 105, 60);
+    assert_eq!(
+        increment_counter(&mut store, &rejected, horizon_s, Some(NOW_S + 105)).status,
+        IdExpired
+    );
+    close_epoch(&mut store, horizon_s);
+
+    let mut store = copy_store(&store);
+    for request_id in [&booking, &wrong, &rejected] {
+        assert_eq!(
+            increment_counter(&mut store, request_id, horizon_s, Some(NOW_S + 110)).status,
+            IdExpired
+        );
+    }
+    let new = create_id(NOW_S + 110, 60);
+    for _ in 0..2 {
+        assert_eq!(
+            increment_counter(&mut store, &new, horizon_s, Some(NOW_S + 110)).counter,
+            Some(3)
+        );
+    }
+    store.remove_expired_requests(horizon_s + 71);
+    assert_eq!(count_records(&store), 0);
+}
+
+#[test]
+fn confirmed_horizon_is_never_reopened() {
+    let mut store = Store::new(0);
+    store.request_expiry_change(None, NOW_S);
+    assert!(!store.must_reopen(NOW_S - YEAR_S, NOW_S));
+    store.request_expiry_change(Some(ExpiryChange::Reopen { now_s: NOW_S - YEAR_S }), NOW_S);
+    assert!(!store.has_expiry_changes());
+}
+
+#[test]
+fn realignment_deletes_no_record_of_the_skipped_time() {
+    let (mut store, later_s) = (Store::create_first(NOW_S), NOW_S + YEAR_S);
+    for index in 0..5000 {
+        let (key, offset_s) = (format!("key-{index}"), index % 50);
+        for (time_s, lifetime_s) in [(NOW_S, 3600), (later_s, 60), (later_s, 3600)] {
+            execute_command(
+                &mut store,
+                &key,
+                &create_id(time_s + offset_s, lifetime_s),
+                INCREMENT,
+                NOW_S,
+                Some(time_s),
+            );
+        }
+    }
+    let change = ExpiryChange::Realign { now_s: later_s + 85, start_s: later_s, unreached_s: None };
+    store.request_expiry_change(Some(change), NOW_S);
+    close_epoch(&mut store, NOW_S);
+    assert_eq!(count_records(&store), 12_500);
+    store.remove_expired_requests(NOW_S + 25);
+    assert_eq!(count_records(&store), 10_000);
+    let copy = copy_store(&store);
+    assert_eq!(copy.get_memory_use(), store.get_memory_use());
+    assert_eq!(copy.compute_digest_with_requests(NOW_S), store.compute_digest_with_requests(NOW_S));
+
+    let mut retry = |request_id: String| {
+        execute_command(&mut store, "key-0", &request_id, INCREMENT, NOW_S + 25, Some(NOW_S + 25))
+    };
+    assert_eq!(retry(create_id(NOW_S, 3600)).counter, Some(1));
+    assert_eq!(retry(create_id(later_s, 60)).status, IdExpired);
+    assert_eq!(retry(create_id(NOW_S + 25, 60)).counter, Some(4));
+}
+
+#[test]
+fn no_count_of_realignments_lets_a_deleted_id_execute() {
+    let (mut store, mut request_ids) = (Store::create_first(NOW_S), Vec::new());
+    for index in 0..40 {
+        let (time_s, horizon_s) = (NOW_S + (index * 17 % 40 + 1) * 86_400, NOW_S + index);
+        let request_id = create_id(time_s, 60);
+        increment_counter(&mut store, &request_id, horizon_s, Some(time_s));
+        request_ids.push(request_id);
+        let change =
+            ExpiryChange::Realign { now_s: time_s + 61, start_s: time_s, unreached_s: None };
+        store.request_expiry_change(Some(change), horizon_s);
+        close_epoch(&mut store, horizon_s);
+        assert_eq!(count_records(&store), 0);
+        for request_id in &request_ids {
+            assert_eq!(
+                increment_counter(&mut store, request_id, horizon_s, Some(0)).status,
+                IdExpired
+            );
+        }
+    }
+}
+
+#[test]
+fn expiry_floor_of_a_restore_holds_with_clocks_that_are_behind() {
+    let mut store = Store::create_first(NOW_S);
+    let operation = Operation::Restore(Box::new(RestoredRecord::ExpiryFloor(NOW_S - 100)));
+    for expected in [ConditionFailed, Applied] {
+        assert_eq!(
+            execute_command(&mut store, "key", "restore", operation.clone(), NOW_S, Some(NOW_S))
+                .status,
+            expected
+        );
+        close_epoch(&mut store, NOW_S);
+    }
+    let time_s = NOW_S - 200;
+    assert_eq!(
+        increment_counter(&mut store, &create_id(time_s, 60), NOW_S, Some(time_s)).status,
+        IdExpired
+    );
+}
+
+#[test]
+fn records_of_version_1_are_found_in_any_letter_case() {
+    for lowercase in [create_id(NOW_S, 60), "f81d4fae-7dec-41d0-a765-00a0c91e6bf6".to_owned()] {
+        let (uppercase, mixed) = (
+            lowercase.to_uppercase(),
+            lowercase[..35].to_uppercase().replacen('A', "a", 1) + &lowercase[35..],
+        );
+        let cases = [&lowercase, &uppercase, &mixed];
+        for (stored, retries) in
+            [(&lowercase, &cases[..]), (&uppercase, &cases), (&mixed, &cases[2..])]
+        {
+            let mut store = Store::new(0);
+            let result = increment_counter(&mut store, stored, NOW_S, None);
+            let split = store.split_at_keys(&["z".into()]).remove(0);
+            for mut store in [copy_store(&store), split, store] {
+                for retry in retries {
+                    assert_eq!(
+                        increment_counter(&mut store, retry, NOW_S, Some(NOW_S)),
+                        result,
+                        "{stored} {retry}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn removal_takes_bounded_steps_and_keeps_younger_records_and_other_keys() {
+    let mut store = Store::create_first(NOW_S);
+    for index in 0..250_000 {
+        // The horizon is old, as in an idle range.
+        let time_s = NOW_S + if index % 5 == 0 { 2000 } else { 0 };
+        execute_command(
+            &mut store,
+            ["a", "b", "b/1", "c"][index % 4],
+            &format!("id-{index}"),
+            Operation::Resolve,
+            NOW_S,
+            Some(time_s),
+        );
+    }
+    let removal = Operation::RemoveRequestIds { end: Some("c".into()), min_age_s: 1000 };
+    execute_command(&mut store, "b", "removal", removal, NOW_S, Some(NOW_S + 2500));
+    assert_eq!(store.get_permanent_request_stats().record_count, 250_000);
+    for is_unfinished in [true, false] {
+        close_epoch(&mut store, NOW_S);
+        assert_eq!(store.is_removing_requests(), is_unfinished);
+        let copy = copy_store(&store);
+        assert_eq!(copy.get_permanent_request_stats(), store.get_permanent_request_stats());
+        assert_eq!(copy.get_memory_use(), store.get_memory_use());
+        store = copy;
+    }
+    assert_eq!(count_records(&store), 150_000);
+    assert!(!store.can_export_since(NOW_S));
+}

@@ -1,0 +1,107 @@
+//! The Unix time that this node trusts, from the wall clocks of its peers and its own.
+//!
+//! A minority of wrong clocks has no effect. A jump of a majority is followed at once if it goes back, and if it goes
+//! forward only after the clocks have run steadily for the settling time.
+
+use crate::memory::Fullness;
+use crate::shared::Shared;
+
+/// The clocks have jumped if their offset from the monotonic clock changes by more than this.
+const MAX_DRIFT_MS: i64 = 15_000;
+/// A peer's older reading does not count. Peers send one per second.
+const MAX_READING_AGE_MS: i64 = 4_000;
+/// The majority of the largest replica count.
+const MAX_QUORUM_SIZE: usize = 3;
+/// A full node waits no longer than this before it follows a jump, which lets it delete expired request records.
+const MAX_FULL_SETTLING_MS: u64 = 60_000;
+
+/// Every offset is a Unix time minus the monotonic time.
+#[derive(Debug, Default)]
+pub(crate) struct WallClock {
+    /// The offset that a majority of the clocks has reached, if enough have reported.
+    agreed_offset_ms: Option<i64>,
+    /// The agreed offset after the last jump, and the monotonic time of that jump.
+    last_jump: Option<(i64, u64)>,
+    /// The first agreed offset, or the latest one of settled clocks.
+    trusted_offset_ms: Option<i64>,
+    is_settled: bool,
+}
+
+impl WallClock {
+    /// Takes the offsets of the clocks that have reported, out of `clock_count`.
+    fn record_offsets(
+        &mut self,
+        mut offsets_ms: Vec<i64>,
+        clock_count: usize,
+        now_ms: u64,
+        settling_ms: u64,
+    ) {
+        // Silent nodes must not leave the decision to a minority of some range's members.
+        let quorum_size =
+            (offsets_ms.len() / 2 + 1).max((clock_count / 2 + 1).min(MAX_QUORUM_SIZE));
+        offsets_ms.sort_unstable();
+        self.agreed_offset_ms =
+            offsets_ms.len().checked_sub(quorum_size).map(|index| offsets_ms[index]);
+        let Some(offset_ms) = self.agreed_offset_ms else { return };
+        let last_jump = self
+            .last_jump
+            .filter(|(steady_ms, _)| steady_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64);
+        let (_, jumped_at_ms) = *self.last_jump.insert(last_jump.unwrap_or((offset_ms, now_ms)));
+        self.is_settled = now_ms >= jumped_at_ms + settling_ms;
+        if self.is_settled || self.trusted_offset_ms.is_none() {
+            self.trusted_offset_ms = Some(offset_ms);
+        }
+    }
+
+    /// Returns the time of a majority of the clocks.
+    pub fn get_agreed_ms(&self, now_us: u64) -> Option<u64> {
+        Some((now_us / 1000).saturating_add_signed(self.agreed_offset_ms?))
+    }
+
+    /// Returns the time of a majority of the clocks, without a forward jump that has not settled.
+    pub fn get_trusted_s(&self, now_us: u64) -> Option<u32> {
+        let limit_ms = self.trusted_offset_ms?.saturating_add(MAX_DRIFT_MS);
+        Some(convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?.min(limit_ms)))
+    }
+
+    /// Returns the Unix time since which the clocks have run steadily, if that is at least the settling time ago.
+    pub fn find_settled_since_s(&self) -> Option<u32> {
+        let (offset_ms, jumped_at_ms) = self.last_jump.filter(|_| self.is_settled)?;
+        Some(convert_to_unix_s(jumped_at_ms, offset_ms))
+    }
+}
+
+/// The highest result is below the expiry of permanent request IDs.
+fn convert_to_unix_s(monotonic_ms: u64, offset_ms: i64) -> u32 {
+    (monotonic_ms.saturating_add_signed(offset_ms) / 1000).min(u64::from(u32::MAX - 1)) as u32
+}
+
+impl Shared {
+    /// Runs at each tick.
+    pub fn update_wall_clock(&mut self) {
+        let now_ms = self.now_us / 1000;
+        let peers =
+            || self.network.iter_peers().map(|(_, peer)| peer).filter(|peer| peer.shares_range);
+        let offsets_ms = peers().filter_map(|peer| {
+            let offset_ms = peer.wall_offset_ms?;
+            let received_at_ms = (peer.gossip.wall_ms as i64).wrapping_sub(offset_ms);
+            (now_ms as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
+        });
+        let own_offset_ms = (self.wall_ms as i64).wrapping_sub(now_ms as i64);
+        let offsets_ms = offsets_ms.chain([own_offset_ms]).collect();
+        let max_settling_ms = if self.capacity.get_fullness() >= Fullness::Full {
+            MAX_FULL_SETTLING_MS
+        } else {
+            u64::MAX
+        };
+        let settling_ms = self.config.settings.clock_settling_ms.min(max_settling_ms);
+        self.wall_clock.record_offsets(offsets_ms, peers().count() + 1, now_ms, settling_ms);
+    }
+
+    /// Returns the Unix second that a new command carries, or 0 if too few clocks have reported. This node's clock
+    /// limits it, because the peers' readings show a correction up to a second late.
+    pub fn get_command_time_s(&self) -> u32 {
+        let trusted_s = self.wall_clock.get_trusted_s(self.now_us).unwrap_or(0);
+        trusted_s.min(convert_to_unix_s(self.wall_ms, 0))
+    }
+}

@@ -1,0 +1,79 @@
+//! Jumps of any size on any number of wall clocks, and the removal of permanent request IDs.
+
+use bytes::Bytes;
+use epochkv_kv::{Command, Operation};
+use epochkv_node::{Request, Settings};
+
+use super::{FaultEvent, FaultKind};
+use crate::simulation::{Event, Simulation};
+
+/// Twenty years. Unix seconds in request IDs have 32 bits, which end 79 years after the start of a run.
+const MAX_JUMP_MS: u64 = 20 * 365 * 86_400_000;
+/// No run reaches a time that is further ahead, even with its downtimes.
+const MAX_REACHED_MS: i64 = 30 * 86_400_000;
+/// A key that no client reads or changes.
+const REMOVAL_KEY: &[u8] = b"key-00/removed";
+
+impl Simulation {
+    /// Moves the clocks of some or all machines by the same amount, and corrects them after a while.
+    pub(super) fn jump_cluster_clocks(&mut self) {
+        let mut indexes: Vec<_> = (0..self.machines.len()).collect();
+        self.random.shuffle_items(&mut indexes);
+        if self.random.draw_bool(0.5) {
+            indexes.truncate(self.random.draw_index(1..indexes.len() + 1));
+        }
+        self.count_event(0, "sim_fault_ClusterClockJump");
+        self.jump_clocks(indexes);
+    }
+
+    /// In some runs with clock jumps, makes every clock wrong before the cluster is initialized.
+    pub(crate) fn draw_initial_clocks(&mut self) {
+        if self.scenario.faults.contains(&FaultKind::ClusterClockJump)
+            && self.random.draw_bool(0.25)
+        {
+            self.count_event(0, "sim_genesis_with_wrong_clocks");
+            self.jump_clocks((0..self.machines.len()).collect());
+        }
+    }
+
+    fn jump_clocks(&mut self, indexes: Vec<usize>) {
+        let min_ms = self.random.choose_item(&[1_000, MAX_REACHED_MS as u64]);
+        let jump_ms = self.random.draw_log_uniform(min_ms..=MAX_JUMP_MS) as i64;
+        let offset_ms = self.random.choose_item(&[jump_ms, jump_ms, -jump_ms]);
+        let duration_us = self.draw_duration_us().max(self.random.draw_uniform(0..=5_000_000));
+        for index in indexes {
+            self.set_wall_offset(index, offset_ms);
+            self.queue.schedule_event(duration_us, Event::Fault(FaultEvent::CorrectClock(index)));
+        }
+    }
+
+    pub(crate) fn set_wall_offset(&mut self, index: usize, offset_ms: i64) {
+        self.trace_event(index, format_args!("wall clock offset {offset_ms} ms"));
+        self.machines[index].clock.wall_offset_ms = offset_ms;
+        if offset_ms != 0 {
+            self.faults.wrong_clocks.insert(index);
+        }
+        self.faults.has_shown_near_future |= (1..MAX_REACHED_MS).contains(&offset_ms);
+    }
+
+    /// Returns whether new IDs may be expired with right clocks: wrong ones have settled at a time that the run
+    /// reaches later, and the records of that time are deleted.
+    pub(crate) fn may_expire_new_ids(&self) -> bool {
+        self.faults.has_shown_near_future
+            && self.faults.wrong_clocks.len() > self.get_minority_size()
+            && self.scenario.settings.clock_settling_ms < Settings::default().clock_settling_ms
+    }
+
+    /// Stores permanent IDs, and removes the earlier ones. The final digests show a replica that keeps any.
+    pub(super) fn remove_request_ids(&mut self) {
+        self.count_event(0, "sim_fault_RequestIdRemoval");
+        let end = Some([REMOVAL_KEY, b"\0"].concat().into());
+        let removal =
+            Operation::RemoveRequestIds { end, min_age_s: self.random.choose_item(&[0, 1]) };
+        for operation in [Operation::Resolve, removal, Operation::Resolve] {
+            let request_id = self.clients.workload.create_permanent_id();
+            let key = Bytes::from_static(REMOVAL_KEY);
+            self.send_to_any_node(Request::Write(Command { key, request_id, operation }));
+        }
+    }
+}
