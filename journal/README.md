@@ -27,6 +27,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Pacing the core thread's cycles](cycle-pacing.md)
 - [Overload](overload.md)
 - [The Rust client and the gRPC stream](client.md)
+- [Request IDs under wrong clocks](request-id-expiry.md)
 - [Keeping two clusters apart](cluster-identity.md)
 - [Redis pipelines over a wide-area network](redis-pipelining.md)
 - [What the code assumes about its platform](platform-assumptions.md)

@@ -9,7 +9,8 @@
 //! # async fn book() -> Result<(), epochkv_client::Error> {
 //! let client = Client::connect(ClientOptions::new(["127.0.0.1:7000"])).await?;
 //! client.put("voyage/17", "500").await?;
-//! let result = client.reserve("voyage/17", 2).with_request_id("booking-4711").await?;
+//! let request_id = epochkv_client::create_request_id();
+//! let result = client.reserve("voyage/17", 2).with_request_id(request_id).await?;
 //! assert_eq!((result.status, result.counter), (WriteStatus::Applied, Some(498)));
 //! # Ok(())
 //! # }

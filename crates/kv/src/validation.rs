@@ -72,12 +72,6 @@ fn validate_request_id_size(request_id: &[u8]) -> Result<(), InvalidCommand> {
 }
 
 impl Command {
-    /// Checks sizes, bounds, and the command's times against the Unix time `wall_ms`.
-    pub fn validate(&self, wall_ms: u64) -> Result<(), InvalidCommand> {
-        self.validate_arguments()?;
-        self.validate_times(wall_ms)
-    }
-
     /// Checks that no time in the command is far after the Unix time `wall_ms`.
     pub fn validate_times(&self, wall_ms: u64) -> Result<(), InvalidCommand> {
         if let Some(id) = TimedId::parse(&self.request_id) {

@@ -74,9 +74,11 @@ fn only_permanent_request_records_count_as_data() {
 
 #[test]
 fn validation_names_the_parameter_and_its_value() {
-    let get_error = |command: Command| command.validate(0).unwrap_err().to_string();
+    let get_error = |command: Command| {
+        command.validate_arguments().and(command.validate_times(0)).unwrap_err().to_string()
+    };
     let largest = create_put(vec![1; MAX_KEY_SIZE], vec![1; MAX_REQUEST_ID_SIZE], MAX_VALUE_SIZE);
-    assert_eq!(largest.validate(0), Ok(()));
+    assert_eq!(largest.validate_arguments(), Ok(()));
     assert_eq!(get_error(create_put("", "id", 0)), "key_size 0 is outside 1 to 4096 bytes");
     assert!(get_error(create_put("key", vec![1; 129], 0)).starts_with("request_id_size 129 "));
     assert!(

@@ -14,7 +14,7 @@ const HORIZON_S: u32 = (WALL_MS / 1000) as u32;
 
 /// Executes `command` as a node does: only if it is valid.
 fn execute(store: &mut Store, command: &Command) -> Option<WriteResult> {
-    command.validate(WALL_MS).ok()?;
+    command.validate_arguments().and(command.validate_times(WALL_MS)).ok()?;
     let mut payload = Vec::new();
     encode_command(command, &mut payload);
     Some(store.apply(&payload, HORIZON_S).expect("a valid command decodes"))
@@ -146,7 +146,7 @@ proptest! {
         operation in generate_operation(),
     ) {
         let command = Command { key, request_id, operation };
-        let is_valid = command.validate(WALL_MS).is_ok();
+        let is_valid = command.validate_arguments().and(command.validate_times(WALL_MS)).is_ok();
         prop_assert_eq!(execute(&mut Store::new(0), &command).is_some(), is_valid);
     }
 

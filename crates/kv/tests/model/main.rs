@@ -188,7 +188,7 @@ proptest! {
         for expected in [WriteStatus::Applied, WriteStatus::ConditionFailed] {
             for item in original.iter_backup_items() {
                 let command = item.into_command();
-                command.validate(0).unwrap();
+                command.validate_arguments().unwrap();
                 assert_eq!(apply(&mut restored, &(command, 0)).status, expected);
             }
         }

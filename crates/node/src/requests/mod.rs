@@ -74,7 +74,7 @@ pub(crate) struct PendingRequest {
     /// The nodes that were tried, in order.
     pub tried: SmallVec<[NodeId; 4]>,
     /// The answer to a write that must not execute, unless a read finds the result of its request ID.
-    deferred_refusal: Option<Box<Refusal>>,
+    deferred_refusal: Option<Box<crate::Refusal>>,
 }
 
 #[derive(Debug, Default)]
@@ -136,7 +136,7 @@ impl Requests {
         })
     }
 
-    pub fn find_deferred_refusal(&self, ticket: u64) -> Option<&Refusal> {
+    pub fn find_deferred_refusal(&self, ticket: u64) -> Option<&crate::Refusal> {
         self.pending.find(ticket)?.deferred_refusal.as_deref()
     }
 

@@ -103,7 +103,7 @@ fn commands_keep_their_encoding_results_and_state() {
     for fields in list_lines(COMMANDS, "command") {
         let [payload, command, expected] = [0, 1, 2].map(|index| decode_hex(fields[index]));
         let command: Command = decode_exact(&command).unwrap();
-        assert_eq!(encode_write(&command), payload, "{command:?}");
+        assert_eq!(encode_write(&command, 0, crate::ClusterVersion::V1), payload, "{command:?}");
         let Outcome::Write(result) = apply_payload(&mut state, &payload) else {
             panic!("{command:?} is not executed as a write");
         };
@@ -123,7 +123,10 @@ fn state_chunks_load_whole() {
 
 #[test]
 fn horizons_and_configuration_entries_keep_their_encoding() {
-    assert_eq!([encode_horizon(HORIZON_S)], load_bytes("horizon")[..]);
+    assert_eq!(
+        [encode_horizon(HORIZON_S, None, crate::ClusterVersion::V1)],
+        load_bytes("horizon")[..]
+    );
     let entry = encode_configuration_entry(&[&ConfigCommand::Verify], 1_000);
     assert_eq!([entry], load_bytes("entry")[..]);
 }
