@@ -231,7 +231,7 @@ impl Simulation {
 
     fn send_new_operation(&mut self) {
         // Some clients run on the nodes' machines.
-        let index = self.random.draw_index(0..2 * self.machines.len());
+        let index = self.clients.token_count as usize % (2 * self.machines.len());
         let wall_ms = self.get_client_wall_ms(index);
         let may_expire = self.clients.uncertain_ids.len() < MAX_UNCERTAIN_ID_COUNT;
         let request = self.clients.workload.draw_request(
@@ -286,7 +286,7 @@ impl Simulation {
         if let Request::Write(Command { request_id, .. }) = &mut request
             && node.is_some_and(|node| node.get_cluster_version() >= ClusterVersion::V2)
             && get_request_expiry_s(request_id).is_some()
-            && self.random.draw_bool(0.2)
+            && token.is_multiple_of(5)
         {
             *request_id = request_id.to_ascii_uppercase().into();
         }
