@@ -12,6 +12,7 @@ use epochkv_kv::{
 };
 use epochkv_node::{RangeCopy, Request, Response, Settings};
 
+use crate::faults::REMOVAL_KEY;
 use crate::simulation::Simulation;
 use crate::{Failure, FailureKind, Scenario};
 
@@ -44,6 +45,7 @@ impl Backups {
     ) -> Result<(), String> {
         match (request, response) {
             (Request::Write(Command { operation: Operation::Restore(_), .. }), _) => Ok(()),
+            (Request::Write(command), _) if command.key == REMOVAL_KEY => Ok(()),
             (Request::Write(command), Response::Write(result))
                 if result.status != WriteStatus::IdExpired =>
             {

@@ -12,7 +12,7 @@ const MAX_JUMP_MS: u64 = 20 * 365 * 86_400_000;
 /// No run reaches a time that is further ahead, even with its downtimes.
 const MAX_REACHED_MS: i64 = 30 * 86_400_000;
 /// A key that no client reads or changes.
-const REMOVAL_KEY: &[u8] = b"key-00/removed";
+pub(crate) const REMOVAL_KEY: &[u8] = b"key-00/removed";
 
 impl Simulation {
     /// Moves the clocks of some or all machines by the same amount, and corrects them after a while.

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochkv_consensus::RangeId;
 use epochkv_node::ReplicaState;
 
+pub(crate) use self::clocks::REMOVAL_KEY;
 use self::damage::DamagedNodes;
 pub(crate) use self::damage::{Damage, DamageRecord};
 use self::file_damage::SnapshotDamage;
