@@ -124,6 +124,7 @@ impl Scenario {
             script: Vec::new(),
         }
         .draw_memory_pressure()
+        .draw_clock_faults()
     }
 
     /// Returns a scenario in which `script` is the only disturbance: five nodes that are 10 ms apart, with default
@@ -214,7 +215,6 @@ fn draw_settings(random: &mut Random) -> Settings {
     Settings {
         replacement_timeout_ms: draw_limit(0.3, 2_000..=8_000, settings.replacement_timeout_ms),
         horizon_interval_ms: draw_limit(0.6, 200..=2_000, settings.horizon_interval_ms),
-        clock_settling_ms: draw_limit(0.5, 300..=5_000, settings.clock_settling_ms),
         verification_interval_ms: draw_limit(
             0.1,
             8_000..=20_000,

@@ -11,8 +11,8 @@ mod dev;
 mod fault;
 mod node;
 mod range;
-mod salvage;
 mod request_id;
+mod salvage;
 
 use anyhow::{Context, Result};
 

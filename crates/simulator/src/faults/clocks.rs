@@ -5,6 +5,8 @@ use epochkv_kv::{Command, Operation};
 use epochkv_node::{Request, Settings};
 
 use super::{FaultEvent, FaultKind};
+use crate::Scenario;
+use crate::random::Random;
 use crate::simulation::{Event, Simulation};
 
 /// Twenty years. Unix seconds in request IDs have 32 bits, which end 79 years after the start of a run.
@@ -13,6 +15,22 @@ const MAX_JUMP_MS: u64 = 20 * 365 * 86_400_000;
 const MAX_REACHED_MS: i64 = 30 * 86_400_000;
 /// A key that no client reads or changes.
 pub(crate) const REMOVAL_KEY: &[u8] = b"key-00/removed";
+
+impl Scenario {
+    /// Adds this module's faults to some scenarios, and lets the clocks settle within a run in half of them.
+    pub(crate) fn draw_clock_faults(mut self) -> Self {
+        let random = &mut Random::new(self.seed ^ 0x636c6b);
+        for (kind, probability) in
+            [(FaultKind::ClusterClockJump, 0.25), (FaultKind::RequestIdRemoval, 0.1)]
+        {
+            self.faults.extend(random.draw_bool(probability).then_some(kind));
+        }
+        if random.draw_bool(0.5) {
+            self.settings.clock_settling_ms = random.draw_log_uniform(300..=5_000);
+        }
+        self
+    }
+}
 
 impl Simulation {
     /// Moves the clocks of some or all machines by the same amount, and corrects them after a while.

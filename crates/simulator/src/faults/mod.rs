@@ -55,7 +55,7 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    /// Every kind. The ones that occur twice are enabled in more scenarios.
+    /// Every kind but those that `Scenario::draw_clock_faults` adds. The ones that occur twice are enabled in more scenarios.
     pub fn list_all() -> Vec<Self> {
         let nodes =
             NodeFault::ALL.into_iter().chain([NodeFault::Kill, NodeFault::Freeze]).map(Self::Node);
@@ -71,8 +71,6 @@ impl FaultKind {
                 Self::QuorumShift,
                 Self::GradualPartition,
                 Self::FileDamage,
-                Self::ClusterClockJump,
-                Self::RequestIdRemoval,
             ])
             .collect()
     }
