@@ -86,6 +86,12 @@ impl Node {
         header: &LinkHeader,
         body: &[u8],
     ) -> Result<(), FrameError> {
+        // Such an echo would confirm every read at once, and the body may acknowledge commands that this process forgot.
+        let (now_us, echo_us) =
+            (self.shared.now_us, header.heartbeat.map_or(0, |heartbeat| heartbeat.echo_us));
+        if echo_us > now_us && header.destination.is_some_and(|end| end.boot == self.shared.boot) {
+            return Err(FrameError::ResumedImage { sender, echo_us, now_us });
+        }
         let arrival =
             self.shared.network.receive_frame(sender, header, !body.is_empty(), self.shared.now_us);
         if arrival.has_reset {

@@ -191,3 +191,12 @@ fn message_above_the_frame_limit_arrives_in_fragments() {
     assert!(message.starts_with("split key size 67108865"), "{message}");
     cluster.check_increments(10);
 }
+
+/// The runs are deterministic, so a node of the shorter one is an older memory image of that node in the longer one.
+#[test]
+fn process_resumed_from_an_older_image_rejects_its_peers_echoes() {
+    let (mut image, later) = (start_busy_cluster(4), start_busy_cluster(12));
+    let (index, frame) = &later.frames[0];
+    let result = image.nodes[*index].handle_frame(frame);
+    assert!(matches!(result, Err(epochkv_node::FrameError::ResumedImage { .. })), "{result:?}");
+}

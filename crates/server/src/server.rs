@@ -42,6 +42,9 @@ pub enum ServerError {
     /// The marker would be rolled back together with the data.
     #[error("marker_directory {0:?} must be outside data_directory")]
     MarkerInsideData(PathBuf),
+    /// A peer's frame shows that this process must not continue.
+    #[error(transparent)]
+    Frame(epochkv_node::FrameError),
     /// The node cannot be recovered from its data directory.
     #[error(transparent)]
     Open(#[from] epochkv_node::OpenError),

@@ -129,9 +129,39 @@ async fn node_that_is_reverted_with_its_marker_loses_no_write() {
         cluster.find_replica(reverted).await.unwrap().epoch.number >= epoch_number
     })
     .await;
-    let client = common::connect_client(&cluster, None).await;
+    check_reverted_node(&cluster, reverted).await;
+}
+
+/// The image has the running boot, so no epoch exposes the revert. Only nodes 4 and 5 have seen a later log position.
+#[tokio::test]
+async fn node_that_is_reverted_within_one_boot_loses_no_write() {
+    let cluster = start_with_value("old").await;
+    let (holders, reverted, others) = (&NODES[..3], NODES[2], &NODES[3..]);
+    cluster.pause_nodes(&[reverted]).await.unwrap();
+    let data = DirectorySnapshot::from_data(&cluster, reverted);
+    let markers = DirectorySnapshot::from_markers(&cluster);
+    cluster.resume_nodes(&[reverted]).await.unwrap();
+    cluster.pin_protocol(Protocol::MultiPaxos).await;
+    cluster.verify_replicas().await;
+    cluster.isolate_nodes(others).await.unwrap();
+    write_value(&cluster, "new").await;
+    cluster.kill_nodes(holders).await.unwrap();
+    cluster.heal_network().await.unwrap();
+    data.restore_files();
+    markers.restore_files();
+    cluster.start_nodes(&[reverted]).await.unwrap();
+    common::wait_until("a peer has reported the later position", async || {
+        cluster.get_event_count(reverted, "rollback_detected_by_peer").await > 0
+    })
+    .await;
+    check_reverted_node(&cluster, reverted).await;
+}
+
+/// Asserts that `reverted` forms no majority with two nodes that lack the new value, and that the value survives.
+async fn check_reverted_node(cluster: &TestCluster, reverted: NodeId) {
+    let client = common::connect_client(cluster, None).await;
     let read = tokio::time::timeout(Duration::from_secs(4), client.get(KEY)).await;
     assert!(read.is_err(), "three nodes without the write have answered {read:?}");
     assert_eq!(cluster.find_replica(reverted).await.unwrap().label, Label::Unusable);
-    check_value(&cluster, "new").await;
+    check_value(cluster, "new").await;
 }

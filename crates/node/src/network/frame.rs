@@ -35,6 +35,18 @@ pub enum FrameError {
     /// The sender was declared lost, or claims this node's own ID.
     #[error("node {0} is fenced")]
     Fenced(NodeId),
+    /// The process has forgotten a part of its own life, and with it perhaps votes. It must exit.
+    #[error(
+        "node {sender} echoes time_us {echo_us} of this process, whose clock is at {now_us}: it was resumed from an older memory image"
+    )]
+    ResumedImage {
+        /// The sender.
+        sender: NodeId,
+        /// The latest time that it has received from this boot.
+        echo_us: u64,
+        /// This node's monotonic time.
+        now_us: u64,
+    },
     /// The bytes are not a frame.
     #[error("malformed frame: {0}")]
     Malformed(#[from] postcard::Error),

@@ -9,7 +9,7 @@ use epochkv_node::{
     Batch, Node, NodeConfig, OpenError, Request, Response, Settings, SnapshotWorker, Storage, Time,
     open_node,
 };
-use epochkv_storage::MemoryFileSystem;
+use epochkv_storage::{FileSystem, MemoryFileSystem};
 
 const CREATED_AT_MS: u64 = 1_800_000_000_000;
 const STEP_US: u64 = 10_000;
@@ -156,4 +156,19 @@ fn repeated_crashes_before_the_marker_is_written_stay_trusted() {
         marker = marker.create_deep_copy();
         assert!(!process.run_step([]).log.is_empty());
     }
+}
+
+#[test]
+fn marker_of_release_1_gives_a_trusted_restart_and_exposes_a_rollback() {
+    let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let mut process = Process::initialize(&data, &marker);
+    let older_backup = data.create_deep_copy();
+    process.run_step([create_put(1)]);
+    marker.rename_file(&marker.list_files().unwrap()[0], "marker").unwrap();
+
+    let mut process = Process::start(2, &older_backup, &marker);
+    assert_eq!(process.get_counter("boot_rolled_back"), 1);
+    process.run_step([]);
+    assert_eq!(Process::start(3, &data, &marker).get_counter("boot_trusted"), 1);
+    assert!(!marker.list_files().unwrap().contains(&"marker".to_owned()));
 }

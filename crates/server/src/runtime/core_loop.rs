@@ -8,7 +8,7 @@ use std::io;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use epochkv_node::{Batch, Job, Node, Storage};
+use epochkv_node::{Batch, FrameError, Job, Node, Storage};
 use epochkv_storage::OsFileSystem;
 use mio::{Events, Poll};
 
@@ -54,6 +54,8 @@ pub struct CoreLoop {
     pub pacer: Pacer,
     pub disk_monitor: DiskMonitor,
     pub memory_purger: MemoryPurger,
+    /// A frame has shown that the process must exit before its next flush.
+    pub fatal_frame_error: Option<FrameError>,
 }
 
 impl CoreLoop {
@@ -205,12 +207,19 @@ impl CoreLoop {
             if let Err(error) = self.node.handle_frame(&frame) {
                 tracing::warn!(peer = source.0.0, %error, "rejected a frame");
                 self.transport.close_source(source);
+                if matches!(error, FrameError::ResumedImage { .. }) {
+                    self.fatal_frame_error = Some(error);
+                    return;
+                }
             }
         }
     }
 
     /// Flushes the node and releases its outputs. Returns the duration of the sync in microseconds.
     fn flush_node(&mut self, cycle: &mut Cycle) -> Result<u64, ServerError> {
+        if let Some(error) = self.fatal_frame_error.take() {
+            return Err(ServerError::Frame(error));
+        }
         let mut batch = self.node.flush();
         for (node, address) in batch.addresses.drain(..) {
             self.transport.set_address(node, address);

@@ -45,6 +45,7 @@ pub fn start_runtime(
         jobs,
         pacer: Pacer::new(settings.flush_interval_us),
         disk_monitor: DiskMonitor::new(config.data_directory.clone(), settings.min_free_disk_bytes),
+        fatal_frame_error: None,
         memory_purger: MemoryPurger::new(tokio::runtime::Handle::current()),
     };
     let worker_handle = handle.clone();
