@@ -39,7 +39,8 @@ from the stored bytes too. A field that ends in many zeros would then have neede
 - The recorded values come from a deserializer that generates values of any type and sees each enum's list of variants, so the
   recording fails unless all are covered. The shortest covering set has 201 values. Bytes alone would not notice two exchanged fields of one
   type, so each value has its JSON too, except three whose maps have byte keys.
-- `.ci/suites/upgrade` runs the real old executable. It found no fault.
+- `.ci/suites/upgrade` runs the real old executable. It found no fault in the formats. It did find that a client which had pinned its
+  cluster could not read the status of an empty old node, which `88ae2e9` fixed.
 - The simulator's old node is the current code with a lower limit. That checks the gates and the rise, and cannot check the old decoder or
   old behavior; the recorded bytes and the suite do. Seeds 0 to 2,999 pass, of which about 15% upgrade
   (`cargo run --profile simulation -p epochkv-simulator -- --seeds 0..3000`).
