@@ -30,6 +30,10 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [The Rust client and the gRPC stream](client.md)
 - [Request IDs under wrong clocks](request-id-expiry.md)
 - [Keeping two clusters apart](cluster-identity.md)
+- [Descriptors and silent connections](connection-admission.md)
+- [A second process with a node's ID](duplicate-node-ids.md)
+- [Checking and rotating credentials](credential-rotation.md)
+- [Scans that read ahead](scan-read-ahead.md)
 - [Redis pipelines over a wide-area network](redis-pipelining.md)
 - [What the code assumes about its platform](platform-assumptions.md)
 

@@ -47,3 +47,11 @@ copying the requests"), and gained nothing:
 
 The likely reason is that the samples were cache misses on requests that wait for tens of milliseconds, which only moved to the
 next access. The copies stay, because they are simpler. Compare the two again on an idle machine.
+
+## Dead connections and the return to a region
+
+The Python client stayed at the endpoint that had answered last, and kept a connection that carried nothing. Trying the first endpoint
+again with a caller's request would cost that caller `attempt_timeout_s` each time, so a background read probes it instead. Pings alone
+take longer than a request's timeout, so a health check that times out also replaces the channel. That needs
+`grpc.use_local_subchannel_pool`: channels otherwise share one connection per address. The Rust client's pings took 20 s to close a
+connection, against a timeout of 10 s, and now take 7 s.

@@ -39,3 +39,9 @@ threads than cores, so read a report's lag before its latency.
   each attempt would have added 180 to 550 ms and made etcd look worse than it has to.
 - At low rates etcd's CPU time per operation is mostly overhead (5 ms at 400 operations/s). Compare it near saturation.
 - etcd's answers are not checked. Its per-key version restarts after a delete, and a retried write can apply twice.
+
+## One keyset with large values
+
+The load's window was 32 MiB divided by the largest value of any keyset. It now counts each request with its own keyset's largest value.
+`epochkv bench` on `epochkv dev --nodes 5`, with 400,000 values of up to 40 bytes and 200 of up to 64 KiB, reported a `load_s` of 37.5 and
+35.0 before, and 13.3, 7.9 and 5.1 after. Both versions ran at the same time on a busy machine, and the third run of the old one was cut off.
