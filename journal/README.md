@@ -19,6 +19,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 - [Packed in-memory state](packed-state.md)
 - [Write-ahead log I/O](write-ahead-log.md)
+- [Confining damage to its range](confined-damage.md)
 - [The cluster version](cluster-version.md)
 - [Versions and request IDs after a restore](restore-versions.md)
 - [A backup is a read](backup-reads.md)

@@ -138,6 +138,13 @@ impl<F: FileSystem> Snapshots<F> {
         self.file_system.sync_directory()
     }
 
+    /// Removes the temporary files that a crash has left.
+    pub fn remove_temporary_files(&mut self) -> Result<()> {
+        let is_temporary = |name: &&String| name.starts_with("snapshot") && name.ends_with(".tmp");
+        let names = self.file_system.list_files()?;
+        names.iter().filter(is_temporary).try_for_each(|name| self.file_system.remove_file(name))
+    }
+
     /// Returns the IDs that have a snapshot, sorted.
     pub fn list(&self) -> Result<Vec<u64>> {
         let names = self.file_system.list_files()?;

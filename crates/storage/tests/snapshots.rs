@@ -46,6 +46,8 @@ fn a_crash_leaves_the_old_or_the_new_snapshot() {
         disk.lose_power(seed);
         let recovered = read_snapshot(&disk, 7).unwrap();
         assert!(recovered == new || (recovered == old && !is_written), "seed {seed}");
+        Snapshots::new(disk.clone()).remove_temporary_files().unwrap();
+        assert_eq!(disk.list_files().unwrap(), ["7.snapshot"], "seed {seed}");
         outcome_counts[usize::from(recovered == new)] += 1;
         write_snapshot(&disk, 8, &old).unwrap();
         assert!(read_snapshot(&disk, 7).unwrap() == recovered, "seed {seed}");

@@ -67,6 +67,7 @@ pub fn open_node<F: FileSystem>(
     let Replayed { mut node, mut files, rejected_files, lost, remnants, log_damage } =
         replay_directory(config, boot, &data, &summary, now)?;
 
+    Snapshots::new(data.clone()).remove_temporary_files()?;
     // A crash before the first batch is synced leaves these files missing, which the next start treats alike.
     if !lost.is_empty() || !rejected_files.is_empty() {
         remnants.into_iter().try_for_each(|remnant| remnant.write_file(&data))?;
