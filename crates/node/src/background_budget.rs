@@ -10,6 +10,8 @@ use crate::range::RangeTable;
 pub(crate) const VISIT_COST: i64 = 1;
 /// The cost of comparing epochs with one member.
 pub(crate) const QUERY_COST: i64 = 2;
+/// The cost of a command that the replica itself proposes, such as an advance of the horizon.
+pub(crate) const COMMAND_COST: i64 = 8;
 /// The cost of a switch, for each of its successors.
 const SUCCESSOR_COST: i64 = 16;
 

@@ -12,6 +12,7 @@
 //! | `inbound`, `epoch_messages` | Dispatches the messages of peers, each consensus message to its epoch |
 //! | `tick`, `transitions` | The periodic work, and the end of an epoch |
 //! | `memory` | The limits on stored data, writes in flight and responses |
+//! | `background_budget` | Limits the work on ranges that no request waits for |
 //! | `transfer` | Copies state to replicas that are behind |
 //! | `configuration` | The leader of the configuration log, and the spread of the directory |
 //! | `durability` | Log records, snapshots and recovery |

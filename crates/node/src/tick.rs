@@ -3,7 +3,7 @@
 use epochkv_consensus::RangeId;
 
 use crate::Node;
-use crate::background_budget::{QUERY_COST, VISIT_COST};
+use crate::background_budget::{COMMAND_COST, QUERY_COST, VISIT_COST};
 use crate::range::Visit;
 
 /// The period of the one timer that all ranges and peers share.
@@ -87,14 +87,18 @@ impl Node {
             shared.network.send_message(node, &range.describe_holding());
         }
         range.remove_expired_requests();
-        let is_idle = range.supervise_epoch(due_at_us, shared)
-            && range.replica.get_log().get_unexecuted_count() == 0;
+        let previous_count = range.replica.get_log().get_unexecuted_count();
+        let is_settled = range.supervise_epoch(due_at_us, shared);
+        let unexecuted_count = range.replica.get_log().get_unexecuted_count();
         self.recorder.offer_range(range);
 
         let query_count = range.data.supervision.take_query_count() + returned_nodes.len();
         if !is_urgent {
             let budget = &mut self.background_budget;
-            budget.charge_cost(VISIT_COST + QUERY_COST * query_count as i64);
+            let command_count = unexecuted_count.saturating_sub(previous_count);
+            budget.charge_cost(
+                VISIT_COST + QUERY_COST * query_count as i64 + COMMAND_COST * command_count as i64,
+            );
             if let Some(count) = range.data.supervision.find_started_successor_count(now_us) {
                 budget.charge_switch(id, range.data.epoch_number, count, now_us);
             }
@@ -106,7 +110,7 @@ impl Node {
             range.remind_members_if_due(shared);
             self.catch_ups.follow_if_needed(id, &mut self.ranges, shared);
         }
-        if !is_idle {
+        if !is_settled || unexecuted_count > 0 {
             self.ranges.request_visit(id);
         }
     }
