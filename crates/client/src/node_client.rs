@@ -18,7 +18,7 @@ use crate::{
 
 /// A longer document is parsed on another thread, so that it delays no other task.
 const MAX_INLINE_JSON_BYTES: usize = 2 << 20;
-const TIMEOUT_PER_REPLICA: Duration = Duration::from_micros(50);
+const TIMEOUT_PER_REPLICA: Duration = Duration::from_micros(250);
 
 /// The admin service of one node. It connects on first use, and makes one attempt per call, which
 /// fails after [`ClientOptions::timeout`]. Clones share the connection.
@@ -77,7 +77,9 @@ impl NodeClient {
         let status = tokio::time::timeout(timeout, self.get_status()).await;
         let status = status.map_err(|_| create_error(timeout))??;
         let timeout = timeout + TIMEOUT_PER_REPLICA * status.replica_count;
-        let replicas = tokio::time::timeout(timeout, self.get_replica_statuses()).await;
+        let mut client = self.clone();
+        Arc::make_mut(&mut client.connector.options).timeout = timeout;
+        let replicas = tokio::time::timeout(timeout, client.get_replica_statuses()).await;
         Ok((status, replicas.map_err(|_| create_error(timeout))??))
     }
 

@@ -1,12 +1,14 @@
 //! The node list and the routes, as every node and client caches them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use epochkv_consensus::{KeyInterval, NodeId, RangeId};
 use serde::{Deserialize, Serialize};
 
-use crate::encoded_parts::encode_whole;
+use crate::encoded_parts::{encode_map, encode_whole};
+use crate::interval_map::StoredSegment;
 use crate::lazy_index::LazyIndex;
 use crate::{IntervalMap, NodeEntry, Route};
 
@@ -15,7 +17,7 @@ const ROUTE_OVERHEAD_BYTES: usize = 48;
 
 /// A value with the directory version that last changed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Versioned<T> {
+pub(crate) struct Versioned<T> {
     version: u64,
     value: T,
 }
@@ -34,6 +36,9 @@ pub struct Directory {
     #[serde(skip)]
     by_version: LazyIndex<BTreeSet<(u64, Bytes)>>,
 }
+
+/// The fields of a [`Directory`] before its key routes.
+type DirectoryHead = (u64, BTreeMap<NodeId, Versioned<NodeEntry>>, Option<Versioned<Route>>);
 
 /// The entries of a [`Directory`] that changed between two versions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -221,9 +226,23 @@ impl Directory {
         self.merge_route(Versioned { version: self.version, value: route });
     }
 
-    pub(crate) fn into_encoded_parts(self) -> impl Iterator<Item = Vec<u8>> {
-        let Self { version, nodes, configuration_route, key_routes, by_version: _ } = self;
-        encode_whole((version, nodes, configuration_route)).chain(key_routes.into_encoded_parts())
+    pub(crate) fn into_encoded_parts(self: Arc<Self>) -> impl Iterator<Item = Vec<u8>> {
+        let head: DirectoryHead =
+            (self.version, self.nodes.clone(), self.configuration_route.clone());
+        let mut previous_start = None;
+        let routes = (0..self.get_route_count()).map(move |_| {
+            self.key_routes.copy_next_segment(&mut previous_start).expect("the routes were counted")
+        });
+        encode_whole(head).chain(encode_map(routes))
+    }
+
+    pub(crate) fn from_head((version, nodes, configuration_route): DirectoryHead) -> Self {
+        Self { version, nodes, configuration_route, ..Self::default() }
+    }
+
+    /// Adds a decoded key route to a directory from [`Self::from_head`].
+    pub(crate) fn load_route(&mut self, route: StoredSegment<Versioned<Route>>) {
+        self.key_routes.load_segment(route);
     }
 
     fn merge_node(&mut self, node: Versioned<NodeEntry>) {

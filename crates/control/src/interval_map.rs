@@ -8,8 +8,6 @@ use epochkv_consensus::KeyInterval;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::encoded_parts::encode_map;
-
 /// The first key of a segment. A usual one lies inside its tree node, so a search follows no pointer per comparison.
 type StartKey = SmallVec<[u8; 32]>;
 
@@ -153,9 +151,24 @@ impl<T: Clone> IntervalMap<T> {
     }
 }
 
-impl<T: Serialize> IntervalMap<T> {
-    pub(crate) fn into_encoded_parts(self) -> impl Iterator<Item = Vec<u8>> {
-        encode_map(self.segments.into_iter())
+/// A pair of the map's encoding.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredSegment<T>(StartKey, Segment<T>);
+
+impl<T: Clone> IntervalMap<T> {
+    /// Returns a copy of the first segment, or of the one after `previous_start`, and advances that.
+    pub(crate) fn copy_next_segment(
+        &self,
+        previous_start: &mut Option<Bytes>,
+    ) -> Option<StoredSegment<T>> {
+        let lower = previous_start.as_deref().map_or(Unbounded, Excluded);
+        let (start, segment) = self.segments.range::<[u8], _>((lower, Unbounded)).next()?;
+        *previous_start = Some(segment.interval.start.clone());
+        Some(StoredSegment(start.clone(), segment.clone()))
+    }
+
+    pub(crate) fn load_segment(&mut self, StoredSegment(start, segment): StoredSegment<T>) {
+        self.segments.insert(start, segment);
     }
 }
 

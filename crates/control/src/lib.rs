@@ -26,5 +26,5 @@ pub use load::LoadSampler;
 pub use policy::{
     Decision, Observation, PolicySettings, RangePolicy, RoundTrips, choose_coordinator,
 };
-pub use state::{ConfigState, InvalidGenesis};
+pub use state::{ConfigDecoder, ConfigState, InvalidGenesis};
 pub use version::ClusterVersion;

@@ -69,7 +69,8 @@ impl ConfigState {
         };
         state.raise_cluster_version(genesis.cluster_version);
         for info in infos {
-            state.directory.set_node(NodeEntry { info: info.clone(), state: NodeState::Active });
+            Arc::make_mut(&mut state.directory)
+                .set_node(NodeEntry { info: info.clone(), state: NodeState::Active });
         }
         let ranges = [RangeId::CONFIGURATION, FIRST_KEY_RANGE];
         state.placement.assign_parts(None, ranges.into_iter(), 1);

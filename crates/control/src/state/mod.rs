@@ -3,6 +3,7 @@
 //! It is deterministic: replicas that apply the same entries have the same digest. An entry costs time in
 //! proportion to its commands and the unfinished changes; only a change of a node's state visits every range.
 
+mod decoder;
 mod genesis;
 mod history;
 mod nodes;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use epochkv_consensus::{Epoch, NodeId, RangeId};
 use serde::{Deserialize, Serialize};
 
+pub use self::decoder::ConfigDecoder;
 pub use self::genesis::InvalidGenesis;
 use self::history::History;
 use self::planner::RateLimiter;
@@ -67,7 +69,8 @@ pub struct ConfigState {
     switch_count: u64,
     last_range_id: u64,
     last_change_id: u64,
-    directory: Directory,
+    /// A snapshot shares it until the next split, move or change of a node.
+    directory: Arc<Directory>,
     placement: Placement,
     history: History,
     limiter: RateLimiter,
@@ -185,10 +188,9 @@ impl ConfigState {
 
     /// Reverses [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        match postcard::take_from_bytes(bytes)? {
-            (state, []) => Ok(state),
-            (state, rest) => Ok(Self { extension: postcard::from_bytes(rest)?, ..state }),
-        }
+        let mut decoder = ConfigDecoder::default();
+        decoder.add_chunk(bytes)?;
+        decoder.finish()
     }
 
     fn raise_cluster_version(&mut self, version: ClusterVersion) {

@@ -1,6 +1,7 @@
 //! Changes to the node list.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use epochkv_consensus::NodeId;
 
@@ -12,7 +13,8 @@ impl ConfigState {
         if self.directory.get_node(info.id).is_some() {
             return self.report_started(info);
         }
-        self.directory.set_node(NodeEntry { info: info.clone(), state: NodeState::Active });
+        Arc::make_mut(&mut self.directory)
+            .set_node(NodeEntry { info: info.clone(), state: NodeState::Active });
         self.placement.activate_node(info);
         Ok(())
     }
@@ -30,7 +32,7 @@ impl ConfigState {
             });
         }
         if old != *info {
-            self.directory.set_node(NodeEntry { info: info.clone(), state });
+            Arc::make_mut(&mut self.directory).set_node(NodeEntry { info: info.clone(), state });
         }
         self.placement.set_reachable(info.id, true);
         Ok(())
@@ -67,7 +69,7 @@ impl ConfigState {
         }
         // The fence of a lost node outlasts its removal.
         if old_state != NodeState::Lost {
-            self.directory.set_node(NodeEntry { info, state });
+            Arc::make_mut(&mut self.directory).set_node(NodeEntry { info, state });
         }
         Ok(())
     }

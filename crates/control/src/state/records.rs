@@ -35,7 +35,7 @@ impl ConfigState {
             self.get_epoch(range).is_none_or(|old| old.route_number != epoch.route_number);
         if has_new_route {
             let (number, interval) = (epoch.route_number, epoch.interval.clone());
-            self.directory.set_route(Route {
+            Arc::make_mut(&mut self.directory).set_route(Route {
                 range,
                 number,
                 interval,

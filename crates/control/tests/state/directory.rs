@@ -117,11 +117,18 @@ fn updated_indexes_give_the_answers_of_rebuilt_ones() {
 }
 
 #[test]
-fn encoded_parts_join_to_the_encoding_of_the_state() {
+fn state_is_encoded_in_parts_and_decoded_from_chunks_of_any_size() {
     let mut cluster = create_half_recorded_cluster();
     for command in [ConfigCommand::Verify, make_split(100..3_000)] {
         cluster.execute_entry(std::slice::from_ref(&command));
         let parts: Vec<_> = cluster.state.clone().into_encoded_parts().collect();
-        assert!(parts.concat() == cluster.state.encode());
+        let expected = cluster.state.encode();
+        assert!(parts.concat() == expected);
+        for chunk_size in [1, 7, 1_000] {
+            let mut decoder = ConfigDecoder::default();
+            expected.chunks(chunk_size).for_each(|chunk| decoder.add_chunk(chunk).unwrap());
+            assert!(decoder.finish().unwrap().encode() == expected, "chunk_size {chunk_size}");
+        }
+        assert!(ConfigState::decode(&expected[..expected.len() / 2]).is_err());
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use epochkv_consensus::{BootId, EpochLog, Label, LogHeader, NodeId, RangeId, Record};
-use epochkv_control::{ConfigState, EpochRecord, Extension};
+use epochkv_control::{ConfigDecoder, EpochRecord, Extension};
 use epochkv_kv::Store;
 use serde::{Deserialize, Serialize};
 
@@ -120,7 +120,7 @@ pub(crate) struct ImageBuilder {
     pub header: ImageHeader,
     pub log: EpochLog,
     store: Store,
-    configuration: Vec<u8>,
+    configuration: Option<Box<ConfigDecoder>>,
 }
 
 impl ImageBuilder {
@@ -137,7 +137,7 @@ impl ImageBuilder {
             log: EpochLog::from_header(header.log.clone()),
             header,
             store,
-            configuration: Vec::new(),
+            configuration: None,
         })
     }
 
@@ -151,7 +151,7 @@ impl ImageBuilder {
                 }
             }
             ImagePart::State(chunk) if self.is_configuration() => {
-                self.configuration.extend_from_slice(&chunk)
+                self.configuration.get_or_insert_default().add_chunk(&chunk)?
             }
             ImagePart::State(chunk) => self.store.load_chunk(&chunk)?,
         }
@@ -160,7 +160,9 @@ impl ImageBuilder {
 
     pub fn finish(self) -> Result<(EpochLog, DurableState), ImageError> {
         let contents = match self.is_configuration() {
-            true => Contents::Configuration(Box::new(ConfigState::decode(&self.configuration)?)),
+            true => {
+                Contents::Configuration(Box::new(self.configuration.unwrap_or_default().finish()?))
+            }
             false => Contents::Keys(self.store),
         };
         let state = StateMachine { contents, horizon_s: self.header.horizon_s };

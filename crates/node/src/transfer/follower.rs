@@ -14,8 +14,8 @@ use crate::shared::Shared;
 
 /// The most images that are requested and not installed, besides those of urgent ranges.
 const MAX_IMAGE_COUNT: usize = 1_024;
-/// The most catch-ups that one tick checks in rotation, and the most that it takes from the queue.
-const MAX_CHECKS_PER_TICK: usize = 2_048;
+/// The most catch-ups that one tick checks in rotation.
+const MAX_CHECKS_PER_TICK: usize = 512;
 
 /// The ranges whose state this node needs from donors.
 #[derive(Debug, Default)]
@@ -104,7 +104,7 @@ impl CatchUps {
         checked.extend(&self.awaiting_image);
         checked.into_iter().for_each(|id| self.check_catch_up(id, ranges, shared));
 
-        for _ in 0..self.queue.len().min(MAX_CHECKS_PER_TICK) {
+        for _ in 0..self.queue.len().min(MAX_IMAGE_COUNT) {
             let has_capacity = self.awaiting_image.len() < MAX_IMAGE_COUNT;
             let Some(id) = self.queue.pop_front_if(|_| has_capacity) else { break };
             self.check_catch_up(id, ranges, shared);

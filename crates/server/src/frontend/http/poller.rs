@@ -130,7 +130,11 @@ impl ClusterPoller {
         let queries =
             [ConfigQuery::Summary, ConfigQuery::Ranges, ConfigQuery::Events(SWITCH_COUNT)];
         let responses = join_all(queries.map(|query| self.context.node.query_configuration(query)));
-        timeout(POLL_TIMEOUT, responses).await.map_err(|_| format_timeout_error())
+        let count_routes = |node: &epochkv_node::Node| node.get_directory().get_route_count();
+        let route_count =
+            read_node(&self.context, count_routes).await.map_err(|(_, error)| error)?;
+        let duration = POLL_TIMEOUT + REFRESH_INTERVAL_PER_RANGE * route_count as u32;
+        timeout(duration, responses).await.map_err(|_| format!("no answer within {duration:?}"))
     }
 }
 
@@ -176,10 +180,6 @@ impl ClusterState {
             }
         }
     }
-}
-
-fn format_timeout_error() -> String {
-    format!("no answer within {POLL_TIMEOUT:?}")
 }
 
 fn create_internal_error(error: impl ToString) -> HttpError {
