@@ -28,6 +28,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 - [Pacing the core thread's cycles](cycle-pacing.md)
 - [Overload](overload.md)
+- [200,000 ranges on five nodes](many-ranges.md)
 - [The Rust client and the gRPC stream](client.md)
 - [Request IDs under wrong clocks](request-id-expiry.md)
 - [Keeping two clusters apart](cluster-identity.md)
