@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use epochkv_consensus::NodeId;
 use epochkv_control::ConfigCommand;
-use epochkv_local_cluster::ClusterOptions;
+use epochkv_local_cluster::{ClusterController, ClusterOptions};
 use futures::future::join_all;
 
 use crate::scenario::direct_client::DirectClient;
@@ -94,7 +94,12 @@ impl ManyRanges {
     /// Kills one node and deletes its data, and waits until it votes in all ranges again.
     pub async fn rebuild_node(&self) -> Outcome {
         let rebuild = async {
-            self.cluster.wipe_nodes(&[WIPED_NODE]).await.unwrap();
+            // Deleting a file per range would block this thread, and so the clients, for many seconds.
+            let controller =
+                ClusterController::open(&self.cluster.get_layout().get_cluster_path()).unwrap();
+            let runtime = tokio::runtime::Handle::current();
+            let wipe_node = move || runtime.block_on(controller.wipe_nodes(&[WIPED_NODE])).unwrap();
+            tokio::task::spawn_blocking(wipe_node).await.unwrap();
             self.cluster.start_nodes(&[WIPED_NODE]).await.unwrap();
             self.wait_until_voting().await;
         };
