@@ -9,8 +9,8 @@ Nothing in epochkv is atomic across keys, so the booking is a saga. It neither o
 capacity, wherever the process is killed and however many processes work on one booking:
 
 - A record names the legs before any is reserved, so `recover` finds every unfinished booking.
-- The record holds the request IDs, so a repeated step takes effect once. They expire after a day, so
-  finished bookings leave none behind; run `recover` more often than that.
+- The record holds the request IDs, so a repeated step takes effect once. They expire after a day,
+  so finished bookings leave none behind; run `recover` more often than that.
 - `resolve` tells whether a leg was reserved, and otherwise cancels the reservation's ID, so a
   reservation that is still in flight cannot take capacity after the cancellation.
 - The record changes only by compare-and-swap: pending -> confirmed -> cancelling -> cancelled,

@@ -7,4 +7,7 @@ name=client
 if [ "$1" = node ]; then
   name=$(basename "$(dirname "$3")")
 fi
+if [ -e "$directory/redirects-vdso" ]; then
+  export CLOCK_REDIRECTS_VDSO=1
+fi
 CLOCK_OFFSET_FILE="$directory/$name.offset" LD_PRELOAD="$directory/clock_faults.so" exec "$directory/epochkv" "$@"

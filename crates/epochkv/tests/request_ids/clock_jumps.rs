@@ -64,6 +64,22 @@ async fn writes_work_after_a_split_with_clocks_a_year_ahead() {
 }
 
 #[tokio::test]
+async fn writes_work_after_three_of_five_clocks_were_ahead_of_an_idle_range() {
+    // An ID that lives for less than the idle time shows a horizon that has gained that time.
+    const IDLE_DURATION: Duration = Duration::from_secs(9);
+    const LIFETIME_S: u32 = 5;
+    let cluster = TestCluster::start(5, &[]).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.run_successfully("add a 1 --request-id permanent");
+    tokio::time::sleep(IDLE_DURATION - JUMP_DURATION / 2).await;
+    cluster.set_node_offsets(&cluster.nodes[..3], YEAR_S);
+    tokio::time::sleep(JUMP_DURATION / 2).await;
+    write_during_jump(&cluster).await;
+    cluster.set_all_offsets(0);
+    cluster.run_successfully(&format!("add a 1 --request-id {}", create_request_id(0, LIFETIME_S)));
+}
+
+#[tokio::test]
 async fn clients_with_right_clocks_write_while_a_majority_is_a_year_ahead_or_behind() {
     let cluster = TestCluster::start(3, &[]).await;
     let booking = Booking::create(&cluster);

@@ -1,6 +1,9 @@
 //! A cluster whose nodes and command line have adjustable wall clocks. `clock_faults.c` moves them.
 
-use std::fs::File;
+// Each test executable uses a different subset.
+#![allow(dead_code)]
+
+use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
 use std::process::Command;
@@ -37,14 +40,24 @@ fn write_offset(directory: &Path, name: &str, offset_s: i64) {
 impl TestCluster {
     /// Starts a cluster with right clocks, whose horizons advance five times per second.
     pub async fn start(node_count: u32, overrides: &[&str]) -> Self {
+        Self::start_binary(Path::new(common::BINARY), node_count, overrides).await
+    }
+
+    /// Like [`Self::start`], with the executable of any release.
+    pub async fn start_binary(executable: &Path, node_count: u32, overrides: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
         let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/request_ids");
         let mut compiler = Command::new("cc");
         compiler.args(["-shared", "-fPIC", "-o"]).arg(directory.path().join("clock_faults.so"));
-        assert!(compiler.arg(sources.join("clock_faults.c")).status().unwrap().success());
+        assert!(
+            compiler.arg(sources.join("clock_faults.c")).arg("-ldl").status().unwrap().success()
+        );
         let binary = directory.path().join("clock_faults.sh");
         symlink(sources.join("clock_faults.sh"), &binary).unwrap();
-        symlink(common::BINARY, directory.path().join("epochkv")).unwrap();
+        symlink(executable, directory.path().join("epochkv")).unwrap();
+        if executable != common::BINARY {
+            fs::write(directory.path().join("redirects-vdso"), "").unwrap();
+        }
         let nodes: Vec<_> = (1..=node_count).map(NodeId).collect();
         write_offset(directory.path(), "client", 0);
         nodes.iter().for_each(|node| write_offset(directory.path(), &format!("node-{node}"), 0));
@@ -55,6 +68,13 @@ impl TestCluster {
             .collect();
         let options = ClusterOptions { binary, overrides, ..common::create_options(node_count) };
         Self { local: common::start_cluster_with(options).await, nodes, directory }
+    }
+
+    /// Makes the command line, and the nodes from their next start on, run `executable`.
+    pub fn install_binary(&self, executable: &Path) {
+        let path = self.directory.path().join("epochkv");
+        fs::remove_file(&path).unwrap();
+        symlink(executable, path).unwrap();
     }
 
     /// Sets the error of the wall clocks of `nodes`.
