@@ -55,6 +55,9 @@ does not bound that work, because one key can have any number of IDs.
   deleted one without keeping the records. A library could pass the interval by choosing a longer lifetime.
 - Version 1 did not record what it deleted. If all clocks are over an hour behind exactly when an upgraded range first compares
   them, it reopens old IDs that its keys' stamps do not cover. Only the origin's time then keeps them from executing.
+- The opposite case has no repair but a backup and a restore: a version 1 range that is upgraded while its clocks are still ahead.
+  The simulator's first runs with a wrong genesis at version 1 (seeds 450, 1269, 1427 and 2079 of 2,500) failed, because the check
+  demanded new IDs at once. Such runs now correct the clocks before the upgrade, and wait for the repair.
 - Pins expire by the coordinator's wall clock, and the switch rate limit takes a bounded step per entry. Neither affects an answer.
   The epoch history drops a late record whose opening time is before that of a discarded one, which only shortens `range history`.
 - A key's expiry can build on this: the horizon is a lower bound of elapsed time, but a write's stamp can be older than the write.

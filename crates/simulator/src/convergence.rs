@@ -14,6 +14,8 @@ use crate::{Failure, FailureKind};
 const STEP_TIMEOUT_US: u64 = 60_000_000;
 /// The time after which a verification is repeated, because a replica that joins by a copy has no digest.
 const VERIFICATION_INTERVAL_US: u64 = 8_000_000;
+/// The time between two attempts with new request IDs. Each one moves the reopening of a range 2 s later.
+const REPAIR_INTERVAL_US: u64 = 4_000_000;
 /// The largest count of acknowledged writes that are retried at the end, to find lost request records.
 const MAX_RETRY_COUNT: usize = 24;
 
@@ -38,9 +40,9 @@ impl Simulation {
         self.wait_for_latest_version()?;
         self.resolve_open_writes()?;
         self.check_progress()?;
-        self.check_new_ids()?;
         let epochs = self.wait_for_epochs(|simulation, epochs| simulation.check_members(epochs))?;
         self.check_digests(&epochs)?;
+        self.check_new_ids()?;
         self.wait_until(STEP_TIMEOUT_US, |simulation| simulation.clients.check_all_answered())
     }
 
@@ -128,7 +130,23 @@ impl Simulation {
     }
 
     /// Checks that the request IDs that clients generate with corrected clocks work on every key.
+    ///
+    /// They must at once, unless the upgrade has yet to repair a horizon of version 1.
     fn check_new_ids(&mut self) -> Result<(), Failure> {
+        let repair_us = if self.faults.has_future_version_1_horizon { STEP_TIMEOUT_US } else { 0 };
+        let deadline_us = self.get_time_us() + repair_us;
+        while self.has_expired_new_id()? && !self.may_expire_new_ids() {
+            if self.get_time_us() >= deadline_us {
+                let message = "a new request ID is expired, although the clocks are right";
+                return Err(self.create_failure(FailureKind::Response, message));
+            }
+            self.run_for(REPAIR_INTERVAL_US)?;
+        }
+        Ok(())
+    }
+
+    /// Writes every key with a generated ID, and returns whether one of them is expired.
+    fn has_expired_new_id(&mut self) -> Result<bool, Failure> {
         let now_ms = self.get_wall_ms();
         let create_write = |key: &Bytes| {
             let request_id = format_request_id(now_ms, self.random.draw_bits().into());
@@ -136,13 +154,10 @@ impl Simulation {
             Request::Write(Command { key: key.clone(), request_id, operation })
         };
         let writes = self.clients.workload.keys.iter().map(create_write).collect();
-        let is_expired = |response: &Response| matches!(response, Response::Write(result) if result.status == WriteStatus::IdExpired);
-        if self.execute_requests(writes)?.iter().any(is_expired) && !self.may_expire_new_ids() {
-            let message =
-                format!("a request ID from {now_ms} ms is expired, although the clocks are right");
-            return Err(self.create_failure(FailureKind::Response, message));
-        }
-        Ok(())
+        Ok(self.execute_requests(writes)?.iter().any(|response| match response {
+            Response::Write(result) => result.status == WriteStatus::IdExpired,
+            _ => false,
+        }))
     }
 
     fn list_running_members(&self) -> Vec<usize> {

@@ -58,6 +58,7 @@ impl Simulation {
             let delay_us = self.random.draw_log_uniform(100..=60_000);
             self.run_for(delay_us)?;
         }
+        self.correct_initial_clocks()?;
         let split = (self.scenario.initial_split_count > 0)
             .then(|| self.draw_split(self.scenario.initial_split_count));
         let pin = self.scenario.initial_protocol.clone().map(|protocol| ConfigCommand::Pin {

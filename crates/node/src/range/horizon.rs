@@ -65,11 +65,7 @@ impl HorizonState {
         let is_aligned = expiry_time_s <= now_s.saturating_add(MAX_MISALIGNMENT_S)
             && (expiry_time_s.saturating_add(MAX_MISALIGNMENT_S) >= steady_since_s
                 || elapsed_expiry_time_s.saturating_add(MAX_MISALIGNMENT_S) >= now_s);
-        let next_s = if is_aligned || !can_change {
-            wall_limit_s
-        } else {
-            wall_limit_s.min(elapsed_limit_s)
-        };
+        let next_s = if is_aligned { wall_limit_s } else { wall_limit_s.min(elapsed_limit_s) };
         self.observe_horizon(next_s, shared.now_us);
         let unreached_s =
             store.find_unreached_expiry_s(if is_aligned { now_s } else { steady_since_s }, next_s);

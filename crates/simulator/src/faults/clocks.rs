@@ -5,14 +5,16 @@ use epochkv_kv::{Command, Operation};
 use epochkv_node::{Request, Settings};
 
 use super::{FaultEvent, FaultKind};
-use crate::Scenario;
 use crate::random::Random;
 use crate::simulation::{Event, Simulation};
+use crate::{Failure, Scenario};
 
 /// Twenty years. Unix seconds in request IDs have 32 bits, which end 79 years after the start of a run.
 const MAX_JUMP_MS: u64 = 20 * 365 * 86_400_000;
 /// No run reaches a time that is further ahead, even with its downtimes.
 const MAX_REACHED_MS: i64 = 30 * 86_400_000;
+/// A node refuses a genesis from its future, so every node must have handled it before the clocks are corrected.
+const MIN_JUMP_DURATION_US: u64 = 1_000_000;
 /// A key that no client reads or changes.
 pub(crate) const REMOVAL_KEY: &[u8] = b"key-00/removed";
 
@@ -50,15 +52,33 @@ impl Simulation {
             && self.random.draw_bool(0.25)
         {
             self.count_event(0, "sim_genesis_with_wrong_clocks");
-            self.jump_clocks((0..self.machines.len()).collect());
+            if !self.scenario.is_upgrade {
+                return self.jump_clocks((0..self.machines.len()).collect());
+            }
+            // The upgrade repairs a horizon that is over an hour ahead of clocks that are right by then.
+            let offset_ms =
+                self.random.draw_log_uniform(MAX_REACHED_MS as u64..=MAX_JUMP_MS) as i64;
+            (0..self.machines.len()).for_each(|index| self.set_wall_offset(index, offset_ms));
+            self.scenario.faults.retain(|&kind| kind != FaultKind::ClusterClockJump);
+            self.faults.has_future_version_1_horizon = true;
         }
+    }
+
+    /// Corrects the clocks with which a cluster of version 1 was initialized.
+    pub(crate) fn correct_initial_clocks(&mut self) -> Result<(), Failure> {
+        if self.faults.has_future_version_1_horizon {
+            self.run_for(MIN_JUMP_DURATION_US)?;
+            (0..self.machines.len()).for_each(|index| self.set_wall_offset(index, 0));
+        }
+        Ok(())
     }
 
     fn jump_clocks(&mut self, indexes: Vec<usize>) {
         let min_ms = self.random.choose_item(&[1_000, MAX_REACHED_MS as u64]);
         let jump_ms = self.random.draw_log_uniform(min_ms..=MAX_JUMP_MS) as i64;
         let offset_ms = self.random.choose_item(&[jump_ms, jump_ms, -jump_ms]);
-        let duration_us = self.draw_duration_us().max(self.random.draw_uniform(0..=5_000_000));
+        let duration_us =
+            self.draw_duration_us().max(self.random.draw_uniform(MIN_JUMP_DURATION_US..=5_000_000));
         for index in indexes {
             self.set_wall_offset(index, offset_ms);
             self.queue.schedule_event(duration_us, Event::Fault(FaultEvent::CorrectClock(index)));
