@@ -27,6 +27,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 ## Runtime and interfaces
 
 - [Pacing the core thread's cycles](cycle-pacing.md)
+- [Running ahead of the log's sync](pipelined-sync.md)
 - [Overload](overload.md)
 - [200,000 ranges on five nodes](many-ranges.md)
 - [The Rust client and the gRPC stream](client.md)

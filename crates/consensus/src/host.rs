@@ -29,7 +29,7 @@ pub struct Lease {
 pub enum Release {
     /// It depends only on records that are already synced.
     Immediately,
-    /// It depends on records appended since the last [`crate::Replica::poll`].
+    /// It depends on records that may be unsynced.
     AfterSync,
 }
 
@@ -51,13 +51,22 @@ pub trait Environment {
 
 /// The node's disk, links and counters.
 ///
-/// No message leaves the node before every record appended before the end of the same [`crate::Replica::poll`] is
-/// synced, and those records are synced before the next poll.
+/// The replica keeps running while its records are synced. Log positions tell it how far that has come.
 pub trait Outputs {
     /// Appends `record` to the write-ahead log.
     fn append_record(&mut self, record: &Record);
-    /// Sends `message` to `receivers`, which never include this replica.
+    /// Returns the log position whose sync makes every record appended so far durable.
+    fn get_log_position(&self) -> u64;
+    /// Returns the log position up to which the records are durable.
+    fn get_synced_position(&self) -> u64;
+    /// Sends `message` to `receivers`, which never include this replica, once every record appended before the end of
+    /// the next [`crate::Replica::poll`] is synced. Later promises and echoes may overtake it.
     fn send_message(&mut self, receivers: MemberSet, message: &Message);
+    /// Sends `message` once `position` is synced, behind the messages that waited for that. If it is synced already, the
+    /// message precedes every later promise and echo.
+    fn send_message_after(&mut self, position: u64, receivers: MemberSet, message: &Message);
+    /// Returns whether [`Message::ProposeEarly`] may be sent. While it may not, no promise overtakes a message in timestamp order.
+    fn may_propose_early(&self) -> bool;
     /// Counts one occurrence of a rare branch.
     fn count_event(&mut self, _name: &'static str) {}
 }

@@ -38,6 +38,14 @@ pub enum Message {
     Sealed,
     /// The part of a switch.
     Switch(SwitchMessage),
+    /// The next instance of the sender's lane, which the sender may not have synced. It is no vote: an `Acknowledge`
+    /// follows the sync. If the sender loses the record, its next boot cannot propose another instance at this index.
+    ProposeEarly {
+        /// The position in the lane.
+        index: u32,
+        /// The command.
+        instance: Instance,
+    },
 }
 
 /// A vote or decision on the instance at `index` of the origin's lane.

@@ -13,7 +13,7 @@ use crate::{
 /// When a replica needs its next [`Replica::poll`], besides after any input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Wakeup {
-    /// As soon as the records of this poll are synced.
+    /// When the synced log position rises.
     pub after_sync: bool,
     /// When a [`crate::LinkState`] or the [`crate::Lease`] changes.
     pub on_link_change: bool,
@@ -139,7 +139,11 @@ impl Replica {
         if proposer == voter.votes.own_index {
             voter.propose(proposal, &mut self.log, host);
         } else {
-            host.send_message(MemberSet::from_member(proposer), &Message::Submit(proposal));
+            voter.send_early_message(
+                MemberSet::from_member(proposer),
+                &Message::Submit(proposal),
+                host,
+            );
         }
     }
 
@@ -178,7 +182,7 @@ impl Replica {
             }
             // A copy saves a fetch if the closing carries the instance.
             (
-                Message::Propose { index, instance },
+                Message::Propose { index, instance } | Message::ProposeEarly { index, instance },
                 Role::Learner | Role::Standby(_) | Role::Sealed(..),
             ) if self.log.is_next(InstanceId { lane: sender, index }) => {
                 let id = InstanceId { lane: sender, index };
@@ -210,8 +214,8 @@ impl Replica {
         Wakeup { at_us: is_withholding.then_some(self.grant_expiry_us), ..Wakeup::default() }
     }
 
-    /// Executes commands and answers reads between two polls. The records of the last [`Self::poll`] must be synced; later
-    /// ones need not be, because their votes do not count yet. The host's time must be strictly higher afterwards.
+    /// Executes commands and answers reads between two polls. Instances that arrived since the last
+    /// [`Self::poll`] get no vote yet. The host's time must be strictly higher afterwards.
     pub fn poll_early(&mut self, host: &mut dyn Host) {
         if let Some(voter) = self.role.find_voter_mut() {
             voter.poll_early(&mut self.log, host);
@@ -241,7 +245,7 @@ impl Replica {
     fn seal_replica(&mut self, host: &mut dyn Host) {
         let Some(voter) = self.role.seal() else { return };
         // The notice precedes every later echo on the link, so those confirm no read and renew no lease in this epoch.
-        host.send_message(voter.votes.peers, &Message::Sealed);
+        voter.send_early_message(voter.votes.peers, &Message::Sealed, host);
         match self.get_leader() {
             Some(leader) if leader == voter.votes.own_index => self.has_leader_sealed = true,
             Some(leader) => self.grant_expiry_us = host.get_link(leader).grant_expiry_us,

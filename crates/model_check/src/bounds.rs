@@ -78,6 +78,15 @@ impl Bound {
         scenario.interchangeable.remove(ORIGIN);
         self
     }
+
+    /// Lets `member` run ahead of its disk, which syncs `sync_count` times at any moments after its other inputs.
+    fn with_slow_disk(mut self, member: MemberIndex, sync_count: usize) -> Self {
+        let scenario = &mut self.scenario;
+        scenario.setup.push((member, Input::SlowDisk, MemberSet::default()));
+        scenario.scripts.extend(std::iter::repeat_n((member, Input::Sync), sync_count));
+        scenario.interchangeable.remove(member);
+        self
+    }
 }
 
 /// Returns every bound.
@@ -111,6 +120,18 @@ fn list_dependency_bounds() -> Vec<Bound> {
             add_read(build_writes(&[0]), READER),
             select_ordered_route,
         ),
+        build_ordering(
+            "dependency-1-slow-origin-read",
+            add_read(build_writes(&[0]), READER),
+            select_ordered_route,
+        )
+        .with_slow_disk(0, 2),
+        build_ordering(
+            "dependency-1-slow-voter-read",
+            add_read(build_writes(&[0]), READER),
+            select_ordered_route,
+        )
+        .with_slow_disk(2, 1),
         build_staged("dependency-2-unverified", &[0, 1], Reports::Unverified, select_staged_route),
         build_staged(
             "dependency-3-unopened",
@@ -156,6 +177,21 @@ fn list_timestamp_bounds() -> Vec<Bound> {
             skew_clock(build_writes(&[0, 1, 2])),
             select_immediate_vote_route,
         ),
+        build_bound(
+            "timestamp-2-slow-proposer",
+            2,
+            skew_clock(build_writes(&[0, 1])),
+            select_ordered_route,
+        )
+        .with_slow_disk(1, 1),
+        build_bound(
+            "timestamp-1-slow-read",
+            1,
+            add_read(build_writes(&[0]), READER),
+            select_ordered_route,
+        )
+        .with_slow_disk(0, 1)
+        .with_slow_disk(2, 1),
         build_bound("timestamp-2-collection", 2, build_writes(&[0, 1]), select_collection_route),
         build_bound(
             "timestamp-2-read",
@@ -201,7 +237,23 @@ fn list_multi_paxos_bounds() -> Vec<Bound> {
             add_read(build_writes(&[1]), LEADER),
             select_ordered_route,
         ),
-        build_bound("multi-paxos-sealed-read", add_read(seals, READER), select_ordered_route),
+        build_bound(
+            "multi-paxos-sealed-read",
+            add_read(seals.clone(), READER),
+            select_ordered_route,
+        ),
+        build_bound("multi-paxos-slow-sealed-read", add_read(seals, READER), select_ordered_route)
+            .with_slow_disk(2, 1)
+            .with_slow_disk(3, 1),
+        build_bound("multi-paxos-2-slow-leader", build_writes(&[LEADER; 2]), select_ordered_route)
+            .with_slow_disk(LEADER, 1),
+        build_bound(
+            "multi-paxos-1-slow-read",
+            add_read(build_writes(&[LEADER]), READER),
+            select_ordered_route,
+        )
+        .with_slow_disk(LEADER, 1)
+        .with_slow_disk(2, 1),
     ]
 }
 

@@ -1,8 +1,8 @@
 //! The node under a replica: a disk, a clock and an outbox.
 
 use epochkv_consensus::{
-    Application, Environment, Epoch, EpochLog, Instance, Lease, LinkState, MemberIndex, MemberSet,
-    Message, Outputs, Record, Release,
+    Application, Environment, Epoch, EpochLog, Frontier, Instance, Lease, LinkState, MemberIndex,
+    MemberSet, Message, Outputs, Record, Release,
 };
 
 use crate::MEMBER_COUNT;
@@ -29,6 +29,8 @@ impl From<&Instance> for Command {
 pub struct Observation {
     /// The result of replaying the logged records.
     pub log: EpochLog,
+    /// What a crash would leave of `log`, while the disk is slow. Otherwise every record is synced at the end of its step.
+    pub synced_log: Option<Box<EpochLog>>,
     /// The executed commands, in order.
     pub executed: Vec<Command>,
     /// The tickets that had executed when the read was answered, one bit each.
@@ -37,7 +39,17 @@ pub struct Observation {
 
 impl Observation {
     pub fn new(epoch: Epoch) -> Self {
-        Self { log: EpochLog::new(epoch, 0), executed: Vec::new(), read_result: None }
+        Self {
+            log: EpochLog::new(epoch, 0),
+            synced_log: None,
+            executed: Vec::new(),
+            read_result: None,
+        }
+    }
+
+    /// Returns the log that the member reports after a crash.
+    pub fn get_synced_log(&self) -> &EpochLog {
+        self.synced_log.as_deref().unwrap_or(&self.log)
     }
 
     /// Returns the executed tickets, one bit each.
@@ -54,12 +66,47 @@ pub struct ModelHost {
     pub clock: u64,
     pub links: [LinkState; MEMBER_COUNT],
     pub outbox: Vec<(MemberSet, Input)>,
+    /// `observation` at the last sync, while the disk is slow.
+    pub synced: Option<Box<Observation>>,
+    /// Whether an execution since the last sync may not be answered before the next one.
+    has_held_answers: bool,
+    /// The messages that wait for the next sync.
+    held_messages: Vec<(MemberSet, Input)>,
 }
 
 impl ModelHost {
     pub fn new(epoch: Epoch, own_index: MemberIndex) -> Self {
-        let (boot_count, clock, links, outbox) = Default::default();
-        Self { observation: Observation::new(epoch), own_index, boot_count, clock, links, outbox }
+        let (boot_count, clock, links, outbox, synced, held_messages) = Default::default();
+        Self {
+            observation: Observation::new(epoch),
+            own_index,
+            boot_count,
+            clock,
+            links,
+            outbox,
+            synced,
+            has_held_answers: false,
+            held_messages,
+        }
+    }
+
+    /// Returns what clients can have seen of the member. A crash undoes an execution whose answer waits for a sync.
+    pub fn get_visible_observation(&self) -> Observation {
+        match &self.synced {
+            None => self.observation.clone(),
+            Some(synced) if self.has_held_answers => (**synced).clone(),
+            Some(synced) => Observation {
+                synced_log: Some(Box::new(synced.log.clone())),
+                ..self.observation.clone()
+            },
+        }
+    }
+
+    /// Makes every record durable, and releases the messages that waited for that.
+    pub fn sync_records(&mut self) {
+        self.synced.iter_mut().for_each(|synced| **synced = self.observation.clone());
+        self.has_held_answers = false;
+        self.outbox.append(&mut self.held_messages);
     }
 }
 
@@ -96,7 +143,24 @@ impl Outputs for ModelHost {
     }
 
     fn send_message(&mut self, receivers: MemberSet, message: &Message) {
+        self.held_messages.push((receivers, Input::Message(message.clone())));
+    }
+
+    fn send_message_after(&mut self, position: u64, receivers: MemberSet, message: &Message) {
+        assert!(position <= self.get_synced_position(), "the epoch opens on a synced log");
         self.outbox.push((receivers, Input::Message(message.clone())));
+    }
+
+    fn get_log_position(&self) -> u64 {
+        count_instances(&self.observation.log)
+    }
+
+    fn get_synced_position(&self) -> u64 {
+        count_instances(&self.synced.as_deref().unwrap_or(&self.observation).log)
+    }
+
+    fn may_propose_early(&self) -> bool {
+        true
     }
 }
 
@@ -105,11 +169,13 @@ impl Application for ModelHost {
         0
     }
 
-    fn execute_instance(&mut self, instance: &Instance, _release: Release) {
+    fn execute_instance(&mut self, instance: &Instance, release: Release) {
+        self.has_held_answers |= release == Release::AfterSync;
         self.observation.executed.push(instance.into());
     }
 
-    fn finish_read(&mut self, _ticket: u64, _release: Release) {
+    fn finish_read(&mut self, _ticket: u64, release: Release) {
+        self.has_held_answers |= release == Release::AfterSync;
         self.observation.read_result = Some(self.observation.get_executed_tickets());
     }
 
@@ -118,4 +184,9 @@ impl Application for ModelHost {
         let reason = format!("member {} in boot {}", self.own_index, self.boot_count);
         vec![Epoch { number: epoch.number + 1, members: Vec::new(), reason, ..epoch.clone() }]
     }
+}
+
+/// Returns a log position. Only votes wait for one, so the count of instances serves, and adds no state.
+fn count_instances(log: &EpochLog) -> u64 {
+    Frontier::default().count_until(log.get_end())
 }

@@ -28,6 +28,9 @@ pub enum Input {
     /// Advances the clock to this timestamp, and promises it.
     AdvanceClock(u64),
     StartSwitch,
+    /// From now on, records are synced only by [`Input::Sync`].
+    SlowDisk,
+    Sync,
     /// Copies the disk, for a later [`Input::RestoreBackup`].
     TakeBackup,
     /// Restarts from the logged records. [`Label::Unusable`] empties the disk first.
@@ -79,7 +82,7 @@ impl Member {
         }
     }
 
-    /// Handles `input`, polls until every record is synced, and returns what the member has sent.
+    /// Handles `input`, polls until every record is synced unless the disk is slow, and returns what the member has sent.
     pub fn handle_input(&mut self, sender: MemberIndex, input: Input) -> Vec<(MemberSet, Input)> {
         let peers = self.get_peers();
         let Self { replica, host, backup } = self;
@@ -99,6 +102,8 @@ impl Member {
                 host.outbox.push((peers, Input::Promise(host.clock)));
             }
             Input::StartSwitch => replica.start_switch(BootId(host.boot_count), host),
+            Input::SlowDisk => host.synced = Some(Box::new(host.observation.clone())),
+            Input::Sync => host.sync_records(),
             Input::TakeBackup => *backup = Some(Box::new(host.observation.clone())),
             Input::Restart(label) => self.restart_replica(label),
             Input::RestoreBackup => {
@@ -106,7 +111,17 @@ impl Member {
                 self.restart_replica(Label::Unverified);
             }
         }
-        while self.replica.poll(&mut self.host).after_sync {}
+        let has_slow_disk = self.host.synced.is_some();
+        loop {
+            let wakeup = self.replica.poll(&mut self.host);
+            if has_slow_disk {
+                break;
+            }
+            self.host.sync_records();
+            if !wakeup.after_sync {
+                break;
+            }
+        }
         std::mem::take(&mut self.host.outbox)
     }
 

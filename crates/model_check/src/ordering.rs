@@ -68,8 +68,9 @@ impl Checker {
     /// Returns the closings from every choice of one observation per reporter.
     fn compute_closings(&mut self, reporters: &Reporters, sites: &Sites) -> Vec<Id> {
         let list_choices = |&(member, set): &(MemberIndex, Id)| {
-            let get_report =
-                |id: &&Id| Report::from_log(&sites.observations[**id].log, Label::Trusted);
+            let get_report = |id: &&Id| {
+                Report::from_log(sites.observations[**id].get_synced_log(), Label::Trusted)
+            };
             let observations = sites.observation_sets[set].iter().unique_by(get_report);
             observations.map(|&id| (member, id)).collect_vec()
         };
@@ -79,7 +80,9 @@ impl Checker {
 
     fn compute_closing(&mut self, reporters: Reporters, sites: &Sites) -> Id {
         *self.closing_by_observations.entry(reporters).or_insert_with_key(|reporters| {
-            let logs = reporters.iter().map(|&(member, id)| (member, &sites.observations[id].log));
+            let logs = reporters
+                .iter()
+                .map(|&(member, id)| (member, sites.observations[id].get_synced_log()));
             let build_report = |(member, log)| (member, Report::from_log(log, Label::Trusted));
             let reports = logs.clone().map(build_report).collect_vec();
             let host = &mut ModelHost::new(self.epoch.clone(), 0);

@@ -96,7 +96,7 @@ impl Sites {
         let entry = self.members.entry(member.compute_fingerprint());
         let id = entry.index();
         if id == self.member_observations.len() {
-            let observation = member.host.observation.clone();
+            let observation = member.host.get_visible_observation();
             self.member_observations.push(self.observations.intern_value(observation));
             entry.or_insert(member);
         }

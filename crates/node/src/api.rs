@@ -6,8 +6,8 @@ use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, ConfigResult};
 use epochkv_kv::{Command, Operation, ReadResult, Scan, ScanPage, WriteResult};
 use serde::{Deserialize, Serialize};
 
+use crate::RangeCopy;
 use crate::range_copy::reject_encoding;
-use crate::{Job, RangeCopy};
 
 /// The largest frame that a node sends or accepts, in bytes.
 pub const MAX_FRAME_SIZE: usize = 64 << 20;
@@ -154,27 +154,4 @@ pub struct OutgoingFrame {
     pub header: Vec<u8>,
     /// The second part. The receiver's `handle_frame` takes both parts as one slice.
     pub body: Bytes,
-}
-
-/// The output of one [`crate::Node::flush`].
-#[derive(Debug, Default)]
-pub struct Batch {
-    /// The position of `log` in the write-ahead log.
-    pub log_position: u64,
-    /// The records to append and sync. Often empty.
-    pub log: Vec<u8>,
-    /// After the sync, the batches below this position are no longer needed.
-    pub truncate_before: Option<u64>,
-    /// Frames to send after the sync.
-    pub frames: Vec<OutgoingFrame>,
-    /// Responses to give after the sync, by token.
-    pub responses: Vec<(u64, Response)>,
-    /// Jobs to start after the sync, in order.
-    pub jobs: Vec<Job>,
-    /// Frames that do not depend on `log`.
-    pub early_frames: Vec<OutgoingFrame>,
-    /// Responses that do not depend on `log`.
-    pub early_responses: Vec<(u64, Response)>,
-    /// Peer addresses that are new or have changed.
-    pub addresses: Vec<(NodeId, String)>,
 }

@@ -1,8 +1,8 @@
 //! The deterministic, I/O-free node.
 //!
-//! A [`Node`] takes frames, requests and the time, and gives a [`Batch`] per [`Node::flush`]. The server and the
-//! simulator drive the same code, under one rule: a batch's log is synced before its frames, responses and jobs leave,
-//! and before the next flush. Only its early frames and early responses may leave sooner.
+//! A [`Node`] takes frames, requests and the time, and gives [`Outputs`] per [`Node::flush`]. The server and the simulator
+//! drive the same code. They sync each [`Batch`] while the node keeps running, and return it through [`Node::finish_sync`].
+//! Whatever depends on its records stays in the node or in the batch until then.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -21,6 +21,7 @@
 mod admin;
 mod api;
 mod background_budget;
+mod batch;
 mod cluster_choice;
 mod config;
 mod configuration;
@@ -43,6 +44,7 @@ mod version;
 mod wall_clock;
 
 pub use api::*;
+pub use batch::{Batch, Outputs, SyncedBatch};
 pub use cluster_choice::check_genesis_seeds;
 pub use config::*;
 pub use durability::{

@@ -12,7 +12,13 @@ use crate::range::RangeTable;
 use crate::shared::Shared;
 use crate::tick::TICK_US;
 use crate::transfer::{CatchUps, Donor};
-use crate::{Batch, NodeConfig, Time};
+use crate::{Batch, NodeConfig, Outputs, SyncedBatch, Time};
+
+/// The age of a sync from which the node stops, so that its peers suspect it. They can forget no command that it has not
+/// reported as executed, and its reports wait for the sync.
+const MAX_SYNC_DURATION_US: u64 = 1_000_000;
+/// The size of the records behind a running sync from which the node stops until that ends.
+const MAX_OPEN_BATCH_BYTES: usize = 16 << 20;
 
 /// One node of a cluster. See the crate's documentation for how to drive it.
 pub struct Node {
@@ -36,8 +42,9 @@ pub struct Node {
     pub(crate) duplicate_processes: Vec<crate::DuplicateProcess>,
     pub(crate) next_tick_us: u64,
     pub(crate) tick_count: u64,
-    /// Some replica has votes that count once this batch is synced.
-    awaits_sync: bool,
+    sync_started_at_us: u64,
+    /// A sync has ended since the last flush.
+    has_new_sync: bool,
 }
 
 impl Node {
@@ -63,6 +70,7 @@ impl Node {
             directory: Default::default(),
             requests: Default::default(),
             batch: Default::default(),
+            outputs: Default::default(),
             executions: Vec::new(),
             counters: Default::default(),
             is_directory_stale: false,
@@ -89,14 +97,15 @@ impl Node {
             duplicate_processes: Vec::new(),
             next_tick_us: 0,
             tick_count: 0,
-            awaits_sync: false,
+            sync_started_at_us: 0,
+            has_new_sync: false,
         }
     }
 
     pub(crate) fn finish_recovery(&mut self) {
         let shared = &mut self.shared;
         shared.directory = shared.metadata.directory.clone();
-        shared.batch.addresses.extend(
+        shared.outputs.addresses.extend(
             shared
                 .directory
                 .iter_nodes()
@@ -139,7 +148,7 @@ impl Node {
             .min(self.shared.network.next_promise_us)
             .min(self.get_next_slice_us())
             .min(self.donor.get_next_deadline_us());
-        if self.awaits_sync { 0 } else { deadline_us }
+        if self.has_new_sync || !self.shared.outputs.is_empty() { 0 } else { deadline_us }
     }
 
     /// Returns when the round of visits continues.
@@ -151,8 +160,9 @@ impl Node {
         }
     }
 
-    /// Does the work that the inputs since the last call permit. The batch must be synced before the next call.
-    pub fn flush(&mut self) -> Batch {
+    /// Does the work that the inputs since the last call permit. It must not be called while [`Self::must_wait_for_sync`].
+    pub fn flush(&mut self) -> Outputs {
+        self.has_new_sync = false;
         if self.shared.now_us >= self.next_tick_us {
             self.run_tick();
         } else if self.shared.now_us >= self.get_next_slice_us() {
@@ -163,17 +173,69 @@ impl Node {
         self.donor.send_images(&mut self.ranges, &mut self.shared);
         self.ranges.refresh_totals();
         self.update_memory_use();
-        self.checkpointer.advance_checkpoint(&self.ranges, &self.catch_ups, &mut self.shared);
+        if !self.shared.log.is_syncing() {
+            self.close_batch();
+        }
+        let Shared { network, outputs, log, metadata, now_us, .. } = &mut self.shared;
+        let (log_position, frames) = match &mut outputs.batch {
+            Some(batch) if !network.is_pipelined() => (batch.log_position, &mut batch.frames),
+            _ => (log.get_synced_position(), &mut outputs.frames),
+        };
+        network.build_link_frames(metadata.cluster_id, log_position, *now_us, frames);
+        self.take_outputs()
+    }
 
-        self.shared.batch.log = self.shared.log.take_batch();
+    /// Starts the sync of the open batch, or releases its outputs at once if it has no record.
+    fn close_batch(&mut self) {
+        self.checkpointer.advance_checkpoint(&self.ranges, &self.catch_ups, &mut self.shared);
+        let log = self.shared.log.take_batch();
         self.checkpointer.start_snapshots(&mut self.ranges, &self.catch_ups, &mut self.shared);
         let shared = &mut self.shared;
-        let mut batch = Batch {
-            log_position: shared.log.get_last_position(),
-            ..std::mem::take(&mut shared.batch)
-        };
-        shared.network.build_link_frames(shared.metadata.cluster_id, shared.now_us, &mut batch);
-        self.finish_batch(batch)
+        let log_position = shared.log.get_last_position();
+        let batch = Batch { log, log_position, ..std::mem::take(&mut shared.batch) };
+        shared.network.start_sync();
+        if batch.log.is_empty() {
+            self.release_batch(SyncedBatch(batch));
+        } else {
+            self.sync_started_at_us = shared.now_us;
+            shared.outputs.batch = Some(batch);
+        }
+    }
+
+    /// Takes back the last batch. The next flush counts its votes and gives the outputs that waited for it.
+    pub fn finish_sync(&mut self, batch: SyncedBatch) {
+        self.shared.log.finish_sync();
+        self.release_batch(batch);
+        self.has_new_sync = true;
+    }
+
+    fn release_batch(&mut self, batch: SyncedBatch) {
+        let shared = &mut self.shared;
+        shared.outputs.release_batch(batch);
+        shared.network.finish_sync();
+        // Until the first batch of this boot is synced, a frame could get it named although a restart would not know it.
+        if !shared.network.is_pipelined() && shared.log.get_open_bytes() == 0 {
+            shared.network.start_pipelining();
+        }
+    }
+
+    /// Returns whether the node must get no input and no flush until [`Self::finish_sync`].
+    pub fn must_wait_for_sync(&self) -> bool {
+        let Shared { log, network, now_us, .. } = &self.shared;
+        log.is_syncing()
+            && (!network.is_pipelined()
+                || *now_us >= self.sync_started_at_us + MAX_SYNC_DURATION_US
+                || log.get_open_bytes() >= MAX_OPEN_BATCH_BYTES)
+    }
+
+    /// Returns the log position that the present state rests on.
+    pub fn get_log_position(&self) -> u64 {
+        self.shared.log.get_appended_position()
+    }
+
+    /// Returns the log position up to which the state is durable.
+    pub fn get_synced_position(&self) -> u64 {
+        self.shared.log.get_synced_position()
     }
 
     /// Returns whether lease reads depend on this node's response time, so that [`Self::flush_early`] is worth
@@ -182,28 +244,25 @@ impl Node {
         self.shared.network.has_recent_probes(self.shared.now_us)
     }
 
-    /// Gives the answers that need no further sync. The batch has only early frames and responses, and everything else
-    /// waits for the next [`Self::flush`].
-    pub fn flush_early(&mut self) -> Batch {
+    /// Gives the answers that need no further sync, and no batch or link frame. Those wait for the next [`Self::flush`].
+    pub fn flush_early(&mut self) -> Outputs {
         let shared = &mut self.shared;
         self.ranges
             .visit_scheduled(|range| range.run(shared, |replica, host| replica.poll_early(host)));
         self.ranges.run_executions(shared);
-        let early_responses = std::mem::take(&mut shared.batch.early_responses);
-        self.finish_batch(Batch { early_responses, ..Batch::default() })
+        self.take_outputs()
     }
 
     /// Adds the clock frames, and advances the time, so that their echoes confirm no read that arrives later.
-    fn finish_batch(&mut self, mut batch: Batch) -> Batch {
-        let shared = &mut self.shared;
-        shared.network.build_clock_frames(shared.metadata.cluster_id, shared.now_us, &mut batch);
-        shared.now_us += 1;
-        batch
+    fn take_outputs(&mut self) -> Outputs {
+        let Shared { network, outputs, metadata, now_us, .. } = &mut self.shared;
+        network.build_clock_frames(metadata.cluster_id, *now_us, &mut outputs.frames);
+        *now_us += 1;
+        std::mem::take(outputs)
     }
 
-    /// Polls each scheduled voter exactly once, as the durability of its own votes requires.
+    /// Polls each scheduled voter.
     fn poll_voters(&mut self) {
-        self.awaits_sync = false;
         for id in self.ranges.take_scheduled(|range| range.replica.is_voting()) {
             let range = self.ranges.find_mut(id).expect("the ID was just listed");
             let wakeup = range.run(&mut self.shared, |replica, host| replica.poll(host));
@@ -218,7 +277,6 @@ impl Node {
                     peer.needs_promises |= needs_promises;
                 }
             }
-            self.awaits_sync |= wakeup.after_sync;
             if wakeup.after_sync || wakeup.on_link_change {
                 self.ranges.schedule(id);
             } else if wakeup.at_us.is_some() {

@@ -11,7 +11,7 @@ use crate::network::Network;
 use crate::range::Execution;
 use crate::requests::Requests;
 use crate::wall_clock::WallClock;
-use crate::{Batch, NodeConfig};
+use crate::{Batch, NodeConfig, Outputs};
 
 #[derive(Debug)]
 pub(crate) struct Shared {
@@ -31,8 +31,10 @@ pub(crate) struct Shared {
     pub network: Network,
     pub requests: Requests,
     pub log: LogWriter,
-    /// The outputs since the last flush.
+    /// The outputs that wait for the sync of the open batch.
     pub batch: Batch,
+    /// The outputs that wait for no sync.
+    pub outputs: Outputs,
     /// What the polls of the current flush have released.
     pub executions: Vec<Execution>,
     pub counters: BTreeMap<&'static str, u64>,

@@ -20,6 +20,7 @@ const START_WALL_MS: u64 = 1_700_000_000_000;
 /// Three nodes whose frames take one step.
 struct Cluster {
     nodes: Vec<Node>,
+    storages: Vec<epochkv_node::Storage<MemoryFileSystem>>,
     now_us: u64,
     /// The undelivered frames, with the receiver's index.
     frames: Vec<(usize, Vec<u8>)>,
@@ -56,13 +57,13 @@ impl Cluster {
             };
             let marker = (MemoryFileSystem::new(), "marker", "kernel");
             let now = Time { monotonic_us: STEP_US, wall_ms: START_WALL_MS };
-            let mut node =
-                open_node(config, *boot, MemoryFileSystem::new(), marker, now).unwrap().0;
+            let (mut node, storage, _) =
+                open_node(config, *boot, MemoryFileSystem::new(), marker, now).unwrap();
             node.initialize(&genesis).unwrap();
-            node
+            (node, storage)
         };
-        let nodes = genesis.nodes.iter().map(start_node).collect();
-        Self { nodes, now_us: STEP_US, frames: Vec::new(), responses: Vec::new() }
+        let (nodes, storages) = genesis.nodes.iter().map(start_node).unzip();
+        Self { nodes, storages, now_us: STEP_US, frames: Vec::new(), responses: Vec::new() }
     }
 
     fn run_step(&mut self) {
@@ -72,14 +73,17 @@ impl Cluster {
         for (index, frame) in std::mem::take(&mut self.frames) {
             self.nodes[index].handle_frame(&frame).unwrap();
         }
-        for node in &mut self.nodes {
-            let batch = node.flush();
-            let frames = batch.early_frames.into_iter().chain(batch.frames);
+        for (node, storage) in self.nodes.iter_mut().zip(&mut self.storages) {
+            let outputs = node.flush();
+            if let Some(batch) = outputs.batch {
+                node.finish_sync(storage.persist_batch(batch).unwrap());
+            }
+            let frames = outputs.frames.into_iter();
             let frames = frames.filter(|frame| (1..=NODE_COUNT).contains(&frame.node.0));
             self.frames.extend(frames.map(|frame| {
                 (frame.node.0 as usize - 1, [&frame.header[..], &frame.body].concat())
             }));
-            self.responses.extend(batch.early_responses.into_iter().chain(batch.responses));
+            self.responses.extend(outputs.responses);
         }
     }
 

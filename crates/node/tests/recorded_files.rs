@@ -47,11 +47,11 @@ impl Process {
         loop {
             self.now.monotonic_us += 50_000;
             self.node.set_time(self.now);
-            let batch = self.node.flush();
-            self.storage.persist_batch(&batch).unwrap();
-            if let Some((_, response)) =
-                batch.early_responses.into_iter().chain(batch.responses).next()
-            {
+            let outputs = self.node.flush();
+            if let Some(batch) = outputs.batch {
+                self.node.finish_sync(self.storage.persist_batch(batch).unwrap());
+            }
+            if let Some((_, response)) = outputs.responses.into_iter().next() {
                 return response;
             }
         }

@@ -55,6 +55,9 @@ pub(crate) struct Disk {
     pub image: Option<MachineImage>,
     /// No sync and no job ends before this time.
     pub stalled_until_us: u64,
+    /// Until this time, each sync and each job takes a further `slow_sync_us`.
+    pub slow_until_us: u64,
+    pub slow_sync_us: u64,
     is_full: bool,
     reboot_count: u64,
     backups: Vec<MemoryFileSystem>,
@@ -68,6 +71,12 @@ impl Disk {
     pub fn restore_image(&mut self, image: MachineImage) {
         (self.data, self.marker, self.reboot_count) =
             (image.data, image.marker, image.reboot_count);
+    }
+
+    /// Returns what the faults add to a sync or a job that starts at `now_us`.
+    pub fn get_wait_us(&self, now_us: u64) -> u64 {
+        let slow_us = if now_us < self.slow_until_us { self.slow_sync_us } else { 0 };
+        self.stalled_until_us.saturating_sub(now_us) + slow_us
     }
 
     /// Makes the file operations fail from a random one on, so that the next storage call ends as in a crash.

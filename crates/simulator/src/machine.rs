@@ -260,13 +260,15 @@ impl Simulation {
             process.worker.run(job, drop);
             self.count_event(index, "sim_crash_in_job");
         }
-        if let Some(mut batch) = process.batch.take() {
+        if let Some(batch) = process.batch.take() {
             self.machines[index].disk.set_crash_point(&mut self.random);
-            if process.storage.persist_batch(&batch).is_ok() {
+            if let Ok(batch) = process.storage.persist_batch(batch) {
                 self.count_event(index, "sim_crash_in_sends");
-                batch.frames.retain(|_| self.random.draw_bool(0.5));
-                batch.responses.retain(|_| self.random.draw_bool(0.5));
-                self.send_outputs(index, batch.frames, batch.responses)?;
+                process.node.finish_sync(batch);
+                let mut outputs = process.node.flush();
+                outputs.frames.retain(|_| self.random.draw_bool(0.5));
+                outputs.responses.retain(|_| self.random.draw_bool(0.5));
+                self.send_outputs(index, outputs.frames, outputs.responses)?;
             } else {
                 self.count_event(index, "sim_crash_in_persist");
             }

@@ -1,11 +1,11 @@
-//! A running node, driven as the server's runtime drives it: inputs, flush, early outputs, sync, outputs.
+//! A running node, driven as the server's runtime drives it: steps of inputs and a flush, beside the sync of its last batch.
 
 use std::collections::VecDeque;
 
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::Genesis;
 use epochkv_node::{
-    Batch, Channel, FrameError, Job, JobResult, Node, OutgoingFrame, Request, Response,
+    Batch, Channel, FrameError, Job, JobResult, Node, OutgoingFrame, Outputs, Request, Response,
     SnapshotWorker, Storage,
 };
 
@@ -77,11 +77,7 @@ impl Process {
 
     /// Returns whether the node has state that a crash would undo.
     pub fn has_unsynced_state(&self) -> bool {
-        self.is_syncing() || self.has_unflushed_inputs
-    }
-
-    fn is_syncing(&self) -> bool {
-        self.batch.is_some()
+        self.node.get_log_position() > self.node.get_synced_position() || self.has_unflushed_inputs
     }
 
     fn handle_input(&mut self, input: Input) -> Result<(), String> {
@@ -117,7 +113,9 @@ impl Simulation {
     fn schedule_step(&mut self, index: usize, delay_us: u64) {
         let now_us = self.get_time_us();
         let machine = &mut self.machines[index];
-        let Some(process) = machine.process.as_mut().filter(|process| !process.is_syncing()) else {
+        let Some(process) =
+            machine.process.as_mut().filter(|process| !process.node.must_wait_for_sync())
+        else {
             return;
         };
         let step_at_us = machine.paused_until_us.max(now_us + delay_us)
@@ -135,7 +133,7 @@ impl Simulation {
         if process.step_at_us.take_if(|step_at_us| *step_at_us == now_us).is_none() {
             return Ok(());
         }
-        if now_us < machine.paused_until_us {
+        if now_us < machine.paused_until_us || process.node.must_wait_for_sync() {
             self.schedule_step(index, 0);
             return Ok(());
         }
@@ -156,38 +154,47 @@ impl Simulation {
         let early_probability = if process.node.serves_lease_reads() { 0.6 } else { 0.2 };
         process.has_unflushed_inputs = self.random.draw_bool(early_probability);
         if process.has_unflushed_inputs {
-            let batch = process.node.flush_early();
+            let outputs = process.node.flush_early();
             let max_pause_us = if self.random.draw_bool(0.5) { MAX_FLUSH_PAUSE_US } else { 0 };
             let pause_us = self.random.draw_uniform(0..=max_pause_us);
             self.schedule_step(index, pause_us);
-            return self.send_outputs(index, batch.early_frames, batch.early_responses);
+            return self.handle_outputs(index, outputs);
         }
-        self.flush_node(index)
+        let outputs = process.node.flush();
+        self.trace_changes(index);
+        self.schedule_next_step(index);
+        self.handle_outputs(index, outputs)
     }
 
-    fn flush_node(&mut self, index: usize) -> Result<(), Failure> {
-        let (now_us, process) = (self.get_time_us(), self.get_process(index));
-        let mut batch = process.node.flush();
-        let early_frames = std::mem::take(&mut batch.early_frames);
-        let early_responses = std::mem::take(&mut batch.early_responses);
-        let (boot, has_log) = (process.boot, !batch.log.is_empty());
-        let has_early_result = has_write_result(&early_responses);
-        self.update_fingerprint(&batch.log);
-        for (node, _) in &batch.addresses {
-            self.machines[index].knows_address[get_machine_index(*node)] = true;
+    fn handle_outputs(&mut self, index: usize, outputs: Outputs) -> Result<(), Failure> {
+        let Outputs { frames, responses, jobs, addresses, batch } = outputs;
+        let triggers = [
+            (Trigger::WriteResult, has_write_result(&responses)),
+            (Trigger::Transfer, frames.iter().any(|frame| frame.channel == Channel::Bulk)),
+            (Trigger::Job, !jobs.is_empty()),
+            (Trigger::SwitchStep, batch.is_some()),
+        ];
+        for (node, _) in addresses {
+            self.machines[index].knows_address[get_machine_index(node)] = true;
         }
-        self.get_process(index).batch = Some(batch);
-        self.trace_changes(index);
-        self.send_outputs(index, early_frames, early_responses)?;
-        if !has_log {
-            self.finish_sync(index, boot)?;
-        } else {
-            let stall_us = self.machines[index].disk.stalled_until_us.saturating_sub(now_us);
-            let sync_us = stall_us + self.random.draw_log_uniform(50..=self.scenario.max_sync_us);
+        let process = self.get_process(index);
+        let (boot, starts_job) = (process.boot, process.jobs.is_empty() && !jobs.is_empty());
+        process.jobs.extend(jobs);
+        if starts_job {
+            self.schedule_job(index, boot);
+        }
+        if let Some(batch) = batch {
+            self.update_fingerprint(batch.get_records());
+            self.get_process(index).batch = Some(batch);
+            let wait_us = self.machines[index].disk.get_wait_us(self.get_time_us());
+            let sync_us = wait_us + self.random.draw_log_uniform(50..=self.scenario.max_sync_us);
             self.queue.schedule_event(sync_us, Event::Synced(index, boot));
-            self.fire_trigger(index, Trigger::SwitchStep)?;
         }
-        if has_early_result { self.fire_trigger(index, Trigger::WriteResult) } else { Ok(()) }
+        self.send_outputs(index, frames, responses)?;
+        triggers
+            .into_iter()
+            .filter(|&(_, has_occurred)| has_occurred)
+            .try_for_each(|(trigger, _)| self.fire_trigger(index, trigger))
     }
 
     pub fn finish_sync(&mut self, index: usize, boot: BootId) -> Result<(), Failure> {
@@ -196,26 +203,12 @@ impl Simulation {
         }
         let process = self.get_process(index);
         let batch = process.batch.take().expect("a sync has a batch");
-        if let Err(error) = process.storage.persist_batch(&batch) {
-            return self.handle_disk_error(index, &error);
+        match process.storage.persist_batch(batch) {
+            Ok(batch) => process.node.finish_sync(batch),
+            Err(error) => return self.handle_disk_error(index, &error),
         }
-        let triggers = [
-            (Trigger::WriteResult, has_write_result(&batch.responses)),
-            (Trigger::Transfer, batch.frames.iter().any(|frame| frame.channel == Channel::Bulk)),
-            (Trigger::Job, !batch.jobs.is_empty()),
-            (Trigger::SwitchStep, !batch.log.is_empty()),
-        ];
-        let starts_job = process.jobs.is_empty() && !batch.jobs.is_empty();
-        process.jobs.extend(batch.jobs);
-        if starts_job {
-            self.schedule_job(index, boot);
-        }
-        self.send_outputs(index, batch.frames, batch.responses)?;
-        self.schedule_next_step(index);
-        triggers
-            .into_iter()
-            .filter(|&(_, has_occurred)| has_occurred)
-            .try_for_each(|(trigger, _)| self.fire_trigger(index, trigger))
+        self.schedule_step(index, 0);
+        self.fire_trigger(index, Trigger::SwitchStep)
     }
 
     pub fn finish_job(&mut self, index: usize, boot: BootId) -> Result<(), Failure> {
@@ -275,9 +268,8 @@ impl Simulation {
     }
 
     fn schedule_job(&mut self, index: usize, boot: BootId) {
-        let stall_us =
-            self.machines[index].disk.stalled_until_us.saturating_sub(self.get_time_us());
-        let duration_us = stall_us + self.random.draw_log_uniform(500..=self.scenario.max_job_us);
+        let wait_us = self.machines[index].disk.get_wait_us(self.get_time_us());
+        let duration_us = wait_us + self.random.draw_log_uniform(500..=self.scenario.max_job_us);
         self.queue.schedule_event(duration_us, Event::JobFinished(index, boot));
     }
 

@@ -48,14 +48,17 @@ fn fixed_seeds_pass_and_reach_the_rare_branches() {
 #[test]
 fn nodes_under_memory_pressure_stay_within_their_bound() {
     let mut counters = Counters::default();
-    for seed in 0..20 {
+    let names = ["sim_response_full", "sim_response_overloaded", "sim_cause_purge"];
+    // Any change to the code gives a seed another run, so further seeds follow until the rare purge has occurred.
+    for seed in 0..200 {
         let report = run_scenario(Scenario::from_seed(seed).with_memory_pressure(), false);
         assert_eq!(report.failure, None, "seed {seed}");
         counters.add_all(&report.counters.0);
+        if seed >= 19 && names.iter().all(|name| counters.get_count(name) > 0) {
+            return;
+        }
     }
-    for name in ["sim_response_full", "sim_response_overloaded", "sim_cause_purge"] {
-        assert_ne!(counters.get_count(name), 0, "no seed counted {name}");
-    }
+    panic!("no seed counted one of {names:?}: {counters:?}");
 }
 
 #[test]

@@ -1,16 +1,18 @@
 //! The volatile state of a replica that proposes and votes: what all protocols share.
 
+mod own_votes;
 mod progress;
 mod reads;
 mod votes;
 
+use self::own_votes::OwnVotes;
 use self::progress::Progress;
 use self::reads::Reads;
 pub(crate) use self::votes::Votes;
 use crate::protocol::{AnyProtocol, Context};
 use crate::{
-    Entry, EpochLog, Frontier, Host, Instance, InstanceId, MemberIndex, Message, Proposal, Record,
-    Release, Wakeup, iter_lanes,
+    Entry, EpochLog, Host, Instance, InstanceId, MemberIndex, MemberSet, Message, Order, Proposal,
+    Record, Release, Wakeup, iter_lanes,
 };
 
 /// A named member, from the opening of its epoch until it seals or its process ends.
@@ -20,21 +22,40 @@ pub(crate) struct Voter {
     protocol: AnyProtocol,
     reads: Reads,
     progress: Progress,
-    /// The end of the lanes at the last poll. It is synced by the next one.
-    acknowledged: Frontier,
+    own_votes: OwnVotes,
+    /// Whether the peers need an `Acknowledge` for the own lane, because a proposal was no vote.
+    has_proposed_early: bool,
     /// A buffer that is empty between polls.
     ready: Vec<InstanceId>,
-    /// Whether a poll has passed, so that the closing before this epoch is synced.
-    is_opening_synced: bool,
+    /// The log position of the closing before this epoch.
+    opening_position: u64,
 }
 
 impl Voter {
     pub fn open(log: &EpochLog, own_index: MemberIndex, host: &mut dyn Host) -> Self {
         let votes = Votes::new(log.get_epoch(), own_index);
-        host.send_message(votes.peers, &Message::Opened);
+        let opening_position = host.get_log_position();
+        host.send_message_after(opening_position, votes.peers, &Message::Opened);
         let protocol = AnyProtocol::new(log.get_epoch().protocol, own_index);
-        let (reads, progress, acknowledged, ready) = Default::default();
-        Self { votes, protocol, reads, progress, acknowledged, ready, is_opening_synced: false }
+        let (reads, progress, own_votes, ready) = Default::default();
+        Self {
+            votes,
+            protocol,
+            reads,
+            progress,
+            own_votes,
+            has_proposed_early: false,
+            ready,
+            opening_position,
+        }
+    }
+
+    /// Sends a message that rests on no unsynced record.
+    ///
+    /// It waits only with `Opened`, and then leaves together with it. Otherwise a peer could count a promise or an echo
+    /// between the two, and miss a proposal below that promise or a seal before that echo.
+    pub fn send_early_message(&self, receivers: MemberSet, message: &Message, host: &mut dyn Host) {
+        host.send_message_after(self.opening_position, receivers, message);
     }
 
     pub fn get_read_count(&self) -> usize {
@@ -49,11 +70,15 @@ impl Voter {
             .get_mut()
             .order_proposal(proposal.key_hash, &mut Context { log, votes: &self.votes, host });
         let instance = Instance { proposal, horizon_s: host.get_horizon_s(), order };
-        host.send_message(
-            self.votes.peers,
-            &Message::Propose { index: id.index, instance: instance.clone() },
-        );
-        self.vote_on_instance(id, instance, log, host);
+        self.vote_on_instance(id, instance.clone(), log, host);
+        // The closing rule of dependency order counts on the origin's report to hold every command that it proposed.
+        if host.may_propose_early() && !matches!(order, Order::Dependencies(_)) {
+            self.has_proposed_early = true;
+            let message = Message::ProposeEarly { index: id.index, instance };
+            self.send_early_message(self.votes.peers, &message, host);
+        } else {
+            host.send_message(self.votes.peers, &Message::Propose { index: id.index, instance });
+        }
     }
 
     pub fn start_read(
@@ -79,13 +104,11 @@ impl Voter {
             Message::Submit(proposal) => self.propose(proposal, log, host),
             Message::Propose { index, instance } => {
                 let id = InstanceId { lane: sender, index };
-                assert!(
-                    log.is_next(id),
-                    "{id:?} from a connected member does not follow {:?}",
-                    log.get_end()
-                );
                 self.vote_on_instance(id, instance, log, host);
                 self.record_vote(sender, id, log, host);
+            }
+            Message::ProposeEarly { index, instance } => {
+                self.vote_on_instance(InstanceId { lane: sender, index }, instance, log, host)
             }
             Message::Acknowledge(id) => self.record_vote(sender, id, log, host),
             Message::Dependency(message) => {
@@ -108,9 +131,8 @@ impl Voter {
     /// Executes what is ready, answers reads, and sends the cumulative messages.
     pub fn poll(&mut self, log: &mut EpochLog, host: &mut dyn Host) -> Wakeup {
         self.count_synced_votes(log, host);
-        let has_unsynced_votes = self.acknowledge_instances(log, host);
+        self.own_votes.record_end(log.get_end(), host.get_log_position());
         self.execute_ready(log, host);
-        self.is_opening_synced = true;
 
         let protocol = self.protocol.get_mut();
         let report_at_us = self.progress.send_report(log, &self.votes, host);
@@ -121,23 +143,31 @@ impl Voter {
             log.write(record, host);
         }
         let awaits_links = self.reads.awaits_links() || protocol.awaits_links(log);
-        Wakeup { after_sync: has_unsynced_votes, on_link_change: awaits_links, at_us: report_at_us }
+        Wakeup {
+            after_sync: self.own_votes.has_unsynced_votes(),
+            on_link_change: awaits_links,
+            at_us: report_at_us,
+        }
     }
 
     /// Executes what is ready and answers reads, but gives no new vote.
     pub fn poll_early(&mut self, log: &mut EpochLog, host: &mut dyn Host) {
-        if self.is_opening_synced {
+        if self.is_opening_synced(host) {
             self.count_synced_votes(log, host);
             self.execute_ready(log, host);
         }
     }
 
+    fn is_opening_synced(&self, host: &dyn Host) -> bool {
+        self.opening_position <= host.get_synced_position()
+    }
+
     fn execute_ready(&mut self, log: &mut EpochLog, host: &mut dyn Host) {
+        let is_opening_synced = self.is_opening_synced(host);
         let protocol = self.protocol.get_mut();
         let context = &mut Context { log, votes: &self.votes, host };
-        // A single replica chooses a closing alone, so the state that it opens with may rest on records of this batch.
-        let release =
-            if self.is_opening_synced { protocol.get_release() } else { Release::AfterSync };
+        // A single replica chooses a closing alone, so the state that it opens with may rest on unsynced records.
+        let release = if is_opening_synced { protocol.get_release() } else { Release::AfterSync };
         protocol.take_ready(&mut self.ready, context);
         for &id in &self.ready {
             let instance = context
@@ -151,31 +181,22 @@ impl Voter {
         self.ready.clear();
     }
 
-    /// Counts the own votes of the last poll, which are synced by now.
+    /// Counts and announces the own votes that have become durable.
     ///
-    /// Counting a vote one poll late lets an answer that rests on it leave without waiting for the current sync.
+    /// Both happen in one step. If an echo could leave between them, a peer's read would miss a write that this vote has
+    /// let execute here.
     fn count_synced_votes(&mut self, log: &mut EpochLog, host: &mut dyn Host) {
-        let (own_index, synced) = (self.votes.own_index, self.acknowledged);
+        let Some(synced) = self.own_votes.take_synced(host.get_synced_position()) else { return };
+        let own_index = self.votes.own_index;
         for lane in iter_lanes() {
-            if self.votes.get_frontier(own_index)[lane] < synced[lane] {
-                self.record_vote(own_index, InstanceId { lane, index: synced[lane] }, log, host);
+            let id = InstanceId { lane, index: synced[lane] };
+            if !self.votes.get_frontier(own_index).covers(id) {
+                if lane != own_index || self.has_proposed_early {
+                    self.send_early_message(self.votes.peers, &Message::Acknowledge(id), host);
+                }
+                self.record_vote(own_index, id, log, host);
             }
         }
-    }
-
-    /// Announces the own votes since the last poll, and returns whether there are any.
-    fn acknowledge_instances(&mut self, log: &EpochLog, host: &mut dyn Host) -> bool {
-        let end = log.get_end();
-        let synced = std::mem::replace(&mut self.acknowledged, end);
-        for lane in iter_lanes() {
-            if lane != self.votes.own_index && synced[lane] < end[lane] {
-                host.send_message(
-                    self.votes.peers,
-                    &Message::Acknowledge(InstanceId { lane, index: end[lane] }),
-                );
-            }
-        }
-        synced != end
     }
 
     fn vote_on_instance(
@@ -185,6 +206,11 @@ impl Voter {
         log: &mut EpochLog,
         host: &mut dyn Host,
     ) {
+        assert!(
+            log.is_next(id),
+            "{id:?} from a connected member does not follow {:?}",
+            log.get_end()
+        );
         let status = self.protocol.get_mut().vote_on_instance(
             id,
             &instance,

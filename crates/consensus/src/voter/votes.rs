@@ -30,7 +30,8 @@ impl Votes {
 
     /// Records that `member` has voted up to `id`, and returns its previous index in that lane.
     pub fn record_vote(&mut self, member: MemberIndex, id: InstanceId) -> u32 {
-        std::mem::replace(&mut self.frontiers[usize::from(member)][id.lane], id.index)
+        let index = &mut self.frontiers[usize::from(member)][id.lane];
+        std::mem::replace(index, id.index.max(*index))
     }
 
     pub fn get_frontier(&self, member: MemberIndex) -> Frontier {

@@ -181,7 +181,7 @@ impl Node {
         if !addresses.is_empty()
             || known.get_configuration_route() != directory.get_configuration_route()
         {
-            shared.batch.addresses.extend(addresses);
+            shared.outputs.addresses.extend(addresses);
             shared.metadata.directory = shared.directory.without_key_routes();
             shared.log_metadata();
             self.wake_ranges();

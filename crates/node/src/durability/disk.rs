@@ -11,7 +11,7 @@ use super::trust::LogMarker;
 use super::verification;
 use crate::encoding::encode_value;
 use crate::range::{ImageParts, Range, Recipient, StateMachine};
-use crate::{Batch, StateDigest};
+use crate::{Batch, StateDigest, SyncedBatch};
 
 /// The pause after fewer bytes would be shorter than a timer's resolution.
 const MIN_PAUSE_BYTES: usize = 64 << 10;
@@ -24,16 +24,14 @@ pub struct Storage<F: FileSystem> {
 
 impl<F: FileSystem> Storage<F> {
     /// Makes `batch` durable. After an error the process must stop: what the disk holds is then unknown.
-    pub fn persist_batch(&mut self, batch: &Batch) -> Result<(), StorageError> {
-        if !batch.log.is_empty() {
-            self.log.append(batch.log_position, &batch.log)?;
-            self.log.sync()?;
-            self.marker.write_position(batch.log_position)?;
-        }
+    pub fn persist_batch(&mut self, batch: Batch) -> Result<SyncedBatch, StorageError> {
+        self.log.append(batch.log_position, &batch.log)?;
+        self.log.sync()?;
+        self.marker.write_position(batch.log_position)?;
         if let Some(position) = batch.truncate_before {
             self.log.truncate_before(position);
         }
-        Ok(())
+        Ok(SyncedBatch(batch))
     }
 }
 

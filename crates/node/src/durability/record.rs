@@ -139,6 +139,8 @@ pub(crate) struct LogWriter {
     cluster_version: ClusterVersion,
     buffer: Vec<u8>,
     last_position: u64,
+    /// While the last batch is in its sync: the position before it.
+    synced_position: Option<u64>,
     total_bytes: u64,
     /// Positions, about one per MiB, with the `total_bytes` before them. The first is at or before the truncation.
     offsets: VecDeque<(u64, u64)>,
@@ -151,6 +153,7 @@ impl LogWriter {
             cluster_version: ClusterVersion::V1,
             buffer: Vec::new(),
             last_position: 0,
+            synced_position: None,
             total_bytes: 0,
             offsets: VecDeque::new(),
         }
@@ -163,6 +166,29 @@ impl LogWriter {
     /// Returns a lower bound of the position of the records appended now, above that of every earlier batch.
     pub fn get_next_position(&self) -> u64 {
         self.last_position + 1
+    }
+
+    /// Returns a position that is durable only once every record appended so far is.
+    pub fn get_appended_position(&self) -> u64 {
+        self.last_position + u64::from(!self.buffer.is_empty())
+    }
+
+    pub fn get_synced_position(&self) -> u64 {
+        self.synced_position.unwrap_or(self.last_position)
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        self.synced_position.is_some()
+    }
+
+    /// Returns the size of the records that no batch has taken.
+    pub fn get_open_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Notes that the last batch is durable.
+    pub fn finish_sync(&mut self) {
+        self.synced_position = None;
     }
 
     /// Returns the size of all batches that this boot has replayed or written.
@@ -184,11 +210,14 @@ impl LogWriter {
         encode_into(record, &mut self.buffer);
     }
 
-    /// Ends the batch. If it has records, it takes the next position.
+    /// Ends the batch. If it has records, it takes the next position, and is in its sync until [`Self::finish_sync`].
     pub fn take_batch(&mut self) -> Vec<u8> {
+        // The marker trusts a log that is at most one batch ahead of it.
+        assert!(!self.is_syncing(), "batch {} is still in its sync", self.last_position);
         if self.buffer.is_empty() {
             return Vec::new();
         }
+        self.synced_position = Some(self.last_position);
         self.record_batch(self.get_next_position(), self.buffer.len());
         let capacity = (2 * self.buffer.len()).min(256 << 10);
         std::mem::replace(&mut self.buffer, Vec::with_capacity(capacity))

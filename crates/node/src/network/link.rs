@@ -5,11 +5,12 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::frame::{LinkPosition, PeerMessage};
+use super::held_messages::HeldMessages;
 use crate::MAX_FRAME_SIZE;
 use crate::encoding::encode_value;
 
 /// A body is closed once it reaches this size, so that a backlog travels in several frames.
-const BODY_TARGET_BYTES: usize = 512 << 10;
+pub(super) const BODY_TARGET_BYTES: usize = 512 << 10;
 /// A larger body is sent as fragments of [`BODY_TARGET_BYTES`], so that no frame delays the heartbeats for long.
 const MAX_WHOLE_BODY_BYTES: usize = 4 << 20;
 /// The largest body that leaves room for the frame's header.
@@ -19,6 +20,8 @@ const WINDOW_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Link {
+    /// The messages that join the sequence after a sync. A reset drops them with the rest, so that none follows a gap.
+    pub held: HeldMessages,
     open_body: Vec<u8>,
     /// The unacknowledged bodies, from `first_sequence` on. The first `sent_count` are in flight.
     bodies: VecDeque<Bytes>,
@@ -51,6 +54,13 @@ impl Link {
             self.close_body();
         }
         &mut self.open_body
+    }
+
+    /// Appends the messages that waited for the sync that has ended.
+    pub fn release_held_messages(&mut self) {
+        for body in self.held.finish_sync() {
+            self.get_open_body().extend_from_slice(&body);
+        }
     }
 
     pub fn get_buffered_bytes(&self) -> usize {

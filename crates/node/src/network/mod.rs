@@ -3,6 +3,7 @@
 
 mod clock;
 mod frame;
+mod held_messages;
 mod link;
 mod peer;
 mod second_clock;
@@ -14,13 +15,15 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::clock::ProtocolClock;
 pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
+pub(crate) use self::held_messages::AwaitedSync;
+use self::link::Link;
 use self::peer::Handshake;
 pub(crate) use self::peer::Peer;
 pub use self::second_clock::SIMULATED_HOST_PREFIX;
 pub(crate) use self::second_clock::{ClockSource, GRANT_DURATION_US, SecondClock};
 use crate::encoding::{encode_into, encode_value};
 use crate::version::VersionedContent;
-use crate::{Batch, Channel, ClusterVersion, MAX_FRAME_SIZE, OutgoingFrame, Settings};
+use crate::{Channel, ClusterVersion, MAX_FRAME_SIZE, OutgoingFrame, Settings};
 
 /// The time between frames to a peer that waits for promises and gets no other frames.
 const PROMISE_INTERVAL_US: u64 = 4_000;
@@ -55,6 +58,8 @@ pub(crate) struct Network {
     own_id: NodeId,
     boot: BootId,
     cluster_version: ClusterVersion,
+    /// Whether frames leave while a sync runs. Otherwise the frames wait for it, so the messages need not.
+    is_pipelined: bool,
     failure_timeout_us: u64,
     peers: FxHashMap<NodeId, Peer>,
     pub clock: ProtocolClock,
@@ -75,6 +80,7 @@ impl Network {
             own_id,
             boot,
             cluster_version: ClusterVersion::V1,
+            is_pipelined: false,
             failure_timeout_us,
             peers,
             clock,
@@ -136,17 +142,10 @@ impl Network {
         }
     }
 
+    /// Sends `message` once the open batch is synced.
     pub fn send_message(&mut self, node: NodeId, message: &PeerMessage) {
         message.assert_supported(self.cluster_version);
-        encode_into(message, self.get_body(node, Channel::Control));
-    }
-
-    /// Returns the buffer to append whole encoded messages to.
-    pub fn get_body(&mut self, node: NodeId, channel: Channel) -> &mut Vec<u8> {
-        let may_fragment = self.cluster_version >= ClusterVersion::V2;
-        let link = &mut self.get_peer_mut(node).links[channel as usize];
-        link.may_fragment = may_fragment;
-        link.get_open_body()
+        encode_into(message, self.get_body(node, Channel::Control, Some(AwaitedSync::Next)));
     }
 
     /// Takes the next fragment from `node`, and returns the whole body after the last one.
@@ -158,6 +157,53 @@ impl Network {
         is_last: bool,
     ) -> Option<Vec<u8>> {
         self.get_peer_mut(node).links[channel as usize].add_fragment(bytes, is_last)
+    }
+
+    /// Sends a `message` that rests on no unsynced record, ahead of those that do.
+    pub fn send_early_message(&mut self, node: NodeId, message: &PeerMessage) {
+        message.assert_supported(self.cluster_version);
+        encode_into(message, self.get_body(node, Channel::Control, None));
+    }
+
+    /// Returns the buffer to append whole encoded messages to, which leave after `sync`.
+    pub fn get_body(
+        &mut self,
+        node: NodeId,
+        channel: Channel,
+        sync: Option<AwaitedSync>,
+    ) -> &mut Vec<u8> {
+        let sync = sync.filter(|_| self.is_pipelined);
+        let may_fragment = self.cluster_version >= ClusterVersion::V2;
+        let link = &mut self.get_peer_mut(node).links[channel as usize];
+        link.may_fragment = may_fragment;
+        match sync {
+            Some(sync) => link.held.get_open_body(sync),
+            None => link.get_open_body(),
+        }
+    }
+
+    pub fn is_pipelined(&self) -> bool {
+        self.is_pipelined
+    }
+
+    /// Lets frames leave during later syncs, if the peers know that a proposal is then no vote. No sync may be running,
+    /// and every record must be synced.
+    pub fn start_pipelining(&mut self) {
+        self.is_pipelined = self.cluster_version >= ClusterVersion::V2;
+    }
+
+    /// Notes that the sync of the open batch has started.
+    pub fn start_sync(&mut self) {
+        self.iter_links_mut().for_each(|link| link.held.start_sync());
+    }
+
+    /// Releases the messages that waited for the sync that has ended.
+    pub fn finish_sync(&mut self) {
+        self.iter_links_mut().for_each(Link::release_held_messages);
+    }
+
+    fn iter_links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.peers.values_mut().flat_map(|peer| &mut peer.links)
     }
 
     /// Detects failures of `node` for the next few seconds.
@@ -293,15 +339,20 @@ impl Network {
         now_us < self.probing_until_us
     }
 
-    /// Adds the clock probe and the clock readings that are due to `batch`.
-    pub fn build_clock_frames(&mut self, cluster_id: Option<u64>, now_us: u64, batch: &mut Batch) {
+    /// Adds the clock probe and the clock readings that are due to `frames`.
+    pub fn build_clock_frames(
+        &mut self,
+        cluster_id: Option<u64>,
+        now_us: u64,
+        frames: &mut Vec<OutgoingFrame>,
+    ) {
         let probe = self
             .second_clock
             .take_probe(now_us)
             .map(|node| (node, FrameKind::ClockProbe { boot: self.boot, sent_at_us: now_us }));
         for (node, kind) in self.clock_replies.drain(..).chain(probe) {
             let header = FrameHeader { cluster_id, sender: self.own_id, kind };
-            batch.early_frames.push(build_frame(
+            frames.push(build_frame(
                 self.cluster_version,
                 node,
                 Channel::Control,
@@ -324,8 +375,14 @@ impl Network {
         build_frame(self.cluster_version, node, Channel::Control, &header, body)
     }
 
-    /// Adds this flush's link frames to `batch`.
-    pub fn build_link_frames(&mut self, cluster_id: Option<u64>, now_us: u64, batch: &mut Batch) {
+    /// Adds this flush's link frames to `frames`. They must not leave before `log_position` is synced.
+    pub fn build_link_frames(
+        &mut self,
+        cluster_id: Option<u64>,
+        log_position: u64,
+        now_us: u64,
+        frames: &mut Vec<OutgoingFrame>,
+    ) {
         let promise = self.clock.get_promise(now_us);
         self.next_promise_us = u64::MAX;
         for (&node, peer) in &mut self.peers {
@@ -338,7 +395,7 @@ impl Network {
                     channel,
                     self.boot,
                     promise,
-                    batch.log_position,
+                    log_position,
                     self.processing_delay_ms,
                     now_us,
                 ) {
@@ -347,13 +404,7 @@ impl Network {
                         sender: self.own_id,
                         kind: FrameKind::Link(header),
                     };
-                    batch.frames.push(build_frame(
-                        self.cluster_version,
-                        node,
-                        channel,
-                        &header,
-                        body,
-                    ));
+                    frames.push(build_frame(self.cluster_version, node, channel, &header, body));
                 }
             }
             if is_promising {
@@ -384,7 +435,7 @@ mod tests {
     fn message_above_the_frame_limit_resets_a_link_of_version_1_and_does_not_block_it() {
         let (settings, peer) = (Settings::default(), NodeId(2));
         let mut network = Network::new(NodeId(1), BootId(1), &settings);
-        network.get_body(peer, Channel::Control).resize(MAX_FRAME_SIZE, 0);
+        network.get_body(peer, Channel::Control, None).resize(MAX_FRAME_SIZE, 0);
         network.send_message(peer, &PeerMessage::FetchDirectory { since_version: 0 });
         assert_eq!(network.handle_tick(1, 1, &settings).reset, [peer]);
         assert_eq!(network.get_peer_mut(peer).get_buffered_bytes(Channel::Control), 0);

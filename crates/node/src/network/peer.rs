@@ -97,7 +97,8 @@ impl Peer {
     }
 
     pub fn get_buffered_bytes(&self, channel: Channel) -> usize {
-        self.links[channel as usize].get_buffered_bytes()
+        let link = &self.links[channel as usize];
+        link.get_buffered_bytes() + link.held.get_size()
     }
 
     /// Returns the processing delay of the latest heartbeat, or 0 if this node sends the peer no work.

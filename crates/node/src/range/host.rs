@@ -2,7 +2,7 @@
 
 use epochkv_consensus::{
     Application, Entry, Environment, Epoch, Instance, Lease, LinkState, MemberIndex, MemberSet,
-    Message, Outputs, Record, Release, Status,
+    Message, Outputs, RangeId, Record, Release, Status,
 };
 use epochkv_kv::prefetch_value;
 
@@ -11,7 +11,7 @@ use super::{HORIZON_TICKET, RangeData, find_command};
 use crate::Channel;
 use crate::durability::LogRecord;
 use crate::encoding::encode_into;
-use crate::network::{PeerMessage, StreamItem};
+use crate::network::{AwaitedSync, PeerMessage, StreamItem};
 use crate::shared::Shared;
 use crate::version::VersionedContent;
 
@@ -21,6 +21,33 @@ pub(crate) struct RangeHost<'a> {
 }
 
 impl RangeHost<'_> {
+    fn queue_message(
+        &mut self,
+        sync: Option<AwaitedSync>,
+        receivers: MemberSet,
+        message: &Message,
+    ) {
+        if receivers.is_empty() {
+            return;
+        }
+        message.assert_supported(self.shared.get_cluster_version());
+        let Shared { scratch, network, .. } = self.shared;
+        scratch.clear();
+        encode_into(
+            &PeerMessage::Consensus {
+                range: self.data.id,
+                epoch_number: self.data.epoch_number,
+                message,
+            },
+            scratch,
+        );
+        for member in receivers.iter() {
+            network
+                .get_body(self.data.nodes[usize::from(member)], Channel::Control, sync)
+                .extend_from_slice(scratch);
+        }
+    }
+
     /// Tells the policy of a command on which this replica votes.
     fn observe_vote(&mut self, instance: &Instance) {
         if find_command(instance).is_some() {
@@ -89,26 +116,35 @@ impl Outputs for RangeHost<'_> {
         }
     }
 
+    fn get_log_position(&self) -> u64 {
+        self.shared.log.get_appended_position()
+    }
+
+    fn get_synced_position(&self) -> u64 {
+        self.shared.log.get_synced_position()
+    }
+
     fn send_message(&mut self, receivers: MemberSet, message: &Message) {
-        if receivers.is_empty() {
-            return;
-        }
-        message.assert_supported(self.shared.get_cluster_version());
-        let Shared { scratch, network, .. } = self.shared;
-        scratch.clear();
-        encode_into(
-            &PeerMessage::Consensus {
-                range: self.data.id,
-                epoch_number: self.data.epoch_number,
-                message,
-            },
-            scratch,
+        self.queue_message(Some(AwaitedSync::Next), receivers, message);
+    }
+
+    fn send_message_after(&mut self, position: u64, receivers: MemberSet, message: &Message) {
+        let log = &self.shared.log;
+        let sync = if position > log.get_last_position() {
+            AwaitedSync::Next
+        } else {
+            AwaitedSync::Running
+        };
+        self.queue_message(
+            (position > log.get_synced_position()).then_some(sync),
+            receivers,
+            message,
         );
-        for member in receivers.iter() {
-            network
-                .get_body(self.data.nodes[usize::from(member)], Channel::Control)
-                .extend_from_slice(scratch);
-        }
+    }
+
+    fn may_propose_early(&self) -> bool {
+        // A command of the configuration log can report an epoch whose closing this node has not synced.
+        self.shared.network.is_pipelined() && self.data.id != RangeId::CONFIGURATION
     }
 
     fn count_event(&mut self, name: &'static str) {

@@ -194,7 +194,7 @@ impl Shared {
         let response = self.limit_response(pending.caller, response);
         match pending.caller {
             Caller::Client { token, .. } if release == Release::Immediately => {
-                self.batch.early_responses.push((token, response))
+                self.outputs.responses.push((token, response))
             }
             Caller::Client { token, .. } => self.batch.responses.push((token, response)),
             Caller::Peer { node, boot, ticket } => {
@@ -202,6 +202,7 @@ impl Shared {
                     node,
                     boot,
                     &PeerMessage::Reply { ticket, response: Box::new(response) },
+                    release,
                 );
             }
             Caller::Internal => {
@@ -260,9 +261,18 @@ impl Shared {
     }
 
     /// Sends `message` unless the node has restarted, and so reuses its tickets.
-    fn reply_to_boot(&mut self, node: NodeId, boot: BootId, message: &PeerMessage) {
+    fn reply_to_boot(
+        &mut self,
+        node: NodeId,
+        boot: BootId,
+        message: &PeerMessage,
+        release: Release,
+    ) {
         if self.network.find_peer(node).is_some_and(|peer| peer.get_boot() == Some(boot)) {
-            self.network.send_message(node, message);
+            match release {
+                Release::Immediately => self.network.send_early_message(node, message),
+                Release::AfterSync => self.network.send_message(node, message),
+            }
         }
     }
 }

@@ -159,15 +159,18 @@ impl Node {
                 may_have_effect: pending.open_attempt_count > 0,
                 hint,
             };
-            return self.shared.reply_to_boot(node, boot, &redirect);
+            return self.shared.reply_to_boot(node, boot, &redirect, Release::Immediately);
         }
         pending.location = Location::Queued;
         if let Some(node) = self.select_target(&pending, local) {
             self.shared.network.monitor_peer(node, self.shared.now_us);
-            self.shared.network.send_message(
-                node,
-                &PeerMessage::Forward { ticket, request: Box::new(pending.request.clone()) },
-            );
+            let forward =
+                PeerMessage::Forward { ticket, request: Box::new(pending.request.clone()) };
+            match pending.caller {
+                // The node's own command can report an epoch whose closing it has not synced.
+                Caller::Internal => self.shared.network.send_message(node, &forward),
+                _ => self.shared.network.send_early_message(node, &forward),
+            }
             pending.location = Location::Forwarded(node);
             pending.open_attempt_count += 1;
             pending.tried.push(node);

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Channel;
 use crate::encoding::encode_into;
-use crate::network::{HeldState, IMAGE_WINDOW_BYTES, PeerMessage, StreamItem};
+use crate::network::{AwaitedSync, HeldState, IMAGE_WINDOW_BYTES, PeerMessage, StreamItem};
 use crate::range::{ImageParts, Range, RangeData, RangeTable, Recipient};
 use crate::shared::Shared;
 use crate::version::VersionedContent;
@@ -91,7 +91,7 @@ fn send_item(
     shared: &mut Shared,
 ) -> usize {
     item.assert_supported(shared.get_cluster_version());
-    let body = shared.network.get_body(node, Channel::Bulk);
+    let body = shared.network.get_body(node, Channel::Bulk, Some(AwaitedSync::Next));
     let start = body.len();
     encode_into(&PeerMessage::<()>::Stream { range, stream, item: Box::new(item) }, body);
     body.len() - start
@@ -253,7 +253,10 @@ impl QueuedImage {
         }
         send_item(node, id, stream_id, StreamItem::ImageEnd, shared);
         for message in stream.backlog.take().into_iter().flatten() {
-            shared.network.get_body(node, Channel::Bulk).extend_from_slice(&message);
+            shared
+                .network
+                .get_body(node, Channel::Bulk, Some(AwaitedSync::Next))
+                .extend_from_slice(&message);
         }
         send_item(node, id, stream_id, StreamItem::CaughtUp, shared);
         None

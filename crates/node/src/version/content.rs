@@ -133,6 +133,7 @@ impl VersionedContent for Message {
             Self::Switch(SwitchMessage::Close { closing, .. } | SwitchMessage::Closed(closing)) => {
                 closing.get_min_version()
             }
+            Self::ProposeEarly { .. } => V2,
             Self::Opened
             | Self::Submit(_)
             | Self::Propose { .. }

@@ -107,7 +107,8 @@ fn snapshot_of_another_node_or_of_an_unknown_boot_is_not_used() {
     for is_foreign_node in [true, false] {
         let mut fixture = Fixture::new();
         (0..10).for_each(|number| drop(fixture.process.run_step([create_put(number)])));
-        let position = fixture.process.run_step([]).log_position;
+        fixture.process.run_step([]);
+        let position = fixture.process.node.get_synced_position();
         let mut snapshots = Snapshots::new(fixture.data.clone());
         let (header, chunks) = snapshots.read(2).unwrap();
         let header = match is_foreign_node {

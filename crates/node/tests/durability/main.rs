@@ -6,8 +6,8 @@ use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::{ConfigCommand, Genesis, NodeInfo};
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::{
-    Batch, Node, NodeConfig, OpenError, Request, Response, Settings, SnapshotWorker, Storage, Time,
-    open_node,
+    Node, NodeConfig, OpenError, Outputs, Request, Response, Settings, SnapshotWorker, Storage,
+    Time, open_node,
 };
 use epochkv_storage::{FileSystem, MemoryFileSystem};
 
@@ -65,17 +65,19 @@ impl Process {
         process
     }
 
-    /// Advances the time, handles `requests`, and returns the batch once it is synced.
-    fn run_step(&mut self, requests: impl IntoIterator<Item = Request>) -> Batch {
+    /// Advances the time, handles `requests`, and syncs the batch. Returns the outputs that left before that sync.
+    fn run_step(&mut self, requests: impl IntoIterator<Item = Request>) -> Outputs {
         self.now.monotonic_us += STEP_US;
         self.now.wall_ms += STEP_US / 1000;
         self.node.set_time(self.now);
         for (token, request) in (self.now.monotonic_us..).zip(requests) {
             self.node.handle_request(token, request);
         }
-        let batch = self.node.flush();
-        self.storage.persist_batch(&batch).unwrap();
-        batch
+        let mut outputs = self.node.flush();
+        if let Some(batch) = outputs.batch.take() {
+            self.node.finish_sync(self.storage.persist_batch(batch).unwrap());
+        }
+        outputs
     }
 
     fn get_counter(&self, name: &str) -> u64 {
@@ -100,8 +102,8 @@ fn read_after_a_switch_waits_for_the_closing_to_be_synced() {
     process.run_step([Request::Configure(ConfigCommand::Verify)]);
     let mut early_read_count = 0;
     for number in 1..=300 {
-        let batch = process.run_step([create_put(number), Request::Get("key".into())]);
-        for (_, response) in batch.early_responses {
+        let outputs = process.run_step([create_put(number), Request::Get("key".into())]);
+        for (_, response) in outputs.responses {
             if let Response::Get(result) = response {
                 early_read_count += 1;
                 assert_ne!(
@@ -154,7 +156,9 @@ fn repeated_crashes_before_the_marker_is_written_stay_trusted() {
         let mut process = Process::start(boot, &data, &marker);
         assert_eq!(process.get_counter("boot_trusted"), 1, "boot {boot}");
         marker = marker.create_deep_copy();
-        assert!(!process.run_step([]).log.is_empty());
+        let position = process.node.get_synced_position();
+        process.run_step([]);
+        assert!(process.node.get_synced_position() > position);
     }
 }
 

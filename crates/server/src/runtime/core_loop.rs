@@ -1,20 +1,20 @@
-//! The core thread: the only owner of the node, its write-ahead log and its peer sockets.
+//! The core thread: the only owner of the node and its peer sockets.
 //!
-//! A cycle reads all input, advances the node, and syncs its log once. Early outputs, which rest on
-//! earlier syncs alone, leave before that; all other frames, responses and jobs after it. The sync runs
-//! on this thread, because a hand-over to another one would add two wake-ups to every cycle.
+//! A cycle reads all input, advances the node, gives its new log records to the log thread, and sends its outputs. What
+//! waits for those records leaves in the first cycle after their sync.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use epochkv_node::{Batch, FrameError, Job, Node, Storage};
-use epochkv_storage::OsFileSystem;
+use epochkv_node::{FrameError, Job, Node, Outputs, SyncedBatch};
 use mio::{Events, Poll};
 
 use super::clock::{Timer, get_monotonic_us, get_time};
 use super::disk_monitor::DiskMonitor;
 use super::handle::{Inputs, NodeHandle};
+use super::log_writer::LogWriter;
 use super::memory_purger::MemoryPurger;
 use super::pacer::Pacer;
 use super::responses::PendingRequests;
@@ -32,8 +32,8 @@ const LONG_CYCLE_US: u64 = 1_000;
 struct Cycle {
     inputs: Inputs,
     pending: PendingRequests,
-    /// The results of calls, which leave after the next sync.
-    call_replies: Vec<Box<dyn FnOnce()>>,
+    /// The results of calls, each with the log position whose sync it waits for.
+    call_replies: VecDeque<(u64, Box<dyn FnOnce()>)>,
 }
 
 /// What a wait on the poll needs.
@@ -45,7 +45,7 @@ struct Waiter {
 /// The parts that the core thread owns.
 pub struct CoreLoop {
     pub node: Node,
-    pub storage: Storage<OsFileSystem>,
+    pub log_writer: LogWriter,
     pub transport: Transport,
     pub poll: Poll,
     pub handle: NodeHandle,
@@ -59,21 +59,30 @@ pub struct CoreLoop {
 }
 
 impl CoreLoop {
-    /// Runs cycles until the log or the poll fails. The process must then exit: after a failed
-    /// sync, the kernel may report success for pages that it has dropped.
+    /// Runs cycles until the log thread or the poll fails.
     pub fn run_cycles(mut self) -> Result<(), ServerError> {
         let convert_error = |cause| ServerError::System { action: "wait for events", cause };
         let timer = Timer::new(self.poll.registry(), WAKE_TOKEN).map_err(convert_error)?;
         let mut waiter = Waiter { timer, events: Events::with_capacity(MAX_EVENTS_PER_POLL) };
         let (mut cycle, mut delay_filter) = (Cycle::default(), DelayFilter::default());
+        let mut sync_wait_us = 0;
         loop {
             let start_us = get_monotonic_us();
             let has_backlog = self.handle_inputs(&mut cycle);
-            let sync_us = self.flush_node(&mut cycle)?;
+            if let Some(error) = self.fatal_frame_error.take() {
+                return Err(ServerError::Frame(error));
+            }
+            let outputs = self.node.flush();
+            self.release_outputs(outputs, &mut cycle);
             let end_us = get_monotonic_us();
-            self.node.set_processing_delay(
-                delay_filter.record_cycle(end_us - start_us - sync_us, sync_us),
-            );
+            self.node
+                .set_processing_delay(delay_filter.record_cycle(end_us - start_us, sync_wait_us));
+            if self.node.must_wait_for_sync() {
+                let Some(batch) = self.log_writer.wait_for_sync() else { return Ok(()) };
+                self.finish_sync(batch);
+                self.answer_early(&mut cycle);
+            }
+            sync_wait_us = get_monotonic_us() - end_us;
             let pause_us = self.pacer.record_cycle(start_us, end_us);
             let has_input = pause_us > 0
                 && !has_backlog
@@ -133,8 +142,8 @@ impl CoreLoop {
 
     /// Releases the answers that need no sync.
     fn answer_early(&mut self, cycle: &mut Cycle) {
-        let mut batch = self.node.flush_early();
-        self.release_early_outputs(&mut batch, cycle);
+        let outputs = self.node.flush_early();
+        self.release_outputs(outputs, cycle);
     }
 
     /// Serves the sockets, at least once, until the node has input or `node_deadline_us` has passed.
@@ -173,6 +182,9 @@ impl CoreLoop {
             self.node.get_max_processing_delay_ms(),
             self.node.get_write_room_bytes(),
         );
+        if let Some(batch) = self.log_writer.take_synced() {
+            self.finish_sync(batch);
+        }
         let now_us = get_monotonic_us();
         if let Some(is_full) = self.disk_monitor.check_space(now_us) {
             self.node.set_disk_full(is_full);
@@ -194,7 +206,10 @@ impl CoreLoop {
         for result in inputs.job_results.drain(..) {
             self.node.handle_job_result(result);
         }
-        call_replies.extend(inputs.calls.drain(..).map(|call| call(&mut self.node)));
+        for call in inputs.calls.drain(..) {
+            let send_reply = call(&mut self.node);
+            call_replies.push_back((self.node.get_log_position(), send_reply));
+        }
         self.node.set_time(get_time());
         has_backlog
     }
@@ -215,42 +230,32 @@ impl CoreLoop {
         }
     }
 
-    /// Flushes the node and releases its outputs. Returns the duration of the sync in microseconds.
-    fn flush_node(&mut self, cycle: &mut Cycle) -> Result<u64, ServerError> {
-        if let Some(error) = self.fatal_frame_error.take() {
-            return Err(ServerError::Frame(error));
+    fn finish_sync(&mut self, batch: SyncedBatch) {
+        self.node.finish_sync(batch);
+        if self.node.has_sequential_writes() {
+            self.pacer.restore_credit();
         }
-        let mut batch = self.node.flush();
-        for (node, address) in batch.addresses.drain(..) {
-            self.transport.set_address(node, address);
-        }
-        self.release_early_outputs(&mut batch, cycle);
-
-        let sync_start_us = get_monotonic_us();
-        self.storage.persist_batch(&batch)?;
-        let sync_us = get_monotonic_us() - sync_start_us;
-        if !batch.log.is_empty() {
-            self.handle.get_request_metrics().record_sync(sync_us);
-            self.memory_purger.record_bytes(batch.log.len(), sync_start_us);
-            if self.node.has_sequential_writes() {
-                self.pacer.restore_credit();
-            }
-        }
-
-        self.transport.send_frames(&batch.frames, get_monotonic_us());
-        cycle.pending.complete_requests(batch.responses, self.handle.get_request_metrics());
-        cycle.call_replies.drain(..).for_each(|send_reply| send_reply());
-        for job in batch.jobs {
-            self.jobs.send(job).map_err(|_| ServerError::ThreadPanicked("snapshots"))?;
-        }
-        Ok(sync_us)
     }
 
-    fn release_early_outputs(&mut self, batch: &mut Batch, cycle: &mut Cycle) {
-        self.transport.send_frames(&batch.early_frames, get_monotonic_us());
-        cycle.pending.complete_requests(
-            std::mem::take(&mut batch.early_responses),
-            self.handle.get_request_metrics(),
-        );
+    fn release_outputs(&mut self, outputs: Outputs, cycle: &mut Cycle) {
+        let Outputs { frames, responses, jobs, addresses, batch } = outputs;
+        let now_us = get_monotonic_us();
+        if let Some(batch) = batch {
+            self.memory_purger.record_bytes(batch.get_records().len(), now_us);
+            self.log_writer.start_sync(batch);
+        }
+        for (node, address) in addresses {
+            self.transport.set_address(node, address);
+        }
+        self.transport.send_frames(&frames, now_us);
+        cycle.pending.complete_requests(responses, self.handle.get_request_metrics());
+        let synced_position = self.node.get_synced_position();
+        while let Some((_, send_reply)) =
+            cycle.call_replies.pop_front_if(|(position, _)| *position <= synced_position)
+        {
+            send_reply();
+        }
+        // The snapshot thread reports its own failure.
+        jobs.into_iter().for_each(|job| drop(self.jobs.send(job)));
     }
 }

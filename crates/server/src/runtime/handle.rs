@@ -61,6 +61,8 @@ struct Queue {
     calls: Vec<Call>,
     /// Whether the node had room for a large write when the core thread last said so.
     has_write_room: bool,
+    /// Whether the log thread has a synced batch for the core thread.
+    has_synced_batch: bool,
     /// Since when the queue has been longer than a cycle's share.
     backlog_since: Option<Instant>,
     throttle: Throttle,
@@ -75,6 +77,7 @@ impl Queue {
             && (self.large_writes.is_empty() || !self.has_write_room)
             && self.job_results.is_empty()
             && self.calls.is_empty()
+            && !self.has_synced_batch
     }
 
     /// Returns whether `request_count` requests for `sink` may pass the others.
@@ -251,7 +254,7 @@ impl NodeHandle {
         receiver.receive().await.swap_remove(0).1
     }
 
-    /// Runs `function` on the core thread, and returns once the following batch is synced. It delays
+    /// Runs `function` on the core thread, and returns once the state that it leaves is synced. It delays
     /// every request of the node, so it must be quick.
     ///
     /// If the core thread has failed, the future never ends; the process is then exiting.
@@ -292,6 +295,10 @@ impl NodeHandle {
         &self.0.metrics
     }
 
+    pub(super) fn notify_synced(&self) {
+        self.update_queue(|queue| queue.has_synced_batch = true);
+    }
+
     pub(super) fn submit_job_result(&self, result: JobResult) {
         self.update_queue(|queue| queue.job_results.push(result));
     }
@@ -329,7 +336,7 @@ impl NodeHandle {
         queue.take_requests(&mut inputs.requests, count);
         std::mem::swap(&mut queue.job_results, &mut inputs.job_results);
         std::mem::swap(&mut queue.calls, &mut inputs.calls);
-        queue.is_core_waiting = false;
+        (queue.is_core_waiting, queue.has_synced_batch) = (false, false);
         !(queue.requests.is_empty() && queue.light_requests.is_empty())
     }
 

@@ -15,6 +15,7 @@ mod faults;
 mod handle;
 mod large_writes;
 mod listings;
+mod log_writer;
 mod memory_purger;
 mod pacer;
 mod responses;

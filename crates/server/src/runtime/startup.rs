@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::core_loop::CoreLoop;
 use super::disk_monitor::DiskMonitor;
+use super::log_writer::LogWriter;
 use super::memory_purger::MemoryPurger;
 use super::pacer::Pacer;
 use super::transport::{Endpoint, Transport, WAKE_TOKEN, check_kernel_limits};
@@ -36,9 +37,10 @@ pub fn start_runtime(
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
     let (jobs, job_receiver) = mpsc::channel();
     let settings = &config.runtime;
+    let (log_writer, sync_batches) = LogWriter::new(storage, handle.clone());
     let core = CoreLoop {
         node,
-        storage,
+        log_writer,
         transport,
         poll,
         handle: handle.clone(),
@@ -56,8 +58,9 @@ pub fn start_runtime(
         Ok(())
     })?;
     let core_failure = spawn_thread("core", move || core.run_cycles())?;
-    let failure = futures::future::select(core_failure.boxed(), worker_failure.boxed());
-    Ok((handle, failure.map(|either| either.factor_first().0)))
+    let log_failure = spawn_thread("log", sync_batches)?;
+    let failures = [core_failure.boxed(), worker_failure.boxed(), log_failure.boxed()];
+    Ok((handle, futures::future::select_all(failures).map(|(error, ..)| error)))
 }
 
 fn recover_node(config: &ServerConfig, sync_delay: SyncDelay) -> Result<OpenedNode, ServerError> {

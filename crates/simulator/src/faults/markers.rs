@@ -58,7 +58,9 @@ impl Simulation {
         let (mut node, mut storage, _) =
             open_node(machine.config.clone(), boot, MemoryFileSystem::new(), marker, time)
                 .expect("an empty directory opens");
-        storage.persist_batch(&node.flush()).expect("the empty directory works");
+        storage
+            .persist_batch(node.flush().batch.expect("a boot logs its metadata"))
+            .expect("the empty directory works");
         Ok(())
     }
 

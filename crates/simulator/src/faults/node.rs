@@ -34,6 +34,8 @@ pub enum NodeFault {
     Isolation,
     /// Makes syncs and jobs wait.
     DiskStall,
+    /// Each sync takes tens or hundreds of milliseconds.
+    SlowDisk,
     /// Makes writes fail that need more space.
     DiskFull,
     /// Moves the wall clock forward or back.
@@ -52,7 +54,7 @@ pub enum NodeFault {
 
 impl NodeFault {
     /// Every fault.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Kill,
         Self::PowerLoss,
         Self::Wipe,
@@ -62,6 +64,7 @@ impl NodeFault {
         Self::Freeze,
         Self::Isolation,
         Self::DiskStall,
+        Self::SlowDisk,
         Self::DiskFull,
         Self::ClockJump,
         Self::Handover,
@@ -114,6 +117,10 @@ impl Simulation {
             NodeFault::DiskStall => {
                 machine.disk.stalled_until_us =
                     machine.disk.stalled_until_us.max(now_us + duration_us)
+            }
+            NodeFault::SlowDisk => {
+                machine.disk.slow_until_us = machine.disk.slow_until_us.max(now_us + duration_us);
+                machine.disk.slow_sync_us = self.random.draw_log_uniform(10_000..=600_000);
             }
             NodeFault::DiskFull => self.fill_disk(index, duration_us),
             NodeFault::ClockJump => self.jump_clock(index),

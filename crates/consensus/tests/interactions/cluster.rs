@@ -1,0 +1,212 @@
+//! The commands of the scripts, on three members with ordered links. All writes and reads are on one key.
+//!
+//! | Command | Effect |
+//! |---|---|
+//! | `open PROTOCOL` | Every member opens the epoch and hears that the others have. Member 0 leads Multi-Paxos. |
+//! | `write MEMBER VALUE`, `read MEMBER` | Starts a request. |
+//! | `sync MEMBER` | Completes the member's sync. |
+//! | `deliver SENDER RECEIVER` | Delivers the messages that have left. |
+//! | `heartbeat SENDER RECEIVER` | The same, and then the sender's promise and its echo of the present time. |
+//! | `drop SENDER RECEIVER` | Loses the messages that have left, and tells the receiver of the gap. |
+//! | `clock MEMBER TIMESTAMP` | Advances the member's clock. |
+//! | `seal MEMBER` | Starts a ballot. |
+//! | `restart MEMBER` | Cuts the power, and starts from the synced records. |
+//! | `settle MEMBER...` | Syncs those members and delivers between them until nothing changes. |
+
+use std::collections::BTreeMap;
+use std::error::Error;
+
+use epochkv_consensus::*;
+use goldenscript::{Command, Context, Runner};
+
+use crate::host::ScriptHost;
+
+const MEMBER_COUNT: MemberIndex = 3;
+
+#[derive(Default)]
+pub struct Cluster {
+    members: Vec<(Replica, ScriptHost)>,
+    links: BTreeMap<(MemberIndex, MemberIndex), Vec<Message>>,
+    output: String,
+}
+
+impl Runner for Cluster {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, _: &Context) -> Result<String, Box<dyn Error>> {
+        let mut consumer = command.consume_args();
+        let arguments: Vec<_> = std::iter::from_fn(|| consumer.next_pos()).collect();
+        match (command.name.as_str(), arguments.as_slice()) {
+            ("open", [protocol]) => self.open_epoch(protocol)?,
+            ("write", [member, value]) => self.submit_write(member.parse()?, value),
+            ("read", [member]) => {
+                self.run_step(member.parse()?, |replica, host| replica.start_read(0, Some(0), host))
+            }
+            ("sync", [member]) => self.run_step(member.parse()?, |_, host| host.sync_records()),
+            ("deliver", [sender, receiver]) => {
+                self.deliver_messages(sender.parse()?, receiver.parse()?)
+            }
+            ("heartbeat", [sender, receiver]) => {
+                self.deliver_heartbeat(sender.parse()?, receiver.parse()?)
+            }
+            ("drop", [sender, receiver]) => self.drop_messages(sender.parse()?, receiver.parse()?),
+            ("clock", [member, timestamp]) => {
+                let timestamp = timestamp.parse()?;
+                self.run_step(member.parse()?, |_, host| host.clock = timestamp);
+            }
+            ("seal", [member]) => self
+                .run_step(member.parse()?, |replica, host| replica.start_switch(BootId(1), host)),
+            ("restart", [member]) => self.restart_member(member.parse()?),
+            ("settle", members) => self.settle_members(
+                members
+                    .iter()
+                    .map(|member| member.parse::<MemberIndex>())
+                    .collect::<Result<_, _>>()?,
+            ),
+            _ => return Err(format!("invalid command {command:?}").into()),
+        }
+        Ok(std::mem::take(&mut self.output))
+    }
+}
+
+impl Cluster {
+    fn open_epoch(&mut self, name: &str) -> Result<(), String> {
+        let members = MemberSet((1 << MEMBER_COUNT) - 1);
+        let protocols = [
+            ProtocolKind::MultiPaxos { leader: 0 },
+            ProtocolKind::Dependency,
+            ProtocolKind::Timestamp { proposers: members },
+        ];
+        let protocol = protocols.into_iter().find(|protocol| protocol.get_name() == name);
+        let nodes = members
+            .iter()
+            .map(|index| Member { node: NodeId(index.into()), boot: Some(BootId(1)) });
+        let epoch =
+            Epoch::create_initial(RangeId(1), nodes.collect(), protocol.ok_or("unknown protocol")?);
+        for member in members.iter() {
+            let replica =
+                Replica::new(EpochLog::new(epoch.clone(), 0), Some(member), Label::Trusted, 0);
+            self.members.push((replica, ScriptHost::default()));
+            self.run_step(member, |replica, host| replica.start_voting(host));
+        }
+        self.settle_members(members);
+        self.output.clear();
+        Ok(())
+    }
+
+    fn submit_write(&mut self, origin: MemberIndex, value: &str) {
+        self.run_step(origin, |replica, host| {
+            let proposer = match replica.get_log().get_epoch().protocol {
+                ProtocolKind::MultiPaxos { leader } => leader,
+                ProtocolKind::Dependency | ProtocolKind::Timestamp { .. } => origin,
+            };
+            let proposal =
+                Proposal { key_hash: 0, origin, ticket: 0, payload: value.to_owned().into() };
+            replica.submit_command(proposal, proposer, host);
+        });
+    }
+
+    fn deliver_messages(&mut self, sender: MemberIndex, receiver: MemberIndex) {
+        let Some(messages) = self.links.remove(&(sender, receiver)) else { return };
+        self.run_step(receiver, |replica, host| {
+            messages.into_iter().for_each(|message| replica.handle_message(sender, message, host));
+        });
+    }
+
+    fn deliver_heartbeat(&mut self, sender: MemberIndex, receiver: MemberIndex) {
+        self.deliver_messages(sender, receiver);
+        let promise = self.members[usize::from(sender)].1.clock;
+        self.run_step(receiver, |_, host| {
+            host.links[usize::from(sender)] =
+                LinkState { echo_us: host.time_us, promise, grant_expiry_us: 0 };
+        });
+    }
+
+    fn drop_messages(&mut self, sender: MemberIndex, receiver: MemberIndex) {
+        self.links.remove(&(sender, receiver));
+        self.run_step(receiver, |replica, _| replica.disconnect_member(sender));
+    }
+
+    fn restart_member(&mut self, member: MemberIndex) {
+        self.run_step(member, |replica, host| {
+            *host = host.restart_host();
+            let mut log = EpochLog::new(replica.get_log().get_epoch().clone(), 0);
+            for record in &host.synced_records {
+                log.apply(record.clone());
+            }
+            *replica = Replica::new(log, Some(member), Label::Trusted, 0);
+        });
+    }
+
+    fn settle_members(&mut self, members: MemberSet) {
+        loop {
+            let is_inside = |link: &(_, _)| members.contains(link.0) && members.contains(link.1);
+            let is_unsynced =
+                |&member: &MemberIndex| self.members[usize::from(member)].1.has_unsynced_outputs();
+            if let Some(member) = members.iter().find(is_unsynced) {
+                self.run_step(member, |_, host| host.sync_records());
+            } else if let Some((sender, receiver)) = self.links.keys().copied().find(is_inside) {
+                self.deliver_messages(sender, receiver);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Runs `step` on `member`, polls it, and prints what it has sent and executed.
+    fn run_step(&mut self, member: MemberIndex, step: impl FnOnce(&mut Replica, &mut ScriptHost)) {
+        let (replica, host) = &mut self.members[usize::from(member)];
+        let was_closed = replica.get_executable_closing().is_some();
+        host.time_us += 1;
+        step(replica, host);
+        replica.poll(host);
+        if let Some(closing) = replica.get_executable_closing().filter(|_| !was_closed) {
+            let mut values = Vec::new();
+            replica.get_log().clone().execute_closing(closing, |instance| {
+                values.push(instance.proposal.payload.clone())
+            });
+            host.events.push(format!("closes the epoch, and executes {values:?}"));
+        }
+        for (receivers, message) in std::mem::take(&mut host.sent_messages) {
+            let receivers: Vec<_> = receivers.iter().collect();
+            if !receivers.is_empty() && !matches!(message, Message::Progress { .. }) {
+                self.output +=
+                    &format!("{member} -> {receivers:?} {}\n", describe_message(&message));
+            }
+            for receiver in receivers {
+                self.links.entry((member, receiver)).or_default().push(message.clone());
+            }
+        }
+        self.output.extend(host.events.drain(..).map(|event| format!("{member} {event}\n")));
+    }
+}
+
+fn describe_message(message: &Message) -> String {
+    match message {
+        Message::Submit(proposal) => format!("Submit {:?}", proposal.payload),
+        Message::Propose { index, instance } => {
+            format!("Propose {index} {:?} {:?}", instance.proposal.payload, instance.order)
+        }
+        Message::ProposeEarly { index, instance } => {
+            format!("ProposeEarly {index} {:?} {:?}", instance.proposal.payload, instance.order)
+        }
+        Message::Acknowledge(id) => format!("Acknowledge {}.{}", id.lane, id.index),
+        Message::Dependency(message) => format!("{message:?}"),
+        Message::Switch(message) => describe_switch_message(message),
+        message => format!("{message:?}"),
+    }
+}
+
+fn describe_switch_message(message: &SwitchMessage) -> String {
+    match message {
+        SwitchMessage::Seal(ballot) => format!("Seal round {}", ballot.round),
+        SwitchMessage::Report { report: Some(report), .. } => {
+            format!("Report end {:?}, has accepted: {}", report.end.0, report.accepted.is_some())
+        }
+        SwitchMessage::Close { closing, .. } => format!("Close end {:?}", closing.end.0),
+        SwitchMessage::Accepted { ballot, .. } => format!("Accepted round {}", ballot.round),
+        SwitchMessage::Chosen(ballot) => format!("Chosen round {}", ballot.round),
+        SwitchMessage::Supply(id, _) => format!("Supply {}.{}", id.lane, id.index),
+        message => format!("{message:?}"),
+    }
+}
