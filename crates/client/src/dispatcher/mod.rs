@@ -58,6 +58,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const RESOLVE_BACKOFF: Duration = Duration::from_secs(2);
 /// A request waits for a congested stream for at most `hedge_delay` divided by this.
 const QUEUE_DELAYS_PER_HEDGE_DELAY: u32 = 4;
+/// A larger write is not hedged past a node that answers: it waits there for its turn, and a copy would take another.
+const MAX_HEDGED_WRITE_SIZE: usize = 16 << 10;
 /// Overload that has lasted for less than the timeout divided by this is a burst.
 const BURSTS_PER_TIMEOUT: u32 = 4;
 
@@ -256,7 +258,8 @@ impl Dispatcher {
             let is_slow = pending
                 .iter_outstanding_links()
                 .any(|index| !self.router.links[index].is_suspected());
-            if is_slow && !self.take_retry() {
+            let is_large = matches!(&pending.request, Request::Write(command) if command.get_size() > MAX_HEDGED_WRITE_SIZE);
+            if is_slow && (is_large || !self.take_retry()) {
                 return self.pending.set_timer(tag, self.now + hedge_delay);
             }
             return self.start_attempt(tag);

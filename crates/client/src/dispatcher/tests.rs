@@ -234,6 +234,23 @@ fn exhausted_retry_budget_permits_a_hedge_only_for_a_silent_node() {
 }
 
 #[test]
+fn large_write_is_hedged_only_past_a_silent_node() {
+    let mut harness = Harness::new();
+    let value = vec![0; MAX_HEDGED_WRITE_SIZE].into();
+    let operation =
+        Operation::Put { value, condition: crate::Condition::Always, returns_previous: false };
+    harness.submit(Request::Write(Command {
+        key: "key".into(),
+        request_id: Bytes::new(),
+        operation,
+    }));
+    let (index, _) = harness.expect_attempt(Duration::ZERO);
+    harness.dispatcher.router.links[index].record_result(harness.dispatcher.now + SECOND / 2);
+    assert!(harness.advance_time(SECOND).is_empty());
+    assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
+}
+
+#[test]
 fn request_that_waits_for_a_full_stream_is_refused_only_under_lasting_overload() {
     let mut harness = Harness::new();
     exhaust_retry_budget(&mut harness);
