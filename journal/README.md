@@ -30,6 +30,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Running ahead of the log's sync](pipelined-sync.md)
 - [Overload](overload.md)
 - [200,000 ranges on five nodes](many-ranges.md)
+- [One memory budget per node](memory-budget.md)
 - [The Rust client and the gRPC stream](client.md)
 - [Request IDs under wrong clocks](request-id-expiry.md)
 - [Keeping two clusters apart](cluster-identity.md)

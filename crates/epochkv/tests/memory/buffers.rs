@@ -9,8 +9,8 @@ use futures::{StreamExt, future};
 use crate::common::{connect_client, wait_until};
 use crate::load::{create_batch, create_get, create_scan, send_batch};
 use crate::{
-    MAX_DATA_BYTES, assert_memory_bound, connect_stub, create_value, list_nodes, start_cluster,
-    store_values,
+    MAX_DATA_BYTES, MAX_READ_ONLY_BYTES, MAX_RESIDENT_BYTES, assert_memory_bound, connect_stub,
+    create_value, list_nodes, start_cluster, store_values,
 };
 
 #[tokio::test]
@@ -26,7 +26,7 @@ async fn batch_of_scans_is_answered_within_the_bound() {
             |response: &&proto::Response| matches!(response.outcome, Some(Outcome::Scan(_)));
         page_count += batch.responses.iter().filter(is_page).count();
     }
-    assert_memory_bound(&cluster);
+    assert_memory_bound(&cluster, MAX_READ_ONLY_BYTES);
     assert_eq!(response_count, 4_000);
     assert!(page_count > 0);
 }
@@ -46,7 +46,7 @@ async fn unread_responses_of_many_connections_are_bounded_and_yield_to_a_client_
     }
     client.put("small", "1").await.unwrap();
     assert_eq!(client.get("large").await.unwrap().value.unwrap().len(), MAX_VALUE_SIZE);
-    assert_memory_bound(&cluster);
+    assert_memory_bound(&cluster, MAX_READ_ONLY_BYTES);
 }
 
 #[tokio::test]
@@ -67,7 +67,7 @@ async fn scans_stop_when_their_client_does_not_read() {
         status.pending_request_count
     );
     assert_eq!(status.counters.get("response_discarded"), None);
-    assert_memory_bound(&cluster);
+    assert_memory_bound(&cluster, MAX_READ_ONLY_BYTES);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -103,5 +103,5 @@ async fn small_writes_succeed_at_their_first_attempt_beside_160_large_writers() 
         outcomes.len(),
         failures.first()
     );
-    assert_memory_bound(&cluster);
+    assert_memory_bound(&cluster, MAX_RESIDENT_BYTES);
 }

@@ -20,6 +20,8 @@ const MIB: u64 = 1 << 20;
 const MAX_DATA_BYTES: u64 = 256 * MIB;
 /// The manual's bound for [`MAX_DATA_BYTES`] and up to 256 connections.
 const MAX_RESIDENT_BYTES: u64 = 1_280 * MIB;
+/// The bound of a node that holds little data and gets only reads: twice its buffer budget, and the process itself.
+const MAX_READ_ONLY_BYTES: u64 = 256 * MIB;
 /// The largest value that a read copies.
 const MEDIUM_VALUE_SIZE: usize = 8_000;
 
@@ -53,8 +55,8 @@ async fn store_values(client: &Client) {
     future::try_join_all((0..200).map(put)).await.unwrap();
 }
 
-/// Prints the peak resident size of each node, and asserts that it is within the bound.
-fn assert_memory_bound(cluster: &LocalCluster) {
+/// Asserts that the peak resident size of each node is at most `max_bytes`, and returns the peaks in MiB.
+fn assert_memory_bound(cluster: &LocalCluster, max_bytes: u64) -> Vec<u64> {
     let read_peak_bytes = |node: &ClusterNode| {
         let status =
             std::fs::read_to_string(format!("/proc/{}/status", node.pid.unwrap())).unwrap();
@@ -63,9 +65,9 @@ fn assert_memory_bound(cluster: &LocalCluster) {
     };
     let peaks_mib =
         Vec::from_iter(list_nodes(cluster).iter().map(|node| read_peak_bytes(node) / MIB));
-    println!("peak resident MiB of each node: {peaks_mib:?}");
     assert!(
-        peaks_mib.iter().all(|&peak_mib| peak_mib <= MAX_RESIDENT_BYTES / MIB),
-        "{peaks_mib:?}"
+        peaks_mib.iter().all(|&peak_mib| peak_mib <= max_bytes / MIB),
+        "peak MiB: {peaks_mib:?}"
     );
+    peaks_mib
 }

@@ -16,14 +16,15 @@ use crate::load::{
     send_pipeline,
 };
 use crate::{
-    MAX_DATA_BYTES, assert_memory_bound, connect_stub, create_value, list_nodes, start_cluster,
-    store_values,
+    MAX_DATA_BYTES, MAX_RESIDENT_BYTES, assert_memory_bound, connect_stub, create_value,
+    list_nodes, start_cluster, store_values,
 };
 
 /// The shortest time under load. It is long enough for evictions and snapshots.
 const LOAD_DURATION: Duration = Duration::from_secs(8);
 /// The time between two connections of a client that does not read.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
+const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
 
 fn create_large_puts() -> RequestBatch {
     let create_put = || {
@@ -94,19 +95,36 @@ async fn mixed_load_keeps_every_node_within_the_bound_and_another_client_is_serv
     }
 
     let admin = cluster.create_admin_client().unwrap();
-    let (mut read_count, mut slowest_read) = (0, Duration::ZERO);
-    let has_been_full = async || {
-        let read_started_at = Instant::now();
-        assert!(client.get("medium/002").await.unwrap().value.is_some());
-        (read_count, slowest_read) = (read_count + 1, slowest_read.max(read_started_at.elapsed()));
-        let status = admin.get_node(&nodes[0].grpc).get_status().await;
-        started_at.elapsed() > LOAD_DURATION
-            && status.is_ok_and(|status| status.data_bytes > MAX_DATA_BYTES)
+    let mut read_durations = Vec::new();
+    let other_client = async {
+        let is_full = async || {
+            let read_started_at = Instant::now();
+            assert!(client.get("medium/002").await.unwrap().value.is_some());
+            read_durations.push(read_started_at.elapsed());
+            let status = admin.get_node(&nodes[0].grpc).get_status().await;
+            started_at.elapsed() > LOAD_DURATION
+                && status.is_ok_and(|status| status.data_bytes > MAX_DATA_BYTES)
+        };
+        wait_until("the cluster is full", is_full).await;
     };
-    wait_until("the cluster is full", has_been_full).await;
+    // A node without limits would take the machine's memory before the test ends.
+    let monitor = async {
+        loop {
+            assert_memory_bound(&cluster, MAX_RESIDENT_BYTES);
+            tokio::time::sleep(MONITOR_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        () = other_client => {}
+        () = monitor => {}
+    }
     assert_eq!(client.get("large").await.unwrap().value.unwrap().len(), MAX_VALUE_SIZE);
     assert_eq!(client.delete("medium/003").await.unwrap().status, WriteStatus::Applied);
-    println!("another client: {read_count} reads, the slowest in {slowest_read:?}");
+    println!(
+        "another client: {} reads, the slowest in {:?}",
+        read_durations.len(),
+        read_durations.iter().max()
+    );
     assert!(tasks.try_join_next().is_none(), "a part of the load has failed");
-    assert_memory_bound(&cluster);
+    println!("peak MiB: {:?}", assert_memory_bound(&cluster, MAX_RESIDENT_BYTES));
 }

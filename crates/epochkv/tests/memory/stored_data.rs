@@ -10,7 +10,9 @@ use futures::{StreamExt, future};
 
 use crate::common::{connect_client, wait_until};
 use crate::load::{create_batch, create_failing_put, create_id, create_long_key, send_batch};
-use crate::{MIB, assert_memory_bound, create_value, list_nodes, start_cluster};
+use crate::{
+    MAX_RESIDENT_BYTES, MIB, assert_memory_bound, create_value, list_nodes, start_cluster,
+};
 
 const FAST_HORIZON: &str = "horizon_interval_ms=200";
 
@@ -101,7 +103,7 @@ async fn previous_values_fill_every_replica_split_their_range_and_expire() {
     let has_split = async || admin.list_ranges().await.unwrap().len() > range_count;
     wait_until("the range has split", has_split).await;
     wait_until_writable(&client).await;
-    assert_memory_bound(&cluster);
+    assert_memory_bound(&cluster, MAX_RESIDENT_BYTES);
 }
 
 #[tokio::test]
