@@ -23,6 +23,15 @@ These were compared by counterexample. Only the last was built.
 
 Lifetimes are enforced separately, by 4 bytes of the origin's time in each command. That time deletes nothing, so it may be wrong.
 
+`cargo bench -p epochkv-kv`, three runs of each version at the same time on a loaded 32-core machine, shows no difference above
+its noise of 30% and more. It cannot exclude a few percent.
+
+| ns | Before | After |
+|---|---|---|
+| add | 1,206; 1,552; 1,600 | 1,313; 1,404; 1,434 |
+| add on 2,000 keys | 949; 1,112; 1,500 | 957; 1,164; 1,659 |
+| put | 2,854; 2,958; 3,100 | 2,697; 2,786; 2,992 |
+
 ## Wrong guesses
 
 - We first let the origin's time follow a majority at once. Then clients with right clocks fail during a forward jump, which they

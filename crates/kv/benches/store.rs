@@ -71,7 +71,10 @@ impl Node {
             let (horizon_s, start) = ((now_ms / 1000) as u32, Instant::now());
             for (range, payload) in &batch {
                 assert_eq!(
-                    self.stores[*range].apply(payload, horizon_s).unwrap().status,
+                    self.stores[*range]
+                        .apply_at(payload, horizon_s, Some(horizon_s))
+                        .unwrap()
+                        .status,
                     WriteStatus::Applied
                 );
             }
