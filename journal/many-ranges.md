@@ -50,7 +50,11 @@ to 6,000 images each. A first trace of 25 s caught none of those cycles. By thei
 configuration state for a snapshot or a follower, and its decoding in one step. The directory is now shared with its clones, and the state is
 decoded as it arrives. [The current figures](../docs/performance-scenarios.md#200000-ranges-on-five-nodes) include both.
 
-`cluster status` during that run called every node unreachable, because 200,000 replica statuses did not arrive within its timeout.
+Two runs showed a slowest request of 22 s and 35 s without any failure. That was the benchmark: deleting the wiped node's snapshot files
+blocked the clients' thread. With the deletion on another thread the slowest took 2 s, and the rebuild 63 s instead of 136 s, although
+the machine's load also differed.
+
+`cluster status` during the starved run called every node unreachable, because 200,000 replica statuses did not arrive within its timeout.
 The timeout now grows with the count that the node reports.
 
 ## Left alone
