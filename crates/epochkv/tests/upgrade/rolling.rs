@@ -131,3 +131,15 @@ async fn previous_release_is_refused_after_the_rise() {
     Current.start_nodes(&cluster, &[node]).await;
     cluster.finish_load(load).await;
 }
+
+#[tokio::test]
+async fn disk_confirmation_names_a_node_of_the_previous_release() {
+    let cluster = Previous.start_cluster(3, &[]).await;
+    cluster.kill_nodes(&NODES[..3]).await.unwrap();
+    cluster.remove_markers().await.unwrap();
+    Current.start_nodes(&cluster, &NODES[..1]).await;
+    Previous.start_nodes(&cluster, &NODES[1..2]).await;
+    let output = Current.try_line(&cluster, "cluster confirm-disks --none-restored").await;
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(error.contains("node 2 runs a release that cannot confirm"), "{error}");
+}
