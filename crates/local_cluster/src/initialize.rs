@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use epochkv_client::{AdminClient, Error as ClientError, NodeClient, Refusal, RefusalReason};
 use epochkv_control::Genesis;
-use epochkv_node::check_genesis_seeds;
+use epochkv_node::{check_genesis_seeds, describe_orphaned_data};
 use futures::{StreamExt, stream};
 
 use crate::error::{Error, Result};
@@ -36,6 +36,9 @@ pub async fn initialize_cluster(admin: &AdminClient, replica_count: Option<u8>) 
     if let Some(status) = statuses.iter().find(|status| status.cluster_id.is_some()) {
         let node = status.info.id;
         return Err(Error::Refused(format!("node {node} already belongs to a cluster")));
+    }
+    if let Some(status) = statuses.iter().find(|status| status.has_orphaned_data) {
+        return Err(Error::Refused(describe_orphaned_data(status.info.id)));
     }
     let cluster_version = statuses.iter().map(|status| status.supported_version).min();
     let genesis = Genesis {

@@ -20,7 +20,10 @@ impl Node {
         {
             return Err(format!("node {own_id} already belongs to cluster {cluster_id:x}"));
         }
-        if self.ranges.iter().next().is_some() || !self.ranges.removed.is_empty() {
+        if self.has_orphaned_data() {
+            return Err(crate::describe_orphaned_data(own_id));
+        }
+        if self.has_held_replicas() {
             return Ok(());
         }
         // Another boot may have voted in the first epochs and lost its disk, so only the named one may create them empty.
@@ -62,6 +65,15 @@ impl Node {
             self.create_first_replica(epoch, StateMachine { contents, horizon_s });
         }
         Ok(())
+    }
+
+    fn has_held_replicas(&self) -> bool {
+        self.ranges.iter().next().is_some() || !self.ranges.removed.is_empty()
+    }
+
+    fn has_orphaned_data(&self) -> bool {
+        self.shared.metadata.cluster_id.is_none()
+            && (self.has_held_replicas() || self.set_aside_files.has_files())
     }
 
     fn create_first_replica(&mut self, epoch: Epoch, state: StateMachine) {
@@ -145,6 +157,7 @@ impl Node {
             info: shared.config.info.clone(),
             boot: shared.boot,
             cluster_id: shared.metadata.cluster_id,
+            has_orphaned_data: self.has_orphaned_data(),
             seeds: shared.config.seeds.clone(),
             cluster_version: shared.get_cluster_version(),
             supported_version: shared.config.supported_version,

@@ -50,3 +50,12 @@ pub fn check_genesis_seeds(
         )),
     }
 }
+
+/// Returns why `node`, which [has orphaned data](crate::NodeStatus::has_orphaned_data), cannot be initialized.
+pub fn describe_orphaned_data(node: NodeId) -> String {
+    format!(
+        "node {node} has data of an existing cluster, and its log is lost or damaged. If other nodes of that cluster \
+         are intact, start them. Otherwise stop the node, export its data with `epochkv salvage`, and move the data \
+         directory away"
+    )
+}

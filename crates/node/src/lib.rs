@@ -45,7 +45,7 @@ mod wall_clock;
 
 pub use api::*;
 pub use batch::{Batch, Outputs, SyncedBatch};
-pub use cluster_choice::check_genesis_seeds;
+pub use cluster_choice::{check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
 pub use durability::{
     Job, JobResult, OpenError, SalvageDescription, SalvagedDirectory, SalvagedRange,

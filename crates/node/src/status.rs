@@ -16,6 +16,9 @@ pub struct NodeStatus {
     pub boot: BootId,
     /// The cluster's identity, once the node is initialized or has joined.
     pub cluster_id: Option<u64>,
+    /// Whether it has files of a cluster whose ID was lost with its log.
+    #[serde(default)]
+    pub has_orphaned_data: bool,
     /// The other nodes that its configuration names as seeds.
     #[serde(default)]
     pub seeds: Vec<NodeId>,

@@ -9,7 +9,7 @@ use serde_json::{Value, json, to_value};
 
 use super::bulk::{convert_error, describe_backup};
 use crate::exit_status::ExitStatus;
-use crate::output::{escape_bytes, format_time, insert_bytes, print_outcome};
+use crate::output::{escape_bytes, format_time, insert_bytes, print_json, print_line};
 use crate::progress::Progress;
 
 const STALENESS_NOTICE: &str = "The backup may be stale: it has only the writes that reached these directories. \
@@ -30,7 +30,10 @@ pub struct SalvageArguments {
 pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitStatus> {
     let report = salvage_backup(&arguments.data_directories, &arguments.output, &Progress::start())
         .map_err(convert_error)?;
-    print_outcome(is_json, create_json(&report)?, format_report(&report))?;
+    match is_json {
+        true => print_json(&create_json(&report)?)?,
+        false => format_report(&report).into_iter().try_for_each(print_line)?,
+    }
     Ok(ExitStatus::from_check(report.missing_keys.is_empty()))
 }
 
@@ -40,7 +43,7 @@ fn format_keys(KeyInterval { start, end }: &KeyInterval) -> String {
     format!("keys from \"{}\" to {end}", escape_bytes(start))
 }
 
-fn format_report(report: &SalvageReport) -> String {
+fn format_report(report: &SalvageReport) -> Vec<String> {
     let mut lines = vec![format!("salvaged {}", describe_backup(&report.backup))];
     lines.extend(
         report.damages.iter().map(|(path, text)| format!("damage in {}: {text}", path.display())),
@@ -60,7 +63,7 @@ fn format_report(report: &SalvageReport) -> String {
     }
     lines.extend(report.missing_keys.iter().map(|keys| format!("missing: {}", format_keys(keys))));
     lines.push(STALENESS_NOTICE.into());
-    lines.join("\n")
+    lines
 }
 
 fn add_keys(mut object: Value, keys: &KeyInterval) -> Value {

@@ -33,6 +33,16 @@ fn list_state_chunk_offsets(content: &[u8]) -> Vec<usize> {
     }
 }
 
+/// Flips a bit at `offset` of the first log segment of the stopped `node`, and returns its data directory.
+fn damage_log(runner: &Runner, node: u32, offset: usize) -> PathBuf {
+    let directory = runner.cluster.get_layout().get_data_directory(NodeId(node));
+    let path = directory.join("0.segment");
+    let mut content = fs::read(&path).unwrap();
+    content[offset] ^= 1;
+    fs::write(path, content).unwrap();
+    directory
+}
+
 /// Restores the backup `name` of `source` into a new cluster.
 async fn restore_backup(source: &Runner, name: &str) -> Runner {
     let target = Runner::start(1).await;
@@ -58,7 +68,7 @@ async fn salvage_combines_directories_and_takes_the_newest_state_of_each_range()
 
     let files = directories.each_ref().map(|path| read_files(path));
     let output = source.run_line(format!("salvage {current} {stale} -o backup"), 0);
-    assert!(output.get_text().contains("may be stale"), "{}", output.get_text());
+    assert!(output.get_text().contains("\nThe backup may be stale"), "{}", output.get_text());
     assert_eq!(
         source.run_json(format!("salvage {stale} {current} -o reversed"), 0)["key_count"],
         999
@@ -130,5 +140,54 @@ async fn salvage_names_the_keys_of_a_damaged_chunk_before_and_after_a_restart() 
             target.run_line("export", 0).get_text().lines().eq(expected.iter().copied()),
             "{name}"
         );
+    }
+}
+
+/// Nodes 1 and 2 hold every write but may not vote, and node 3 is intact but has missed the writes.
+#[tokio::test]
+async fn stale_peer_does_not_replace_the_only_copies_of_acknowledged_writes() {
+    const FIRST_BATCH_OFFSET: usize = 4096 + 40;
+    let runner = Runner::start(3).await;
+    // Dependency order needs no switch after a failure, so all nodes stay in one epoch.
+    runner.run_line("range pin --all --protocol leaderless --strict", 0);
+    runner.run_line("cluster verify", 0);
+    runner.run_line("fault kill 3", 0);
+    runner.write_file("capacity.csv", create_counter_csv(100));
+    runner.run_line("import capacity.csv", 0);
+    runner.run_line("fault kill 1 2", 0);
+    let directories = [1, 2].map(|node| damage_log(&runner, node, FIRST_BATCH_OFFSET));
+
+    runner.run_line("fault start 1 2 3", 0);
+    let admin = runner.cluster.create_admin_client().unwrap();
+    let get_count = async |index: usize, name: &str| {
+        let status = admin.get_endpoints()[index].get_status().await.unwrap();
+        status.counters.get(name).copied().unwrap_or(0)
+    };
+    common::wait_until("node 3 has answered the requests for its replica", async || {
+        get_count(2, "donor_behind").await >= 4
+            || get_count(0, "image_installed").await + get_count(1, "image_installed").await >= 4
+    })
+    .await;
+    runner.run_line("fault kill 1 2 3", 0);
+    for (index, directory) in directories.iter().enumerate() {
+        let line = format!("salvage {} -o backup-{index}", directory.display());
+        let report = runner.run_json(line, 0);
+        assert_eq!(report["key_count"], 100);
+        assert_ne!(report["intervals"][0]["defect"], json!(null));
+    }
+}
+
+/// A new cluster would answer "not found", and its node would remove the files that it has set aside.
+#[tokio::test]
+async fn init_is_refused_on_a_node_whose_log_is_unreadable() {
+    const HEADER_OFFSET: usize = 20;
+    let runner = Runner::start(1).await;
+    runner.run_line("put a 1", 0);
+    runner.run_line("fault kill 1", 0);
+    damage_log(&runner, 1, HEADER_OFFSET);
+    for _ in 0..2 {
+        runner.run_line("fault start 1", 0);
+        runner.run_line("cluster init", 3).assert_error_contains("salvage");
+        runner.run_line("fault kill 1", 0);
     }
 }

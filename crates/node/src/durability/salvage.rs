@@ -4,7 +4,7 @@
 //! truncated later.
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, KeyInterval, NodeId, Order, RangeId};
+use epochkv_consensus::{BootId, KeyInterval, Label, NodeId, Order, RangeId};
 use epochkv_control::{ClusterVersion, IntervalMap, NodeInfo};
 use epochkv_kv::{RestoredRecord, Store};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
@@ -169,8 +169,16 @@ pub fn salvage_directory<F: FileSystem>(data: &F) -> Result<SalvagedDirectory, O
     damages.extend(replayed.lost.iter().map(|(id, reason)| format!("range {id}: {reason}")));
     let defect = replayed.log_damage.map(Defect::new);
     let mut ranges = replayed.remnants;
-    let replicas = replayed.node.ranges.iter();
-    ranges.extend(replicas.filter_map(|range| SalvagedRange::from_replica(range, defect.as_ref())));
+    // A start replaces the damaged files, after which only the label shows that records are missing.
+    let earlier_defect =
+        Defect::new("an earlier start found the data damaged, emptied or rolled back");
+    ranges.extend(replayed.node.ranges.iter().filter_map(|range| {
+        let is_unusable = range.replica.get_label() == Label::Unusable;
+        SalvagedRange::from_replica(
+            range,
+            defect.as_ref().or(is_unusable.then_some(&earlier_defect)),
+        )
+    }));
     let files = Snapshots::for_salvaged(data.clone());
     for id in files.list()? {
         match SalvagedRange::read_file(&files, id) {

@@ -20,6 +20,10 @@ impl SetAsideFiles {
         Self { next_check_us: has_files.then_some(now_us + CHECK_INTERVAL_US) }
     }
 
+    pub fn has_files(&self) -> bool {
+        self.next_check_us.is_some()
+    }
+
     pub(super) fn is_check_due(&self, now_us: u64) -> bool {
         self.next_check_us.is_some_and(|check_us| now_us >= check_us)
     }

@@ -135,6 +135,12 @@ impl Range {
             && held.executed.covers_all(&self.replica.get_log().get_executed())
     }
 
+    /// Returns whether the follower has executed a command that this replica does not hold.
+    fn is_behind(&self, held: HeldState) -> bool {
+        held.epoch_number == self.data.epoch_number
+            && !self.replica.get_log().get_end().covers_all(&held.executed)
+    }
+
     /// Returns the horizon from which a delta suffices. That needs every command that the follower may have executed to
     /// have executed here, since the delta corrects only the keys that this replica has changed.
     fn find_delta_start_s(&self, held: HeldState) -> Option<u32> {
@@ -165,8 +171,14 @@ impl Donor {
         if let Some(local) =
             ranges.find(range).filter(|local| local.data.epoch_number >= epoch_number)
         {
-            // An image ends the streams of its receiver, so followers that copy each other would never stop.
-            if !is_catching_up || !held.is_some_and(|held| local.is_covered_by(held)) {
+            if is_catching_up && held.is_some_and(|held| local.is_covered_by(held)) {
+                // An image ends the streams of its receiver, so followers that copy each other would never stop.
+                shared.count_event("transfer_unnecessary");
+                send_item(node, range, stream, StreamItem::CaughtUp, shared);
+            } else if held.is_some_and(|held| local.is_behind(held)) {
+                // The follower would reject the image, and ask again.
+                shared.count_event("donor_behind");
+            } else {
                 self.request_count += 1;
                 let queue = self.queues.entry(node).or_default();
                 let image =
@@ -175,8 +187,6 @@ impl Donor {
                 queue.sequence_numbers.insert(range, self.request_count);
                 return;
             }
-            shared.count_event("transfer_unnecessary");
-            send_item(node, range, stream, StreamItem::CaughtUp, shared);
         }
         send_item(node, range, stream, StreamItem::End, shared);
     }

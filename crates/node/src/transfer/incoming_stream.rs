@@ -182,6 +182,11 @@ fn plan_installation(
     }
     match ranges.find(epoch.range) {
         Some(range) if range.data.epoch_number == epoch.number && range.needs_donor() => {
+            // Two of three disks are damaged, and the third has missed writes. The range stays stalled, and the damaged
+            // replicas are all that a salvage can take those writes from.
+            if !image.log.get_end().covers_all(&range.replica.get_log().get_executed()) {
+                return None;
+            }
             let label = range.replica.get_label();
             let kept = match label {
                 Label::Unusable => Vec::new(),
