@@ -15,6 +15,8 @@ use crate::{
 };
 
 const FAST_HORIZON: &str = "horizon_interval_ms=200";
+/// A new cluster keeps its first request records until its clocks have settled.
+const FAST_SETTLING: &str = "clock_settling_ms=2000";
 
 /// Executes one batch, and returns whether any of it was refused as full.
 async fn is_refused_as_full(
@@ -44,7 +46,7 @@ async fn wait_until_writable(client: &Client) {
 
 #[tokio::test]
 async fn tombstones_fill_a_node_and_are_then_purged() {
-    let cluster = start_cluster(1, 8 * MIB, &[FAST_HORIZON]).await;
+    let cluster = start_cluster(1, 8 * MIB, &[FAST_HORIZON, FAST_SETTLING]).await;
     let client = connect_client(&cluster, None).await;
     let mut is_full = false;
     for _ in 0..100 {
@@ -72,8 +74,12 @@ async fn tombstones_fill_a_node_and_are_then_purged() {
 #[tokio::test]
 async fn previous_values_fill_every_replica_split_their_range_and_expire() {
     const MAX_DATA_BYTES: u64 = 48 * MIB;
-    let cluster =
-        start_cluster(3, MAX_DATA_BYTES, &[FAST_HORIZON, "max_range_bytes=16777216"]).await;
+    let cluster = start_cluster(
+        3,
+        MAX_DATA_BYTES,
+        &[FAST_HORIZON, FAST_SETTLING, "max_range_bytes=16777216"],
+    )
+    .await;
     let (client, nodes) = (connect_client(&cluster, None).await, list_nodes(&cluster));
     let admin = cluster.create_admin_client().unwrap();
     let range_count = admin.list_ranges().await.unwrap().len();
