@@ -37,7 +37,7 @@ struct Arguments {
     /// Counts only wrong behavior as a failure, and no stall.
     #[arg(long)]
     safety_only: bool,
-    /// Prints the sum of each counter over all seeds.
+    /// Prints the sum of each counter over all seeds, and a fingerprint of all frames and log records.
     #[arg(long)]
     counters: bool,
 }
@@ -47,6 +47,7 @@ struct Totals {
     seed_count: u64,
     failure_count: u64,
     counters: Counters,
+    fingerprint: u64,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
@@ -68,6 +69,7 @@ fn run_seeds(arguments: &Arguments, next_seed: &AtomicU64, end_seed: u64, totals
         let report = run_scenario(Scenario::from_seed(seed), arguments.trace);
         let mut totals = totals.lock().expect("no thread panics while it holds the lock");
         totals.seed_count += 1;
+        totals.fingerprint ^= report.fingerprint;
         totals.counters.add_all(&report.counters.0);
         let is_counted =
             |failure: &Failure| !arguments.safety_only || failure.kind != FailureKind::Liveness;
@@ -104,10 +106,11 @@ fn main() -> ExitCode {
             scope.spawn(|| run_seeds(&arguments, &next_seed, seeds.end, &totals));
         }
     });
-    let Totals { seed_count, failure_count, counters } =
+    let Totals { seed_count, failure_count, counters, fingerprint } =
         totals.into_inner().expect("every thread has ended without a panic");
     if arguments.counters {
         counters.0.iter().for_each(|(name, count)| println!("{count:>14}  {name}"));
+        println!("fingerprint {fingerprint:016x}");
     }
     println!(
         "{failure_count} of {seed_count} seeds failed, in {:.1} s on {thread_count} threads",
