@@ -52,7 +52,7 @@ pub trait Environment {
 /// The node's disk, links and counters.
 ///
 /// The replica keeps running while its records are synced. Log positions tell it how far that has come.
-pub trait Outputs {
+pub trait Effects {
     /// Appends `record` to the write-ahead log.
     fn append_record(&mut self, record: &Record);
     /// Returns the log position whose sync makes every record appended so far durable.
@@ -77,8 +77,8 @@ pub trait Application {
     fn get_horizon_s(&self) -> u32;
     /// Applies a command to the state machine.
     fn execute_instance(&mut self, instance: &Instance, release: Release);
-    /// Answers the read `ticket` from the current state.
-    fn finish_read(&mut self, ticket: u64, release: Release);
+    /// Answers the read `request_number` from the current state.
+    fn finish_read(&mut self, request_number: u64, release: Release);
     /// Returns the successors for a new closing of `epoch`. `reporters` have shown that they hold it.
     fn plan_successors(&mut self, epoch: &Epoch, reporters: MemberSet) -> Vec<Epoch>;
     /// Observes reads that `member` has started.
@@ -86,6 +86,6 @@ pub trait Application {
 }
 
 /// The node, as one replica sees it.
-pub trait Host: Environment + Outputs + Application {}
+pub trait Host: Environment + Effects + Application {}
 
-impl<T: Environment + Outputs + Application> Host for T {}
+impl<T: Environment + Effects + Application> Host for T {}

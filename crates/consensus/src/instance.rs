@@ -82,7 +82,7 @@ pub struct Proposal {
     /// The member that answers the client.
     pub origin: MemberIndex,
     /// The origin's identifier of the waiting request.
-    pub ticket: u64,
+    pub request_number: u64,
     /// The state machine's command.
     pub payload: Bytes,
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ballot, Closing, Entry, Epoch, Frontier, Instance, InstanceId, MAX_MEMBERS, Outputs, Status,
+    Ballot, Closing, Effects, Entry, Epoch, Frontier, Instance, InstanceId, MAX_MEMBERS, Status,
     SwitchMessage, iter_lanes,
 };
 
@@ -238,8 +238,8 @@ impl EpochLog {
     }
 
     /// Logs and applies `record`.
-    pub(crate) fn write(&mut self, record: Record, outputs: &mut dyn Outputs) -> Option<&Instance> {
-        outputs.append_record(&record);
+    pub(crate) fn write(&mut self, record: Record, effects: &mut dyn Effects) -> Option<&Instance> {
+        effects.append_record(&record);
         self.apply(record)
     }
 

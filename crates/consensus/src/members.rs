@@ -104,7 +104,7 @@ impl FromIterator<MemberIndex> for MemberSet {
 
 /// The evidence that a replica's disk still holds everything that it promised. Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Label {
+pub enum DiskTrust {
     /// The process never restarted, or the marker shows that the log is not behind.
     Trusted,
     /// The machine rebooted. The replica proves what it holds, never what it lacks.

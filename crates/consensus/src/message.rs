@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Closing, Frontier, Instance, InstanceId, Label, Proposal, Report};
+use crate::{Ballot, Closing, DiskTrust, Frontier, Instance, InstanceId, Proposal, Report};
 
 /// A message within one epoch. Between two members, messages arrive in order and without gaps, or the receiver is told
 /// of the gap through [`crate::Replica::disconnect_member`].
@@ -88,7 +88,7 @@ pub enum SwitchMessage {
     Report {
         /// The sealer's ballot.
         ballot: Ballot,
-        /// What the sender holds; `None` if its label is [`Label::Unusable`].
+        /// What the sender holds; `None` if its trust level is [`DiskTrust::Unusable`].
         report: Option<Box<Report>>,
     },
     /// The sender has promised this higher ballot.
@@ -100,12 +100,12 @@ pub enum SwitchMessage {
         /// The proposed value.
         closing: Arc<Closing>,
     },
-    /// Answers `Close`, to every member. With [`Label::Unusable`] it is an answer, but no acceptance.
+    /// Answers `Close`, to every member. With [`DiskTrust::Unusable`] it is an answer, but no acceptance.
     Accepted {
         /// The sealer's ballot.
         ballot: Ballot,
-        /// The sender's label.
-        label: Label,
+        /// The sender's trust level.
+        trust: DiskTrust,
     },
     /// The closing of this ballot is chosen.
     Chosen(Ballot),
@@ -127,7 +127,9 @@ impl SwitchMessage {
     pub(crate) fn answer_as_unusable(&self) -> Option<Self> {
         match *self {
             Self::Seal(ballot) => Some(Self::Report { ballot, report: None }),
-            Self::Close { ballot, .. } => Some(Self::Accepted { ballot, label: Label::Unusable }),
+            Self::Close { ballot, .. } => {
+                Some(Self::Accepted { ballot, trust: DiskTrust::Unusable })
+            }
             _ => None,
         }
     }

@@ -6,8 +6,8 @@ use crate::epoch::{Switch, SwitchContext};
 use crate::role::Role;
 use crate::voter::Voter;
 use crate::{
-    BootId, Closing, Entry, EpochLog, Host, Instance, InstanceId, Label, MemberIndex, MemberSet,
-    Message, Proposal, ProtocolKind, Record, Status,
+    BootId, Closing, DiskTrust, Entry, EpochLog, Host, Instance, InstanceId, MemberIndex,
+    MemberSet, Message, Proposal, ProtocolKind, Record, Status,
 };
 
 /// When a replica needs its next [`Replica::poll`], besides after any input.
@@ -25,7 +25,7 @@ pub struct Wakeup {
 #[derive(Clone, Debug)]
 pub struct Replica {
     log: EpochLog,
-    label: Label,
+    trust: DiskTrust,
     role: Role,
     /// The end of every lease that this member may have granted in this epoch.
     grant_expiry_us: u64,
@@ -38,10 +38,10 @@ impl Replica {
     pub fn new(
         log: EpochLog,
         own_index: Option<MemberIndex>,
-        label: Label,
+        trust: DiskTrust,
         grant_expiry_us: u64,
     ) -> Self {
-        Self { log, label, role: Role::new(own_index), grant_expiry_us, has_leader_sealed: false }
+        Self { log, trust, role: Role::new(own_index), grant_expiry_us, has_leader_sealed: false }
     }
 
     /// Starts voting. The epoch must name the running boot, and the replica must be new and hold the state before it.
@@ -66,19 +66,23 @@ impl Replica {
     }
 
     /// Returns the evidence about this replica's disk.
-    pub fn get_label(&self) -> Label {
-        self.label
+    pub fn get_trust(&self) -> DiskTrust {
+        self.trust
     }
 
-    /// Replaces the label by a worse one.
-    pub fn lower_label(&mut self, label: Label) {
-        self.label = self.label.max(label);
+    /// Replaces the trust level by a worse one.
+    pub fn lower_trust(&mut self, trust: DiskTrust) {
+        self.trust = self.trust.max(trust);
     }
 
     /// Trusts an unverified replica, whose disk is known not to be rolled back.
-    pub fn confirm_label(&mut self) {
-        assert_eq!(self.label, Label::Unverified, "only an unverified replica can be confirmed");
-        self.label = Label::Trusted;
+    pub fn confirm_trust(&mut self) {
+        assert_eq!(
+            self.trust,
+            DiskTrust::Unverified,
+            "only an unverified replica can be confirmed"
+        );
+        self.trust = DiskTrust::Trusted;
     }
 
     /// Returns whether the replica proposes and votes.
@@ -148,9 +152,9 @@ impl Replica {
     }
 
     /// Starts a read of one key, or of all keys for `None`. The replica must be voting. A seal abandons the read.
-    pub fn start_read(&mut self, ticket: u64, key_hash: Option<u64>, host: &mut dyn Host) {
+    pub fn start_read(&mut self, request_number: u64, key_hash: Option<u64>, host: &mut dyn Host) {
         self.role.find_voter_mut().expect("only a voter takes reads").start_read(
-            ticket,
+            request_number,
             key_hash,
             &mut self.log,
             host,
@@ -237,7 +241,7 @@ impl Replica {
         self.seal_replica(host);
         let Role::Sealed(own_index, switch) = &mut self.role else { return };
         let own_index = *own_index;
-        let context = &mut SwitchContext { own_index, label: self.label, log: &mut self.log, host };
+        let context = &mut SwitchContext { own_index, trust: self.trust, log: &mut self.log, host };
         step(switch, context);
     }
 

@@ -14,8 +14,12 @@ fn create_log(executed_index: u32, end_index: u32) -> EpochLog {
     let epoch = Epoch::create_initial(RangeId(1), members, ProtocolKind::MultiPaxos { leader: 0 });
     let mut log = EpochLog::new(epoch, 0);
     for index in 1..=end_index {
-        let proposal =
-            Proposal { key_hash: 0, origin: 0, ticket: index.into(), payload: Default::default() };
+        let proposal = Proposal {
+            key_hash: 0,
+            origin: 0,
+            request_number: index.into(),
+            payload: Default::default(),
+        };
         let entry =
             Entry::new(Instance { proposal, horizon_s: 0, order: Order::Slot }, Status::Copied);
         log.apply(Record::Append(

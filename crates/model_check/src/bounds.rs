@@ -1,6 +1,6 @@
 //! The bounds that are exhausted.
 
-use epochkv_consensus::{Label, MemberIndex, MemberSet, Message, ProtocolKind};
+use epochkv_consensus::{DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind};
 
 use crate::choice::{check_choice, select_switch_route};
 use crate::host::Command;
@@ -264,7 +264,7 @@ fn list_choice_bounds() -> Vec<Bound> {
         Bound::new(name, Method::Choice, ProtocolKind::Dependency, scripts, select_switch_route)
     };
     let rollback = [(2, Input::TakeBackup), (2, Input::RestoreBackup)];
-    let restart = Input::Restart(Label::Trusted);
+    let restart = Input::Restart(DiskTrust::Trusted);
     let (origin, majority) = (MemberSet::from_member(ORIGIN), MemberSet::from_iter([ORIGIN, 3, 4]));
     let multi_paxos = ProtocolKind::MultiPaxos { leader: ORIGIN };
     vec![
@@ -279,13 +279,13 @@ fn list_choice_bounds() -> Vec<Bound> {
         build_bound("choice-2", &[0, 1], &[]),
         build_bound("choice-2-restart", &[0, 1], &[(2, restart.clone())]),
         build_bound("choice-2-rollback", &[0, 1], &rollback),
-        build_bound("choice-2-empty-disk", &[0, 1], &[(2, Input::Restart(Label::Unusable))]),
+        build_bound("choice-2-empty-disk", &[0, 1], &[(2, Input::Restart(DiskTrust::Unusable))]),
         build_bound("choice-sealer-restart", &[0], &[(0, restart), (0, Input::StartSwitch)]),
     ]
 }
 
-fn build_write(ticket: u64) -> Input {
-    Input::Write(Command { key_hash: READ_KEY_HASH, ticket })
+fn build_write(request_number: u64) -> Input {
+    Input::Write(Command { key_hash: READ_KEY_HASH, request_number })
 }
 
 /// Returns one write on the same key for each of `origins`.

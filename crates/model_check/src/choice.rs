@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use epochkv_consensus::{Closing, Epoch, Label, MemberIndex, Message, SwitchMessage};
+use epochkv_consensus::{Closing, DiskTrust, Epoch, MemberIndex, Message, SwitchMessage};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -43,7 +43,7 @@ pub fn select_switch_route(_receiver: MemberIndex, input: &Input) -> Route {
 pub fn check_choice(scenario: &Scenario) -> Result<Statistics, Violation> {
     let mut sites = Sites::new(scenario.select_route);
     let loses_data = |(_, input): &&(_, Input)| {
-        matches!(input, Input::RestoreBackup | Input::Restart(Label::Unusable))
+        matches!(input, Input::RestoreBackup | Input::Restart(DiskTrust::Unusable))
     };
     let min_holder_count = QUORUM_SIZE - scenario.scripts.iter().filter(loses_data).count();
     let (closings, chosen_by_withheld, checked) = Default::default();
@@ -97,9 +97,9 @@ impl Checker {
         let mut answers = distinct.into_group_map_by(get_answered_ballot);
         let proposals = answers.remove(&None).unwrap_or_default();
         let learn_closing = |(answers, proposal): (&Vec<&Envelope>, &&Envelope)| {
-            // The index of no member and this label keep the learner from adding an acceptance of its own.
+            // The index of no member and this trust level keep the learner from adding an acceptance of its own.
             let mut learner =
-                Member::new(&self.epoch, MEMBER_COUNT as MemberIndex, Label::Unusable);
+                Member::new(&self.epoch, MEMBER_COUNT as MemberIndex, DiskTrust::Unusable);
             for envelope in answers.iter().chain([proposal]) {
                 learner.handle_input(envelope.sender, envelope.input.clone());
             }

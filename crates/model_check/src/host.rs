@@ -1,8 +1,8 @@
 //! The node under a replica: a disk, a clock and an outbox.
 
 use epochkv_consensus::{
-    Application, Environment, Epoch, EpochLog, Frontier, Instance, Lease, LinkState, MemberIndex,
-    MemberSet, Message, Outputs, Record, Release,
+    Application, Effects, Environment, Epoch, EpochLog, Frontier, Instance, Lease, LinkState,
+    MemberIndex, MemberSet, Message, Record, Release,
 };
 
 use crate::MEMBER_COUNT;
@@ -11,16 +11,19 @@ use crate::member::Input;
 /// The constant monotonic time. No timer fires, so a replica sends one progress message at most.
 pub const TIME_US: u64 = 1;
 
-/// A write. Its ticket is unique in a scenario, and below 8.
+/// A write. Its request number is unique in a scenario, and below 8.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Command {
     pub key_hash: u64,
-    pub ticket: u64,
+    pub request_number: u64,
 }
 
 impl From<&Instance> for Command {
     fn from(instance: &Instance) -> Self {
-        Self { key_hash: instance.proposal.key_hash, ticket: instance.proposal.ticket }
+        Self {
+            key_hash: instance.proposal.key_hash,
+            request_number: instance.proposal.request_number,
+        }
     }
 }
 
@@ -33,7 +36,7 @@ pub struct Observation {
     pub synced_log: Option<Box<EpochLog>>,
     /// The executed commands, in order.
     pub executed: Vec<Command>,
-    /// The tickets that had executed when the read was answered, one bit each.
+    /// The request numbers that had executed when the read was answered, one bit each.
     pub read_result: Option<u8>,
 }
 
@@ -52,9 +55,11 @@ impl Observation {
         self.synced_log.as_deref().unwrap_or(&self.log)
     }
 
-    /// Returns the executed tickets, one bit each.
-    pub fn get_executed_tickets(&self) -> u8 {
-        self.executed.iter().fold(0, |tickets, command| tickets | 1 << command.ticket)
+    /// Returns the executed request numbers, one bit each.
+    pub fn get_executed_request_numbers(&self) -> u8 {
+        self.executed
+            .iter()
+            .fold(0, |request_numbers, command| request_numbers | 1 << command.request_number)
     }
 }
 
@@ -137,7 +142,7 @@ impl Environment for ModelHost {
     }
 }
 
-impl Outputs for ModelHost {
+impl Effects for ModelHost {
     fn append_record(&mut self, record: &Record) {
         self.observation.log.apply(record.clone());
     }
@@ -174,9 +179,9 @@ impl Application for ModelHost {
         self.observation.executed.push(instance.into());
     }
 
-    fn finish_read(&mut self, _ticket: u64, release: Release) {
+    fn finish_read(&mut self, _request_number: u64, release: Release) {
         self.has_held_answers |= release == Release::AfterSync;
-        self.observation.read_result = Some(self.observation.get_executed_tickets());
+        self.observation.read_result = Some(self.observation.get_executed_request_numbers());
     }
 
     /// Names the sealer and its boot, so that competing closings always differ.

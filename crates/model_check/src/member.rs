@@ -3,8 +3,8 @@
 use std::hash::Hash;
 
 use epochkv_consensus::{
-    BootId, DependencyMessage, Epoch, InstanceId, Label, MemberIndex, MemberSet, Message, Proposal,
-    ProtocolKind, Replica,
+    BootId, DependencyMessage, DiskTrust, Epoch, InstanceId, MemberIndex, MemberSet, Message,
+    Proposal, ProtocolKind, Replica,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -33,8 +33,8 @@ pub enum Input {
     Sync,
     /// Copies the disk, for a later [`Input::RestoreBackup`].
     TakeBackup,
-    /// Restarts from the logged records. [`Label::Unusable`] empties the disk first.
-    Restart(Label),
+    /// Restarts from the logged records. [`DiskTrust::Unusable`] empties the disk first.
+    Restart(DiskTrust),
     /// Restarts from the backup, as unverified.
     RestoreBackup,
 }
@@ -48,15 +48,15 @@ pub struct Member {
 
 impl Member {
     /// Returns a member that does not vote.
-    pub fn new(epoch: &Epoch, index: MemberIndex, label: Label) -> Self {
+    pub fn new(epoch: &Epoch, index: MemberIndex, trust: DiskTrust) -> Self {
         let host = ModelHost::new(epoch.clone(), index);
-        let replica = Replica::new(host.observation.log.clone(), Some(index), label, 0);
+        let replica = Replica::new(host.observation.log.clone(), Some(index), trust, 0);
         Self { replica, host, backup: None }
     }
 
     /// Returns a voter that has heard every other member open the epoch.
     pub fn open_voter(epoch: &Epoch, index: MemberIndex) -> Self {
-        let mut member = Self::new(epoch, index, Label::Trusted);
+        let mut member = Self::new(epoch, index, DiskTrust::Trusted);
         member.replica.start_voting(&mut member.host);
         for sender in member.get_peers().iter() {
             member.handle_input(sender, Input::Message(Message::Opened));
@@ -105,10 +105,10 @@ impl Member {
             Input::SlowDisk => host.synced = Some(Box::new(host.observation.clone())),
             Input::Sync => host.sync_records(),
             Input::TakeBackup => *backup = Some(Box::new(host.observation.clone())),
-            Input::Restart(label) => self.restart_replica(label),
+            Input::Restart(trust) => self.restart_replica(trust),
             Input::RestoreBackup => {
                 host.observation = *backup.take().expect("the script takes a backup first");
-                self.restart_replica(Label::Unverified);
+                self.restart_replica(DiskTrust::Unverified);
             }
         }
         let has_slow_disk = self.host.synced.is_some();
@@ -130,23 +130,23 @@ impl Member {
         members.subtract(MemberSet::from_member(self.host.own_index))
     }
 
-    fn submit_command(&mut self, Command { key_hash, ticket }: Command) {
+    fn submit_command(&mut self, Command { key_hash, request_number }: Command) {
         let origin = self.host.own_index;
         let proposer = match self.replica.get_log().get_epoch().protocol {
             ProtocolKind::MultiPaxos { leader } => leader,
             ProtocolKind::Dependency | ProtocolKind::Timestamp { .. } => origin,
         };
-        let proposal = Proposal { key_hash, origin, ticket, payload: Default::default() };
+        let proposal = Proposal { key_hash, origin, request_number, payload: Default::default() };
         self.replica.submit_command(proposal, proposer, &mut self.host);
     }
 
-    fn restart_replica(&mut self, label: Label) {
+    fn restart_replica(&mut self, trust: DiskTrust) {
         let host = &mut self.host;
-        if label == Label::Unusable {
+        if trust == DiskTrust::Unusable {
             host.observation = Observation::new(host.observation.log.get_epoch().clone());
         }
         host.boot_count += 1;
-        let label = label.max(self.replica.get_label());
-        self.replica = Replica::new(host.observation.log.clone(), Some(host.own_index), label, 0);
+        let trust = trust.max(self.replica.get_trust());
+        self.replica = Replica::new(host.observation.log.clone(), Some(host.own_index), trust, 0);
     }
 }

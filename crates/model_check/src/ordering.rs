@@ -3,7 +3,7 @@
 //! No step seals a reporter. A sealed member differs from one that takes no further step only in a notice at the end of
 //! its links, so the logs of each majority in each state are all the reports that a sealer can ever hold.
 
-use epochkv_consensus::{Closing, Epoch, Label, MemberIndex, Report};
+use epochkv_consensus::{Closing, DiskTrust, Epoch, MemberIndex, Report};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -69,7 +69,7 @@ impl Checker {
     fn compute_closings(&mut self, reporters: &Reporters, sites: &Sites) -> Vec<Id> {
         let list_choices = |&(member, set): &(MemberIndex, Id)| {
             let get_report = |id: &&Id| {
-                Report::from_log(sites.observations[**id].get_synced_log(), Label::Trusted)
+                Report::from_log(sites.observations[**id].get_synced_log(), DiskTrust::Trusted)
             };
             let observations = sites.observation_sets[set].iter().unique_by(get_report);
             observations.map(|&id| (member, id)).collect_vec()
@@ -83,7 +83,7 @@ impl Checker {
             let logs = reporters
                 .iter()
                 .map(|&(member, id)| (member, sites.observations[id].get_synced_log()));
-            let build_report = |(member, log)| (member, Report::from_log(log, Label::Trusted));
+            let build_report = |(member, log)| (member, Report::from_log(log, DiskTrust::Trusted));
             let reports = logs.clone().map(build_report).collect_vec();
             let host = &mut ModelHost::new(self.epoch.clone(), 0);
             let closing = Closing::from_reports(&self.epoch, &reports, false, host)

@@ -26,7 +26,7 @@ pub enum Route {
 #[derive(Clone)]
 pub struct Scenario {
     pub protocol: ProtocolKind,
-    /// Each member takes its inputs in this order, at any time or never. Writes start in the order of their tickets.
+    /// Each member takes its inputs in this order, at any time or never. Writes start in the order of their request numbers.
     pub scripts: Vec<(MemberIndex, Input)>,
     /// Inputs that are taken before the search, each with the members that exchange the resulting messages.
     pub setup: Vec<(MemberIndex, Input, MemberSet)>,

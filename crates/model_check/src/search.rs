@@ -16,7 +16,7 @@ pub struct State {
     pub sites: [Site; MEMBER_COUNT],
     /// The list of envelopes with [`Route::Withheld`].
     pub withheld: Id,
-    /// The tickets that the read must observe, one bit each. All bits are set if it must not be answered.
+    /// The request numbers that the read must observe, one bit each. All bits are set if it must not be answered.
     pub read_requirement: u8,
     started_write_count: u8,
     /// The interchangeable members that have sent nothing yet.
@@ -60,7 +60,7 @@ impl State {
         let mut next = *self;
         next.idle_members.remove(member);
         match sites.envelopes[step.trigger].input {
-            Input::Write(command) if command.ticket != self.started_write_count.into() => {
+            Input::Write(command) if command.request_number != self.started_write_count.into() => {
                 return None;
             }
             Input::Write(_) => next.started_write_count += 1,
@@ -91,7 +91,9 @@ impl State {
         }
         let sets = self.get_observation_sets(sites);
         let observations = sets.iter().flat_map(|&set| &sites.observation_sets[set]);
-        observations.fold(0, |tickets, &id| tickets | sites.observations[id].get_executed_tickets())
+        observations.fold(0, |request_numbers, &id| {
+            request_numbers | sites.observations[id].get_executed_request_numbers()
+        })
     }
 }
 

@@ -1,11 +1,11 @@
 //! What operators and the runtime ask of one node.
 
-use epochkv_consensus::{Epoch, EpochLog, Label, NodeId, RangeId};
+use epochkv_consensus::{DiskTrust, Epoch, EpochLog, NodeId, RangeId};
 use epochkv_control::{ConfigState, Directory, Genesis};
 use epochkv_kv::Store;
 
 use crate::durability::LogRecord;
-use crate::range::{Activity, Contents, DurableState, Range, Recipient, StateMachine};
+use crate::range::{Contents, DurableState, Range, SnapshotTarget, StateMachine, VolatileState};
 use crate::{Node, NodeStatus, PeerStatus, ReplicaState, ReplicaStatus};
 
 /// How far the time of a genesis may be ahead of a node's clock. It becomes the first horizon.
@@ -14,9 +14,9 @@ const MAX_GENESIS_LEAD_MS: u64 = 20_000;
 impl Node {
     /// Creates this node's replicas of a new cluster. Every node must get the same `genesis`; repeating it is harmless.
     pub fn initialize(&mut self, genesis: &Genesis) -> Result<(), String> {
-        let (own_id, boot) = (self.shared.get_own_id(), self.shared.boot);
+        let (own_id, boot) = (self.context.get_own_id(), self.context.boot);
         if let Some(cluster_id) =
-            self.shared.metadata.cluster_id.filter(|&cluster_id| cluster_id != genesis.cluster_id)
+            self.context.metadata.cluster_id.filter(|&cluster_id| cluster_id != genesis.cluster_id)
         {
             return Err(format!("node {own_id} already belongs to cluster {cluster_id:x}"));
         }
@@ -31,25 +31,25 @@ impl Node {
         {
             return Err(format!("node {own_id} with boot {boot} is not among the initial nodes"));
         }
-        let (created_at_ms, wall_ms) = (genesis.created_at_ms, self.shared.wall_ms);
+        let (created_at_ms, wall_ms) = (genesis.created_at_ms, self.context.wall_ms);
         if created_at_ms > wall_ms + MAX_GENESIS_LEAD_MS {
             return Err(format!(
                 "created_at_ms {created_at_ms} is ahead of node {own_id}'s clock {wall_ms}; synchronize the clocks"
             ));
         }
         let (version, supported_version) =
-            (genesis.cluster_version, self.shared.config.supported_version);
+            (genesis.cluster_version, self.context.config.supported_version);
         if version > supported_version {
             return Err(format!(
                 "cluster_version {version} is above node {own_id}'s supported version {supported_version}"
             ));
         }
-        crate::check_genesis_seeds(genesis, own_id, &self.shared.config.seeds)?;
+        crate::check_genesis_seeds(genesis, own_id, &self.context.config.seeds)?;
         genesis.validate().map_err(|error| error.to_string())?;
-        (self.shared.metadata.cluster_id, self.shared.metadata.label) =
-            (Some(genesis.cluster_id), Label::Trusted);
-        self.shared.log_metadata();
-        self.shared.adopt_cluster_version(version);
+        (self.context.metadata.cluster_id, self.context.metadata.trust) =
+            (Some(genesis.cluster_id), DiskTrust::Trusted);
+        self.context.log_metadata();
+        self.context.adopt_cluster_version(version);
         self.recorder.must_report_start = false;
         let (configuration, epochs) = ConfigState::from_genesis(genesis);
         self.apply_directory_delta(configuration.get_directory().get_delta(0));
@@ -72,12 +72,12 @@ impl Node {
     }
 
     fn has_orphaned_data(&self) -> bool {
-        self.shared.metadata.cluster_id.is_none()
+        self.context.metadata.cluster_id.is_none()
             && (self.has_held_replicas() || self.set_aside_files.has_files())
     }
 
     fn create_first_replica(&mut self, epoch: Epoch, state: StateMachine) {
-        let (id, label, shared) = (epoch.range, Label::Trusted, &mut self.shared);
+        let (id, trust, context) = (epoch.range, DiskTrust::Trusted, &mut self.context);
         let log = EpochLog::new(epoch, state.horizon_s);
         let durable = DurableState {
             state,
@@ -85,26 +85,27 @@ impl Node {
             is_copy: false,
             named_boots: Default::default(),
         };
-        let mut range = Range::new(log, durable, label, Activity::new(shared.now_us), shared);
-        range
-            .export_image(Recipient::Snapshot)
-            .for_each(|part| shared.log.append_record(&LogRecord::ImagePart { range: id, part }));
-        range.data.log_record(&LogRecord::Install { range: id, label, kept: Vec::new() }, shared);
+        let mut range =
+            Range::new(log, durable, trust, VolatileState::new(context.now_us), context);
+        range.export_snapshot(SnapshotTarget::Disk).for_each(|part| {
+            context.log.append_record(&LogRecord::SnapshotPart { range: id, part })
+        });
+        range.data.log_record(&LogRecord::Install { range: id, trust, kept: Vec::new() }, context);
         self.ranges.insert(range);
         self.open_range(id, false);
     }
 
     /// Fences `node` permanently, and counts that as its answer in every switch. It needs no configuration log.
     pub fn declare_lost(&mut self, node: NodeId) {
-        if self.shared.metadata.lost_nodes.insert(node) {
-            self.shared.log_metadata();
+        if self.context.metadata.lost_nodes.insert(node) {
+            self.context.log_metadata();
             self.wake_ranges();
         }
     }
 
     /// Starts to leave every epoch, so that the process can stop without stalling a request.
     pub fn begin_handover(&mut self) {
-        self.shared.is_leaving = true;
+        self.context.is_leaving = true;
         self.wake_ranges();
     }
 
@@ -113,10 +114,10 @@ impl Node {
         let can_leave = |range: &Range| {
             let others = range.iter_other_nodes(range.get_epoch().get_named_members());
             let is_staying =
-                |&node: &NodeId| crate::range::RangeData::find_boot(node, &self.shared).is_some();
+                |&node: &NodeId| crate::range::RangeData::find_boot(node, &self.context).is_some();
             others.filter(is_staying).count() >= range.get_epoch().get_quorum_size()
         };
-        self.shared.requests.get_count() == 0
+        self.context.requests.get_count() == 0
             && !self.ranges.iter().any(|range| range.data.named_index.is_some() && can_leave(range))
     }
 
@@ -127,23 +128,23 @@ impl Node {
 
     /// Sets whether writes that could grow the data are refused for lack of disk space.
     pub fn set_disk_full(&mut self, is_full: bool) {
-        self.shared.capacity.set_disk_full(is_full);
+        self.context.capacity.set_disk_full(is_full);
     }
 
     /// Returns the cluster's identity, which never changes once the node has one.
     pub fn get_cluster_id(&self) -> Option<u64> {
-        self.shared.metadata.cluster_id
+        self.context.metadata.cluster_id
     }
 
     /// Returns this node's copy of the node list and the routes. It may be stale.
     pub fn get_directory(&self) -> &Directory {
-        &self.shared.directory
+        &self.context.directory
     }
 
     /// Returns the state of the node.
     pub fn get_status(&self) -> NodeStatus {
-        let shared = &self.shared;
-        let peers = shared.network.iter_peers().filter(|(_, peer)| peer.shares_range);
+        let context = &self.context;
+        let peers = context.links.iter_peers().filter(|(_, peer)| peer.shares_range);
         let mut peers: Vec<_> = peers
             .map(|(node, peer)| PeerStatus {
                 node,
@@ -154,23 +155,23 @@ impl Node {
         peers.sort_by_key(|peer| peer.node);
         let totals = self.ranges.get_totals();
         NodeStatus {
-            info: shared.config.info.clone(),
-            boot: shared.boot,
-            cluster_id: shared.metadata.cluster_id,
+            info: context.config.info.clone(),
+            boot: context.boot,
+            cluster_id: context.metadata.cluster_id,
             has_orphaned_data: self.has_orphaned_data(),
-            seeds: shared.config.seeds.clone(),
-            cluster_version: shared.get_cluster_version(),
-            supported_version: shared.config.supported_version,
+            seeds: context.config.seeds.clone(),
+            cluster_version: context.get_cluster_version(),
+            supported_version: context.config.supported_version,
             is_ready: self.is_ready(),
             replica_count: totals.replica_count as u32,
             voting_replica_count: totals.voting_count as u32,
             data_bytes: totals.data_bytes,
-            in_flight_bytes: totals.log_bytes + shared.requests.get_bytes() as u64,
-            log_bytes: shared.log.get_retained_bytes(),
-            pending_request_count: shared.requests.get_count() as u64,
+            in_flight_bytes: totals.log_bytes + context.requests.get_bytes() as u64,
+            log_bytes: context.log.get_retained_bytes(),
+            pending_request_count: context.requests.get_count() as u64,
             peers,
             duplicate_processes: self.duplicate_processes.clone(),
-            counters: shared
+            counters: context
                 .counters
                 .iter()
                 .map(|(&name, &count)| (name.to_owned(), count))
@@ -180,8 +181,8 @@ impl Node {
 
     fn is_ready(&self) -> bool {
         // A route that is not yet recorded does not make a node unready.
-        self.shared.directory.get_version() > 0
-            && !self.shared.is_leaving
+        self.context.directory.get_version() > 0
+            && !self.context.is_leaving
             && self.ranges.get_totals().unready_count == 0
             && self.holds_assigned_ranges()
     }
@@ -205,8 +206,8 @@ impl Node {
     }
 
     fn describe_replica(&self, range: &Range) -> ReplicaStatus {
-        let (now_us, epoch, activity) =
-            (self.shared.now_us, range.get_epoch(), &range.data.activity);
+        let (now_us, epoch, volatile) =
+            (self.context.now_us, range.get_epoch(), &range.data.volatile);
         let state = match range.replica.get_own_index() {
             _ if range.replica.is_voting() => ReplicaState::Voting,
             _ if self.catch_ups.contains(epoch.range) && !range.replica.is_switching() => {
@@ -220,10 +221,10 @@ impl Node {
         let is_awaited = |&node: &NodeId| {
             let is_missing =
                 epoch.find_member(node).is_some_and(|member| !answered.contains(member))
-                    || self.shared.network.is_suspected(node);
+                    || self.context.links.is_suspected(node);
             (state == ReplicaState::Sealed || range.data.supervision.is_cut_off)
                 && is_missing
-                && !self.shared.is_lost(node)
+                && !self.context.is_lost(node)
         };
         let stats = range.data.durable.state.get_stats();
         let store = range.data.durable.state.find_store();
@@ -231,7 +232,7 @@ impl Node {
         ReplicaStatus {
             epoch: epoch.clone(),
             state,
-            label: range.replica.get_label(),
+            trust: range.replica.get_trust(),
             awaited_nodes: range
                 .iter_other_nodes(epoch.get_all_members())
                 .filter(is_awaited)
@@ -242,11 +243,11 @@ impl Node {
             permanent_id_bytes: permanent.record_bytes,
             is_removing_ids: store.is_some_and(Store::is_removing_requests),
             backlog_count: range.replica.get_log().get_unexecuted_count() as u64,
-            writes_per_s: activity.policy.get_writes_per_s(now_us),
-            reads_per_s: activity.policy.get_reads_per_s(now_us),
-            write_latency_us: activity.write_latency_us,
-            hot_keys: activity.sampler.get_hot_keys(now_us),
-            digest: activity.digest,
+            writes_per_s: volatile.policy.get_writes_per_s(now_us),
+            reads_per_s: volatile.policy.get_reads_per_s(now_us),
+            write_latency_us: volatile.write_latency_us,
+            hot_keys: volatile.sampler.get_hot_keys(now_us),
+            digest: volatile.digest,
         }
     }
 }

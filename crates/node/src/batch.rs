@@ -9,7 +9,7 @@ use crate::{Job, OutgoingFrame, Response};
 pub struct Outputs {
     /// Frames to send, in order.
     pub frames: Vec<OutgoingFrame>,
-    /// Responses to give, by token.
+    /// Responses to give, by call ID.
     pub responses: Vec<(u64, Response)>,
     /// Jobs to start, in order.
     pub jobs: Vec<Job>,

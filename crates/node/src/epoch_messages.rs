@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochkv_consensus::{Closing, Epoch, EpochLog, Message, NodeId, RangeId, SwitchMessage};
 
 use crate::Node;
-use crate::durability::Labeler;
+use crate::durability::TrustAssessor;
 use crate::network::PeerMessage;
 
 /// How long messages for an unopened epoch, and the log of a closed one, are kept.
@@ -108,7 +108,7 @@ impl Node {
                         (id, epoch_number),
                         (sender, message),
                         size,
-                        self.shared.now_us,
+                        self.context.now_us,
                     ),
                 };
             }
@@ -117,11 +117,11 @@ impl Node {
         match message {
             Message::Opened => range.data.supervision.holders.insert(member),
             Message::Switch(_) => {
-                range.data.supervision.last_switch_message_us = self.shared.now_us
+                range.data.supervision.last_switch_message_us = self.context.now_us
             }
             _ => {}
         }
-        range.run(&mut self.shared, |replica, host| replica.handle_message(member, message, host));
+        range.run(&mut self.context, |replica, host| replica.handle_message(member, message, host));
     }
 
     /// Delivers the messages that arrived for the range's current epoch before it opened here.
@@ -174,7 +174,7 @@ impl Node {
             );
         }
         if let Some(range) = self.ranges.find(id) {
-            self.shared.network.send_message(node, &range.describe_holding());
+            self.context.links.send_message(node, &range.describe_holding());
         }
     }
 
@@ -185,7 +185,7 @@ impl Node {
         epoch_number: u64,
         message: SwitchMessage,
     ) {
-        self.shared.network.send_message(
+        self.context.links.send_message(
             node,
             &PeerMessage::Consensus { range, epoch_number, message: Message::Switch(message) },
         );
@@ -207,14 +207,14 @@ impl Node {
                 self.announce_closed(sender, epoch.range, epoch.number)
             }
             range => {
-                // The answer to this may be the closing, which is cheaper than an image.
+                // The answer to this may be the closing, which is cheaper than a snapshot.
                 if let Some(range) = range.filter(|range| !range.data.supervision.is_superseded) {
                     range.data.supervision.is_superseded = true;
-                    self.shared.network.send_message(sender, &range.describe_holding());
+                    self.context.links.send_message(sender, &range.describe_holding());
                 }
-                if epoch.find_member(self.shared.get_own_id()).is_some() {
-                    Labeler::new(&mut self.ranges, &mut self.shared).check_named_boot(epoch);
-                    let now_us = self.shared.now_us;
+                if epoch.find_member(self.context.get_own_id()).is_some() {
+                    TrustAssessor::new(&mut self.ranges, &mut self.context).check_named_boot(epoch);
+                    let now_us = self.context.now_us;
                     self.catch_ups.start_as_member(epoch, Some(sender), &self.ranges, now_us);
                 }
             }

@@ -2,7 +2,7 @@
 
 use epochkv_consensus::{Epoch, NodeId, RangeId};
 
-use crate::durability::Labeler;
+use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
 use crate::network::{FrameHeader, FrameKind, LinkHeader, PeerMessage, StreamItem};
 use crate::requests::Caller;
@@ -12,7 +12,8 @@ use crate::{Channel, ClusterVersion, FrameError, Node, Request, StateDigest};
 impl Node {
     /// Handles a frame from another node. After an error the transport should close the connection.
     pub fn handle_frame(&mut self, mut frame: &[u8]) -> Result<(), FrameError> {
-        let (version, supported) = (decode_next(&mut frame)?, self.shared.config.supported_version);
+        let (version, supported) =
+            (decode_next(&mut frame)?, self.context.config.supported_version);
         if !(ClusterVersion::V1..=supported).contains(&version) {
             return Err(FrameError::Version { actual: version, supported });
         }
@@ -20,12 +21,12 @@ impl Node {
         if !self.check_sender(sender, cluster_id, &kind)? {
             return Ok(());
         }
-        self.shared.adopt_cluster_version(version);
-        let (network, now_us) = (&mut self.shared.network, self.shared.now_us);
+        self.context.adopt_cluster_version(version);
+        let (links, now_us) = (&mut self.context.links, self.context.now_us);
         match kind {
             FrameKind::Link(header) => return self.handle_link_frame(sender, &header, frame),
             FrameKind::ClockProbe { boot, sent_at_us } => {
-                network.answer_probe(sender, boot, sent_at_us, now_us)
+                links.answer_probe(sender, boot, sent_at_us, now_us)
             }
             FrameKind::ClockReading { .. } if !frame.is_empty() => {
                 self.handle_version_message(sender, decode_next(&mut frame)?)
@@ -39,10 +40,10 @@ impl Node {
                 reading_us,
                 source,
             } => {
-                if prober_boot == self.shared.boot
-                    && network.second_clock.admit_reading(sender, source, now_us)
+                if prober_boot == self.context.boot
+                    && links.second_clock.admit_reading(sender, source, now_us)
                 {
-                    network.second_clock.record_reading(now_us, probed_at_us, boot, reading_us);
+                    links.second_clock.record_reading(now_us, probed_at_us, boot, reading_us);
                 }
             }
         }
@@ -56,24 +57,24 @@ impl Node {
         cluster_id: Option<u64>,
         kind: &FrameKind,
     ) -> Result<bool, FrameError> {
-        if sender == self.shared.get_own_id() || self.shared.is_lost(sender) {
+        if sender == self.context.get_own_id() || self.context.is_lost(sender) {
             return Err(FrameError::Fenced(sender));
         }
-        match (self.shared.metadata.cluster_id, cluster_id) {
+        match (self.context.metadata.cluster_id, cluster_id) {
             (Some(expected), Some(actual)) if actual != expected => {
                 return Err(FrameError::ForeignCluster { sender, actual, expected });
             }
             (None, Some(_)) => {
-                let shared = &mut self.shared;
-                let is_answer = matches!(kind, FrameKind::Link(header) if header.destination.is_some_and(|end| end.boot == shared.boot));
-                let (seeds, now_us) = (&shared.config.seeds, shared.now_us);
+                let context = &mut self.context;
+                let is_answer = matches!(kind, FrameKind::Link(header) if header.destination.is_some_and(|end| end.boot == context.boot));
+                let (seeds, now_us) = (&context.config.seeds, context.now_us);
                 if !self.cluster_choice.accepts_offer(seeds, sender, is_answer, now_us) {
-                    seeds.iter().for_each(|&seed| shared.network.monitor_peer(seed, now_us));
+                    seeds.iter().for_each(|&seed| context.links.monitor_peer(seed, now_us));
                     return Ok(false);
                 }
                 tracing::info!(cluster_id, peer = sender.0, "joining the cluster");
-                shared.metadata.cluster_id = cluster_id;
-                shared.log_metadata();
+                context.metadata.cluster_id = cluster_id;
+                context.log_metadata();
             }
             _ => {}
         }
@@ -88,12 +89,12 @@ impl Node {
     ) -> Result<(), FrameError> {
         // Such an echo would confirm every read at once, and the body may acknowledge commands that this process forgot.
         let (now_us, echo_us) =
-            (self.shared.now_us, header.heartbeat.map_or(0, |heartbeat| heartbeat.echo_us));
-        if echo_us > now_us && header.destination.is_some_and(|end| end.boot == self.shared.boot) {
+            (self.context.now_us, header.heartbeat.map_or(0, |heartbeat| heartbeat.echo_us));
+        if echo_us > now_us && header.destination.is_some_and(|end| end.boot == self.context.boot) {
             return Err(FrameError::ResumedImage { sender, echo_us, now_us });
         }
         let arrival =
-            self.shared.network.receive_frame(sender, header, !body.is_empty(), self.shared.now_us);
+            self.context.links.receive_frame(sender, header, !body.is_empty(), self.context.now_us);
         if arrival.has_reset {
             self.handle_link_reset(sender);
         }
@@ -102,7 +103,7 @@ impl Node {
         }
         let result = self.handle_body(sender, Some(header.channel), body);
         if result.is_err() {
-            self.shared.network.reset_peer(sender);
+            self.context.links.reset_peer(sender);
             self.handle_link_reset(sender);
         }
         Ok(result?)
@@ -124,8 +125,8 @@ impl Node {
                 }
                 PeerMessage::Fragment { bytes, is_last } => {
                     let channel = channel.ok_or(postcard::Error::DeserializeBadEncoding)?;
-                    let network = &mut self.shared.network;
-                    if let Some(whole) = network.add_fragment(sender, channel, &bytes, is_last) {
+                    let links = &mut self.context.links;
+                    if let Some(whole) = links.add_fragment(sender, channel, &bytes, is_last) {
                         self.handle_body(sender, None, &whole)?;
                     }
                 }
@@ -137,7 +138,7 @@ impl Node {
 
     /// Handles the loss of messages from and to `node`.
     pub(crate) fn handle_link_reset(&mut self, node: NodeId) {
-        self.shared.count_event("link_reset");
+        self.context.count_event("link_reset");
         self.ranges.record_link_reset(node);
         self.adjacent_epochs.remove_sender(node);
         self.donor.record_link_reset(node);
@@ -149,7 +150,7 @@ impl Node {
     /// Compares epochs with `node` if it is back, for idle ranges too.
     pub(crate) fn handle_reachability_change(&mut self, node: NodeId) {
         self.wake_ranges();
-        if self.shared.network.is_suspected(node) {
+        if self.context.links.is_suspected(node) {
             return self.restart_forwarded_requests(node);
         }
         self.ranges.record_peer_return(node);
@@ -163,7 +164,7 @@ impl Node {
             PeerMessage::Holds { epoch, is_ready } => self.handle_holding(sender, &epoch, is_ready),
             PeerMessage::QueryHolding(id) => {
                 if let Some(range) = self.ranges.find(id) {
-                    self.shared.network.send_message(sender, &range.describe_holding());
+                    self.context.links.send_message(sender, &range.describe_holding());
                 }
             }
             PeerMessage::Recorded { range, epoch_number } => {
@@ -178,12 +179,14 @@ impl Node {
             }
             PeerMessage::Learn(epoch) => self.handle_learn(sender, &epoch),
             PeerMessage::Digest { range, digest } => self.compare_digest(sender, range, digest),
-            PeerMessage::Forward { ticket, request } => {
-                self.handle_forward(sender, ticket, *request)
+            PeerMessage::Forward { request_number, request } => {
+                self.handle_forward(sender, request_number, *request)
             }
-            PeerMessage::Reply { ticket, response } => self.handle_reply(sender, ticket, *response),
-            PeerMessage::Redirect { ticket, may_have_effect, hint } => {
-                self.handle_redirect(sender, ticket, may_have_effect, hint)
+            PeerMessage::Reply { request_number, response } => {
+                self.handle_reply(sender, request_number, *response)
+            }
+            PeerMessage::Redirect { request_number, may_have_effect, hint } => {
+                self.handle_redirect(sender, request_number, may_have_effect, hint)
             }
             PeerMessage::Follow { range, stream, epoch_number, held } => {
                 let request = FollowRequest { node: sender, range, stream, epoch_number, held };
@@ -192,7 +195,7 @@ impl Node {
                     request,
                     is_catching_up,
                     &mut self.ranges,
-                    &mut self.shared,
+                    &mut self.context,
                 )
             }
             PeerMessage::Unfollow { range, stream } => {
@@ -203,30 +206,30 @@ impl Node {
             }
             PeerMessage::Gossip(gossip) => self.handle_gossip(sender, *gossip),
             PeerMessage::ReserveExhausted => {
-                self.shared.capacity.record_exhausted_peer(sender, self.shared.now_us)
+                self.context.capacity.record_exhausted_peer(sender, self.context.now_us)
             }
             PeerMessage::FetchDirectory { since_version } => {
-                self.shared.send_directory_page(sender, since_version)
+                self.context.send_directory_page(sender, since_version)
             }
             PeerMessage::Fragment { .. } => unreachable!("handle_body assembles the fragments"),
             PeerMessage::Directory(delta) => self.handle_directory_page(sender, *delta),
-            PeerMessage::PreviousPosition { boot, log_position } => Labeler::new(
+            PeerMessage::PreviousPosition { boot, log_position } => TrustAssessor::new(
                 &mut self.ranges,
-                &mut self.shared,
+                &mut self.context,
             )
             .detect_rollback(sender, boot, log_position, self.recovered_position),
         }
     }
 
-    fn handle_forward(&mut self, sender: NodeId, ticket: u64, request: Request) {
-        let peer = self.shared.network.get_peer_mut(sender);
+    fn handle_forward(&mut self, sender: NodeId, request_number: u64, request: Request) {
+        let peer = self.context.links.get_peer_mut(sender);
         let boot = peer.get_boot().expect("the link is established");
-        self.start_request(request, Caller::Peer { node: sender, boot, ticket });
+        self.start_request(request, Caller::Peer { node: sender, boot, request_number });
     }
 
     fn handle_stream_item(&mut self, donor: NodeId, id: RangeId, stream: u64, item: StreamItem) {
-        let (ranges, shared) = (&mut self.ranges, &mut self.shared);
-        match self.catch_ups.handle_item((donor, stream), id, item, ranges, shared) {
+        let (ranges, context) = (&mut self.ranges, &mut self.context);
+        match self.catch_ups.handle_item((donor, stream), id, item, ranges, context) {
             Some(StreamEvent::Installed { had_requests: true }) => self.ended_ranges.push(id),
             Some(StreamEvent::Closed(closing)) => self.log_and_apply_closing(id, closing),
             Some(StreamEvent::CaughtUp) => self.replay_early_messages(id),
@@ -235,16 +238,16 @@ impl Node {
     }
 
     fn handle_learn(&mut self, coordinator: NodeId, epoch: &Epoch) {
-        self.catch_ups.start_as_learner(epoch, coordinator, self.shared.now_us);
+        self.catch_ups.start_as_learner(epoch, coordinator, self.context.now_us);
         if let Some(range) =
             self.ranges.find(epoch.range).filter(|_| self.catch_ups.is_following(epoch.range))
         {
-            self.shared.network.send_message(coordinator, &range.describe_holding());
+            self.context.links.send_message(coordinator, &range.describe_holding());
         }
     }
 
     fn compare_digest(&mut self, sender: NodeId, id: RangeId, digest: StateDigest) {
-        let own_digest = self.ranges.find(id).and_then(|range| range.data.activity.digest);
+        let own_digest = self.ranges.find(id).and_then(|range| range.data.volatile.digest);
         if own_digest
             .is_some_and(|own| own.epoch_number == digest.epoch_number && own.hash != digest.hash)
         {
@@ -254,7 +257,7 @@ impl Node {
                 peer = sender.0,
                 "replicas have different state"
             );
-            self.shared.count_event("digest_mismatch");
+            self.context.count_event("digest_mismatch");
         }
     }
 }

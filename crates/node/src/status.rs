@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, Epoch, Label, NodeId};
+use epochkv_consensus::{BootId, DiskTrust, Epoch, NodeId};
 use epochkv_control::{ClusterVersion, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -102,7 +102,8 @@ pub struct ReplicaStatus {
     /// What it is doing.
     pub state: ReplicaState,
     /// The evidence about its disk.
-    pub label: Label,
+    #[serde(rename = "label")]
+    pub trust: DiskTrust,
     /// For a sealed replica, the members whose answer is missing.
     pub awaited_nodes: Vec<NodeId>,
     /// The count of present keys.

@@ -20,7 +20,7 @@ impl Node {
     }
 
     pub(crate) fn run_tick(&mut self) {
-        let now_us = self.shared.now_us;
+        let now_us = self.context.now_us;
         self.next_tick_us = now_us + TICK_US;
         self.tick_count += 1;
         if self.tick_count.is_multiple_of(TICKS_PER_SWEEP) {
@@ -28,25 +28,25 @@ impl Node {
         }
         self.ranges.refresh_totals();
         if let Some(members) = self.ranges.take_changed_members() {
-            self.shared.network.set_range_peers(members, now_us);
+            self.context.links.set_range_peers(members, now_us);
         }
-        let events = self.shared.network.handle_tick(now_us, TICK_US, &self.shared.config.settings);
+        let events = self.context.links.handle_tick(now_us, TICK_US, &self.context.config.settings);
         events.reset.into_iter().for_each(|node| self.handle_link_reset(node));
         events
             .changed_reachability
             .into_iter()
             .for_each(|node| self.handle_reachability_change(node));
-        self.adjacent_epochs.remove_old(now_us, self.shared.config.settings.max_link_buffer_bytes);
+        self.adjacent_epochs.remove_old(now_us, self.context.config.settings.max_link_buffer_bytes);
 
-        self.shared.update_wall_clock();
+        self.context.update_wall_clock();
         self.synchronize_directory();
         self.lead_configuration();
         let urgent = self.visit_urgent_ranges();
         self.visit_background_ranges();
-        self.catch_ups.handle_tick(&urgent, &self.ranges, &mut self.shared);
+        self.catch_ups.handle_tick(&urgent, &self.ranges, &mut self.context);
         self.submit_internal_commands();
         self.expire_requests(TICK_US);
-        self.shared.exchange_fullness();
+        self.context.exchange_fullness();
         self.maintain_files(self.ranges.get_totals().data_bytes);
         self.select_second_clock();
         self.send_gossip();
@@ -54,9 +54,9 @@ impl Node {
 
     /// Visits the ranges that requests wait for, whatever the budget, and returns them.
     fn visit_urgent_ranges(&mut self) -> Vec<RangeId> {
-        let now_us = self.shared.now_us;
+        let now_us = self.context.now_us;
         let arrived_before_us = now_us.saturating_sub(URGENT_REQUEST_AGE_US);
-        for id in self.shared.requests.iter_waiting_ranges(arrived_before_us) {
+        for id in self.context.requests.iter_waiting_ranges(arrived_before_us) {
             self.ranges.request_urgent_visit(id);
         }
         let urgent = self.ranges.advance_visits(now_us);
@@ -67,28 +67,28 @@ impl Node {
     /// Continues the round of visits for one slice.
     pub(crate) fn visit_background_ranges(&mut self) {
         let delay_ms = self.get_max_processing_delay_ms();
-        self.background_budget.begin_slice(&self.ranges, delay_ms, self.shared.now_us);
+        self.background_budget.begin_slice(&self.ranges, delay_ms, self.context.now_us);
         while self.background_budget.has_capacity()
-            && let Some(id) = self.ranges.draw_from_round(self.shared.get_own_id())
+            && let Some(id) = self.ranges.draw_from_round(self.context.get_own_id())
         {
             self.visit_range(id, false);
         }
     }
 
     fn visit_range(&mut self, id: RangeId, is_urgent: bool) {
-        let (now_us, shared) = (self.shared.now_us, &mut self.shared);
+        let (now_us, context) = (self.context.now_us, &mut self.context);
         let Some(Visit { range, due_at_us, mut returned_nodes }) =
             self.ranges.begin_visit(id, is_urgent, now_us)
         else {
             return;
         };
-        returned_nodes.retain(|&node| !shared.network.is_suspected(node));
+        returned_nodes.retain(|&node| !context.links.is_suspected(node));
         for &node in &returned_nodes {
-            shared.network.send_message(node, &range.describe_holding());
+            context.links.send_message(node, &range.describe_holding());
         }
         range.remove_expired_requests();
         let previous_count = range.replica.get_log().get_unexecuted_count();
-        let is_settled = range.supervise_epoch(due_at_us, shared);
+        let is_settled = range.supervise_epoch(due_at_us, context);
         let unexecuted_count = range.replica.get_log().get_unexecuted_count();
         self.recorder.offer_range(range);
 
@@ -104,11 +104,11 @@ impl Node {
             }
         }
         if range.may_be_obsolete() {
-            if !self.catch_ups.contains(id) && shared.is_recorded_elsewhere(range.get_epoch()) {
+            if !self.catch_ups.contains(id) && context.is_recorded_elsewhere(range.get_epoch()) {
                 return self.remove_range(id);
             }
-            range.remind_members_if_due(shared);
-            self.catch_ups.follow_if_needed(id, &mut self.ranges, shared);
+            range.remind_members_if_due(context);
+            self.catch_ups.follow_if_needed(id, &mut self.ranges, context);
         }
         if !is_settled || unexecuted_count > 0 {
             self.ranges.request_visit(id);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use epochkv_consensus::{Cause, Closing, Epoch, RangeId};
 
 use crate::Node;
-use crate::durability::{Labeler, LogRecord};
+use crate::durability::{LogRecord, TrustAssessor};
 use crate::network::StreamItem;
 
 impl Node {
@@ -21,7 +21,7 @@ impl Node {
                 else {
                     continue;
                 };
-                let wakeup = range.run(&mut self.shared, |replica, host| replica.poll(host));
+                let wakeup = range.run(&mut self.context, |replica, host| replica.poll(host));
                 if let Some(closing) = range.replica.get_executable_closing().cloned() {
                     self.log_and_apply_closing(id, closing);
                     has_closed = true;
@@ -42,38 +42,39 @@ impl Node {
 
     /// Logs and executes the chosen `closing` of range `id`, and opens its successors.
     pub(crate) fn log_and_apply_closing(&mut self, id: RangeId, closing: Arc<Closing>) {
-        let own_id = self.shared.get_own_id();
+        let own_id = self.context.get_own_id();
         let own_member = closing.successors[0].members.iter().find(|member| member.node == own_id);
         let named_boot = own_member.and_then(|member| member.boot);
-        let label = Labeler::new(&mut self.ranges, &mut self.shared).derive_label(id, named_boot);
-        let (shared, was_following) = (&mut self.shared, self.catch_ups.contains(id));
+        let trust =
+            TrustAssessor::new(&mut self.ranges, &mut self.context).derive_trust(id, named_boot);
+        let (context, was_following) = (&mut self.context, self.catch_ups.contains(id));
         let range = self.ranges.find_mut(id).expect("the range to close exists");
-        let (epoch_number, boot) = (range.data.epoch_number, shared.boot);
+        let (epoch_number, boot) = (range.data.epoch_number, context.boot);
         let was_caught_up = was_following && range.data.supervision.is_caught_up;
         range.data.log_record(
-            &LogRecord::Close { range: id, epoch_number, closing: closing.clone(), label },
-            shared,
+            &LogRecord::Close { range: id, epoch_number, closing: closing.clone(), trust },
+            context,
         );
-        range.data.send_to_followers(|| StreamItem::Close(epoch_number, closing.clone()), shared);
+        range.data.send_to_followers(|| StreamItem::Close(epoch_number, closing.clone()), context);
         self.ended_ranges.extend(range.has_routed_requests().then_some(id));
         let successor = &closing.successors[0];
         if successor.range != id
             || !successor.members.iter().any(|member| member.boot == Some(boot))
         {
-            range.data.end_streams(shared);
+            range.data.end_streams(context);
         }
         let is_new = |epoch: &&Epoch| epoch.range == id || self.ranges.find(epoch.range).is_none();
         let opened: Vec<_> =
             closing.successors.iter().filter(is_new).map(|epoch| epoch.range).collect();
-        let log = self.ranges.apply_closing(id, &closing, label, shared);
-        self.adjacent_epochs.insert_closed(log, closing, shared.now_us);
-        shared.count_event("epoch_closed");
+        let log = self.ranges.apply_closing(id, &closing, trust, context);
+        self.adjacent_epochs.insert_closed(log, closing, context.now_us);
+        context.count_event("epoch_closed");
         opened.into_iter().for_each(|id| self.open_range(id, was_caught_up));
     }
 
     /// Starts a replica that holds exactly the state before its epoch.
     pub(crate) fn open_range(&mut self, id: RangeId, is_caught_up: bool) {
-        let (shared, Some(range)) = (&mut self.shared, self.ranges.find_mut(id)) else { return };
+        let (context, Some(range)) = (&mut self.context, self.ranges.find_mut(id)) else { return };
         let epoch = range.get_epoch();
         tracing::debug!(
             range = id.0,
@@ -84,35 +85,35 @@ impl Node {
         );
         let unnamed = epoch.get_all_members().subtract(epoch.get_named_members());
         if epoch.cause == Cause::Verification {
-            self.digest_jobs.request_digest(range, shared);
+            self.digest_jobs.request_digest(range, context);
         }
         if range.data.named_index.is_some() {
-            range.run(shared, |replica, host| replica.start_voting(host));
+            range.run(context, |replica, host| replica.start_voting(host));
             for node in range
                 .iter_other_nodes(unnamed)
-                .filter(|&node| !shared.network.is_suspected(node))
+                .filter(|&node| !context.links.is_suspected(node))
                 .collect::<Vec<_>>()
             {
-                shared.network.send_message(node, &range.describe_holding());
+                context.links.send_message(node, &range.describe_holding());
             }
             self.recorder.offer_range(range);
-            self.catch_ups.stop_stream(id, shared);
+            self.catch_ups.stop_stream(id, context);
         } else {
             range.data.supervision.is_caught_up = is_caught_up;
-            range.broadcast_message(&range.describe_holding(), shared);
+            range.broadcast_message(&range.describe_holding(), context);
         }
         self.replay_early_messages(id);
     }
 
     pub(crate) fn remove_range(&mut self, id: RangeId) {
         let range = self.ranges.find_mut(id).expect("the range to remove exists");
-        range.data.end_streams(&mut self.shared);
+        range.data.end_streams(&mut self.context);
         self.ended_ranges.extend(range.has_routed_requests().then_some(id));
         // A member that learns of its removal from the directory was probably replaced as unreachable.
         self.recorder.must_report_start |= range.replica.get_own_index().is_some();
         let epoch_number = range.data.epoch_number;
-        self.shared.log.append_record(&LogRecord::Remove { range: id, epoch_number });
-        self.shared.count_event("replica_removed");
-        self.ranges.remove_replica(id, epoch_number, self.shared.log.get_next_position());
+        self.context.log.append_record(&LogRecord::Remove { range: id, epoch_number });
+        self.context.count_event("replica_removed");
+        self.ranges.remove_replica(id, epoch_number, self.context.log.get_next_position());
     }
 }

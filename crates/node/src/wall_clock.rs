@@ -3,8 +3,8 @@
 //! A minority of wrong clocks has no effect. A jump of a majority is followed at once if it goes back, and if it goes
 //! forward only after the clocks have run steadily for the settling time.
 
+use crate::context::NodeContext;
 use crate::memory::Fullness;
-use crate::shared::Shared;
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 const MAX_DRIFT_MS: i64 = 15_000;
@@ -76,12 +76,12 @@ fn convert_to_unix_s(monotonic_ms: u64, offset_ms: i64) -> u32 {
     (monotonic_ms.saturating_add_signed(offset_ms) / 1000).min(u64::from(u32::MAX - 1)) as u32
 }
 
-impl Shared {
+impl NodeContext {
     /// Runs at each tick.
     pub fn update_wall_clock(&mut self) {
         let now_ms = self.now_us / 1000;
         let peers =
-            || self.network.iter_peers().map(|(_, peer)| peer).filter(|peer| peer.shares_range);
+            || self.links.iter_peers().map(|(_, peer)| peer).filter(|peer| peer.shares_range);
         let offsets_ms = peers().filter_map(|peer| {
             let offset_ms = peer.wall_offset_ms?;
             let received_at_ms = (peer.gossip.wall_ms as i64).wrapping_sub(offset_ms);

@@ -109,9 +109,9 @@ impl Cluster {
                 self.submit_increment(number);
             }
             self.run_step();
-            for (token, response) in self.responses.drain(..) {
+            for (call_id, response) in self.responses.drain(..) {
                 if let Response::Write(result) = response
-                    && token == number
+                    && call_id == number
                 {
                     return result.counter.unwrap();
                 }
@@ -186,7 +186,7 @@ fn message_above_the_frame_limit_arrives_in_fragments() {
         cluster.run_step();
         assert!(cluster.frames.iter().all(|(_, frame)| frame.len() <= MAX_FRAME_SIZE));
         if let Some((_, response)) =
-            cluster.responses.drain(..).find(|(token, _)| *token == u64::MAX)
+            cluster.responses.drain(..).find(|(call_id, _)| *call_id == u64::MAX)
         {
             break response;
         }

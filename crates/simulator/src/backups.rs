@@ -27,8 +27,8 @@ pub(crate) struct Backups {
     /// By request ID, the write, its result and the time of its first acknowledgement.
     results: BTreeMap<Bytes, (Command, WriteResult, u64)>,
     has_started: bool,
-    /// The requests of the running backup, by token.
-    tokens: Vec<u64>,
+    /// The requests of the running backup, by call ID.
+    call_ids: Vec<u64>,
     missing_keys: BTreeSet<Bytes>,
     items: Vec<BackupItem>,
     finished: Option<Vec<BackupItem>>,
@@ -92,11 +92,11 @@ impl Backups {
 impl Simulation {
     /// Collects the copies that have arrived, and asks for another one.
     pub(crate) fn advance_backup(&mut self) {
-        for token in std::mem::take(&mut self.backups.tokens) {
-            match self.clients.take_response(token) {
+        for call_id in std::mem::take(&mut self.backups.call_ids) {
+            match self.clients.take_response(call_id) {
                 Some(Response::Copy(copy)) => self.backups.add_copy(&copy),
                 Some(_) => {}
-                None => self.backups.tokens.push(token),
+                None => self.backups.call_ids.push(call_id),
             }
         }
         let backups = &mut self.backups;
@@ -106,15 +106,15 @@ impl Simulation {
                 self.counters.add_count("sim_backup", 1);
             }
             backups.missing_keys = self.clients.workload.keys.iter().cloned().collect();
-            backups.tokens.clear();
+            backups.call_ids.clear();
         }
         let key = backups.missing_keys.first().expect("a workload has a key").clone();
-        if backups.tokens.len() < MAX_COPY_COUNT
+        if backups.call_ids.len() < MAX_COPY_COUNT
             && let Some((index, range)) = self.choose_replica(&key)
         {
-            let token = self.send_request(index, Request::Copy(range));
-            self.clients.await_response(token);
-            self.backups.tokens.push(token);
+            let call_id = self.send_request(index, Request::Copy(range));
+            self.clients.await_response(call_id);
+            self.backups.call_ids.push(call_id);
         }
     }
 

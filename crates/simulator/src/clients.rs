@@ -43,7 +43,7 @@ pub(crate) struct Clients {
     pub workload: Workload,
     history: History,
     is_running: bool,
-    token_count: u64,
+    call_count: u64,
     attempts: BTreeMap<u64, Attempt>,
     /// By request ID, the writes without a result.
     pub unsettled_writes: BTreeMap<Bytes, Command>,
@@ -53,7 +53,7 @@ pub(crate) struct Clients {
     pub settled_writes: Vec<Command>,
     /// The request IDs with a result.
     settled_ids: BTreeSet<Bytes>,
-    /// The tokens whose response is kept for the caller.
+    /// The call IDs whose response is kept for the caller.
     awaited_responses: BTreeMap<u64, Option<Response>>,
 }
 
@@ -63,7 +63,7 @@ impl Clients {
             workload: Workload::new(scenario.key_count),
             history: History::new(),
             is_running: false,
-            token_count: 0,
+            call_count: 0,
             attempts: BTreeMap::new(),
             unsettled_writes: BTreeMap::new(),
             uncertain_ids: BTreeSet::new(),
@@ -73,13 +73,13 @@ impl Clients {
         }
     }
 
-    /// Keeps the response to `token` for [`Self::take_response`].
-    pub fn await_response(&mut self, token: u64) {
-        self.awaited_responses.insert(token, None);
+    /// Keeps the response to `call_id` for [`Self::take_response`].
+    pub fn await_response(&mut self, call_id: u64) {
+        self.awaited_responses.insert(call_id, None);
     }
 
-    pub fn take_response(&mut self, token: u64) -> Option<Response> {
-        self.awaited_responses.get_mut(&token)?.take()
+    pub fn take_response(&mut self, call_id: u64) -> Option<Response> {
+        self.awaited_responses.get_mut(&call_id)?.take()
     }
 
     /// Returns an error that names an unanswered request, if there is one.
@@ -231,7 +231,7 @@ impl Simulation {
 
     fn send_new_operation(&mut self) {
         // Some clients run on the nodes' machines.
-        let index = self.clients.token_count as usize % (2 * self.machines.len());
+        let index = self.clients.call_count as usize % (2 * self.machines.len());
         let wall_ms = self.get_client_wall_ms(index);
         let may_expire = self.clients.uncertain_ids.len() < MAX_UNCERTAIN_ID_COUNT;
         let request = self.clients.workload.draw_request(
@@ -273,11 +273,11 @@ impl Simulation {
         }
     }
 
-    /// Sends `request` to the running process at `machine_index`, and returns its token.
+    /// Sends `request` to the running process at `machine_index`, and returns its call ID.
     pub fn send_request(&mut self, machine_index: usize, mut request: Request) -> u64 {
-        self.clients.token_count += 1;
-        let token = self.clients.token_count;
-        self.trace_event(machine_index, format_args!("request {token}: {request:?}"));
+        self.clients.call_count += 1;
+        let call_id = self.clients.call_count;
+        self.trace_event(machine_index, format_args!("request {call_id}: {request:?}"));
         let is_duplicate = matches!(&request, Request::Write(command) if self.clients.settled_ids.contains(&command.request_id));
         let invoked_us = self.get_time_us();
         let attempt = Attempt { request: request.clone(), machine_index, invoked_us, is_duplicate };
@@ -286,27 +286,27 @@ impl Simulation {
         if let Request::Write(Command { request_id, .. }) = &mut request
             && node.is_some_and(|node| node.get_cluster_version() >= ClusterVersion::V2)
             && get_request_expiry_s(request_id).is_some()
-            && token.is_multiple_of(5)
+            && call_id.is_multiple_of(5)
         {
             *request_id = request_id.to_ascii_uppercase().into();
         }
-        self.clients.attempts.insert(token, attempt);
-        self.push_input(machine_index, Input::Request(token, request));
-        token
+        self.clients.attempts.insert(call_id, attempt);
+        self.push_input(machine_index, Input::Request(call_id, request));
+        call_id
     }
 
     pub fn handle_response(
         &mut self,
         machine_index: usize,
-        token: u64,
+        call_id: u64,
         response: Response,
     ) -> Result<(), Failure> {
-        self.trace_event(machine_index, format_args!("response {token}: {response:?}"));
+        self.trace_event(machine_index, format_args!("response {call_id}: {response:?}"));
         let now_us = self.get_time_us();
-        let Some(attempt) = self.clients.attempts.remove(&token) else {
+        let Some(attempt) = self.clients.attempts.remove(&call_id) else {
             return Err(self.create_failure(
                 FailureKind::Response,
-                format!("token {token} got the second response {response:?}"),
+                format!("token {call_id} got the second response {response:?}"),
             ));
         };
         self.clients
@@ -317,7 +317,7 @@ impl Simulation {
             .check_response(&attempt.request, &response, attempt.invoked_us, now_us)
             .map_err(|message| self.create_failure(FailureKind::History, message))?;
         self.counters.add_count(get_counter_name(&response), 1);
-        match self.clients.awaited_responses.get_mut(&token) {
+        match self.clients.awaited_responses.get_mut(&call_id) {
             Some(slot) => *slot = Some(response),
             None => self.schedule_reaction(attempt.request, &response),
         }
@@ -351,10 +351,10 @@ impl Simulation {
             .attempts
             .iter()
             .filter(|(_, attempt)| attempt.machine_index == machine_index);
-        let tokens: Vec<_> = attempts.map(|(&token, _)| token).collect();
-        tokens
+        let call_ids: Vec<_> = attempts.map(|(&call_id, _)| call_id).collect();
+        call_ids
             .into_iter()
-            .try_for_each(|token| self.handle_response(machine_index, token, Response::Unknown))
+            .try_for_each(|call_id| self.handle_response(machine_index, call_id, Response::Unknown))
     }
 
     /// Follows a result by a read elsewhere, which exposes a stale replica, and retries writes.

@@ -80,9 +80,9 @@ impl Simulation {
     }
 
     fn advance_call(&mut self, call: &mut Call) {
-        if let Some(token) = call.token {
-            let Some(response) = self.clients.take_response(token) else { return };
-            call.token = None;
+        if let Some(call_id) = call.call_id {
+            let Some(response) = self.clients.take_response(call_id) else { return };
+            call.call_id = None;
             call.result = Some(response)
                 .filter(|response| !matches!(response, Response::Refused(_) | Response::Unknown));
         }
@@ -91,9 +91,9 @@ impl Simulation {
         if call.result.is_none()
             && let Some(index) = self.random.find_item(&members)
         {
-            let token = self.send_request(index, call.request.clone());
-            self.clients.await_response(token);
-            call.token = Some(token);
+            let call_id = self.send_request(index, call.request.clone());
+            self.clients.await_response(call_id);
+            call.call_id = Some(call_id);
         }
     }
 
@@ -308,12 +308,12 @@ struct Call {
     machine_index: Option<usize>,
     request: Request,
     /// The attempt in flight.
-    token: Option<u64>,
+    call_id: Option<u64>,
     result: Option<Response>,
 }
 
 impl Call {
     fn new(request: Request, machine_index: Option<usize>) -> Self {
-        Self { machine_index, request, token: None, result: None }
+        Self { machine_index, request, call_id: None, result: None }
     }
 }

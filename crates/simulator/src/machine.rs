@@ -284,7 +284,7 @@ impl Simulation {
         let keep_probability = self.random.choose_item(&[0.0, 0.5, 1.0]);
         for other in 0..self.machines.len() {
             let keeps_frames = self.random.draw_bool(keep_probability);
-            self.network.get_link(index, other).reset_connection(now_us, keeps_frames);
+            self.network.get_path(index, other).reset_connection(now_us, keeps_frames);
         }
     }
 

@@ -149,14 +149,14 @@ impl Simulation {
 }
 
 fn format_status(status: &ReplicaStatus) -> String {
-    let ReplicaStatus { epoch, state, label, awaited_nodes, .. } = status;
+    let ReplicaStatus { epoch, state, trust, awaited_nodes, .. } = status;
     let members = epoch.members.iter().map(|member| match member.boot {
         Some(boot) => format!("{}:{:04x}", member.node, boot.0 as u16),
         None => format!("{}:-", member.node),
     });
     let awaited_nodes: Vec<_> = awaited_nodes.iter().map(|node| node.0).collect();
     format!(
-        "range {} ({}..{}) epoch {} {state:?} {label:?} [{}] {:?} {:?} awaits {awaited_nodes:?}",
+        "range {} ({}..{}) epoch {} {state:?} {trust:?} [{}] {:?} {:?} awaits {awaited_nodes:?}",
         epoch.range,
         epoch.interval.start.escape_ascii(),
         epoch.interval.end.as_deref().unwrap_or_default().escape_ascii(),

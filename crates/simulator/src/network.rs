@@ -10,7 +10,7 @@ use crate::scenario::Scenario;
 
 /// One direction between two machines.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Link {
+pub(crate) struct NetworkPath {
     base_delay_us: u64,
     /// The latest arrival on each channel.
     last_arrivals_us: [u64; 2],
@@ -25,7 +25,7 @@ pub(crate) struct Link {
     discarded_until_us: Option<u64>,
 }
 
-impl Link {
+impl NetworkPath {
     /// Replaces the connection. The frames in flight on the old one arrive only if `keeps_frames`.
     pub fn reset_connection(&mut self, now_us: u64, keeps_frames: bool) {
         self.last_arrivals_us = [0; 2];
@@ -43,7 +43,7 @@ impl Link {
 #[derive(Debug)]
 pub(crate) struct Network {
     machine_count: usize,
-    links: Vec<Link>,
+    paths: Vec<NetworkPath>,
     jitter_us: u64,
     /// The probability that a frame waits for a retransmission, with all frames behind it.
     spike_probability: f64,
@@ -60,8 +60,8 @@ impl Network {
         });
         Self {
             machine_count: regions.len(),
-            links: delays_us
-                .map(|base_delay_us| Link { base_delay_us, ..Link::default() })
+            paths: delays_us
+                .map(|base_delay_us| NetworkPath { base_delay_us, ..NetworkPath::default() })
                 .collect(),
             jitter_us: scenario.jitter_us,
             spike_probability: scenario.spike_probability,
@@ -70,13 +70,13 @@ impl Network {
         }
     }
 
-    pub fn get_link(&mut self, sender: usize, receiver: usize) -> &mut Link {
-        &mut self.links[sender * self.machine_count + receiver]
+    pub fn get_path(&mut self, sender: usize, receiver: usize) -> &mut NetworkPath {
+        &mut self.paths[sender * self.machine_count + receiver]
     }
 
     /// Returns the round trip between two machines, without faults and jitter.
     pub fn get_round_trip_us(&mut self, first: usize, second: usize) -> u64 {
-        self.get_link(first, second).base_delay_us + self.get_link(second, first).base_delay_us
+        self.get_path(first, second).base_delay_us + self.get_path(second, first).base_delay_us
     }
 
     /// Returns the delay of a frame that is sent now, or `None` if it is lost.
@@ -95,14 +95,14 @@ impl Network {
         if random.draw_bool(self.spike_probability) {
             delay_us += random.draw_log_uniform(2_000..=600_000);
         }
-        let link = self.get_link(sender, receiver);
-        if now_us < link.cut_until_us {
+        let path = self.get_path(sender, receiver);
+        if now_us < path.cut_until_us {
             return None;
         }
         delay_us +=
-            link.base_delay_us + if now_us < link.slow_until_us { link.extra_delay_us } else { 0 };
-        let arrival_us = &mut link.last_arrivals_us[channel as usize];
-        *arrival_us = (*arrival_us).max(link.stalled_until_us.max(now_us) + delay_us);
+            path.base_delay_us + if now_us < path.slow_until_us { path.extra_delay_us } else { 0 };
+        let arrival_us = &mut path.last_arrivals_us[channel as usize];
+        *arrival_us = (*arrival_us).max(path.stalled_until_us.max(now_us) + delay_us);
         Some(*arrival_us - now_us)
     }
 

@@ -87,7 +87,7 @@ impl Process {
                 Err(FrameError::Version { .. }) => self.has_refused_version = true,
                 Err(error) => return Err(error.to_string()),
             },
-            Input::Request(token, request) => self.node.handle_request(token, request),
+            Input::Request(call_id, request) => self.node.handle_request(call_id, request),
             Input::JobResult(result) => self.node.handle_job_result(*result),
             Input::Initialize(genesis) => self.node.initialize(&genesis)?,
             Input::DeclareLost(node) => self.node.declare_lost(node),
@@ -250,7 +250,7 @@ impl Simulation {
         }
         responses
             .into_iter()
-            .try_for_each(|(token, response)| self.handle_response(sender, token, response))
+            .try_for_each(|(call_id, response)| self.handle_response(sender, call_id, response))
     }
 
     fn get_process(&mut self, index: usize) -> &mut Process {

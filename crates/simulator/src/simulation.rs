@@ -170,7 +170,7 @@ impl Simulation {
         match event {
             Event::Frame { sender, receiver, sent_us, frame } => {
                 let now_us = self.get_time_us();
-                if self.network.get_link(sender, receiver).is_delivered(sent_us, now_us) {
+                if self.network.get_path(sender, receiver).is_delivered(sent_us, now_us) {
                     self.machines[receiver].knows_address[sender] = true;
                     self.push_input(receiver, Input::Frame(frame));
                 }

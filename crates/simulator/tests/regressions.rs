@@ -247,18 +247,18 @@ fn added_nodes_that_restart_before_opening_their_first_epoch_help_to_close_it() 
 }
 
 #[test]
-fn image_above_max_link_buffer_bytes_does_not_reset_the_link() {
+fn snapshot_above_max_link_buffer_bytes_does_not_reset_the_link() {
     let puts = (0..4).flat_map(|index| send_puts(START_MS + 200 * index, &[2], 3_000));
     let script = [puts.collect(), inject_fault(4_000, &[1], NodeFault::Wipe, 100)];
     let mut scenario = create_idle_scenario(LEADER, &script);
     (scenario.settings.max_link_buffer_bytes, scenario.delays_us) = (8_000, [[80_000; 5]; 5]);
-    // One image each for the configuration log and for the keys.
+    // One snapshot each for the configuration log and for the keys.
     assert_eq!(assert_passes(scenario).get_count("image_installed"), 2);
 }
 
 #[test]
-fn image_completes_while_its_backlog_exceeds_max_link_buffer_bytes() {
-    // The image takes seconds to send, and the records of one second exceed the limit.
+fn snapshot_completes_while_its_backlog_exceeds_max_link_buffer_bytes() {
+    // The snapshot takes seconds to send, and the records of one second exceed the limit.
     let puts = (0..40).flat_map(|index| send_puts(4_000 + 100 * index, &[2], 1_500));
     let script = [
         (0..10).flat_map(|index| send_puts(START_MS + 150 * index, &[2], 60_000)).collect(),
@@ -268,7 +268,7 @@ fn image_completes_while_its_backlog_exceeds_max_link_buffer_bytes() {
     let mut scenario = create_idle_scenario(LEADER, &script);
     scenario.settings.max_link_buffer_bytes = 8_000;
     scenario.settings.transfer_bytes_per_s = 100_000;
-    // One image each for the configuration log and for the keys.
+    // One snapshot each for the configuration log and for the keys.
     assert_eq!(assert_passes(scenario).get_count("transfer_full"), 2);
 }
 
@@ -281,8 +281,8 @@ fn followers_of_each_other_stop_copying() {
             inject_fault(failure_at_ms, &[1, 2, 3], NodeFault::Kill, 20_000),
         ];
         let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
-        let image_count = counters.get_count("image_installed");
-        assert!(image_count <= 10, "{image_count} images for 10 replicas");
+        let snapshot_count = counters.get_count("image_installed");
+        assert!(snapshot_count <= 10, "{snapshot_count} snapshots for 10 replicas");
         counters.get_count("transfer_unnecessary")
     };
     assert_ne!((6_550..7_200).step_by(50).map(count_stopped_copies).sum::<u64>(), 0);
@@ -451,7 +451,7 @@ fn voter_that_missed_the_split_of_its_range_is_deleted() {
 }
 
 #[test]
-fn image_completes_while_forwarded_writes_exceed_max_link_buffer_bytes() {
+fn snapshot_completes_while_forwarded_writes_exceed_max_link_buffer_bytes() {
     // The frames in flight from node 1 to its donor always exceed the limit, and each is acknowledged in time.
     let puts =
         (0..100).flat_map(|index| send_puts(5_000 + 50 * index, &[1], 4_000 + 20 * index as usize));
@@ -463,7 +463,7 @@ fn image_completes_while_forwarded_writes_exceed_max_link_buffer_bytes() {
     let mut scenario = create_idle_scenario(LEADER, &script);
     (scenario.settings.max_link_buffer_bytes, scenario.delays_us) = (8_000, [[80_000; 5]; 5]);
     scenario.settings.transfer_bytes_per_s = 100_000;
-    // One image each for the configuration log and for the keys.
+    // One snapshot each for the configuration log and for the keys.
     assert_eq!(assert_passes(scenario).get_count("transfer_full"), 2);
 }
 

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, Zipf};
 
-use super::keys::RecordToken;
+use super::keys::RecordSeed;
 use super::session::{Duplication, KeyIndex};
 use super::{Context, WorkerSlot, derive_seed};
 use crate::{KeySelection, OperationKind, Stream};
@@ -182,7 +182,7 @@ impl<'a> Arrivals<'a> {
     }
 
     fn draw_put(&mut self, condition: Condition) -> Operation {
-        let token = RecordToken::create(
+        let token = RecordSeed::create(
             &self.context.workload.keysets[self.keyset_index],
             self.random.random(),
         );

@@ -21,9 +21,9 @@ const ABSENT: u64 = 1;
 ///
 /// So a region's last seen value of 40 million keys fits in memory, and values are still incompressible.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct RecordToken(u64);
+pub(super) struct RecordSeed(u64);
 
-impl RecordToken {
+impl RecordSeed {
     /// Returns a record of `keyset` that `random` selects.
     pub(super) fn create(keyset: &Keyset, random: u64) -> Self {
         let [min, max] = keyset.value_bytes.unwrap_or_default();
@@ -80,7 +80,7 @@ impl KeyStates {
         match self.keyset.kind {
             KeysetKind::Counter => self.keyset.initial.to_string().into(),
             KeysetKind::Record => {
-                RecordToken::create(&self.keyset, derive_seed([self.seed, index])).expand()
+                RecordSeed::create(&self.keyset, derive_seed([self.seed, index])).expand()
             }
         }
     }
@@ -103,14 +103,14 @@ impl KeyStates {
         {
             UNSEEN => Some(self.get_initial_value(index)),
             ABSENT => None,
-            token => Some(RecordToken(token).expand()),
+            token => Some(RecordSeed(token).expand()),
         }
     }
 
     pub(super) fn set_last_seen(&self, region_index: usize, index: u64, value: Option<&[u8]>) {
         if let Some(entry) = self.find_entry(region_index, index) {
             entry.store(
-                value.map_or(ABSENT, |value| RecordToken::from_value(value).0),
+                value.map_or(ABSENT, |value| RecordSeed::from_value(value).0),
                 Ordering::Relaxed,
             );
         }
@@ -133,7 +133,7 @@ mod tests {
         let states = KeyStates::new(&workload, keyset_index, 2);
         let mut sizes = std::collections::BTreeSet::new();
         for random in 0..1000 {
-            let value = RecordToken::create(&states.keyset, derive_seed([random])).expand();
+            let value = RecordSeed::create(&states.keyset, derive_seed([random])).expand();
             states.set_last_seen(1, 7, Some(&value));
             sizes.insert(value.len());
             assert_eq!(states.get_last_seen(1, 7), Some(value));

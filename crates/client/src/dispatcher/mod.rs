@@ -1,11 +1,11 @@
 //! The task that owns a client's requests and streams: it routes, batches, retries and hedges.
 //!
-//! A request has at most one outstanding attempt per link, so a tag and a link identify an attempt.
+//! A request has at most one outstanding attempt per connection, so a tag and a connection identify an attempt.
 //! The first result wins: all attempts at a write have one request ID and so one result, and every
 //! attempt at a read starts after the caller's invocation.
 
+mod connection;
 mod directory;
-mod link;
 mod overload_period;
 mod pending;
 mod retry_budget;
@@ -29,8 +29,8 @@ use tokio::sync::{mpsc, oneshot};
 
 pub(crate) use self::pending::Recipient;
 use self::{
+    connection::{BatchLimits, ConnectionIndex},
     directory::refresh_directory,
-    link::{BatchLimits, LinkIndex},
     overload_period::OverloadPeriod,
     pending::{MAX_PENDING_COUNT, Pending, PendingTable},
     retry_budget::RetryBudget,
@@ -73,9 +73,9 @@ pub(crate) enum Input {
 
 /// A message from one of the dispatcher's own tasks.
 enum Event {
-    Opened(LinkIndex, mpsc::Sender<RequestBatch>),
-    Responses(LinkIndex, ResponseBatch),
-    Closed(LinkIndex, Error),
+    Opened(ConnectionIndex, mpsc::Sender<RequestBatch>),
+    Responses(ConnectionIndex, ResponseBatch),
+    Closed(ConnectionIndex, Error),
     Directory(DirectoryDelta),
 }
 
@@ -91,7 +91,7 @@ pub(crate) struct Dispatcher {
     events: mpsc::Receiver<Event>,
     now: Instant,
     flushed_at: Instant,
-    /// Whether a link may have queued requests that it can send.
+    /// Whether a connection may have queued requests that it can send.
     needs_flush: bool,
     is_congested: bool,
 }
@@ -221,7 +221,7 @@ impl Dispatcher {
         }
     }
 
-    /// Queues the request on the best link, and sets its timer for the next hedge.
+    /// Queues the request on the best connection, and sets its timer for the next hedge.
     fn start_attempt(&mut self, tag: u64) {
         let Some(pending) = self.pending.get_mut(tag) else { return };
         let request = proto::Request { tag, operation: Some(pending.request.clone().into()) };
@@ -235,14 +235,14 @@ impl Dispatcher {
         }
         let (key, attempts) = (pending.request.get_key(), &pending.attempts);
         if let Some(index) =
-            self.router.choose_link(self.now, key, attempts, pending.uses_another_node)
+            self.router.choose_connection(self.now, key, attempts, pending.uses_another_node)
         {
             pending.record_attempt(index, self.now);
-            self.router.links[index].queue.push_back(request);
+            self.router.connections[index].queue.push_back(request);
         }
         self.needs_flush = true;
         // Later hedges wait longer, so that a stalled range does not multiply the load.
-        let hedge_count = pending.iter_outstanding_links().count().saturating_sub(1).max(1);
+        let hedge_count = pending.iter_outstanding_connections().count().saturating_sub(1).max(1);
         let delay = self.connector.options.hedge_delay * hedge_count as u32;
         self.pending.set_timer(tag, self.now + delay);
     }
@@ -250,14 +250,14 @@ impl Dispatcher {
     fn handle_timer(&mut self, tag: u64) {
         let Some(pending) = self.pending.get_mut(tag) else { return };
         let ClientOptions { timeout, hedge_delay, .. } = *self.connector.options;
-        for index in pending.iter_outstanding_links() {
-            self.router.links[index].suspect_if_silent(self.now, hedge_delay.min(timeout));
+        for index in pending.iter_outstanding_connections() {
+            self.router.connections[index].suspect_if_silent(self.now, hedge_delay.min(timeout));
         }
         if self.now < pending.deadline {
             // A node that answers other requests is slow, not failed, and a hedge adds to its cluster's load.
             let is_slow = pending
-                .iter_outstanding_links()
-                .any(|index| !self.router.links[index].is_suspected());
+                .iter_outstanding_connections()
+                .any(|index| !self.router.connections[index].is_suspected());
             let is_large = matches!(&pending.request, Request::Write(command) if command.get_size() > MAX_HEDGED_WRITE_SIZE);
             if is_slow && (is_large || !self.take_retry()) {
                 return self.pending.set_timer(tag, self.now + hedge_delay);
@@ -277,7 +277,7 @@ impl Dispatcher {
         !self.connector.options.sheds_load || self.retry_budget.take_retry()
     }
 
-    /// Records that a link is full, and returns whether that has lasted long enough to refuse the requests that wait.
+    /// Records that a connection is full, and returns whether that has lasted long enough to refuse the requests that wait.
     fn record_overload(&mut self) -> bool {
         let ClientOptions { timeout, sheds_load, .. } = *self.connector.options;
         self.overload_period.record_overload(self.now) >= timeout / BURSTS_PER_TIMEOUT && sheds_load
@@ -286,7 +286,7 @@ impl Dispatcher {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Opened(index, sender) => {
-                self.router.links[index].handle_opened(sender);
+                self.router.connections[index].handle_opened(sender);
                 self.needs_flush = true;
             }
             Event::Responses(index, batch) => {
@@ -302,14 +302,14 @@ impl Dispatcher {
         }
     }
 
-    fn handle_response(&mut self, index: LinkIndex, response: proto::Response) {
+    fn handle_response(&mut self, index: ConnectionIndex, response: proto::Response) {
         let tag = response.tag;
-        self.router.links[index].record_response();
+        self.router.connections[index].record_response();
         let reply = match Reply::try_from(response) {
             Ok(reply) => reply,
             Err(error) => return self.handle_failure(index, tag, error),
         };
-        self.router.links[index].record_result(self.now);
+        self.router.connections[index].record_result(self.now);
         self.retry_budget.record_result();
         let Some(pending) = self.pending.get_mut(tag) else { return };
         match (&pending.request, &reply) {
@@ -320,13 +320,13 @@ impl Dispatcher {
         }
     }
 
-    /// Fails the link's attempts: as refused if they never left the client, otherwise as unknown.
-    fn handle_closed(&mut self, index: LinkIndex, error: Error) {
-        let link = &mut self.router.links[index];
+    /// Fails the connection's attempts: as refused if they never left the client, otherwise as unknown.
+    fn handle_closed(&mut self, index: ConnectionIndex, error: Error) {
+        let connection = &mut self.router.connections[index];
         let sent_tags =
-            if link.is_open() { self.pending.list_outstanding(index) } else { Vec::new() };
+            if connection.is_open() { self.pending.list_outstanding(index) } else { Vec::new() };
         let mut unsent_tags: Vec<u64> =
-            link.handle_closed(self.now).iter().map(|request| request.tag).collect();
+            connection.handle_closed(self.now).iter().map(|request| request.tag).collect();
         unsent_tags.sort_unstable();
         let refusal = error.into_refusal();
         for tag in sent_tags.into_iter().filter(|tag| unsent_tags.binary_search(tag).is_err()) {
@@ -337,7 +337,7 @@ impl Dispatcher {
         }
     }
 
-    fn handle_failure(&mut self, index: LinkIndex, tag: u64, error: Error) {
+    fn handle_failure(&mut self, index: ConnectionIndex, tag: u64, error: Error) {
         let Some(pending) = self.pending.get_mut(tag) else { return };
         let (reason, is_retryable) = (error.get_refusal_reason(), error.is_retryable());
         pending.record_failure(index, error);
@@ -347,12 +347,12 @@ impl Dispatcher {
         let is_overloaded = reason == Some(RefusalReason::Overloaded);
         if is_overloaded {
             // The route was right. A detour would only add load.
-            pending.attempts.retain(|attempt| attempt.link != index);
+            pending.attempts.retain(|attempt| attempt.connection != index);
         } else if matches!(reason, Some(RefusalReason::Uninitialized | RefusalReason::ShuttingDown))
         {
-            self.router.links[index].mark_suspected(self.now);
+            self.router.connections[index].mark_suspected(self.now);
         }
-        if pending.iter_outstanding_links().next().is_some() {
+        if pending.iter_outstanding_connections().next().is_some() {
             return;
         }
         if !is_overloaded && pending.attempt_count < IMMEDIATE_ATTEMPT_COUNT {
@@ -394,29 +394,31 @@ impl Dispatcher {
 
     fn flush(&mut self) {
         (self.flushed_at, self.needs_flush, self.is_congested) = (self.now, false, false);
-        for index in 0..self.router.links.len() {
-            let link = &mut self.router.links[index];
-            if !link.flush(index, self.limits, &self.connector, &self.event_sender) {
+        for index in 0..self.router.connections.len() {
+            let connection = &mut self.router.connections[index];
+            if !connection.flush(index, self.limits, &self.connector, &self.event_sender) {
                 self.is_congested = true;
                 self.trim_queue(index);
             }
         }
     }
 
-    /// Removes the finished requests from the front of a congested link's queue, and refuses those that have waited
+    /// Removes the finished requests from the front of a congested connection's queue, and refuses those that have waited
     /// too long. Otherwise the node would only ever get requests that are about to time out.
-    fn trim_queue(&mut self, index: LinkIndex) {
+    fn trim_queue(&mut self, index: ConnectionIndex) {
         let max_delay = self.connector.options.hedge_delay / QUEUE_DELAYS_PER_HEDGE_DELAY;
         // The requests of a silent node are hedged instead.
-        let may_refuse =
-            self.record_overload() && !self.router.links[index].is_silent(self.now, max_delay / 2);
-        while let Some(tag) = self.router.links[index].queue.front().map(|request| request.tag) {
+        let may_refuse = self.record_overload()
+            && !self.router.connections[index].is_silent(self.now, max_delay / 2);
+        while let Some(tag) =
+            self.router.connections[index].queue.front().map(|request| request.tag)
+        {
             let is_waiting =
                 |pending: &mut Pending| !may_refuse || self.now < pending.attempted_at + max_delay;
             if self.pending.get_mut(tag).is_some_and(is_waiting) {
                 return;
             }
-            self.router.links[index].queue.pop_front();
+            self.router.connections[index].queue.pop_front();
             let message = "the connection has max_requests_per_connection requests in flight";
             self.handle_failure(
                 index,

@@ -9,7 +9,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use super::link::LinkIndex;
+use super::connection::ConnectionIndex;
 use crate::{Completion, CompletionSink, Error, Refusal, Reply, Request};
 
 /// The low bits of a tag hold the request's index. The others hold a sequence number, so that the
@@ -29,14 +29,14 @@ pub(crate) enum Recipient {
 /// One sending of a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Attempt {
-    pub(super) link: LinkIndex,
+    pub(super) connection: ConnectionIndex,
     pub(super) is_outstanding: bool,
 }
 
 impl Attempt {
     /// Creates an outstanding attempt.
-    pub(super) fn new(link: LinkIndex) -> Self {
-        Self { link, is_outstanding: true }
+    pub(super) fn new(connection: ConnectionIndex) -> Self {
+        Self { connection, is_outstanding: true }
     }
 }
 
@@ -45,7 +45,7 @@ pub(super) struct Pending {
     pub(super) request: Request,
     pub(super) deadline: Instant,
     pub(super) uses_another_node: bool,
-    /// The latest attempt on each link.
+    /// The latest attempt on each connection.
     pub(super) attempts: SmallVec<[Attempt; 1]>,
     pub(super) attempt_count: u32,
     /// When the latest attempt was queued.
@@ -75,19 +75,22 @@ impl Pending {
         }
     }
 
-    pub(super) fn iter_outstanding_links(&self) -> impl Iterator<Item = LinkIndex> {
-        self.attempts.iter().filter(|attempt| attempt.is_outstanding).map(|attempt| attempt.link)
+    pub(super) fn iter_outstanding_connections(&self) -> impl Iterator<Item = ConnectionIndex> {
+        self.attempts
+            .iter()
+            .filter(|attempt| attempt.is_outstanding)
+            .map(|attempt| attempt.connection)
     }
 
-    pub(super) fn record_attempt(&mut self, link: LinkIndex, now: Instant) {
+    pub(super) fn record_attempt(&mut self, connection: ConnectionIndex, now: Instant) {
         self.attempted_at = now;
-        self.attempts.retain(|attempt| attempt.link != link);
-        self.attempts.push(Attempt::new(link));
+        self.attempts.retain(|attempt| attempt.connection != connection);
+        self.attempts.push(Attempt::new(connection));
         self.attempt_count += 1;
     }
 
-    pub(super) fn record_failure(&mut self, link: LinkIndex, error: Error) {
-        for attempt in self.attempts.iter_mut().filter(|attempt| attempt.link == link) {
+    pub(super) fn record_failure(&mut self, connection: ConnectionIndex, error: Error) {
+        for attempt in self.attempts.iter_mut().filter(|attempt| attempt.connection == connection) {
             attempt.is_outstanding = false;
         }
         self.has_unknown_attempt |= matches!(error, Error::Unknown { .. });
@@ -98,7 +101,8 @@ impl Pending {
     pub(super) fn finish(self, now: Instant, outcome: Result<Reply, Refusal>) {
         let outcome = outcome.map_err(|refusal| match &self.request {
             Request::Write(command)
-                if self.has_unknown_attempt || self.iter_outstanding_links().next().is_some() =>
+                if self.has_unknown_attempt
+                    || self.iter_outstanding_connections().next().is_some() =>
             {
                 Error::Unknown { request_id: command.request_id.clone(), message: refusal.message }
             }
@@ -150,10 +154,11 @@ impl PendingTable {
         Some(self.requests.remove(get_index(tag)))
     }
 
-    /// Returns the tags of the requests that wait for an answer on `link`.
-    pub(super) fn list_outstanding(&self, link: LinkIndex) -> Vec<u64> {
+    /// Returns the tags of the requests that wait for an answer on `connection`.
+    pub(super) fn list_outstanding(&self, connection: ConnectionIndex) -> Vec<u64> {
         let requests = self.requests.iter().map(|(_, pending)| pending);
-        let outstanding = requests.filter(|pending| pending.attempts.contains(&Attempt::new(link)));
+        let outstanding =
+            requests.filter(|pending| pending.attempts.contains(&Attempt::new(connection)));
         outstanding.map(|pending| pending.tag).collect()
     }
 

@@ -14,7 +14,7 @@ const RESULT: Reply = Reply::Write(WriteResult {
     previous_value: None,
 });
 
-type SentAttempt = (LinkIndex, proto::Request);
+type SentAttempt = (ConnectionIndex, proto::Request);
 
 /// A dispatcher with two open streams.
 struct Harness {
@@ -63,7 +63,7 @@ impl Harness {
                 sent.extend(batch.requests.into_iter().map(|request| (index, request)));
             }
         }
-        sent.retain(|(_, request)| request.tag != link::PROBE_TAG);
+        sent.retain(|(_, request)| request.tag != connection::PROBE_TAG);
         sent
     }
 
@@ -141,8 +141,12 @@ fn refusal_after_an_unknown_attempt_is_unknown() {
 fn write_whose_attempts_were_all_refused_or_unsent_is_refused() {
     let mut harness = Harness::new();
     harness.submit(create_write());
-    let queued_index =
-        harness.dispatcher.router.links.iter().position(|link| !link.queue.is_empty());
+    let queued_index = harness
+        .dispatcher
+        .router
+        .connections
+        .iter()
+        .position(|connection| !connection.queue.is_empty());
     harness.dispatcher.handle_closed(queued_index.unwrap(), Error::unknown("reset"));
     let overloaded = Refusal::new(RefusalReason::Overloaded, "overloaded");
     let attempt = harness.expect_attempt(Duration::ZERO);
@@ -228,7 +232,7 @@ fn exhausted_retry_budget_permits_a_hedge_only_for_a_silent_node() {
     exhaust_retry_budget(&mut harness);
     harness.submit(create_write());
     let (index, _) = harness.expect_attempt(Duration::ZERO);
-    harness.dispatcher.router.links[index].record_result(harness.dispatcher.now + SECOND / 2);
+    harness.dispatcher.router.connections[index].record_result(harness.dispatcher.now + SECOND / 2);
     assert!(harness.advance_time(SECOND).is_empty());
     assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
 }
@@ -245,7 +249,7 @@ fn large_write_is_hedged_only_past_a_silent_node() {
         operation,
     }));
     let (index, _) = harness.expect_attempt(Duration::ZERO);
-    harness.dispatcher.router.links[index].record_result(harness.dispatcher.now + SECOND / 2);
+    harness.dispatcher.router.connections[index].record_result(harness.dispatcher.now + SECOND / 2);
     assert!(harness.advance_time(SECOND).is_empty());
     assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
 }
@@ -257,8 +261,8 @@ fn request_that_waits_for_a_full_stream_is_refused_only_under_lasting_overload()
     harness.dispatcher.limits = BatchLimits::new(1, 8 << 20, 1);
     (0..3).for_each(|_| harness.submit(create_write()));
     assert_eq!(harness.advance_time(Duration::ZERO).len(), 2);
-    for link in &mut harness.dispatcher.router.links {
-        link.record_result(harness.dispatcher.now + SECOND / 2);
+    for connection in &mut harness.dispatcher.router.connections {
+        connection.record_result(harness.dispatcher.now + SECOND / 2);
     }
     assert!(harness.advance_time(SECOND / 2).is_empty());
     assert!(harness.completions.try_recv().is_err(), "a burst waits");
@@ -271,5 +275,7 @@ fn request_that_waits_for_a_full_stream_is_refused_only_under_lasting_overload()
     assert!(harness.advance_time(CONGESTION_DELAY).is_empty());
     let error = harness.take_completion().outcome.unwrap_err();
     assert_eq!(error.get_refusal_reason(), Some(RefusalReason::Overloaded));
-    assert!(harness.dispatcher.router.links.iter().all(|link| link.queue.is_empty()));
+    assert!(
+        harness.dispatcher.router.connections.iter().all(|connection| connection.queue.is_empty())
+    );
 }

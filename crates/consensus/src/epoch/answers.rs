@@ -1,8 +1,8 @@
 //! The quorum rule of both phases of a switch.
 
-use crate::{Epoch, Label, MemberIndex, MemberSet};
+use crate::{DiskTrust, Epoch, MemberIndex, MemberSet};
 
-/// The members that have answered one phase of one ballot, by label.
+/// The members that have answered one phase of one ballot, by trust level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Answers {
     pub answered: MemberSet,
@@ -11,12 +11,12 @@ pub(super) struct Answers {
 }
 
 impl Answers {
-    pub fn record_answer(&mut self, member: MemberIndex, label: Label) {
+    pub fn record_answer(&mut self, member: MemberIndex, trust: DiskTrust) {
         self.answered.insert(member);
-        if label <= Label::Unverified {
+        if trust <= DiskTrust::Unverified {
             self.usable.insert(member);
         }
-        if label == Label::Trusted {
+        if trust == DiskTrust::Trusted {
             self.trusted.insert(member);
         }
     }

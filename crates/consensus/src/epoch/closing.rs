@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::dependency_rule::select_carried;
 use crate::leaderless::Graph;
 use crate::{
-    Ballot, ClosingSummary, Epoch, EpochLog, Frontier, Host, InstanceId, Label, MemberIndex,
+    Ballot, ClosingSummary, DiskTrust, Epoch, EpochLog, Frontier, Host, InstanceId, MemberIndex,
     ProtocolKind, Status,
 };
 
@@ -29,7 +29,7 @@ pub struct ReportEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     /// The evidence about the reporter's disk.
-    pub label: Label,
+    pub trust: DiskTrust,
     /// Its collected prefix.
     pub collected: Frontier,
     /// The end of its lanes.
@@ -42,7 +42,7 @@ pub struct Report {
 
 impl Report {
     /// Returns what the holder of `log` reports.
-    pub fn from_log(log: &EpochLog, label: Label) -> Self {
+    pub fn from_log(log: &EpochLog, trust: DiskTrust) -> Self {
         let entries = log.iter_entries().map(|(id, entry)| ReportEntry {
             id,
             key_hash: entry.instance.proposal.key_hash,
@@ -56,7 +56,7 @@ impl Report {
         };
         let header = log.get_header();
         Self {
-            label,
+            trust,
             collected: header.collected,
             end: log.get_end(),
             entries,

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Report, ReportEntry};
 use crate::{
-    Epoch, Frontier, Host, InstanceId, Label, MAX_MEMBERS, MemberIndex, MemberSet, Status,
+    DiskTrust, Epoch, Frontier, Host, InstanceId, MAX_MEMBERS, MemberIndex, MemberSet, Status,
 };
 
 /// Everything that the reports say about one instance.
@@ -190,14 +190,15 @@ pub(super) fn select_carried(
     host: &mut dyn Host,
 ) -> Option<Vec<(InstanceId, Frontier)>> {
     let instances = collect_evidence(reports, base);
-    let get_reporters = |label| {
+    let get_reporters = |trust| {
         reports
             .iter()
-            .filter(|(_, report)| report.label == label)
+            .filter(|(_, report)| report.trust == trust)
             .map(|&(member, _)| member)
             .collect()
     };
-    let (trusted, unverified) = (get_reporters(Label::Trusted), get_reporters(Label::Unverified));
+    let (trusted, unverified) =
+        (get_reporters(DiskTrust::Trusted), get_reporters(DiskTrust::Unverified));
     let named = epoch.get_named_members();
     let rule = Rule {
         quorum_size: epoch.get_quorum_size(),

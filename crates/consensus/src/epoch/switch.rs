@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::answers::Answers;
 use super::{Closing, Report};
 use crate::{
-    BootId, Entry, EpochLog, Frontier, Host, Label, MAX_MEMBERS, MemberIndex, MemberSet, Message,
-    Record, Status, SwitchMessage,
+    BootId, DiskTrust, Entry, EpochLog, Frontier, Host, MAX_MEMBERS, MemberIndex, MemberSet,
+    Message, Record, Status, SwitchMessage,
 };
 
 /// A Paxos ballot. The boot makes it unique even if a sealer has forgotten its earlier ones.
@@ -29,7 +29,7 @@ pub struct Ballot {
 /// What the switch reads and changes besides its own state.
 pub(crate) struct SwitchContext<'a> {
     pub own_index: MemberIndex,
-    pub label: Label,
+    pub trust: DiskTrust,
     pub log: &'a mut EpochLog,
     pub host: &'a mut dyn Host,
 }
@@ -115,7 +115,7 @@ impl Switch {
     ) {
         let reply_to = MemberSet::from_member(sender);
         if let Some(answer) =
-            message.answer_as_unusable().filter(|_| context.label == Label::Unusable)
+            message.answer_as_unusable().filter(|_| context.trust == DiskTrust::Unusable)
         {
             context.host.count_event("answered_as_unusable");
             self.send_message(reply_to, answer, context);
@@ -134,8 +134,8 @@ impl Switch {
                 }
                 self.fetch_missing(sender, closing.base, closing.end, context);
             }
-            SwitchMessage::Accepted { ballot, label } => {
-                self.acceptances.entry(ballot).or_default().record_answer(sender, label);
+            SwitchMessage::Accepted { ballot, trust } => {
+                self.acceptances.entry(ballot).or_default().record_answer(sender, trust);
             }
             SwitchMessage::Chosen(ballot) => self.chosen_ballot = Some(ballot),
             SwitchMessage::Closed(closing) => {
@@ -162,7 +162,7 @@ impl Switch {
     pub fn advance_phases(&mut self, may_report: bool, context: &mut SwitchContext) {
         loop {
             if let Some(ballot) = self.unanswered_seal.take_if(|_| may_report) {
-                let report = Some(Box::new(Report::from_log(context.log, context.label)));
+                let report = Some(Box::new(Report::from_log(context.log, context.trust)));
                 self.send_message(
                     MemberSet::from_member(ballot.member),
                     SwitchMessage::Report { ballot, report },
@@ -182,7 +182,7 @@ impl Switch {
     }
 
     fn handle_seal(&mut self, ballot: Ballot, context: &mut SwitchContext) {
-        if context.label == Label::Unusable {
+        if context.trust == DiskTrust::Unusable {
             return;
         }
         match context.log.get_header().promised {
@@ -206,9 +206,10 @@ impl Switch {
             sealer.ballot == ballot && !sealer.answers.answered.contains(sender)
         };
         let Some(sealer) = self.sealer.as_mut().filter(is_expected) else { return };
-        sealer
-            .answers
-            .record_answer(sender, report.as_ref().map_or(Label::Unusable, |report| report.label));
+        sealer.answers.record_answer(
+            sender,
+            report.as_ref().map_or(DiskTrust::Unusable, |report| report.trust),
+        );
         sealer.reports.extend(report.map(|report| (sender, *report)));
     }
 
@@ -266,10 +267,10 @@ impl Switch {
         let Some((ballot, closing)) = &self.proposal else { return };
         let (ballot, header) = (*ballot, context.log.get_header());
         let is_accepted = header.accepted.as_ref().is_some_and(|(accepted, _)| *accepted == ballot);
-        let is_permitted = context.label != Label::Unusable && header.promised <= Some(ballot);
+        let is_permitted = context.trust != DiskTrust::Unusable && header.promised <= Some(ballot);
         if !is_accepted && is_permitted && context.log.holds_closing(closing) {
             context.log.write(Record::Accept(ballot, closing.clone()), context.host);
-            let accepted = SwitchMessage::Accepted { ballot, label: context.label };
+            let accepted = SwitchMessage::Accepted { ballot, trust: context.trust };
             self.send_message(context.log.get_epoch().get_all_members(), accepted, context);
         }
     }

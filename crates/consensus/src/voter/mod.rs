@@ -83,13 +83,13 @@ impl Voter {
 
     pub fn start_read(
         &mut self,
-        ticket: u64,
+        request_number: u64,
         key_hash: Option<u64>,
         log: &mut EpochLog,
         host: &mut dyn Host,
     ) {
         self.progress.read_count += 1;
-        self.reads.start_read(ticket, key_hash, &Context { log, votes: &self.votes, host });
+        self.reads.start_read(request_number, key_hash, &Context { log, votes: &self.votes, host });
     }
 
     /// Handles a voting message from a connected member.

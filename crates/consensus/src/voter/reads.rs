@@ -14,7 +14,7 @@ use crate::{InstanceId, MemberIndex, ProtocolKind, Release};
 
 #[derive(Clone, Copy, Debug)]
 struct Read {
-    ticket: u64,
+    request_number: u64,
     key_hash: Option<u64>,
     arrived_at_us: u64,
     position: ReadPosition,
@@ -41,12 +41,12 @@ impl Reads {
         !self.queue.is_empty()
     }
 
-    pub fn start_read(&mut self, ticket: u64, key_hash: Option<u64>, context: &Context) {
+    pub fn start_read(&mut self, request_number: u64, key_hash: Option<u64>, context: &Context) {
         self.unconfirmed_since_us.get_or_insert(context.host.get_time_us());
         let position =
             ReadPosition { frontier: context.log.get_end(), clock: context.host.get_clock() };
         self.queue.push_back(Read {
-            ticket,
+            request_number,
             key_hash,
             arrived_at_us: context.host.get_time_us(),
             position,
@@ -130,7 +130,7 @@ impl Reads {
                 self.blocked.entry(id).or_default().push(read);
                 self.blocked_count += 1;
             }
-            None => context.host.finish_read(read.ticket, release),
+            None => context.host.finish_read(read.request_number, release),
         }
     }
 }

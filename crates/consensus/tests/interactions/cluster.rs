@@ -85,7 +85,7 @@ impl Cluster {
             Epoch::create_initial(RangeId(1), nodes.collect(), protocol.ok_or("unknown protocol")?);
         for member in members.iter() {
             let replica =
-                Replica::new(EpochLog::new(epoch.clone(), 0), Some(member), Label::Trusted, 0);
+                Replica::new(EpochLog::new(epoch.clone(), 0), Some(member), DiskTrust::Trusted, 0);
             self.members.push((replica, ScriptHost::default()));
             self.run_step(member, |replica, host| replica.start_voting(host));
         }
@@ -100,8 +100,12 @@ impl Cluster {
                 ProtocolKind::MultiPaxos { leader } => leader,
                 ProtocolKind::Dependency | ProtocolKind::Timestamp { .. } => origin,
             };
-            let proposal =
-                Proposal { key_hash: 0, origin, ticket: 0, payload: value.to_owned().into() };
+            let proposal = Proposal {
+                key_hash: 0,
+                origin,
+                request_number: 0,
+                payload: value.to_owned().into(),
+            };
             replica.submit_command(proposal, proposer, host);
         });
     }
@@ -134,7 +138,7 @@ impl Cluster {
             for record in &host.synced_records {
                 log.apply(record.clone());
             }
-            *replica = Replica::new(log, Some(member), Label::Trusted, 0);
+            *replica = Replica::new(log, Some(member), DiskTrust::Trusted, 0);
         });
     }
 

@@ -61,7 +61,7 @@ impl Environment for ScriptHost {
     }
 }
 
-impl Outputs for ScriptHost {
+impl Effects for ScriptHost {
     fn append_record(&mut self, record: &Record) {
         self.unsynced_records.push(record.clone());
     }

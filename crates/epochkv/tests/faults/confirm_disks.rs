@@ -2,7 +2,7 @@
 
 use std::process::Output;
 
-use epochkv_consensus::Label;
+use epochkv_consensus::DiskTrust;
 
 use crate::common;
 use crate::scenario::load::create_put;
@@ -67,7 +67,7 @@ async fn confirmed_disks_end_an_ambiguous_closing() {
     assert!(output.contains("cluster confirm-disks"), "{output}");
     let (code, output) = run_cluster_command(&cluster, &["confirm-disks"]);
     assert!(code == Some(3) && output.contains("node 1, 2, 3, 4 are unverified"), "{output}");
-    assert_eq!(cluster.find_replica(NODES[0]).await.unwrap().label, Label::Unverified);
+    assert_eq!(cluster.find_replica(NODES[0]).await.unwrap().trust, DiskTrust::Unverified);
     let (code, output) = run_cluster_command(&cluster, &["confirm-disks", "--none-restored"]);
     assert_eq!(code, Some(0), "{output}");
     check_recovery(&cluster).await;

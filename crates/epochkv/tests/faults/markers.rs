@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use epochkv_consensus::{Label, NodeId};
+use epochkv_consensus::{DiskTrust, NodeId};
 use tempfile::TempDir;
 
 use crate::common;
@@ -162,6 +162,6 @@ async fn check_reverted_node(cluster: &TestCluster, reverted: NodeId) {
     let client = common::connect_client(cluster, None).await;
     let read = tokio::time::timeout(Duration::from_secs(4), client.get(KEY)).await;
     assert!(read.is_err(), "three nodes without the write have answered {read:?}");
-    assert_eq!(cluster.find_replica(reverted).await.unwrap().label, Label::Unusable);
+    assert_eq!(cluster.find_replica(reverted).await.unwrap().trust, DiskTrust::Unusable);
     check_value(cluster, "new").await;
 }

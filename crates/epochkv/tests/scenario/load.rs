@@ -46,7 +46,7 @@ struct Results {
     errors: Vec<Error>,
 }
 
-struct Shared {
+struct LoadState {
     /// The start of every key.
     key_prefix: String,
     recorder: Recorder,
@@ -56,7 +56,7 @@ struct Shared {
     write_counts: Vec<AtomicU64>,
 }
 
-impl Shared {
+impl LoadState {
     fn format_counter_key(&self, group: usize) -> Bytes {
         format!("{}group-{group}/capacity", self.key_prefix).into()
     }
@@ -77,7 +77,7 @@ impl Shared {
 
 /// A running load.
 pub struct Load {
-    shared: Arc<Shared>,
+    load_state: Arc<LoadState>,
     clients: Vec<Client>,
     sessions: Vec<JoinHandle<()>>,
     readers: Vec<JoinHandle<()>>,
@@ -87,7 +87,7 @@ impl Load {
     /// Stores the counters, and starts the sessions of each of `clients`, one per region, and the
     /// readers of `nodes`.
     pub async fn start(key_prefix: &str, clients: Vec<Client>, nodes: Vec<DirectClient>) -> Self {
-        let shared = Arc::new(Shared {
+        let load_state = Arc::new(LoadState {
             key_prefix: key_prefix.into(),
             recorder: Recorder::new(),
             results: Mutex::default(),
@@ -96,25 +96,25 @@ impl Load {
         });
         let store_counter = async |group| {
             let command =
-                create_put(shared.format_counter_key(group), INITIAL_CAPACITY.to_string());
-            shared.recorder.write(&clients[0], &command).await.unwrap();
+                create_put(load_state.format_counter_key(group), INITIAL_CAPACITY.to_string());
+            load_state.recorder.write(&clients[0], &command).await.unwrap();
         };
         futures::future::join_all((0..GROUP_COUNT).map(store_counter)).await;
         let start_session = |index: usize| {
             let region_index = index % clients.len();
-            let (shared, client) = (shared.clone(), clients[region_index].clone());
+            let (load_state, client) = (load_state.clone(), clients[region_index].clone());
             let random = SmallRng::seed_from_u64(index as u64);
-            tokio::spawn(Session { shared, client, region_index, index, random }.run())
+            tokio::spawn(Session { load_state, client, region_index, index, random }.run())
         };
         let sessions = (0..clients.len() * SESSIONS_PER_REGION).map(start_session).collect();
-        let start_reader = |node| tokio::spawn(read_counters(shared.clone(), node));
+        let start_reader = |node| tokio::spawn(read_counters(load_state.clone(), node));
         let readers = nodes.into_iter().map(start_reader).collect();
-        Self { shared, clients, sessions, readers }
+        Self { load_state, clients, sessions, readers }
     }
 
     /// Returns the recorder, for a test's own calls.
     pub fn get_recorder(&self) -> &Recorder {
-        &self.shared.recorder
+        &self.load_state.recorder
     }
 
     /// Returns the client of a region.
@@ -124,34 +124,35 @@ impl Load {
 
     /// Waits until every region has completed new writes, and has read every group.
     pub async fn wait_for_progress(&self) {
-        for (region_index, count) in self.shared.write_counts.iter().enumerate() {
+        for (region_index, count) in self.load_state.write_counts.iter().enumerate() {
             let expected = count.load(Ordering::Relaxed) + PROGRESS_WRITE_COUNT;
             let description = format!("the clients of region index {region_index} complete writes");
             common::wait_until(&description, async || count.load(Ordering::Relaxed) >= expected)
                 .await;
         }
-        self.read_keys(self.shared.iter_counter_keys()).await;
+        self.read_keys(self.load_state.iter_counter_keys()).await;
     }
 
     /// Stops the sessions and checks all answers. Returns the errors that the clients saw.
     pub async fn finish(mut self) -> Vec<Error> {
-        self.shared.is_stopped.store(true, Ordering::Relaxed);
+        self.load_state.is_stopped.store(true, Ordering::Relaxed);
         self.readers.iter().for_each(JoinHandle::abort);
         for session in self.sessions.drain(..) {
             session.await.unwrap();
         }
         let Results { mut bookings, failed_writes, errors } =
-            std::mem::take(&mut *self.shared.lock_results());
+            std::mem::take(&mut *self.load_state.lock_results());
         for command in failed_writes {
             let result = self.get_recorder().write(&self.clients[0], &command).await.unwrap();
             bookings.extend(is_booking(&command).then_some((command, result)));
         }
         self.repeat_bookings(&bookings).await;
         self.read_keys(
-            (0..GROUP_COUNT * RECORDS_PER_GROUP).map(|index| self.shared.format_record_key(index)),
+            (0..GROUP_COUNT * RECORDS_PER_GROUP)
+                .map(|index| self.load_state.format_record_key(index)),
         )
         .await;
-        let counters = self.read_keys(self.shared.iter_counter_keys()).await;
+        let counters = self.read_keys(self.load_state.iter_counter_keys()).await;
         self.get_recorder().check_history();
         check_totals(&bookings, counters);
         errors
@@ -217,16 +218,16 @@ fn check_totals(bookings: &[(Command, WriteResult)], counters: Vec<(Bytes, ReadR
 }
 
 /// Reads the counters through one node, whatever its state.
-async fn read_counters(shared: Arc<Shared>, node: DirectClient) {
+async fn read_counters(load_state: Arc<LoadState>, node: DirectClient) {
     for group in (0..GROUP_COUNT).cycle() {
-        node.read(&shared.recorder, &shared.format_counter_key(group)).await;
+        node.read(&load_state.recorder, &load_state.format_counter_key(group)).await;
         tokio::time::sleep(2 * CALL_INTERVAL).await;
     }
 }
 
 /// One sequence of calls.
 struct Session {
-    shared: Arc<Shared>,
+    load_state: Arc<LoadState>,
     client: Client,
     region_index: usize,
     index: usize,
@@ -235,13 +236,15 @@ struct Session {
 
 impl Session {
     async fn run(mut self) {
-        for call_index in (0u64..).take_while(|_| !self.shared.is_stopped.load(Ordering::Relaxed)) {
+        for call_index in
+            (0u64..).take_while(|_| !self.load_state.is_stopped.load(Ordering::Relaxed))
+        {
             let name = format!("session-{}-call-{call_index}", self.index);
             // The minimum of two draws makes the first keys hot.
             let mut draw =
                 |count| self.random.random_range(0..count).min(self.random.random_range(0..count));
-            let counter = self.shared.format_counter_key(draw(GROUP_COUNT));
-            let record = self.shared.format_record_key(draw(GROUP_COUNT * RECORDS_PER_GROUP));
+            let counter = self.load_state.format_counter_key(draw(GROUP_COUNT));
+            let record = self.load_state.format_record_key(draw(GROUP_COUNT * RECORDS_PER_GROUP));
             let result = match self.random.random_range(0..10) {
                 0..4 => {
                     let delta = -self.random.random_range(1..=4i64);
@@ -249,18 +252,18 @@ impl Session {
                         Operation::Add { delta, min: Some(0), max: None, if_present: true };
                     self.write(Command { key: counter, request_id: name.into(), operation }).await
                 }
-                4..7 => self.shared.recorder.read(&self.client, &counter).await.map(drop),
+                4..7 => self.load_state.recorder.read(&self.client, &counter).await.map(drop),
                 7 => self.write(create_put(record, name)).await,
                 _ => self.change_record(record, name).await,
             };
-            self.shared.lock_results().errors.extend(result.err());
+            self.load_state.lock_results().errors.extend(result.err());
             tokio::time::sleep(CALL_INTERVAL).await;
         }
     }
 
     /// Reads a record, and replaces or deletes the version that it has read.
     async fn change_record(&self, key: Bytes, value: String) -> Result<(), Error> {
-        let version = self.shared.recorder.read(&self.client, &key).await?.version;
+        let version = self.load_state.recorder.read(&self.client, &key).await?.version;
         let condition = Condition::VersionEquals(version);
         let operation = if version % 4 == 3 {
             Operation::Delete { condition }
@@ -272,11 +275,11 @@ impl Session {
     }
 
     async fn write(&self, command: Command) -> Result<(), Error> {
-        let result = self.shared.recorder.write(&self.client, &command).await;
-        let mut results = self.shared.lock_results();
+        let result = self.load_state.recorder.write(&self.client, &command).await;
+        let mut results = self.load_state.lock_results();
         match result {
             Ok(result) => {
-                self.shared.write_counts[self.region_index].fetch_add(1, Ordering::Relaxed);
+                self.load_state.write_counts[self.region_index].fetch_add(1, Ordering::Relaxed);
                 results.bookings.extend(is_booking(&command).then_some((command, result)));
                 Ok(())
             }

@@ -13,11 +13,11 @@ use crate::packed_map::{Entry, Page, PageCursor};
 use crate::records::{KeyRecord, RequestRecord, get_stamp_s};
 
 const FORMAT_VERSION: u8 = 1;
-const FIELDS_TAG: u8 = 0;
-const KEYS_TAG: u8 = 1;
-const REQUESTS_TAG: u8 = 2;
+const FIELDS_KIND: u8 = 0;
+const KEYS_KIND: u8 = 1;
+const REQUESTS_KIND: u8 = 2;
 /// Since cluster version 2. It precedes the fields, whose floor removes records by the expired intervals.
-const RETENTION_TAG: u8 = 3;
+const RETENTION_KIND: u8 = 3;
 
 /// A chunk ends with the page that takes it to this size.
 const TARGET_CHUNK_SIZE: usize = 120 << 10;
@@ -54,7 +54,7 @@ impl Store {
 
     /// Returns whether `chunk` starts an export, so that no record precedes it.
     pub fn is_first_chunk(chunk: &[u8]) -> bool {
-        chunk.starts_with(&[FORMAT_VERSION, FIELDS_TAG])
+        chunk.starts_with(&[FORMAT_VERSION, FIELDS_KIND])
     }
 
     /// Imports the next chunk: of a full export into `Store::new(0)`, or of a delta into an older
@@ -68,21 +68,21 @@ impl Store {
         let mut entries = Vec::new();
         while let Some(tag) = reader.read_byte() {
             match tag {
-                FIELDS_TAG => {
+                FIELDS_KIND => {
                     self.load_fields(&mut reader).ok_or(DecodeError::Malformed("store fields"))?;
                 }
-                RETENTION_TAG => {
+                RETENTION_KIND => {
                     let retention =
                         reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
                     self.requests.retention =
                         retention.ok_or(DecodeError::Malformed("retention"))?;
                 }
-                KEYS_TAG => {
+                KEYS_KIND => {
                     read_entries(&mut reader, is_valid_key_entry, &mut entries)
                         .ok_or(DecodeError::Malformed("key records"))?;
                     self.keys.load_entries(&entries);
                 }
-                REQUESTS_TAG => {
+                REQUESTS_KIND => {
                     read_entries(&mut reader, is_valid_request_entry, &mut entries)
                         .ok_or(DecodeError::Malformed("request records"))?;
                     self.requests.load_entries(&entries);
@@ -96,10 +96,10 @@ impl Store {
     fn write_fields(&self, chunk: &mut Vec<u8>) {
         let state = self.keys.purge_state;
         if let Some(retention) = self.requests.retention.encode_changes() {
-            chunk.push(RETENTION_TAG);
+            chunk.push(RETENTION_KIND);
             chunk.write_sized(&retention);
         }
-        chunk.push(FIELDS_TAG);
+        chunk.push(FIELDS_KIND);
         chunk.write_varint(state.version_floor);
         chunk.write_varint(state.requested_version_floor);
         for field in [state.purged_before_s, state.complete_since_s, self.requests.get_floor_s()] {
@@ -133,9 +133,9 @@ impl Iterator for StoreChunks {
         for _ in 0..MAX_CHUNK_PAGE_COUNT {
             let Store { keys, requests } = &self.store;
             let (tag, page) = if let Some(page) = keys.get_map().read_page(&mut self.key_cursor) {
-                (KEYS_TAG, page)
+                (KEYS_KIND, page)
             } else if let Some(page) = requests.get_map().read_page(&mut self.request_cursor) {
-                (REQUESTS_TAG, page)
+                (REQUESTS_KIND, page)
             } else {
                 break;
             };

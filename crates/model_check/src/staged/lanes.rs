@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochkv_consensus::{EpochLog, Label, MemberIndex, MemberSet, Report, ReportEntry, Status};
+use epochkv_consensus::{DiskTrust, EpochLog, MemberIndex, MemberSet, Report, ReportEntry, Status};
 use indexmap::{IndexMap, IndexSet};
 use itertools::Itertools;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -114,7 +114,7 @@ impl Lanes {
     }
 
     fn intern_log(&mut self, log: &EpochLog, lane: MemberIndex) -> Id {
-        let mut entries = Report::from_log(log, Label::Trusted).entries;
+        let mut entries = Report::from_log(log, DiskTrust::Trusted).entries;
         entries.retain(|entry| entry.id.lane == lane);
         self.logs.intern_value(entries)
     }

@@ -10,8 +10,8 @@
 mod lanes;
 
 use epochkv_consensus::{
-    Closing, DependencyMessage, Epoch, Frontier, Instance, Label, MemberIndex, MemberSet, Message,
-    Order, Proposal, Report, ReportEntry, Status,
+    Closing, DependencyMessage, DiskTrust, Epoch, Frontier, Instance, MemberIndex, MemberSet,
+    Message, Order, Proposal, Report, ReportEntry, Status,
 };
 use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
@@ -38,7 +38,7 @@ const CHUNK_SIZE: usize = 1 << 16;
 /// The reports that a staged search closes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reports {
-    /// Three or more with any usable labels, and among four or five, up to one from a rolled-back disk.
+    /// Three or more with any usable trust levels, and among four or five, up to one from a rolled-back disk.
     Unverified,
     /// Like [`Self::Unverified`], from members 0, 1 and 2 with one rolled-back disk. The other two must never have voted.
     AllVoters,
@@ -168,7 +168,8 @@ impl Outcomes {
         for unverified in self.list_unverified_sets(combination.quorum) {
             for (member, report) in &mut reports {
                 let is_unverified = unverified.contains(*member);
-                report.label = if is_unverified { Label::Unverified } else { Label::Trusted };
+                report.trust =
+                    if is_unverified { DiskTrust::Unverified } else { DiskTrust::Trusted };
             }
             // Complete answers give every closing that incomplete ones give.
             let Some(closing) = Closing::from_reports(&self.epoch, &reports, true, host) else {
@@ -198,7 +199,7 @@ impl Outcomes {
             let entries = self.lanes.join_logs(logs);
             let (collected, mut end) = <(Frontier, Frontier)>::default();
             entries.iter().for_each(|entry| end[entry.id.lane] = entry.id.index);
-            (member, Report { label: Label::Trusted, collected, end, entries, accepted: None })
+            (member, Report { trust: DiskTrust::Trusted, collected, end, entries, accepted: None })
         };
         combination.quorum.reporters.iter().enumerate().map(build_report).collect()
     }
@@ -235,8 +236,9 @@ fn check_commits(
 fn execute_commits(epoch: &Epoch, entries: &[ReportEntry], sites: &mut Sites) -> Id {
     let mut executor = Member::open_voter(epoch, EXECUTOR);
     let mut commits = Vec::new();
-    for (ticket, &ReportEntry { id, key_hash, initial, status }) in (0..).zip(entries) {
-        let proposal = Proposal { key_hash, origin: id.lane, ticket, payload: Default::default() };
+    for (request_number, &ReportEntry { id, key_hash, initial, status }) in (0..).zip(entries) {
+        let proposal =
+            Proposal { key_hash, origin: id.lane, request_number, payload: Default::default() };
         let instance = Instance { proposal, horizon_s: 0, order: Order::Dependencies(initial) };
         let index = id.index;
         executor.handle_input(id.lane, Input::Message(Message::Propose { index, instance }));

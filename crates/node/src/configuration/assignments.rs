@@ -6,8 +6,8 @@ use bytes::Bytes;
 use epochkv_consensus::{KeyInterval, RangeId};
 use epochkv_control::DirectoryDelta;
 
+use crate::context::NodeContext;
 use crate::range::RangeTable;
-use crate::shared::Shared;
 
 /// The most assignments that one tick finds settled.
 const MAX_CHECKS_PER_TICK: usize = 8_192;
@@ -32,40 +32,49 @@ fn is_held(id: RangeId, ranges: &RangeTable) -> bool {
 }
 
 /// Returns whether range `id` is held, or no longer assigned to this node.
-fn is_settled((id, keys): &(RangeId, KeyInterval), ranges: &RangeTable, shared: &Shared) -> bool {
+fn is_settled(
+    (id, keys): &(RangeId, KeyInterval),
+    ranges: &RangeTable,
+    context: &NodeContext,
+) -> bool {
     is_held(*id, ranges)
-        || !(shared.directory.iter_overlapping_routes(keys))
-            .any(|route| route.range == *id && route.nodes.contains(&shared.get_own_id()))
+        || !(context.directory.iter_overlapping_routes(keys))
+            .any(|route| route.range == *id && route.nodes.contains(&context.get_own_id()))
 }
 
 impl Assignments {
     /// Merges `delta` into the node's directory.
-    pub fn apply_delta(&mut self, delta: DirectoryDelta, ranges: &RangeTable, shared: &mut Shared) {
+    pub fn apply_delta(
+        &mut self,
+        delta: DirectoryDelta,
+        ranges: &RangeTable,
+        context: &mut NodeContext,
+    ) {
         let missing = delta.iter_routes().filter(|route| {
             route.range != RangeId::CONFIGURATION
-                && route.nodes.contains(&shared.get_own_id())
+                && route.nodes.contains(&context.get_own_id())
                 && !is_held(route.range, ranges)
         });
         self.unsettled.extend(missing.map(|route| (route.range, route.interval.clone())));
-        shared.directory.apply_delta(delta);
+        context.directory.apply_delta(delta);
         self.first_unrouted_key = (self.first_unrouted_key.take()).and_then(|start| {
-            shared.directory.find_unrouted_key(&KeyInterval { start, end: None })
+            context.directory.find_unrouted_key(&KeyInterval { start, end: None })
         });
     }
 
     /// Runs at each tick.
-    pub fn remove_settled(&mut self, ranges: &RangeTable, shared: &Shared) {
+    pub fn remove_settled(&mut self, ranges: &RangeTable, context: &NodeContext) {
         let oldest = self.unsettled.iter().take(MAX_CHECKS_PER_TICK);
-        let count = oldest.take_while(|entry| is_settled(entry, ranges, shared)).count();
+        let count = oldest.take_while(|entry| is_settled(entry, ranges, context)).count();
         self.unsettled.drain(..count);
     }
 
     /// Returns whether the directory is complete, and the node has or has deleted every replica that it assigns to it.
-    pub fn are_held(&self, ranges: &RangeTable, shared: &Shared) -> bool {
-        let is_configuration_assigned = (shared.directory.get_configuration_route())
-            .is_some_and(|route| route.nodes.contains(&shared.get_own_id()));
+    pub fn are_held(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
+        let is_configuration_assigned = (context.directory.get_configuration_route())
+            .is_some_and(|route| route.nodes.contains(&context.get_own_id()));
         self.first_unrouted_key.is_none()
             && (!is_configuration_assigned || is_held(RangeId::CONFIGURATION, ranges))
-            && self.unsettled.iter().all(|entry| is_settled(entry, ranges, shared))
+            && self.unsettled.iter().all(|entry| is_settled(entry, ranges, context))
     }
 }

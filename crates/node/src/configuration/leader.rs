@@ -31,11 +31,11 @@ pub(crate) struct ConfigurationLeader {
 }
 
 /// Removes the oldest waiting commands, up to the one that takes them to [`ENTRY_TARGET_BYTES`].
-fn take_entry_tickets(requests: &mut Requests) -> Vec<u64> {
+fn take_entry_request_numbers(requests: &mut Requests) -> Vec<u64> {
     let mut size = 0;
-    let fitting = requests.configuration_batch.iter().take_while(|&&ticket| {
+    let fitting = requests.configuration_batch.iter().take_while(|&&request_number| {
         let has_room = size < ENTRY_TARGET_BYTES;
-        size += requests.find_request(ticket).map_or(0, |request| match request {
+        size += requests.find_request(request_number).map_or(0, |request| match request {
             Request::Configure(command) => get_encoded_size(command),
             _ => 0,
         });
@@ -54,47 +54,47 @@ impl Node {
             .is_some_and(|range| range.is_leader() && range.is_serving())
         {
             self.push_planned_changes();
-            self.shared.survey_versions(&mut self.configuration_leader.version_survey);
+            self.context.survey_versions(&mut self.configuration_leader.version_survey);
             self.propose_configuration_entry();
         }
     }
 
     fn propose_configuration_entry(&mut self) {
-        let (shared, leader) = (&mut self.shared, &mut self.configuration_leader);
+        let (context, leader) = (&mut self.context, &mut self.configuration_leader);
         let state = self
             .ranges
             .find(RangeId::CONFIGURATION)
             .and_then(|range| range.data.durable.state.find_configuration());
-        let version = shared.get_cluster_version();
+        let version = context.get_cluster_version();
         let rise = (state.filter(|state| state.get_cluster_version() < version))
             .map(|_| ConfigCommand::RaiseClusterVersion(version));
-        let has_work = !shared.requests.configuration_batch.is_empty()
+        let has_work = !context.requests.configuration_batch.is_empty()
             || rise.is_some()
             || state.is_some_and(|state| state.has_plannable_work());
-        if !has_work || shared.now_us < leader.next_entry_us {
+        if !has_work || context.now_us < leader.next_entry_us {
             return;
         }
-        leader.next_entry_us = shared.now_us + ENTRY_INTERVAL_US;
-        let batch = take_entry_tickets(&mut shared.requests);
-        let find_command = |ticket| match shared.requests.find_request(ticket)? {
-            Request::Configure(command) => Some((ticket, command)),
+        leader.next_entry_us = context.now_us + ENTRY_INTERVAL_US;
+        let batch = take_entry_request_numbers(&mut context.requests);
+        let find_command = |request_number| match context.requests.find_request(request_number)? {
+            Request::Configure(command) => Some((request_number, command)),
             _ => None,
         };
-        let (tickets, mut commands): (Vec<_>, Vec<_>) =
+        let (request_numbers, mut commands): (Vec<_>, Vec<_>) =
             batch.into_iter().filter_map(find_command).unzip();
-        // It comes last, because it has no ticket and the results are matched to the tickets in order.
+        // It comes last, because it has no request number and the results are matched to the request numbers in order.
         commands.extend(&rise);
-        let payload = encode_configuration_entry(&commands, shared.wall_ms);
-        let entry_ticket = shared.requests.take_ticket();
-        shared.requests.configuration_entries.insert(entry_ticket, tickets);
+        let payload = encode_configuration_entry(&commands, context.wall_ms);
+        let entry_request_number = context.requests.take_request_number();
+        context.requests.configuration_entries.insert(entry_request_number, request_numbers);
         if let Some(range) = self.ranges.schedule(RangeId::CONFIGURATION) {
-            range.submit_payload(entry_ticket, 0, payload, shared);
+            range.submit_payload(entry_request_number, 0, payload, context);
         }
     }
 
     /// Sends each approved change to its range's members, again and again until its successor is recorded.
     fn push_planned_changes(&mut self) {
-        let now_us = self.shared.now_us;
+        let now_us = self.context.now_us;
         let state = self
             .ranges
             .find(RangeId::CONFIGURATION)
@@ -118,10 +118,10 @@ impl Node {
             leader.previous_resend_at_us = std::mem::take(&mut leader.resend_at_us);
         }
         for (node, message) in messages {
-            if node == self.shared.get_own_id() {
+            if node == self.context.get_own_id() {
                 self.handle_message(node, message);
-            } else if !self.shared.network.is_suspected(node) {
-                self.shared.network.send_message(node, &message);
+            } else if !self.context.links.is_suspected(node) {
+                self.context.links.send_message(node, &message);
             }
         }
     }

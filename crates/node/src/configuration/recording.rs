@@ -56,21 +56,22 @@ impl Range {
 impl Node {
     /// Runs at each tick.
     pub(crate) fn submit_internal_commands(&mut self) {
-        for (command, has_executed) in std::mem::take(&mut self.shared.requests.finished_commands) {
+        for (command, has_executed) in std::mem::take(&mut self.context.requests.finished_commands)
+        {
             match command {
                 ConfigCommand::RecordEpochs(_) => self.finish_recording(has_executed),
                 ConfigCommand::ReportStarted(_) => self.recorder.must_report_start = !has_executed,
                 _ => {}
             }
         }
-        let mut commands = std::mem::take(&mut self.shared.requests.internal_commands);
+        let mut commands = std::mem::take(&mut self.context.requests.internal_commands);
         commands.extend(self.start_recording());
         self.schedule_start_report();
         if self.recorder.must_report_start
-            && self.shared.directory.get_node(self.shared.get_own_id()).is_some()
+            && self.context.directory.get_node(self.context.get_own_id()).is_some()
         {
             self.recorder.must_report_start = false;
-            commands.push(ConfigCommand::ReportStarted(self.shared.config.info.clone()));
+            commands.push(ConfigCommand::ReportStarted(self.context.config.info.clone()));
         }
         for command in commands {
             self.start_request(Request::Configure(command), Caller::Internal);
@@ -80,15 +81,15 @@ impl Node {
     /// Makes an active node without replicas report its start once per replacement timeout. It may have been reported
     /// unreachable as the target of a move, and has no replica whose removal would reveal that.
     fn schedule_start_report(&mut self) {
-        let (shared, recorder) = (&self.shared, &mut self.recorder);
+        let (context, recorder) = (&self.context, &mut self.recorder);
         recorder.must_report_start |=
-            recorder.next_start_report_us.take_if(|at_us| *at_us <= shared.now_us).is_some();
-        let entry = shared.directory.get_node(shared.get_own_id());
+            recorder.next_start_report_us.take_if(|at_us| *at_us <= context.now_us).is_some();
+        let entry = context.directory.get_node(context.get_own_id());
         if self.ranges.iter().next().is_none()
             && entry.is_some_and(|entry| entry.state == NodeState::Active)
         {
-            let timeout_us = shared.config.settings.replacement_timeout_ms * 1000;
-            recorder.next_start_report_us.get_or_insert(shared.now_us + timeout_us);
+            let timeout_us = context.config.settings.replacement_timeout_ms * 1000;
+            recorder.next_start_report_us.get_or_insert(context.now_us + timeout_us);
         }
     }
 
@@ -120,7 +121,7 @@ impl Node {
                 range.forget_recorded_epochs(epoch_number);
                 range.broadcast_message(
                     &PeerMessage::Recorded { range: id, epoch_number },
-                    &mut self.shared,
+                    &mut self.context,
                 );
             }
         }

@@ -8,8 +8,8 @@ use epochkv_storage::{SnapshotHeader, StorageError};
 use super::disk::{FileContent, Job, JobKind, VerifiedFiles};
 use super::verification::VerificationCursor;
 use super::{LogRecord, LostReplicas};
+use crate::context::NodeContext;
 use crate::range::RangeTable;
-use crate::shared::Shared;
 use crate::transfer::CatchUps;
 
 /// A smaller log is not worth a checkpoint, however little data the node holds.
@@ -47,8 +47,8 @@ struct Checkpoint {
 }
 
 impl Checkpoint {
-    fn new(shared: &Shared) -> Self {
-        let target = shared.log.get_next_position();
+    fn new(context: &NodeContext) -> Self {
+        let target = context.log.get_next_position();
         Self { target, pending_files: Vec::new(), next_search_us: 0 }
     }
 
@@ -56,7 +56,7 @@ impl Checkpoint {
         dirty_since.is_some_and(|position| position < self.target)
     }
 
-    /// Queues the files that need the batches below the target. A split or an image can add some at any time.
+    /// Queues the files that need the batches below the target. A split or a snapshot can add some at any time.
     fn search_files(&mut self, ranges: &RangeTable) {
         let replicas = ranges.iter().filter(|range| self.is_needed(range.data.dirty_since));
         self.pending_files = replicas.map(|range| PendingFile::Replica(range.data.id)).collect();
@@ -115,8 +115,8 @@ pub(crate) struct Checkpointer {
 }
 
 /// Returns the header of the files that the running boot writes at log `position`.
-pub(super) fn create_header(position: u64, shared: &Shared) -> SnapshotHeader {
-    SnapshotHeader { position, node: shared.get_own_id().0.into(), boot: shared.boot.0 }
+pub(super) fn create_header(position: u64, context: &NodeContext) -> SnapshotHeader {
+    SnapshotHeader { position, node: context.get_own_id().0.into(), boot: context.boot.0 }
 }
 
 impl Checkpointer {
@@ -126,13 +126,13 @@ impl Checkpointer {
 
     /// Runs at each tick. Starts a checkpoint once replaying the log would cost more than loading `data_bytes` twice,
     /// and otherwise continues the verification.
-    pub fn handle_tick(&mut self, data_bytes: u64, shared: &mut Shared) {
+    pub fn handle_tick(&mut self, data_bytes: u64, context: &mut NodeContext) {
         let limit_bytes =
-            (2 * data_bytes).max(MIN_LOG_BYTES).min(shared.config.settings.max_log_bytes);
+            (2 * data_bytes).max(MIN_LOG_BYTES).min(context.config.settings.max_log_bytes);
         // Nodes that share a disk fill their logs at the same rate, so each takes a different limit.
         let limit_bytes =
-            (limit_bytes - limit_bytes / 32 * u64::from(shared.get_own_id().0 % 16)).max(1);
-        let (now_us, total_bytes) = (shared.now_us, shared.log.get_total_bytes());
+            (limit_bytes - limit_bytes / 32 * u64::from(context.get_own_id().0 % 16)).max(1);
+        let (now_us, total_bytes) = (context.now_us, context.log.get_total_bytes());
         let (sampled_at_us, sampled_bytes) = self.rate_sample;
         if now_us >= sampled_at_us + 1_000_000 {
             let log_bytes_per_s =
@@ -141,13 +141,13 @@ impl Checkpointer {
                 (log_bytes_per_s * (1.0 + 1.5 * data_bytes as f64 / limit_bytes as f64)) as u64;
             self.rate_sample = (now_us, total_bytes);
         }
-        if shared.log.get_retained_bytes() > limit_bytes && now_us >= self.next_attempt_us {
-            self.checkpoint.get_or_insert_with(|| Checkpoint::new(shared));
+        if context.log.get_retained_bytes() > limit_bytes && now_us >= self.next_attempt_us {
+            self.checkpoint.get_or_insert_with(|| Checkpoint::new(context));
         }
         if !self.has_job {
             let files = self.verification.select_files(&self.files, now_us);
             if !files.is_empty() {
-                self.submit_job(JobKind::Verify(files), shared);
+                self.submit_job(JobKind::Verify(files), context);
             }
         }
     }
@@ -158,36 +158,36 @@ impl Checkpointer {
         &mut self,
         ranges: &RangeTable,
         catch_ups: &CatchUps,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) {
         let Some(checkpoint) = self.checkpoint.as_mut().filter(|checkpoint| {
             !self.has_job
                 && checkpoint.pending_files.is_empty()
-                && shared.now_us >= checkpoint.next_search_us
+                && context.now_us >= checkpoint.next_search_us
         }) else {
             return;
         };
-        checkpoint.next_search_us = shared.now_us + SEARCH_INTERVAL_US;
+        checkpoint.next_search_us = context.now_us + SEARCH_INTERVAL_US;
         checkpoint.search_files(ranges);
         if !checkpoint.pending_files.is_empty()
-            || checkpoint.is_needed(catch_ups.find_oldest_image_position())
+            || checkpoint.is_needed(catch_ups.find_oldest_snapshot_position())
         {
             return;
         }
         let target = checkpoint.target;
         self.checkpoint = None;
-        shared.log_metadata();
-        LostReplicas::log_for_checkpoint(ranges, shared);
-        self.log_files(shared);
-        shared.log.record_truncation(target);
-        shared.batch.truncate_before = Some(target);
-        shared.count_event("checkpoint");
+        context.log_metadata();
+        LostReplicas::log_for_checkpoint(ranges, context);
+        self.log_files(context);
+        context.log.record_truncation(target);
+        context.batch.truncate_before = Some(target);
+        context.count_event("checkpoint");
     }
 
     /// Logs that recovery needs the current files, or later ones.
-    pub(super) fn log_files(&self, shared: &mut Shared) {
+    pub(super) fn log_files(&self, context: &mut NodeContext) {
         let positions = self.files.iter().map(|(&id, header)| (id, header.position)).collect();
-        shared.log.append_record(&LogRecord::Checkpoint(positions));
+        context.log.append_record(&LogRecord::Checkpoint(positions));
     }
 
     /// Starts the checkpoint's next files. It must run between batches, so that they match a log position.
@@ -195,14 +195,14 @@ impl Checkpointer {
         &mut self,
         ranges: &mut RangeTable,
         catch_ups: &CatchUps,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) {
         let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.has_job) else { return };
         let (mut files, mut total_bytes) = (Vec::new(), 0);
         while files.len() < MAX_JOB_FILE_COUNT && total_bytes < JOB_TARGET_BYTES {
             let Some(file) = checkpoint.pending_files.pop() else { break };
             let (PendingFile::Replica(id) | PendingFile::RemovedRange { id, .. }) = file;
-            // A file written in the middle of an image would make replay skip the image's first parts.
+            // A file written in the middle of a snapshot would make replay skip the snapshot's first parts.
             if !catch_ups.is_installing(id)
                 && let Some((content, byte_count)) = checkpoint.take_content(file, ranges)
             {
@@ -214,18 +214,18 @@ impl Checkpointer {
             return;
         }
         checkpoint.next_search_us = 0;
-        let max_duration_s = (shared.config.settings.max_log_bytes as f64 / BURST_LOG_BYTES_PER_S)
+        let max_duration_s = (context.config.settings.max_log_bytes as f64 / BURST_LOG_BYTES_PER_S)
             .min(MAX_JOB_DURATION_S);
         let bytes_per_s = ((total_bytes as f64 / max_duration_s) as u64)
             .max(self.snapshot_bytes_per_s)
             .max(MIN_SNAPSHOT_BYTES_PER_S);
-        let header = create_header(shared.log.get_last_position(), shared);
-        self.submit_job(JobKind::Write { header, files, bytes_per_s }, shared);
+        let header = create_header(context.log.get_last_position(), context);
+        self.submit_job(JobKind::Write { header, files, bytes_per_s }, context);
     }
 
-    fn submit_job(&mut self, kind: JobKind, shared: &mut Shared) {
+    fn submit_job(&mut self, kind: JobKind, context: &mut NodeContext) {
         self.has_job = true;
-        shared.batch.jobs.push(Job(kind));
+        context.batch.jobs.push(Job(kind));
     }
 
     /// Takes the `result` of writing the files of `ids`.
@@ -234,18 +234,18 @@ impl Checkpointer {
         ids: Vec<RangeId>,
         result: Result<SnapshotHeader, StorageError>,
         ranges: &mut RangeTable,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) {
         self.has_job = false;
         match result {
             Ok(header) => self.files.extend(ids.into_iter().map(|id| (id, header))),
             Err(error) => {
                 tracing::error!(%error, "cannot write a snapshot; the log is not truncated");
-                shared.count_event("snapshot_failed");
+                context.count_event("snapshot_failed");
                 // Each of the files is now the previous or the new one, so neither header can be verified.
                 self.files.retain(|id, _| !ids.contains(id));
                 self.checkpoint = None;
-                self.next_attempt_us = shared.now_us + RETRY_INTERVAL_US;
+                self.next_attempt_us = context.now_us + RETRY_INTERVAL_US;
                 // A range may have been split since the job started, so any replica may depend on a missing file.
                 ranges.iter_mut().for_each(|range| range.data.dirty_since = Some(0));
                 ranges.removed.values_mut().for_each(|removed| removed.dirty_since = Some(0));
@@ -258,20 +258,20 @@ impl Checkpointer {
         &mut self,
         verified: VerifiedFiles,
         ranges: &mut RangeTable,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) {
         self.has_job = false;
-        self.verification.record_progress(verified.last_range, verified.byte_count, shared.now_us);
+        self.verification.record_progress(verified.last_range, verified.byte_count, context.now_us);
         for (id, error) in verified.failures {
             tracing::error!(range = id.0, %error, "a snapshot fails its verification and is rewritten");
-            shared.count_event("damaged_snapshot_found");
+            context.count_event("damaged_snapshot_found");
             if let Some(removed) = ranges.removed.get_mut(&id) {
                 removed.dirty_since = Some(0);
             } else if let Some(range) = ranges.find_mut(id) {
                 range.data.dirty_since = Some(0);
             }
             // The new target includes the parts of a split since the last one, which depend on the damaged file.
-            self.checkpoint = Some(Checkpoint::new(shared));
+            self.checkpoint = Some(Checkpoint::new(context));
         }
     }
 }

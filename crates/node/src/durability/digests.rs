@@ -6,8 +6,8 @@ use std::collections::btree_map::Entry;
 use epochkv_consensus::RangeId;
 
 use super::disk::{Job, JobKind};
+use crate::context::NodeContext;
 use crate::range::Range;
-use crate::shared::Shared;
 
 /// Keeps at most one digest job per range at the worker, and the latest one behind it.
 ///
@@ -20,31 +20,31 @@ pub(crate) struct DigestJobs {
 
 impl DigestJobs {
     /// Requests the digest of the current state of `range`.
-    pub fn request_digest(&mut self, range: &Range, shared: &mut Shared) {
+    pub fn request_digest(&mut self, range: &Range, context: &mut NodeContext) {
         let (id, epoch_number) = (range.data.id, range.data.epoch_number);
         let state = Box::new(range.data.durable.state.clone());
-        self.submit_job(id, Job(JobKind::Digest { range: id, epoch_number, state }), shared);
+        self.submit_job(id, Job(JobKind::Digest { range: id, epoch_number, state }), context);
     }
 
     /// Starts `job`, or makes it the next one of `range`.
-    fn submit_job(&mut self, range: RangeId, job: Job, shared: &mut Shared) {
+    fn submit_job(&mut self, range: RangeId, job: Job, context: &mut NodeContext) {
         match self.next_jobs.entry(range) {
             Entry::Vacant(entry) => {
                 entry.insert(None);
-                shared.batch.jobs.push(job);
+                context.batch.jobs.push(job);
             }
             Entry::Occupied(mut entry) => {
                 if entry.insert(Some(job)).is_some() {
-                    shared.count_event("digest_superseded");
+                    context.count_event("digest_superseded");
                 }
             }
         }
     }
 
     /// Notes the end of the job of `range`, and starts its next one.
-    pub fn finish_job(&mut self, range: RangeId, shared: &mut Shared) {
+    pub fn finish_job(&mut self, range: RangeId, context: &mut NodeContext) {
         if let Some(job) = self.next_jobs.remove(&range).flatten() {
-            self.submit_job(range, job, shared);
+            self.submit_job(range, job, context);
         }
     }
 }

@@ -10,7 +10,7 @@ use super::record::SnapshotChunk;
 use super::trust::LogMarker;
 use super::verification;
 use crate::encoding::encode_value;
-use crate::range::{ImageParts, Range, Recipient, StateMachine};
+use crate::range::{Range, SnapshotParts, SnapshotTarget, StateMachine};
 use crate::{Batch, StateDigest, SyncedBatch};
 
 /// The pause after fewer bytes would be shorter than a timer's resolution.
@@ -37,23 +37,23 @@ impl<F: FileSystem> Storage<F> {
 
 /// A copy of what one snapshot file will hold.
 pub(super) enum FileContent {
-    Image(ImageParts),
+    Replica(SnapshotParts),
     RemovedRange { epoch_number: u64 },
 }
 
 impl FileContent {
     pub fn from_replica(range: &Range) -> Self {
-        Self::Image(range.export_image(Recipient::Snapshot))
+        Self::Replica(range.export_snapshot(SnapshotTarget::Disk))
     }
 
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> {
         let (parts, removal) = match self {
-            Self::Image(parts) => (Some(parts), None),
+            Self::Replica(parts) => (Some(parts), None),
             Self::RemovedRange { epoch_number } => {
                 (None, Some(SnapshotChunk::RemovedRange { epoch_number }))
             }
         };
-        let chunks = parts.into_iter().flatten().map(SnapshotChunk::Image).chain(removal);
+        let chunks = parts.into_iter().flatten().map(SnapshotChunk::Replica).chain(removal);
         chunks.map(|chunk| encode_value(&chunk))
     }
 }

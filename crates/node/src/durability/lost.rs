@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, Label, RangeId};
+use epochkv_consensus::{BootId, DiskTrust, RangeId};
 
 use super::LogRecord;
+use crate::context::NodeContext;
 use crate::range::{Range, RangeTable};
-use crate::shared::Shared;
 
 /// For each range whose replica was lost, the boot that found the loss.
 #[derive(Debug, Default)]
@@ -23,16 +23,16 @@ impl LostReplicas {
     ///
     /// The first copy is not enough: the node voted in epoch 5 and lost it, copies epoch 4 from a stale peer, and
     /// executes its closing. It then holds an empty log of epoch 5, which names a boot that is still trusted.
-    pub fn restrict_label(&self, range: &mut Range, shared: &Shared) {
-        if self.may_lack_votes(range, shared) {
-            range.replica.lower_label(Label::Unusable);
+    pub fn restrict_trust(&self, range: &mut Range, context: &NodeContext) {
+        if self.may_lack_votes(range, context) {
+            range.replica.lower_trust(DiskTrust::Unusable);
         }
     }
 
-    fn may_lack_votes(&self, range: &Range, shared: &Shared) -> bool {
+    fn may_lack_votes(&self, range: &Range, context: &NodeContext) -> bool {
         let Some(&loss_boot) = self.boots.get(&range.data.id) else { return false };
-        let find_index = |boot| shared.metadata.boots.iter().position(|&(other, _)| other == boot);
-        let named_boot = range.data.durable.named_boots.get(&shared.get_own_id());
+        let find_index = |boot| context.metadata.boots.iter().position(|&(other, _)| other == boot);
+        let named_boot = range.data.durable.named_boots.get(&context.get_own_id());
         // A `loss_boot` that has left the list precedes every boot in it.
         named_boot
             .and_then(|&boot| find_index(boot))
@@ -40,24 +40,24 @@ impl LostReplicas {
     }
 
     /// Logs that the running boot has discarded the replicas of `discarded`.
-    pub(super) fn log_losses(discarded: Vec<RangeId>, shared: &mut Shared) {
-        let boots = &mut shared.lost_replicas.boots;
-        boots.extend(discarded.iter().map(|&id| (id, shared.boot)));
+    pub(super) fn log_losses(discarded: Vec<RangeId>, context: &mut NodeContext) {
+        let boots = &mut context.lost_replicas.boots;
+        boots.extend(discarded.iter().map(|&id| (id, context.boot)));
         let boots = boots.iter().map(|(&id, &boot)| (id, boot)).collect();
-        shared.log.append_record(&LogRecord::LostReplicas { discarded, boots });
+        context.log.append_record(&LogRecord::LostReplicas { discarded, boots });
     }
 
     /// Forgets the ranges that have named a later boot, and logs the others so that they outlast a truncation.
-    pub(super) fn log_for_checkpoint(ranges: &RangeTable, shared: &mut Shared) {
-        let lost = &shared.lost_replicas;
+    pub(super) fn log_for_checkpoint(ranges: &RangeTable, context: &mut NodeContext) {
+        let lost = &context.lost_replicas;
         if lost.boots.is_empty() {
             return;
         }
         let mut boots = lost.boots.clone();
         boots.retain(|&id, _| {
-            ranges.find(id).is_none_or(|range| lost.may_lack_votes(range, shared))
+            ranges.find(id).is_none_or(|range| lost.may_lack_votes(range, context))
         });
-        shared.lost_replicas.boots = boots;
-        Self::log_losses(Vec::new(), shared);
+        context.lost_replicas.boots = boots;
+        Self::log_losses(Vec::new(), context);
     }
 }

@@ -24,8 +24,8 @@ pub use disk::{Job, JobResult, SnapshotWorker, Storage};
 pub(crate) use lost::LostReplicas;
 #[cfg(test)]
 pub(crate) use record::SnapshotChunk;
-pub(crate) use record::{LogRecord, LogWriter, Metadata};
+pub(crate) use record::{LogBuffer, LogRecord, Metadata};
 pub use recovery::{OpenError, open_node};
 pub use salvage::{SalvageDescription, SalvagedDirectory, SalvagedRange, salvage_directory};
 pub(crate) use set_aside::SetAsideFiles;
-pub(crate) use trust::Labeler;
+pub(crate) use trust::TrustAssessor;

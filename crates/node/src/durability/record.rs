@@ -3,13 +3,13 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use epochkv_consensus::{BootId, Closing, Label, NodeId, RangeId, Record};
+use epochkv_consensus::{BootId, Closing, DiskTrust, NodeId, RangeId, Record};
 use epochkv_control::{ClusterVersion, Directory, Extension};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encoding::encode_into;
-use crate::range::ImagePart;
+use crate::range::SnapshotPart;
 use crate::version::VersionedContent;
 
 /// The node's own durable state.
@@ -22,10 +22,10 @@ pub(crate) struct Metadata {
     /// Changes with each boot that cannot trust the data directory, because log positions may repeat from there on.
     pub log_id: u64,
     pub cluster_id: Option<u64>,
-    /// The worst label of any boot. A replica that is created from an image starts with it.
-    pub label: Label,
-    /// The latest boots, oldest first, each with the worst label of the boots after it.
-    pub boots: Vec<(BootId, Label)>,
+    /// The worst trust level of any boot. A replica that is created from a snapshot starts with it.
+    pub trust: DiskTrust,
+    /// The latest boots, oldest first, each with the worst trust level of the boots after it.
+    pub boots: Vec<(BootId, DiskTrust)>,
     pub lost_nodes: BTreeSet<NodeId>,
     /// The node list, without which a cold start could not find its peers.
     pub directory: Directory,
@@ -86,26 +86,26 @@ pub(crate) enum LogRecord<R = Record> {
         record: R,
     },
     Metadata(Box<Metadata>),
-    /// The replica executed the closing, and its successors have `label`.
+    /// The replica executed the closing, and its successors have `trust`.
     Close {
         range: RangeId,
         epoch_number: u64,
         closing: Arc<Closing>,
-        label: Label,
+        trust: DiskTrust,
     },
-    ImagePart {
+    SnapshotPart {
         range: RangeId,
-        part: ImagePart,
+        part: SnapshotPart,
     },
-    /// The image is complete and replaces the replica. `kept` restores the replica's promise and acceptance.
+    /// The snapshot is complete and replaces the replica. `kept` restores the replica's promise and acceptance.
     Install {
         range: RangeId,
-        label: Label,
+        trust: DiskTrust,
         kept: Vec<Record>,
     },
-    LowerLabel {
+    LowerTrust {
         range: RangeId,
-        label: Label,
+        trust: DiskTrust,
     },
     Remove {
         range: RangeId,
@@ -124,7 +124,7 @@ pub(crate) enum LogRecord<R = Record> {
 /// One chunk of a snapshot file.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum SnapshotChunk {
-    Image(ImagePart),
+    Replica(SnapshotPart),
     /// The only chunk of a removed replica's file.
     RemovedRange {
         epoch_number: u64,
@@ -133,7 +133,7 @@ pub(crate) enum SnapshotChunk {
 
 /// Collects the next batch of the write-ahead log.
 #[derive(Debug)]
-pub(crate) struct LogWriter {
+pub(crate) struct LogBuffer {
     /// Each batch takes whole sectors, which at a low write rate is most of the log's size.
     sector_size: usize,
     cluster_version: ClusterVersion,
@@ -146,7 +146,7 @@ pub(crate) struct LogWriter {
     offsets: VecDeque<(u64, u64)>,
 }
 
-impl LogWriter {
+impl LogBuffer {
     pub(super) fn new(sector_size: usize) -> Self {
         Self {
             sector_size,

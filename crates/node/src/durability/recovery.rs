@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, Label, NodeId, RangeId};
+use epochkv_consensus::{BootId, DiskTrust, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 
 use super::checkpoint::{MAX_JOB_FILE_COUNT, create_header};
@@ -10,10 +10,10 @@ use super::disk::FileContent;
 use super::log_summary::LogSummary;
 use super::replay::{Replayed, replay_directory};
 use super::salvage::find_snapshot_writer;
-use super::trust::label_boot;
+use super::trust::assess_boot;
 use super::{Checkpointer, LostReplicas, SetAsideFiles, SnapshotWorker, Storage};
 use crate::network::ClockSource;
-use crate::range::ImageError;
+use crate::range::SnapshotError;
 use crate::{Node, NodeConfig, Time};
 
 /// Why a node cannot start.
@@ -43,8 +43,8 @@ impl From<postcard::Error> for OpenError {
     }
 }
 
-impl From<ImageError> for OpenError {
-    fn from(error: ImageError) -> Self {
+impl From<SnapshotError> for OpenError {
+    fn from(error: SnapshotError) -> Self {
         Self::Format(error.to_string())
     }
 }
@@ -85,23 +85,23 @@ pub fn open_node<F: FileSystem>(
         }
     }
     let (log, _) = Log::open(data.clone())?;
-    node.shared.network.second_clock.own_source =
-        ClockSource::new(&node.shared.config.info.host, marker.2);
-    let marker = label_boot(&mut node, marker, log_damage.is_some())?;
+    node.context.links.second_clock.own_source =
+        ClockSource::new(&node.context.config.info.host, marker.2);
+    let marker = assess_boot(&mut node, marker, log_damage.is_some())?;
     node.checkpointer = Checkpointer::new(files);
     if let Some(position) = salvage_position {
-        node.shared.log.record_batch(position, 0);
-        node.checkpointer.log_files(&mut node.shared);
+        node.context.log.record_batch(position, 0);
+        node.checkpointer.log_files(&mut node.context);
     }
     for (id, reason) in &lost {
         tracing::error!(range = id.0, reason, "the replica is lost, and is rebuilt from its peers");
-        node.shared.count_event("replica_lost");
+        node.context.count_event("replica_lost");
     }
     if !lost.is_empty() {
-        LostReplicas::log_losses(lost.into_keys().collect(), &mut node.shared);
+        LostReplicas::log_losses(lost.into_keys().collect(), &mut node.context);
     }
     let has_set_aside_files = !epochkv_storage::list_set_aside_files(&data)?.is_empty();
-    node.set_aside_files = SetAsideFiles::new(has_set_aside_files, node.shared.now_us);
+    node.set_aside_files = SetAsideFiles::new(has_set_aside_files, node.context.now_us);
     node.finish_recovery();
     Ok((node, Storage { log, marker }, SnapshotWorker { data }))
 }
@@ -113,10 +113,10 @@ fn set_aside_snapshots<F: FileSystem>(
 ) -> Result<(), StorageError> {
     for (id, reason) in reasons {
         tracing::error!(range = id.0, reason, "the snapshot is set aside");
-        node.shared.count_event("damaged_snapshot_found");
+        node.context.count_event("damaged_snapshot_found");
     }
     let ids: Vec<_> = reasons.keys().map(|id| id.0).collect();
-    epochkv_storage::set_aside_snapshots(data, &ids, node.shared.boot.0)
+    epochkv_storage::set_aside_snapshots(data, &ids, node.context.boot.0)
 }
 
 /// Makes the replicas independent of a damaged log, by writing each that has changed since its file. Returns the new
@@ -127,12 +127,12 @@ fn save_replicas<F: FileSystem>(
     data: &F,
 ) -> Result<u64, StorageError> {
     let positions = files.values().map(|header| header.position);
-    let position = positions.fold(node.shared.log.get_last_position(), u64::max) + 1;
-    let header = create_header(position, &node.shared);
+    let position = positions.fold(node.context.log.get_last_position(), u64::max) + 1;
+    let header = create_header(position, &node.context);
     let mut replicas = Vec::new();
     for range in node.ranges.iter_mut() {
         if range.data.dirty_since.take().is_some() {
-            range.replica.lower_label(Label::Unusable);
+            range.replica.lower_trust(DiskTrust::Unusable);
             replicas.push((range.data.id, FileContent::from_replica(range)));
         }
     }

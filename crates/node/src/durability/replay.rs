@@ -3,16 +3,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochkv_consensus::{BootId, Closing, EpochLog, Label, RangeId, Record};
+use epochkv_consensus::{BootId, Closing, DiskTrust, EpochLog, RangeId, Record};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, read_log};
 use rustc_hash::FxHashMap;
 
 use super::log_summary::LogSummary;
 use super::salvage::{Defect, SalvagedRange};
 use super::snapshot_reader::{SnapshotContent, load_snapshot, salvage_snapshot};
-use super::{LogRecord, LogWriter, LostReplicas, Metadata, OpenError};
+use super::{LogBuffer, LogRecord, LostReplicas, Metadata, OpenError};
 use crate::encoding::decode_next;
-use crate::range::{ImageBuilder, ImageError, ImagePart, RemovedRange};
+use crate::range::{RemovedRange, SnapshotBuilder, SnapshotError, SnapshotPart};
 use crate::{Node, NodeConfig, Time};
 
 /// The result of a replay.
@@ -42,8 +42,8 @@ struct Replay {
     defects: BTreeMap<RangeId, Defect>,
     /// The replicas that stay as they were before a gap in the log.
     halted: BTreeSet<RangeId>,
-    /// The unfinished images, with the position of their first part.
-    images: BTreeMap<RangeId, (ImageBuilder, u64)>,
+    /// The unfinished snapshots, with the position of their first part.
+    snapshots: BTreeMap<RangeId, (SnapshotBuilder, u64)>,
 }
 
 /// Replays the data directory `data`, whose log has `summary`.
@@ -59,21 +59,21 @@ pub(super) fn replay_directory<F: FileSystem>(
         node: config.info.id,
         log_id: boot.0,
         cluster_id: None,
-        label: Label::Unusable,
+        trust: DiskTrust::Unusable,
         boots: Vec::new(),
         lost_nodes: Default::default(),
         directory: Default::default(),
         extension: Default::default(),
     };
     let mut replay = Replay {
-        node: Node::new(config, boot, now, metadata, LogWriter::new(F::SECTOR_SIZE)),
+        node: Node::new(config, boot, now, metadata, LogBuffer::new(F::SECTOR_SIZE)),
         files: BTreeMap::new(),
         rejected_files: BTreeMap::new(),
         remnants: Vec::new(),
         covered_positions: FxHashMap::default(),
         defects: BTreeMap::new(),
         halted: BTreeSet::new(),
-        images: BTreeMap::new(),
+        snapshots: BTreeMap::new(),
     };
     let snapshots = Snapshots::new(data.clone());
     for id in snapshots.list()? {
@@ -114,7 +114,7 @@ impl Replay {
             }
             result => result?,
         };
-        let mismatch = summary.find_mismatch(self.node.shared.get_own_id(), id, header);
+        let mismatch = summary.find_mismatch(self.node.context.get_own_id(), id, header);
         let is_continued = mismatch.is_none();
         let (content, defect) = match load_snapshot(chunks) {
             Ok(content) => (Some(content), mismatch.map(Defect::new)),
@@ -128,11 +128,11 @@ impl Replay {
             }
             Err(error) => return Err(error),
         };
-        let Node { ranges, shared, .. } = &mut self.node;
+        let Node { ranges, context, .. } = &mut self.node;
         match (content, &defect) {
-            (Some(SnapshotContent::Image(image)), _) => {
-                let label = image.header.label;
-                ranges.install_image(*image, label, Vec::new(), None, shared)?;
+            (Some(SnapshotContent::Replica(snapshot)), _) => {
+                let trust = snapshot.header.trust;
+                ranges.install_snapshot(*snapshot, trust, Vec::new(), None, context)?;
             }
             (Some(SnapshotContent::RemovedRange { epoch_number }), None) => {
                 ranges.removed.insert(id, RemovedRange { epoch_number, dirty_since: None });
@@ -171,7 +171,7 @@ impl Replay {
             if std::mem::take(&mut follows_gap) {
                 self.halt_replicas(position - 1);
             }
-            self.node.shared.log.record_batch(position, batch.len());
+            self.node.context.log.record_batch(position, batch.len());
             let mut input = batch.as_slice();
             while !input.is_empty() {
                 self.replay_record(position, decode_next(&mut input)?)?;
@@ -186,7 +186,7 @@ impl Replay {
         let ids = self.node.ranges.iter().map(|range| range.data.id);
         let halted: Vec<_> = ids.filter(|&id| !self.is_covered(id, position)).collect();
         self.halted.extend(halted);
-        self.images.clear();
+        self.snapshots.clear();
     }
 
     fn is_covered(&self, id: RangeId, position: u64) -> bool {
@@ -216,7 +216,7 @@ impl Replay {
     fn replay_record(&mut self, position: u64, record: LogRecord) -> Result<(), OpenError> {
         let id = match record {
             LogRecord::Metadata(metadata) => {
-                self.node.shared.metadata = *metadata;
+                self.node.context.metadata = *metadata;
                 return Ok(());
             }
             LogRecord::LostReplicas { discarded, boots } => {
@@ -226,9 +226,9 @@ impl Replay {
             LogRecord::Checkpoint(_) => return Ok(()),
             LogRecord::Consensus { range, .. }
             | LogRecord::Close { range, .. }
-            | LogRecord::ImagePart { range, .. }
+            | LogRecord::SnapshotPart { range, .. }
             | LogRecord::Install { range, .. }
-            | LogRecord::LowerLabel { range, .. }
+            | LogRecord::LowerTrust { range, .. }
             | LogRecord::Remove { range, .. } => range,
         };
         if self.is_covered(id, position) {
@@ -237,20 +237,28 @@ impl Replay {
             }
             return Ok(());
         }
-        let Node { ranges, shared, .. } = &mut self.node;
+        let Node { ranges, context, .. } = &mut self.node;
         let mut range = ranges.find_mut(id);
         if let Some(range) = &mut range {
             range.data.dirty_since.get_or_insert(position);
         }
         match (record, range) {
-            (LogRecord::ImagePart { part, .. }, _) => self.add_image_part(id, position, part)?,
-            (LogRecord::Install { label, kept, .. }, _) => match self.images.remove(&id) {
-                Some((image, first_position)) => {
-                    if !image.header.is_delta {
+            (LogRecord::SnapshotPart { part, .. }, _) => {
+                self.add_snapshot_part(id, position, part)?
+            }
+            (LogRecord::Install { trust, kept, .. }, _) => match self.snapshots.remove(&id) {
+                Some((snapshot, first_position)) => {
+                    if !snapshot.header.is_delta {
                         self.defects.remove(&id);
                         self.halted.remove(&id);
                     }
-                    ranges.install_image(image, label, kept, Some(first_position), shared)?;
+                    ranges.install_snapshot(
+                        snapshot,
+                        trust,
+                        kept,
+                        Some(first_position),
+                        context,
+                    )?;
                 }
                 None if self.halted.contains(&id) => {}
                 None => self.reject_record(id, position),
@@ -262,8 +270,8 @@ impl Replay {
             {
                 range.replay_record(record);
             }
-            (LogRecord::LowerLabel { label, .. }, Some(range)) => range.replica.lower_label(label),
-            (LogRecord::Close { epoch_number, closing, label, .. }, range) => {
+            (LogRecord::LowerTrust { trust, .. }, Some(range)) => range.replica.lower_trust(trust),
+            (LogRecord::Close { epoch_number, closing, trust, .. }, range) => {
                 let is_held = range.is_some_and(|range| {
                     epoch_number == range.data.epoch_number
                         && range.replica.get_log().holds_closing(&closing)
@@ -273,8 +281,8 @@ impl Replay {
                     drop(self.node.ranges.apply_closing(
                         id,
                         &closing,
-                        label,
-                        &mut self.node.shared,
+                        trust,
+                        &mut self.node.context,
                     ));
                 } else {
                     self.reject_record(id, position);
@@ -298,7 +306,7 @@ impl Replay {
 
     /// Returns the ranges that the split of `id` at `position` created on this node, and that have no later file.
     fn list_new_parts(&self, id: RangeId, closing: &Closing, position: u64) -> Vec<RangeId> {
-        let (ranges, own_id) = (&self.node.ranges, self.node.shared.get_own_id());
+        let (ranges, own_id) = (&self.node.ranges, self.node.context.get_own_id());
         let parts = closing.successors.iter().filter(|epoch| {
             epoch.range != id
                 && !self.is_covered(epoch.range, position)
@@ -347,33 +355,33 @@ impl Replay {
         }
         let ids: Vec<_> =
             boots.iter().map(|&(id, _)| id).filter(|&id| !self.is_covered(id, position)).collect();
-        let Node { ranges, shared, .. } = &mut self.node;
-        shared.lost_replicas = LostReplicas::from_record(boots);
+        let Node { ranges, context, .. } = &mut self.node;
+        context.lost_replicas = LostReplicas::from_record(boots);
         // The record that first listed a range may be truncated, while the installation of its next replica is not.
         for id in ids {
             if let Some(range) = ranges.find_mut(id) {
-                shared.lost_replicas.restrict_label(range, shared);
+                context.lost_replicas.restrict_trust(range, context);
             }
         }
     }
 
-    fn add_image_part(
+    fn add_snapshot_part(
         &mut self,
         id: RangeId,
         position: u64,
-        part: ImagePart,
-    ) -> Result<(), ImageError> {
-        match (part, self.images.get_mut(&id)) {
-            (ImagePart::Header(header), _) => {
+        part: SnapshotPart,
+    ) -> Result<(), SnapshotError> {
+        match (part, self.snapshots.get_mut(&id)) {
+            (SnapshotPart::Header(header), _) => {
                 let base = self.node.ranges.find(id).filter(|_| !self.halted.contains(&id));
-                match ImageBuilder::new(*header, base) {
-                    Ok(image) => self.images.insert(id, (image, position)),
-                    Err(_) => self.images.remove(&id),
+                match SnapshotBuilder::new(*header, base) {
+                    Ok(snapshot) => self.snapshots.insert(id, (snapshot, position)),
+                    Err(_) => self.snapshots.remove(&id),
                 };
                 Ok(())
             }
-            (part, Some((image, _))) => image.add_part(part),
-            // The first parts of an abandoned image may have been truncated.
+            (part, Some((snapshot, _))) => snapshot.add_part(part),
+            // The first parts of an abandoned snapshot may have been truncated.
             (_, None) => Ok(()),
         }
     }

@@ -4,7 +4,7 @@
 //! truncated later.
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, KeyInterval, Label, NodeId, Order, RangeId};
+use epochkv_consensus::{BootId, DiskTrust, KeyInterval, NodeId, Order, RangeId};
 use epochkv_control::{ClusterVersion, IntervalMap, NodeInfo};
 use epochkv_kv::{RestoredRecord, Store};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
@@ -14,7 +14,7 @@ use super::OpenError;
 use super::log_summary::LogSummary;
 use super::replay::replay_directory;
 use crate::encoding::encode_value;
-use crate::range::{ImageError, Range};
+use crate::range::{Range, SnapshotError};
 use crate::{NodeConfig, Time};
 
 /// What is wrong with a replica's state.
@@ -141,10 +141,10 @@ impl SalvagedRange {
 
     fn read_file<F: FileSystem>(files: &Snapshots<F>, id: u64) -> Result<Self, OpenError> {
         let (_, mut chunks) = files.read(id)?;
-        let description = postcard::from_bytes(&chunks.next().ok_or(ImageError::Incomplete)??)?;
+        let description = postcard::from_bytes(&chunks.next().ok_or(SnapshotError::Incomplete)??)?;
         let mut store = Store::new(0);
         for chunk in chunks {
-            store.load_chunk(&chunk?).map_err(ImageError::from)?;
+            store.load_chunk(&chunk?).map_err(SnapshotError::from)?;
         }
         Ok(Self { description, store })
     }
@@ -169,11 +169,11 @@ pub fn salvage_directory<F: FileSystem>(data: &F) -> Result<SalvagedDirectory, O
     damages.extend(replayed.lost.iter().map(|(id, reason)| format!("range {id}: {reason}")));
     let defect = replayed.log_damage.map(Defect::new);
     let mut ranges = replayed.remnants;
-    // A start replaces the damaged files, after which only the label shows that records are missing.
+    // A start replaces the damaged files, after which only the trust level shows that records are missing.
     let earlier_defect =
         Defect::new("an earlier start found the data damaged, emptied or rolled back");
     ranges.extend(replayed.node.ranges.iter().filter_map(|range| {
-        let is_unusable = range.replica.get_label() == Label::Unusable;
+        let is_unusable = range.replica.get_trust() == DiskTrust::Unusable;
         SalvagedRange::from_replica(
             range,
             defect.as_ref().or(is_unusable.then_some(&earlier_defect)),
@@ -187,7 +187,7 @@ pub fn salvage_directory<F: FileSystem>(data: &F) -> Result<SalvagedDirectory, O
             Err(error) => return Err(error),
         }
     }
-    Ok(SalvagedDirectory { cluster_id: replayed.node.shared.metadata.cluster_id, ranges, damages })
+    Ok(SalvagedDirectory { cluster_id: replayed.node.context.metadata.cluster_id, ranges, damages })
 }
 
 /// Returns the node that the first intact snapshot header names.

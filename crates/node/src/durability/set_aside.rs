@@ -3,7 +3,7 @@
 use epochkv_storage::StorageError;
 
 use super::disk::{Job, JobKind};
-use crate::shared::Shared;
+use crate::context::NodeContext;
 
 /// The interval between two checks, each of which visits every route.
 const CHECK_INTERVAL_US: u64 = 5_000_000;
@@ -29,17 +29,21 @@ impl SetAsideFiles {
     }
 
     /// Removes the files if their data `is_replaced`.
-    pub(super) fn handle_check(&mut self, is_replaced: bool, shared: &mut Shared) {
-        *self = Self::new(!is_replaced, shared.now_us);
+    pub(super) fn handle_check(&mut self, is_replaced: bool, context: &mut NodeContext) {
+        *self = Self::new(!is_replaced, context.now_us);
         if is_replaced {
-            shared.batch.jobs.push(Job(JobKind::RemoveSetAsideFiles));
+            context.batch.jobs.push(Job(JobKind::RemoveSetAsideFiles));
         }
     }
 
-    pub(super) fn handle_removal(&mut self, result: Result<(), StorageError>, shared: &mut Shared) {
-        *self = Self::new(result.is_err(), shared.now_us);
+    pub(super) fn handle_removal(
+        &mut self,
+        result: Result<(), StorageError>,
+        context: &mut NodeContext,
+    ) {
+        *self = Self::new(result.is_err(), context.now_us);
         match result {
-            Ok(()) => shared.count_event("set_aside_files_removed"),
+            Ok(()) => context.count_event("set_aside_files_removed"),
             Err(error) => tracing::warn!(%error, "cannot remove the files that were set aside"),
         }
     }

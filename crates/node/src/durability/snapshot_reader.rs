@@ -8,11 +8,11 @@ use epochkv_storage::StorageError;
 use super::OpenError;
 use super::record::SnapshotChunk;
 use super::salvage::Defect;
-use crate::range::{ImageBuilder, ImageError, ImagePart};
+use crate::range::{SnapshotBuilder, SnapshotError, SnapshotPart};
 
 /// The content of a snapshot file.
 pub(super) enum SnapshotContent {
-    Image(Box<ImageBuilder>),
+    Replica(Box<SnapshotBuilder>),
     RemovedRange {
         epoch_number: u64,
     },
@@ -30,27 +30,29 @@ pub(super) fn load_snapshot(
     for chunk in chunks {
         add_chunk(&mut content, postcard::from_bytes(&chunk?)?)?;
     }
-    Ok(content.ok_or(ImageError::Incomplete)?)
+    Ok(content.ok_or(SnapshotError::Incomplete)?)
 }
 
 fn add_chunk(
     content: &mut Option<SnapshotContent>,
     chunk: SnapshotChunk,
-) -> Result<(), ImageError> {
+) -> Result<(), SnapshotError> {
     match (chunk, &mut *content) {
-        (SnapshotChunk::Image(ImagePart::Header(header)), None) => {
-            *content = Some(SnapshotContent::Image(Box::new(ImageBuilder::new(*header, None)?)));
+        (SnapshotChunk::Replica(SnapshotPart::Header(header)), None) => {
+            *content =
+                Some(SnapshotContent::Replica(Box::new(SnapshotBuilder::new(*header, None)?)));
         }
         (SnapshotChunk::RemovedRange { epoch_number }, None) => {
             *content = Some(SnapshotContent::RemovedRange { epoch_number });
         }
-        (SnapshotChunk::Image(part), Some(SnapshotContent::Image(image))) => {
-            image.add_part(part)?
+        (SnapshotChunk::Replica(part), Some(SnapshotContent::Replica(snapshot))) => {
+            snapshot.add_part(part)?
         }
-        (SnapshotChunk::Image(ImagePart::State(chunk)), Some(SnapshotContent::Records(store))) => {
-            store.load_chunk(&chunk)?
-        }
-        _ => return Err(ImageError::Incomplete),
+        (
+            SnapshotChunk::Replica(SnapshotPart::State(chunk)),
+            Some(SnapshotContent::Records(store)),
+        ) => store.load_chunk(&chunk)?,
+        _ => return Err(SnapshotError::Incomplete),
     }
     Ok(())
 }
@@ -70,7 +72,7 @@ pub(super) fn salvage_snapshot(
             continue;
         };
         let chunk = postcard::from_bytes(&chunk)?;
-        if let SnapshotChunk::Image(ImagePart::State(state)) = &chunk {
+        if let SnapshotChunk::Replica(SnapshotPart::State(state)) = &chunk {
             let (keys, has_requests) = inspect_chunk(state)?;
             if let Some(start) =
                 next_key.clone().filter(|_| follows_gap && !Store::is_first_chunk(state))
@@ -92,7 +94,7 @@ pub(super) fn salvage_snapshot(
 }
 
 /// Returns the first and the last key of a store's `chunk`, and whether it has request records.
-fn inspect_chunk(chunk: &[u8]) -> Result<(Option<(Bytes, Bytes)>, bool), ImageError> {
+fn inspect_chunk(chunk: &[u8]) -> Result<(Option<(Bytes, Bytes)>, bool), SnapshotError> {
     let mut store = Store::new(0);
     store.load_chunk(chunk)?;
     let has_requests =

@@ -14,18 +14,18 @@ const SAMPLE_COUNT: usize = 15;
 #[derive(Debug, Default)]
 pub(crate) struct ProtocolClock {
     offset_us: u64,
-    last_stamp: u64,
+    last_timestamp: u64,
 }
 
 impl ProtocolClock {
     /// Returns a value below every later stamp.
     pub fn get_promise(&self, now_us: u64) -> u64 {
-        self.last_stamp.max(now_us + self.offset_us)
+        self.last_timestamp.max(now_us + self.offset_us)
     }
 
-    pub fn take_stamp(&mut self, now_us: u64) -> u64 {
-        self.last_stamp = self.get_promise(now_us) + 1;
-        self.last_stamp
+    pub fn take_timestamp(&mut self, now_us: u64) -> u64 {
+        self.last_timestamp = self.get_promise(now_us) + 1;
+        self.last_timestamp
     }
 
     /// Advances to a peer's `promise`, and to about where that peer's clock is `transit_us` later.

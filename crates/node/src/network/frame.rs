@@ -8,7 +8,7 @@ use epochkv_control::{ClusterVersion, DirectoryDelta, PlannedChange};
 use serde::{Deserialize, Serialize};
 
 use super::ClockSource;
-use crate::range::ImagePart;
+use crate::range::SnapshotPart;
 use crate::{Channel, Request, Response, StateDigest};
 
 /// Why a frame was rejected.
@@ -115,13 +115,13 @@ pub(crate) struct LinkHeader {
     /// `None` until the sender has heard from the receiver.
     pub destination: Option<Endpoint>,
     pub channel: Channel,
-    pub position: LinkPosition,
+    pub position: ChannelPosition,
     /// Present on the last frame of each flush on the control channel.
     pub heartbeat: Option<Heartbeat>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct LinkPosition {
+pub(crate) struct ChannelPosition {
     /// The body's sequence number, or that of the next body if there is none.
     pub sequence: u64,
     /// The sequence number that the sender expects next.
@@ -185,13 +185,13 @@ pub(crate) struct HeldState {
 /// One element of the stream from a donor to a follower.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum StreamItem {
-    Image(ImagePart),
-    ImageEnd,
+    Snapshot(SnapshotPart),
+    SnapshotEnd,
     /// A change to the donor's log of this epoch.
     Record(u64, Record),
     /// The donor has executed the closing of this epoch.
     Close(u64, Arc<Closing>),
-    /// The records that accumulated during the image have been sent.
+    /// The records that accumulated during the snapshot have been sent.
     CaughtUp,
     /// The donor cannot serve the stream.
     End,
@@ -228,16 +228,16 @@ pub(crate) enum PeerMessage<M = Message> {
     },
 
     Forward {
-        ticket: u64,
+        request_number: u64,
         request: Box<Request>,
     },
     Reply {
-        ticket: u64,
+        request_number: u64,
         response: Box<Response>,
     },
     /// The sender cannot serve the forwarded request. `may_have_effect` if it had proposed it.
     Redirect {
-        ticket: u64,
+        request_number: u64,
         may_have_effect: bool,
         hint: Option<NodeId>,
     },

@@ -1,6 +1,6 @@
 //! The messages of one link that wait for a sync of the log.
 
-use super::link::BODY_TARGET_BYTES;
+use super::reliable_channel::BODY_TARGET_BYTES;
 
 /// The sync that a message waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

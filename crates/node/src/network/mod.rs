@@ -4,8 +4,8 @@
 mod clock;
 mod frame;
 mod held_messages;
-mod link;
 mod peer;
+mod reliable_channel;
 mod second_clock;
 
 use bytes::Bytes;
@@ -16,9 +16,9 @@ pub(crate) use self::clock::ProtocolClock;
 pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
 pub(crate) use self::held_messages::AwaitedSync;
-use self::link::Link;
 use self::peer::Handshake;
 pub(crate) use self::peer::Peer;
+use self::reliable_channel::ReliableChannel;
 pub use self::second_clock::SIMULATED_HOST_PREFIX;
 pub(crate) use self::second_clock::{ClockSource, GRANT_DURATION_US, SecondClock};
 use crate::encoding::{encode_into, encode_value};
@@ -34,8 +34,8 @@ const PROBING_DURATION_US: u64 = 50_000;
 /// How long messages are kept for a node that does not answer.
 const MAX_SILENCE_US: u64 = 30_000_000;
 
-/// Images are produced only while the bulk link holds less than this.
-pub(crate) const IMAGE_WINDOW_BYTES: usize = 8 << 20;
+/// Snapshots are produced only while the bulk link holds less than this.
+pub(crate) const SNAPSHOT_WINDOW_BYTES: usize = 8 << 20;
 
 /// What the receiver of a link frame must do.
 #[derive(Debug, Default)]
@@ -54,7 +54,7 @@ pub(crate) struct LinkEvents {
 }
 
 #[derive(Debug)]
-pub(crate) struct Network {
+pub(crate) struct Links {
     own_id: NodeId,
     boot: BootId,
     cluster_version: ClusterVersion,
@@ -72,7 +72,7 @@ pub(crate) struct Network {
     pub processing_delay_ms: u16,
 }
 
-impl Network {
+impl Links {
     pub fn new(own_id: NodeId, boot: BootId, settings: &Settings) -> Self {
         let (peers, clock, second_clock, clock_replies) = Default::default();
         let failure_timeout_us = settings.failure_timeout_ms * 1000;
@@ -156,7 +156,7 @@ impl Network {
         bytes: &[u8],
         is_last: bool,
     ) -> Option<Vec<u8>> {
-        self.get_peer_mut(node).links[channel as usize].add_fragment(bytes, is_last)
+        self.get_peer_mut(node).channels[channel as usize].add_fragment(bytes, is_last)
     }
 
     /// Sends a `message` that rests on no unsynced record, ahead of those that do.
@@ -174,7 +174,7 @@ impl Network {
     ) -> &mut Vec<u8> {
         let sync = sync.filter(|_| self.is_pipelined);
         let may_fragment = self.cluster_version >= ClusterVersion::V2;
-        let link = &mut self.get_peer_mut(node).links[channel as usize];
+        let link = &mut self.get_peer_mut(node).channels[channel as usize];
         link.may_fragment = may_fragment;
         match sync {
             Some(sync) => link.held.get_open_body(sync),
@@ -199,11 +199,11 @@ impl Network {
 
     /// Releases the messages that waited for the sync that has ended.
     pub fn finish_sync(&mut self) {
-        self.iter_links_mut().for_each(Link::release_held_messages);
+        self.iter_links_mut().for_each(ReliableChannel::release_held_messages);
     }
 
-    fn iter_links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
-        self.peers.values_mut().flat_map(|peer| &mut peer.links)
+    fn iter_links_mut(&mut self) -> impl Iterator<Item = &mut ReliableChannel> {
+        self.peers.values_mut().flat_map(|peer| &mut peer.channels)
     }
 
     /// Detects failures of `node` for the next few seconds.
@@ -243,7 +243,7 @@ impl Network {
         let is_addressed =
             header.destination == Some(Endpoint { boot: self.boot, generation: peer.generation });
         let is_in_order = is_addressed && peer.receive_frame(header, has_body, now_us);
-        peer.links[Channel::Control as usize].must_send |= !is_addressed;
+        peer.channels[Channel::Control as usize].must_send |= !is_addressed;
         if let Some(heartbeat) = &header.heartbeat {
             peer.grant_echo(heartbeat, now_us);
             if is_addressed {
@@ -302,7 +302,7 @@ impl Network {
             let is_abandoned = buffered_bytes > 0
                 && peer.get_silence_us(now_us) > MAX_SILENCE_US
                 && peer.is_suspected;
-            let is_blocked = peer.links.iter().any(|link| link.has_oversized_body);
+            let is_blocked = peer.channels.iter().any(|link| link.has_oversized_body);
             if is_blocked {
                 tracing::warn!(
                     peer = node.0,
@@ -322,7 +322,7 @@ impl Network {
                 peer.monitored_until_us = peer.monitored_until_us.max(now_us + 2 * tick_us);
             }
             let needs_heartbeat = peer.is_monitored(now_us) || now_us < peer.echoes_until_us;
-            for (link, needs_heartbeat) in peer.links.iter_mut().zip([needs_heartbeat, false]) {
+            for (link, needs_heartbeat) in peer.channels.iter_mut().zip([needs_heartbeat, false]) {
                 let is_due = now_us + tick_us / 2
                     >= link.last_sent_us + settings.heartbeat_interval_ms * 1000;
                 link.must_send |= is_due
@@ -387,7 +387,7 @@ impl Network {
         self.next_promise_us = u64::MAX;
         for (&node, peer) in &mut self.peers {
             let is_promising = now_us < peer.promises_until_us;
-            let control = &mut peer.links[Channel::Control as usize];
+            let control = &mut peer.channels[Channel::Control as usize];
             control.must_send |= peer.needs_echo
                 || (is_promising && now_us >= control.last_sent_us + PROMISE_INTERVAL_US);
             for channel in [Channel::Control, Channel::Bulk] {
@@ -409,7 +409,7 @@ impl Network {
             }
             if is_promising {
                 let due_us =
-                    peer.links[Channel::Control as usize].last_sent_us + PROMISE_INTERVAL_US;
+                    peer.channels[Channel::Control as usize].last_sent_us + PROMISE_INTERVAL_US;
                 self.next_promise_us = self.next_promise_us.min(due_us);
             }
         }
@@ -434,10 +434,10 @@ mod tests {
     #[test]
     fn message_above_the_frame_limit_resets_a_link_of_version_1_and_does_not_block_it() {
         let (settings, peer) = (Settings::default(), NodeId(2));
-        let mut network = Network::new(NodeId(1), BootId(1), &settings);
-        network.get_body(peer, Channel::Control, None).resize(MAX_FRAME_SIZE, 0);
-        network.send_message(peer, &PeerMessage::FetchDirectory { since_version: 0 });
-        assert_eq!(network.handle_tick(1, 1, &settings).reset, [peer]);
-        assert_eq!(network.get_peer_mut(peer).get_buffered_bytes(Channel::Control), 0);
+        let mut links = Links::new(NodeId(1), BootId(1), &settings);
+        links.get_body(peer, Channel::Control, None).resize(MAX_FRAME_SIZE, 0);
+        links.send_message(peer, &PeerMessage::FetchDirectory { since_version: 0 });
+        assert_eq!(links.handle_tick(1, 1, &settings).reset, [peer]);
+        assert_eq!(links.get_peer_mut(peer).get_buffered_bytes(Channel::Control), 0);
     }
 }

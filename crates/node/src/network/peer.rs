@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use epochkv_consensus::{BootId, LinkState};
 
-use super::IMAGE_WINDOW_BYTES;
+use super::SNAPSHOT_WINDOW_BYTES;
 use super::clock::PathEstimate;
 use super::frame::{Endpoint, Gossip, Heartbeat, LinkHeader};
-use super::link::Link;
+use super::reliable_channel::ReliableChannel;
 use super::second_clock::GRANT_DURATION_US;
 use crate::Channel;
 
@@ -32,7 +32,7 @@ struct BufferSample {
 pub(crate) struct Peer {
     pub(super) generation: u32,
     pub(super) remote: Option<Endpoint>,
-    pub(super) links: [Link; 2],
+    pub(super) channels: [ReliableChannel; 2],
     pub(super) path: PathEstimate,
     /// The peer's latest `sent_at_us`, and when it arrived.
     pub(super) received: Option<(u64, u64)>,
@@ -97,7 +97,7 @@ impl Peer {
     }
 
     pub fn get_buffered_bytes(&self, channel: Channel) -> usize {
-        let link = &self.links[channel as usize];
+        let link = &self.channels[channel as usize];
         link.get_buffered_bytes() + link.held.get_size()
     }
 
@@ -114,7 +114,7 @@ impl Peer {
     pub(super) fn start_monitoring(&mut self, now_us: u64, failure_timeout_us: u64) {
         if !self.is_monitored(now_us) {
             self.answered_at_us = now_us + failure_timeout_us;
-            self.links[Channel::Control as usize].must_send = true;
+            self.channels[Channel::Control as usize].must_send = true;
         }
     }
 
@@ -141,18 +141,18 @@ impl Peer {
 
     /// Returns whether the buffers exceed `max_bytes` and are not draining.
     ///
-    /// An image or the commands of a closing may exceed it at once. A reset would only make their sender repeat them.
+    /// A snapshot or the commands of a closing may exceed it at once. A reset would only make their sender repeat them.
     /// So may the frames in flight under steady traffic, which never shrink although the peer keeps up.
     pub(super) fn detect_overflow(&mut self, now_us: u64, max_bytes: usize) -> bool {
-        // An image limits itself, to the window and one further part.
+        // A snapshot limits itself, to the window and one further part.
         let bulk_bytes =
-            self.get_buffered_bytes(Channel::Bulk).saturating_sub(2 * IMAGE_WINDOW_BYTES);
+            self.get_buffered_bytes(Channel::Bulk).saturating_sub(2 * SNAPSHOT_WINDOW_BYTES);
         let buffered_bytes = self.get_buffered_bytes(Channel::Control) + bulk_bytes;
         if buffered_bytes <= max_bytes {
             self.overflow = None;
             return false;
         }
-        let acknowledged_bytes = self.links.iter().map(|link| link.acknowledged_bytes).sum();
+        let acknowledged_bytes = self.channels.iter().map(|link| link.acknowledged_bytes).sum();
         let sample = BufferSample { time_us: now_us, buffered_bytes, acknowledged_bytes };
         let previous = *self.overflow.get_or_insert(sample);
         if now_us < previous.time_us + DRAIN_INTERVAL_US {
@@ -167,7 +167,7 @@ impl Peer {
     pub(super) fn reset_links(&mut self) {
         self.generation += 1;
         self.overflow = None;
-        self.links = Default::default();
+        self.channels = Default::default();
     }
 
     pub(super) fn handle_endpoint(&mut self, source: Endpoint) -> Handshake {
@@ -181,7 +181,7 @@ impl Peer {
         }
         self.remote = Some(source);
         if source.boot == remote.boot {
-            (self.links, self.overflow) = Default::default();
+            (self.channels, self.overflow) = Default::default();
             return Handshake::Reset { previous: None };
         }
         // Boots are unordered, so a late frame can bring back a dead one. The new generation ensures that the live boot
@@ -203,7 +203,7 @@ impl Peer {
         now_us: u64,
     ) -> bool {
         let round_trip_us = self.path.round_trip_us.unwrap_or(0);
-        let link = &mut self.links[header.channel as usize];
+        let link = &mut self.channels[header.channel as usize];
         link.must_send |= has_body && header.channel == Channel::Bulk;
         link.receive_frame(header.position, has_body, now_us, round_trip_us)
     }
@@ -219,7 +219,7 @@ impl Peer {
         now_us: u64,
     ) -> Option<(LinkHeader, Bytes)> {
         let (is_monitoring, is_connected) = (self.is_monitored(now_us), self.remote.is_some());
-        let link = &mut self.links[channel as usize];
+        let link = &mut self.channels[channel as usize];
         let has_work = link.has_sendable_body() && (is_connected || link.last_sent_us == 0);
         if !has_work && !link.must_send {
             return None;
@@ -250,7 +250,7 @@ impl Peer {
     /// Notes a heartbeat of the peer's current boot, so that the next frame echoes it.
     pub(super) fn grant_echo(&mut self, heartbeat: &Heartbeat, now_us: u64) {
         if self.received.is_none_or(|(sent_at_us, _)| sent_at_us < heartbeat.sent_at_us) {
-            self.links[Channel::Control as usize].must_send |=
+            self.channels[Channel::Control as usize].must_send |=
                 heartbeat.needs_echo || self.received.is_none();
             self.received = Some((heartbeat.sent_at_us, now_us));
             self.processing_delay_ms = heartbeat.processing_delay_ms;
@@ -284,7 +284,7 @@ impl Peer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::network::LinkPosition;
+    use crate::network::ChannelPosition;
 
     const BODY_BYTES: usize = 1_000;
 
@@ -293,11 +293,13 @@ mod tests {
     fn detect_overflow_under_load(get_acknowledged_count: impl Fn(u64) -> u64) -> bool {
         let mut peer = Peer::default();
         (1..=100).any(|sent_count| {
-            let (now_us, link) = (100_000 * sent_count, &mut peer.links[Channel::Control as usize]);
+            let (now_us, link) =
+                (100_000 * sent_count, &mut peer.channels[Channel::Control as usize]);
             link.get_open_body().extend([0; BODY_BYTES]);
             link.take_frame(true, now_us);
             let expected = get_acknowledged_count(sent_count);
-            let position = LinkPosition { sequence: 0, expected, has_gap: false, is_current: true };
+            let position =
+                ChannelPosition { sequence: 0, expected, has_gap: false, is_current: true };
             link.receive_frame(position, false, now_us, 0);
             peer.detect_overflow(now_us, BODY_BYTES)
         })

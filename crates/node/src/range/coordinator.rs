@@ -7,7 +7,7 @@ use super::Range;
 use super::horizon::HorizonState;
 use super::successors::Intent;
 use crate::ReadMode;
-use crate::shared::Shared;
+use crate::context::NodeContext;
 
 /// How long after its last request a range keeps running the policy.
 const POLICY_DURATION_US: u64 = 30_000_000;
@@ -40,64 +40,65 @@ pub(super) fn restart_timer(next_us: &mut u64, interval_us: u64, now_us: u64) ->
 
 impl Range {
     /// Runs at each tick. Returns whether the range needs no further tick until its next input.
-    pub(super) fn coordinate_epoch(&mut self, shared: &mut Shared) -> bool {
+    pub(super) fn coordinate_epoch(&mut self, context: &mut NodeContext) -> bool {
         let is_reminder_due = restart_timer(
-            &mut self.data.activity.coordination.next_reminder_us,
+            &mut self.data.volatile.coordination.next_reminder_us,
             REMINDER_INTERVAL_US,
-            shared.now_us,
+            context.now_us,
         );
-        let intent = (self.take_planned_change(is_reminder_due, shared))
-            .or_else(|| self.run_policy(shared))
-            .or_else(|| self.find_maintenance_switch(shared))
-            .or_else(|| self.find_retention_switch(shared.now_us))
-            .or_else(|| self.find_purge_switch(shared));
+        let intent = (self.take_planned_change(is_reminder_due, context))
+            .or_else(|| self.run_policy(context))
+            .or_else(|| self.find_maintenance_switch(context))
+            .or_else(|| self.find_retention_switch(context.now_us))
+            .or_else(|| self.find_purge_switch(context));
         if let Some(intent) = intent {
-            self.start_switch(intent, shared);
+            self.start_switch(intent, context);
             return false;
         }
-        let has_horizon_work = self.advance_horizon(shared);
-        self.request_split(shared);
+        let has_horizon_work = self.advance_horizon(context);
+        self.request_split(context);
         if is_reminder_due {
-            self.report_unreachable_members(shared);
+            self.report_unreachable_members(context);
         }
-        let (epoch, activity) = (self.get_epoch(), &self.data.activity);
+        let (epoch, volatile) = (self.get_epoch(), &self.data.volatile);
         !has_horizon_work
-            && activity.coordination.planned.is_none()
-            && !self.has_recent_requests(shared)
+            && volatile.coordination.planned.is_none()
+            && !self.has_recent_requests(context)
             && self.data.durable.unrecorded.is_empty()
             && epoch.get_named_members() == epoch.get_all_members()
     }
 
-    fn has_recent_requests(&self, shared: &Shared) -> bool {
-        let last_request_us = self.data.activity.last_request_us;
-        last_request_us > 0 && shared.now_us < last_request_us + POLICY_DURATION_US
+    fn has_recent_requests(&self, context: &NodeContext) -> bool {
+        let last_request_us = self.data.volatile.last_request_us;
+        last_request_us > 0 && context.now_us < last_request_us + POLICY_DURATION_US
     }
 
-    fn run_policy(&mut self, shared: &mut Shared) -> Option<Intent> {
-        if self.data.id == RangeId::CONFIGURATION || !self.has_recent_requests(shared) {
+    fn run_policy(&mut self, context: &mut NodeContext) -> Option<Intent> {
+        if self.data.id == RangeId::CONFIGURATION || !self.has_recent_requests(context) {
             return None;
         }
         let log = self.replica.get_log();
         let epoch = log.get_epoch();
-        let (round_trips, true) = self.data.get_round_trips(epoch.get_named_members(), shared)
+        let (round_trips, true) = self.data.get_round_trips(epoch.get_named_members(), context)
         else {
             return None;
         };
-        let regions: Vec<_> = self.data.nodes.iter().map(|&node| shared.get_region(node)).collect();
+        let regions: Vec<_> =
+            self.data.nodes.iter().map(|&node| context.get_region(node)).collect();
         let observation = Observation {
-            now_us: shared.now_us,
-            wall_ms: shared.wall_ms,
+            now_us: context.now_us,
+            wall_ms: context.wall_ms,
             epoch,
             regions: &regions,
             round_trips: &round_trips,
-            has_lease_reads: shared.config.settings.reads == ReadMode::Lease,
+            has_lease_reads: context.config.settings.reads == ReadMode::Lease,
             backlog_count: log.get_unexecuted_count(),
-            backlog_age_us: self.get_backlog_age_us(shared.now_us),
+            backlog_age_us: self.get_backlog_age_us(context.now_us),
         };
         let decision =
-            self.data.activity.policy.evaluate(&shared.config.settings.policy, &observation)?;
+            self.data.volatile.policy.evaluate(&context.config.settings.policy, &observation)?;
         if decision.is_escape {
-            shared.count_event("switch_escape");
+            context.count_event("switch_escape");
             return Some(Intent {
                 protocol: Some(decision.protocol),
                 ..Intent::new(Cause::Escape, decision.reason)
@@ -105,7 +106,7 @@ impl Range {
         }
         let (range, epoch_number, protocol, reason) =
             (epoch.range, epoch.number, decision.protocol, decision.reason);
-        shared.requests.queue_internal(ConfigCommand::RequestProtocol {
+        context.requests.queue_internal(ConfigCommand::RequestProtocol {
             range,
             epoch_number,
             protocol,
@@ -115,8 +116,8 @@ impl Range {
     }
 
     /// Returns the periodic switch that is due. A closing is the only point that all replicas pass in the same state.
-    fn find_maintenance_switch(&mut self, shared: &Shared) -> Option<Intent> {
-        let (now_us, settings) = (shared.now_us, &shared.config.settings);
+    fn find_maintenance_switch(&mut self, context: &NodeContext) -> Option<Intent> {
+        let (now_us, settings) = (context.now_us, &context.config.settings);
         let stats = self.data.durable.state.get_stats();
         // The first wait differs by range, so that the ranges do not all switch at once.
         let phase = xxhash_rust::xxh3::xxh3_64(&self.data.id.0.to_le_bytes());
@@ -127,7 +128,7 @@ impl Range {
                 now_us,
             )
         };
-        let coordination = &mut self.data.activity.coordination;
+        let coordination = &mut self.data.volatile.coordination;
         if is_due(&mut coordination.next_verification_us, settings.verification_interval_ms * 1000)
         {
             return Some(Intent::new(
@@ -147,15 +148,15 @@ impl Range {
         })
     }
 
-    fn request_split(&mut self, shared: &mut Shared) {
-        let awaits_purge = self.is_oversized_by_tombstones(shared);
-        let (activity, settings) = (&mut self.data.activity, &shared.config.settings);
+    fn request_split(&mut self, context: &mut NodeContext) {
+        let awaits_purge = self.is_oversized_by_tombstones(context);
+        let (volatile, settings) = (&mut self.data.volatile, &context.config.settings);
         let Some(store) = self
             .data
             .durable
             .state
             .find_store()
-            .filter(|_| shared.now_us >= activity.coordination.next_split_us)
+            .filter(|_| context.now_us >= volatile.coordination.next_split_us)
         else {
             return;
         };
@@ -165,7 +166,7 @@ impl Range {
                 format!("{stored_bytes} bytes exceed max_range_bytes {}", settings.max_range_bytes);
             (Vec::from_iter(store.find_median_key()), reason)
         } else {
-            let mut keys = activity.sampler.find_split_keys(&settings.policy, shared.now_us);
+            let mut keys = volatile.sampler.find_split_keys(&settings.policy, context.now_us);
             keys.retain(|key| self.data.interval.contains(key));
             if keys.is_empty() {
                 return;
@@ -174,28 +175,28 @@ impl Range {
                 keys,
                 format!(
                     "split by load at {:.0} writes/s",
-                    activity.policy.get_writes_per_s(shared.now_us)
+                    volatile.policy.get_writes_per_s(context.now_us)
                 ),
             )
         };
-        activity.coordination.next_split_us = shared.now_us + SPLIT_INTERVAL_US;
+        volatile.coordination.next_split_us = context.now_us + SPLIT_INTERVAL_US;
         if !keys.is_empty() {
-            shared.requests.queue_internal(ConfigCommand::Split { keys, reason });
+            context.requests.queue_internal(ConfigCommand::Split { keys, reason });
         }
     }
 
-    fn report_unreachable_members(&self, shared: &mut Shared) {
-        let timeout_us = shared.config.settings.replacement_timeout_ms * 1000;
+    fn report_unreachable_members(&self, context: &mut NodeContext) {
+        let timeout_us = context.config.settings.replacement_timeout_ms * 1000;
         let epoch = self.get_epoch();
         for node in
             self.iter_other_nodes(epoch.get_all_members().subtract(epoch.get_named_members()))
         {
-            if shared
-                .network
+            if context
+                .links
                 .find_peer(node)
-                .is_some_and(|peer| peer.get_silence_us(shared.now_us) > timeout_us)
+                .is_some_and(|peer| peer.get_silence_us(context.now_us) > timeout_us)
             {
-                shared.requests.report_unreachable(self.data.id, node, shared.now_us);
+                context.requests.report_unreachable(self.data.id, node, context.now_us);
             }
         }
     }

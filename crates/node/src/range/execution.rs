@@ -8,13 +8,13 @@ use epochkv_consensus::{Instance, RangeId, Release};
 use epochkv_kv::{ACCESS_GROUP_SIZE, Access, Scan, Store, prefetch_accesses, prefetch_value};
 
 use super::{Contents, Outcome, Range, RangeData, RangeTable, find_command};
-use crate::shared::Shared;
+use crate::context::NodeContext;
 use crate::{RangeCopy, Refusal, Request, Response};
 
 #[derive(Debug)]
 pub(super) enum Work {
     Command(Instance),
-    Read { ticket: u64 },
+    Read { request_number: u64 },
 }
 
 /// A command or a read that its replica has released.
@@ -27,11 +27,11 @@ pub(crate) struct Execution {
 
 impl RangeTable {
     /// Runs the queued executions. It must follow every round of polls, before anything else uses a state machine.
-    pub fn run_executions(&mut self, shared: &mut Shared) {
-        let mut executions = std::mem::take(&mut shared.executions);
+    pub fn run_executions(&mut self, context: &mut NodeContext) {
+        let mut executions = std::mem::take(&mut context.executions);
         for group in executions.chunks(ACCESS_GROUP_SIZE) {
             let accesses =
-                || group.iter().filter_map(|execution| self.find_access(execution, shared));
+                || group.iter().filter_map(|execution| self.find_access(execution, context));
             accesses()
                 .for_each(|(_, Access::Get(bytes) | Access::Apply(bytes))| prefetch_value(bytes));
             prefetch_accesses(accesses());
@@ -39,27 +39,31 @@ impl RangeTable {
                 let range = self.find_mut(*range).expect("no range ends between its poll and here");
                 match work {
                     Work::Command(instance) => {
-                        range.data.execute_instance(instance, *release, shared)
+                        range.data.execute_instance(instance, *release, context)
                     }
-                    Work::Read { ticket } => range.answer_read(*ticket, *release, shared),
+                    Work::Read { request_number } => {
+                        range.answer_read(*request_number, *release, context)
+                    }
                 }
             }
         }
         executions.clear();
-        shared.executions = executions;
+        context.executions = executions;
     }
 
     fn find_access<'a>(
         &'a self,
         execution: &'a Execution,
-        shared: &'a Shared,
+        context: &'a NodeContext,
     ) -> Option<(&'a Store, Access<'a>)> {
         let access = match &execution.work {
             Work::Command(instance) => Access::Apply(find_command(instance)?),
-            Work::Read { ticket } => match shared.requests.find_request(*ticket)? {
-                Request::Get(key) => Access::Get(key),
-                _ => return None,
-            },
+            Work::Read { request_number } => {
+                match context.requests.find_request(*request_number)? {
+                    Request::Get(key) => Access::Get(key),
+                    _ => return None,
+                }
+            }
         };
         Some((self.find(execution.range)?.data.durable.state.find_store()?, access))
     }
@@ -70,26 +74,26 @@ impl RangeData {
         &mut self,
         instance: &Instance,
         release: Release,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) {
-        let (now_us, ticket) = (shared.now_us, instance.proposal.ticket);
+        let (now_us, request_number) = (context.now_us, instance.proposal.request_number);
         let is_origin = self.named_index == Some(instance.proposal.origin);
-        let activity = &mut self.activity;
+        let volatile = &mut self.volatile;
         match self.durable.state.apply(self.id, instance) {
             Outcome::Write(result) => {
-                activity.sampler.record(
+                volatile.sampler.record(
                     now_us,
                     find_command(instance).map_or(&[], epochkv_kv::get_encoded_key),
                 );
                 if is_origin
                     && let Some(latency_us) =
-                        shared.finish_request(ticket, Response::Write(result), release)
+                        context.finish_request(request_number, Response::Write(result), release)
                 {
-                    activity.write_latency_us = (15 * activity.write_latency_us + latency_us) / 16;
+                    volatile.write_latency_us = (15 * volatile.write_latency_us + latency_us) / 16;
                 }
             }
             Outcome::Configuration(results) if is_origin => {
-                shared.finish_configuration_entry(ticket, results)
+                context.finish_configuration_entry(request_number, results)
             }
             Outcome::Configuration(_) | Outcome::Horizon => {}
         }
@@ -97,11 +101,11 @@ impl RangeData {
 }
 
 impl Range {
-    fn answer_read(&self, ticket: u64, release: Release, shared: &mut Shared) {
+    fn answer_read(&self, request_number: u64, release: Release, context: &mut NodeContext) {
         let contents = &self.data.durable.state.contents;
-        let response = match (shared.requests.find_request(ticket), contents) {
+        let response = match (context.requests.find_request(request_number), contents) {
             (Some(Request::Get(key)), Contents::Keys(store)) => Response::Get(store.get(key)),
-            (Some(Request::Scan(_)), _) if !shared.has_response_room(ticket) => {
+            (Some(Request::Scan(_)), _) if !context.has_response_room(request_number) => {
                 Response::Refused(Refusal::Overloaded)
             }
             (Some(Request::Scan(scan)), Contents::Keys(store)) => {
@@ -110,7 +114,9 @@ impl Range {
                 Response::Scan(page)
             }
             (Some(Request::Write(command)), Contents::Keys(store)) => {
-                let Some(refusal) = shared.requests.find_deferred_refusal(ticket) else { return };
+                let Some(refusal) = context.requests.find_deferred_refusal(request_number) else {
+                    return;
+                };
                 store
                     .find_result(command)
                     .map_or_else(|| Response::Refused(refusal.clone()), Response::Write)
@@ -127,7 +133,7 @@ impl Range {
             }
             _ => return,
         };
-        shared.finish_request(ticket, response, release);
+        context.finish_request(request_number, response, release);
     }
 
     fn find_next_range_start(&self, scan: &Scan) -> Option<Bytes> {

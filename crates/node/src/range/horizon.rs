@@ -9,9 +9,9 @@ use epochkv_kv::{ExpiryChange, Store};
 
 use super::coordinator::restart_timer;
 use super::successors::Intent;
-use super::{HORIZON_TICKET, Range, encode_horizon};
+use super::{HORIZON_REQUEST_NUMBER, Range, encode_horizon};
 use crate::ClusterVersion;
-use crate::shared::Shared;
+use crate::context::NodeContext;
 
 /// The expiry time needs no realignment if it is this near to a time that the settled clocks have shown. It is below
 /// the lifetime of generated request IDs.
@@ -45,17 +45,17 @@ impl HorizonState {
         &mut self,
         store: &Store,
         horizon_s: u32,
-        shared: &Shared,
+        context: &NodeContext,
     ) -> Option<(u32, Option<ExpiryChange>)> {
-        let now_s = shared.wall_clock.get_trusted_s(shared.now_us)?;
-        let can_change = shared.get_cluster_version() >= ClusterVersion::V2;
+        let now_s = context.wall_clock.get_trusted_s(context.now_us)?;
+        let can_change = context.get_cluster_version() >= ClusterVersion::V2;
         if can_change && store.must_reopen(now_s, horizon_s) {
             return Some((horizon_s, Some(ExpiryChange::Reopen { now_s })));
         }
         let expiry_time_s = store.get_expiry_time_s(horizon_s);
         let wall_limit_s = horizon_s.saturating_add(now_s.saturating_sub(expiry_time_s));
-        let elapsed_limit_s = self.observe_horizon(horizon_s, shared.now_us);
-        let Some(steady_since_s) = shared.wall_clock.find_settled_since_s() else {
+        let elapsed_limit_s = self.observe_horizon(horizon_s, context.now_us);
+        let Some(steady_since_s) = context.wall_clock.find_settled_since_s() else {
             // The clocks may be a year ahead until they are corrected in a few seconds.
             return Some((wall_limit_s.min(elapsed_limit_s), None));
         };
@@ -66,7 +66,7 @@ impl HorizonState {
             && (expiry_time_s.saturating_add(MAX_MISALIGNMENT_S) >= steady_since_s
                 || elapsed_expiry_time_s.saturating_add(MAX_MISALIGNMENT_S) >= now_s);
         let next_s = if is_aligned { wall_limit_s } else { wall_limit_s.min(elapsed_limit_s) };
-        self.observe_horizon(next_s, shared.now_us);
+        self.observe_horizon(next_s, context.now_us);
         let unreached_s =
             store.find_unreached_expiry_s(if is_aligned { now_s } else { steady_since_s }, next_s);
         let change = (can_change && (!is_aligned || unreached_s.is_some())).then(|| {
@@ -81,13 +81,13 @@ impl HorizonState {
 
 impl Range {
     /// Proposes a later horizon when one is due. Returns whether the range will need one, or a switch for its records.
-    pub(super) fn advance_horizon(&mut self, shared: &mut Shared) -> bool {
+    pub(super) fn advance_horizon(&mut self, context: &mut NodeContext) -> bool {
         let (state, horizon) =
-            (&self.data.durable.state, &mut self.data.activity.coordination.horizon);
+            (&self.data.durable.state, &mut self.data.volatile.coordination.horizon);
         let Some(store) = state.find_store() else { return false };
         // An idle range is confirmed too, so that it never takes a later backward jump for a horizon in the future.
         let must_confirm =
-            shared.get_cluster_version() >= ClusterVersion::V2 && store.has_unconfirmed_horizon();
+            context.get_cluster_version() >= ClusterVersion::V2 && store.has_unconfirmed_horizon();
         let has_work = must_confirm
             || store.has_expiring_requests()
             || store.has_expiry_changes()
@@ -95,18 +95,18 @@ impl Range {
         if !has_work && !horizon.has_new_writes {
             return false;
         }
-        let interval_us = shared.config.settings.horizon_interval_ms * 1000;
-        if shared.wall_clock.get_trusted_s(shared.now_us).is_none()
-            || !restart_timer(&mut horizon.next_proposal_us, interval_us, shared.now_us)
+        let interval_us = context.config.settings.horizon_interval_ms * 1000;
+        if context.wall_clock.get_trusted_s(context.now_us).is_none()
+            || !restart_timer(&mut horizon.next_proposal_us, interval_us, context.now_us)
         {
             return true;
         }
         horizon.has_new_writes = false;
-        if let Some((horizon_s, change)) = horizon.plan_advance(store, state.horizon_s, shared)
+        if let Some((horizon_s, change)) = horizon.plan_advance(store, state.horizon_s, context)
             && (horizon_s > state.horizon_s || change.is_some() || must_confirm)
         {
-            let payload = encode_horizon(horizon_s, change, shared.get_cluster_version());
-            self.submit_payload(HORIZON_TICKET, 0, payload, shared);
+            let payload = encode_horizon(horizon_s, change, context.get_cluster_version());
+            self.submit_payload(HORIZON_REQUEST_NUMBER, 0, payload, context);
         }
         has_work
     }
@@ -119,7 +119,7 @@ impl Range {
             (_, true) => "removal of permanent request IDs",
             _ => return None,
         };
-        let next_us = &mut self.data.activity.coordination.horizon.next_switch_us;
+        let next_us = &mut self.data.volatile.coordination.horizon.next_switch_us;
         restart_timer(next_us, RETENTION_SWITCH_INTERVAL_US, now_us)
             .then(|| Intent::new(Cause::Compaction, reason.to_owned()))
     }

@@ -1,23 +1,23 @@
 //! The node, as the consensus replica of one range sees it.
 
 use epochkv_consensus::{
-    Application, Entry, Environment, Epoch, Instance, Lease, LinkState, MemberIndex, MemberSet,
-    Message, Outputs, RangeId, Record, Release, Status,
+    Application, Effects, Entry, Environment, Epoch, Instance, Lease, LinkState, MemberIndex,
+    MemberSet, Message, RangeId, Record, Release, Status,
 };
 use epochkv_kv::prefetch_value;
 
 use super::execution::{Execution, Work};
-use super::{HORIZON_TICKET, RangeData, find_command};
+use super::{HORIZON_REQUEST_NUMBER, RangeData, find_command};
 use crate::Channel;
+use crate::context::NodeContext;
 use crate::durability::LogRecord;
 use crate::encoding::encode_into;
 use crate::network::{AwaitedSync, PeerMessage, StreamItem};
-use crate::shared::Shared;
 use crate::version::VersionedContent;
 
 pub(crate) struct RangeHost<'a> {
     pub data: &'a mut RangeData,
-    pub shared: &'a mut Shared,
+    pub context: &'a mut NodeContext,
 }
 
 impl RangeHost<'_> {
@@ -30,8 +30,8 @@ impl RangeHost<'_> {
         if receivers.is_empty() {
             return;
         }
-        message.assert_supported(self.shared.get_cluster_version());
-        let Shared { scratch, network, .. } = self.shared;
+        message.assert_supported(self.context.get_cluster_version());
+        let NodeContext { scratch, links, .. } = self.context;
         scratch.clear();
         encode_into(
             &PeerMessage::Consensus {
@@ -42,7 +42,7 @@ impl RangeHost<'_> {
             scratch,
         );
         for member in receivers.iter() {
-            network
+            links
                 .get_body(self.data.nodes[usize::from(member)], Channel::Control, sync)
                 .extend_from_slice(scratch);
         }
@@ -51,10 +51,10 @@ impl RangeHost<'_> {
     /// Tells the policy of a command on which this replica votes.
     fn observe_vote(&mut self, instance: &Instance) {
         if find_command(instance).is_some() {
-            let (activity, now_us) = (&mut self.data.activity, self.shared.now_us);
-            activity.last_request_us = now_us;
-            activity.coordination.horizon.has_new_writes = true;
-            activity.policy.record_write(
+            let (volatile, now_us) = (&mut self.data.volatile, self.context.now_us);
+            volatile.last_request_us = now_us;
+            volatile.coordination.horizon.has_new_writes = true;
+            volatile.policy.record_write(
                 now_us,
                 instance.proposal.origin,
                 instance.proposal.key_hash,
@@ -65,39 +65,39 @@ impl RangeHost<'_> {
 
 impl Environment for RangeHost<'_> {
     fn get_time_us(&self) -> u64 {
-        self.shared.now_us
+        self.context.now_us
     }
 
     fn get_clock(&self) -> u64 {
-        self.shared.network.clock.get_promise(self.shared.now_us)
+        self.context.links.clock.get_promise(self.context.now_us)
     }
 
     fn take_timestamp(&mut self) -> u64 {
-        self.shared.network.clock.take_stamp(self.shared.now_us)
+        self.context.links.clock.take_timestamp(self.context.now_us)
     }
 
     fn get_link(&self, member: MemberIndex) -> LinkState {
-        self.shared
-            .network
+        self.context
+            .links
             .find_peer(self.data.nodes[usize::from(member)])
             .map(|peer| peer.link_state)
             .unwrap_or_default()
     }
 
     fn get_lease(&self) -> Option<Lease> {
-        self.shared.network.second_clock.get_lease()
+        self.context.links.second_clock.get_lease()
     }
 
     fn get_lost_members(&self) -> MemberSet {
         (0..)
             .zip(&self.data.nodes)
-            .filter(|&(_, &node)| self.shared.is_lost(node))
+            .filter(|&(_, &node)| self.context.is_lost(node))
             .map(|(index, _)| index)
             .collect()
     }
 }
 
-impl Outputs for RangeHost<'_> {
+impl Effects for RangeHost<'_> {
     fn append_record(&mut self, record: &Record) {
         if let Record::Append(_, Entry { instance, status, .. }) = record
             && matches!(status, Status::Agreed | Status::Disagreed)
@@ -105,23 +105,23 @@ impl Outputs for RangeHost<'_> {
             self.observe_vote(instance);
         }
         let (range, epoch_number) = (self.data.id, self.data.epoch_number);
-        self.data.log_record(&LogRecord::Consensus { range, epoch_number, record }, self.shared);
-        if !self.data.activity.streams.is_empty()
+        self.data.log_record(&LogRecord::Consensus { range, epoch_number, record }, self.context);
+        if !self.data.volatile.streams.is_empty()
             && let Some(record) = record.to_copy()
         {
             self.data.send_to_followers(
                 || StreamItem::Record(epoch_number, record.clone()),
-                self.shared,
+                self.context,
             );
         }
     }
 
     fn get_log_position(&self) -> u64 {
-        self.shared.log.get_appended_position()
+        self.context.log.get_appended_position()
     }
 
     fn get_synced_position(&self) -> u64 {
-        self.shared.log.get_synced_position()
+        self.context.log.get_synced_position()
     }
 
     fn send_message(&mut self, receivers: MemberSet, message: &Message) {
@@ -129,7 +129,7 @@ impl Outputs for RangeHost<'_> {
     }
 
     fn send_message_after(&mut self, position: u64, receivers: MemberSet, message: &Message) {
-        let log = &self.shared.log;
+        let log = &self.context.log;
         let sync = if position > log.get_last_position() {
             AwaitedSync::Next
         } else {
@@ -144,11 +144,11 @@ impl Outputs for RangeHost<'_> {
 
     fn may_propose_early(&self) -> bool {
         // A command of the configuration log can report an epoch whose closing this node has not synced.
-        self.shared.network.is_pipelined() && self.data.id != RangeId::CONFIGURATION
+        self.context.links.is_pipelined() && self.data.id != RangeId::CONFIGURATION
     }
 
     fn count_event(&mut self, name: &'static str) {
-        self.shared.count_event(name);
+        self.context.count_event(name);
     }
 }
 
@@ -159,37 +159,37 @@ impl Application for RangeHost<'_> {
 
     fn execute_instance(&mut self, instance: &Instance, release: Release) {
         // The replica reads the horizon in the same poll, and nothing else of the state.
-        if instance.proposal.ticket == HORIZON_TICKET {
-            return self.data.execute_instance(instance, release, self.shared);
+        if instance.proposal.request_number == HORIZON_REQUEST_NUMBER {
+            return self.data.execute_instance(instance, release, self.context);
         }
         prefetch_value(&instance.proposal.payload[..]);
         if self.data.named_index == Some(instance.proposal.origin) {
-            self.shared.requests.prefetch_request(instance.proposal.ticket);
+            self.context.requests.prefetch_request(instance.proposal.request_number);
         }
-        self.shared.executions.push(Execution {
+        self.context.executions.push(Execution {
             range: self.data.id,
             work: Work::Command(instance.clone()),
             release,
         });
     }
 
-    fn finish_read(&mut self, ticket: u64, release: Release) {
-        self.shared.requests.prefetch_request(ticket);
-        self.shared.executions.push(Execution {
+    fn finish_read(&mut self, request_number: u64, release: Release) {
+        self.context.requests.prefetch_request(request_number);
+        self.context.executions.push(Execution {
             range: self.data.id,
-            work: Work::Read { ticket },
+            work: Work::Read { request_number },
             release,
         });
     }
 
     fn plan_successors(&mut self, epoch: &Epoch, reporters: MemberSet) -> Vec<Epoch> {
-        self.data.plan_successors(epoch, reporters, self.shared)
+        self.data.plan_successors(epoch, reporters, self.context)
     }
 
     fn observe_reads(&mut self, member: MemberIndex, read_count: u32) {
         if read_count > 0 {
-            self.data.activity.last_request_us = self.shared.now_us;
-            self.data.activity.policy.record_reads(self.shared.now_us, member, read_count);
+            self.data.volatile.last_request_us = self.context.now_us;
+            self.data.volatile.policy.record_reads(self.context.now_us, member, read_count);
         }
     }
 }

@@ -1,40 +1,41 @@
-//! The durable transitions of a replica: closing an epoch, installing an image, and removal.
+//! The durable transitions of a replica: closing an epoch, installing a snapshot, and removal.
 //!
 //! The running node and the replay of its log make them through the same functions.
 
-use epochkv_consensus::{Cause, Closing, Epoch, EpochLog, Label, RangeId, Record, Release};
+use epochkv_consensus::{Cause, Closing, DiskTrust, Epoch, EpochLog, RangeId, Record, Release};
 use epochkv_control::EpochRecord;
 
 use super::table::RemovedRange;
 use super::{
-    Activity, Contents, DurableState, ImageBuilder, ImageError, Range, RangeTable, StateMachine,
+    Contents, DurableState, Range, RangeTable, SnapshotBuilder, SnapshotError, StateMachine,
+    VolatileState,
 };
-use crate::shared::Shared;
+use crate::context::NodeContext;
 
 /// A compaction keeps younger tombstones, so that a replica that was away for less time can catch up from a delta.
 const TOMBSTONE_RETENTION_S: u32 = 600;
 
 impl RangeTable {
     /// Executes the chosen `closing` of range `id`, and replaces the replica by its successors, which do not vote yet.
-    /// They get `label`. Returns the closed log.
+    /// They get `trust`. Returns the closed log.
     pub fn apply_closing(
         &mut self,
         id: RangeId,
         closing: &Closing,
-        label: Label,
-        shared: &mut Shared,
+        trust: DiskTrust,
+        context: &mut NodeContext,
     ) -> EpochLog {
         let Range { replica, mut data, .. } = self.take(id).expect("the range to close exists");
         let mut log = replica.into_log();
         log.execute_closing(closing, |instance| {
-            data.execute_instance(instance, Release::AfterSync, shared)
+            data.execute_instance(instance, Release::AfterSync, context)
         });
 
         let DurableState { mut state, unrecorded, named_boots, .. } = data.durable;
         state.remove_expired_requests(state.horizon_s);
         let summary = closing.summarize(log.get_epoch());
-        let mut activity = Some(data.activity).filter(|_| closing.successors[0].range == id);
-        if activity.is_none() {
+        let mut volatile = Some(data.volatile).filter(|_| closing.successors[0].range == id);
+        if volatile.is_none() {
             self.remove_keys(id, &data.interval);
             self.insert_removed(
                 id,
@@ -42,9 +43,9 @@ impl RangeTable {
             );
         }
         for (epoch, state) in divide_state(state, &closing.successors) {
-            // A part of a split may already have arrived as an image.
+            // A part of a split may already have arrived as a snapshot.
             if self.find(epoch.range).is_some()
-                || !self.is_after_removal(epoch, shared.get_own_id())
+                || !self.is_after_removal(epoch, context.get_own_id())
             {
                 continue;
             }
@@ -52,7 +53,7 @@ impl RangeTable {
             let unrecorded = unrecorded.iter().cloned().chain([record]).collect();
             let log = EpochLog::new(epoch.clone(), state.horizon_s);
 
-            let activity = activity.take().unwrap_or_else(|| Activity::new(shared.now_us));
+            let volatile = volatile.take().unwrap_or_else(|| VolatileState::new(context.now_us));
             let mut range = Range::new(
                 log,
                 DurableState {
@@ -61,27 +62,27 @@ impl RangeTable {
                     is_copy: false,
                     named_boots: named_boots.clone(),
                 },
-                label,
-                activity,
-                shared,
+                trust,
+                volatile,
+                context,
             );
             range.data.dirty_since = data.dirty_since;
-            shared.lost_replicas.restrict_label(&mut range, shared);
+            context.lost_replicas.restrict_trust(&mut range, context);
             self.insert(range);
         }
         log
     }
 
-    /// Replaces the replica by a complete image, whose first part was logged at `dirty_since`.
-    pub fn install_image(
+    /// Replaces the replica by a complete snapshot, whose first part was logged at `dirty_since`.
+    pub fn install_snapshot(
         &mut self,
-        image: ImageBuilder,
-        label: Label,
+        snapshot: SnapshotBuilder,
+        trust: DiskTrust,
         kept: Vec<Record>,
         dirty_since: Option<u64>,
-        shared: &Shared,
-    ) -> Result<(), ImageError> {
-        let (mut log, durable) = image.finish()?;
+        context: &NodeContext,
+    ) -> Result<(), SnapshotError> {
+        let (mut log, durable) = snapshot.finish()?;
         for record in kept {
             log.apply(record);
         }
@@ -90,9 +91,10 @@ impl RangeTable {
             Some(range) => range.data.dirty_since,
             None => self.removed.get(&id).and_then(|removed| removed.dirty_since),
         };
-        let mut range = Range::new(log, durable, label, Activity::new(shared.now_us), shared);
+        let mut range =
+            Range::new(log, durable, trust, VolatileState::new(context.now_us), context);
         range.data.dirty_since = dirty_since.into_iter().chain(previous_dirty_since).min();
-        shared.lost_replicas.restrict_label(&mut range, shared);
+        context.lost_replicas.restrict_trust(&mut range, context);
         self.insert(range);
         Ok(())
     }

@@ -6,7 +6,7 @@ use epochkv_consensus::{BootId, Epoch, MAX_MEMBERS, MemberIndex, MemberSet, Node
 use epochkv_control::RoundTrips;
 
 use super::RangeData;
-use crate::shared::Shared;
+use crate::context::NodeContext;
 
 /// How long after opening an epoch a named member may take to say that it has opened it too.
 pub(super) const OPENING_GRACE_US: u64 = 2_000_000;
@@ -17,35 +17,35 @@ const DEFAULT_ROUND_TRIP_US: u32 = 100_000;
 
 impl RangeData {
     /// Returns the boot of `node` that a successor could name.
-    pub fn find_boot(node: NodeId, shared: &Shared) -> Option<BootId> {
-        if node == shared.get_own_id() {
-            return (!shared.is_leaving).then_some(shared.boot);
+    pub fn find_boot(node: NodeId, context: &NodeContext) -> Option<BootId> {
+        if node == context.get_own_id() {
+            return (!context.is_leaving).then_some(context.boot);
         }
-        let peer = shared
-            .network
+        let peer = context
+            .links
             .find_peer(node)
             .filter(|peer| !peer.is_suspected && !peer.gossip.condition.is_leaving)?;
-        peer.get_boot().filter(|_| !shared.is_lost(node))
+        peer.get_boot().filter(|_| !context.is_lost(node))
     }
 
     /// Returns whether each of `nodes` that is no member has caught up, and could be named.
-    pub(super) fn has_ready_learners(&self, nodes: &[NodeId], shared: &Shared) -> bool {
+    pub(super) fn has_ready_learners(&self, nodes: &[NodeId], context: &NodeContext) -> bool {
         nodes.iter().filter(|node| !self.nodes.contains(node)).all(|&node| {
             self.supervision.ready_learners.contains(&node)
-                && Self::find_boot(node, shared).is_some()
+                && Self::find_boot(node, context).is_some()
         })
     }
 
     /// Returns the members whose named boot is the one that is running, as far as this node knows.
-    pub(super) fn get_running_members(&self, epoch: &Epoch, shared: &Shared) -> MemberSet {
+    pub(super) fn get_running_members(&self, epoch: &Epoch, context: &NodeContext) -> MemberSet {
         let is_running = |&index: &MemberIndex| {
             let member = epoch.get_member(index);
-            let is_unheard = member.node != shared.get_own_id()
-                && shared
-                    .network
+            let is_unheard = member.node != context.get_own_id()
+                && context
+                    .links
                     .find_peer(member.node)
                     .is_none_or(|peer| peer.get_boot().is_none() && !peer.is_suspected);
-            is_unheard || Self::find_boot(member.node, shared) == member.boot
+            is_unheard || Self::find_boot(member.node, context) == member.boot
         };
         epoch.get_named_members().iter().filter(is_running).collect()
     }
@@ -58,21 +58,21 @@ impl RangeData {
         &self,
         epoch: &Epoch,
         reporters: MemberSet,
-        shared: &Shared,
+        context: &NodeContext,
     ) -> MemberSet {
-        let running = self.get_running_members(epoch, shared);
-        let is_opening = shared.now_us < self.supervision.opened_at_us + OPENING_GRACE_US;
+        let running = self.get_running_members(epoch, context);
+        let is_opening = context.now_us < self.supervision.opened_at_us + OPENING_GRACE_US;
         let mut candidates = if is_opening { running } else { MemberSet::default() };
         let mut silent = MemberSet::default();
         let mut suspects = [MemberSet::default(); MAX_MEMBERS];
         for (index, &node) in (0..).zip(&self.nodes) {
-            let is_holder = node == shared.get_own_id()
+            let is_holder = node == context.get_own_id()
                 || self.supervision.holders.contains(index)
                 || reporters.contains(index);
-            if is_holder && Self::find_boot(node, shared).is_some() {
+            if is_holder && Self::find_boot(node, context).is_some() {
                 candidates.insert(index);
             }
-            if let Some(peer) = shared.network.find_peer(node) {
+            if let Some(peer) = context.links.find_peer(node) {
                 suspects[usize::from(index)] = peer
                     .gossip
                     .condition
@@ -80,7 +80,7 @@ impl RangeData {
                     .iter()
                     .filter_map(|&node| epoch.find_member(node))
                     .collect();
-                if peer.get_silence_us(shared.now_us) > SILENCE_HINT_US {
+                if peer.get_silence_us(context.now_us) > SILENCE_HINT_US {
                     silent.insert(index);
                 }
             }
@@ -92,22 +92,22 @@ impl RangeData {
             return candidates;
         }
         let subsets = (0..=candidates.0).map(MemberSet).filter(|set| candidates.contains_all(*set));
-        let get_merit = |set: &MemberSet| {
+        let get_sort_key = |set: &MemberSet| {
             (set.len(), Reverse(set.intersect(silent).len()), set.intersect(running).len())
         };
-        subsets.filter(is_clique).max_by_key(get_merit).unwrap_or_default()
+        subsets.filter(is_clique).max_by_key(get_sort_key).unwrap_or_default()
     }
 
     /// Returns the round trips between the members, and whether all those between `members` were measured.
     pub(super) fn get_round_trips(
         &self,
         members: MemberSet,
-        shared: &Shared,
+        context: &NodeContext,
     ) -> (RoundTrips, bool) {
         let (mut round_trips, mut is_measured) = (RoundTrips::default(), true);
         for (first, &source) in self.nodes.iter().enumerate() {
             for (second, &target) in self.nodes.iter().enumerate().take(first) {
-                let round_trip_us = shared.network.find_round_trip_us(source, target);
+                let round_trip_us = context.links.find_round_trip_us(source, target);
                 is_measured &= round_trip_us.is_some()
                     || !members.contains_all(MemberSet(1 << first | 1 << second));
                 round_trips[first][second] = round_trip_us.unwrap_or(DEFAULT_ROUND_TRIP_US);

@@ -4,12 +4,12 @@ mod coordinator;
 mod execution;
 mod horizon;
 mod host;
-mod image;
 mod lifecycle;
 mod membership;
 mod peer_events;
 mod planned_changes;
 mod purge;
+mod snapshot;
 mod state_machine;
 mod successors;
 mod supervisor;
@@ -20,7 +20,7 @@ mod visits;
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{
-    BootId, Epoch, EpochLog, KeyInterval, Label, MAX_MEMBERS, MemberIndex, MemberSet, NodeId,
+    BootId, DiskTrust, Epoch, EpochLog, KeyInterval, MAX_MEMBERS, MemberIndex, MemberSet, NodeId,
     ProtocolKind, RangeId, Record, Replica,
 };
 use epochkv_control::{EpochRecord, LoadSampler, RangePolicy};
@@ -29,16 +29,16 @@ use smallvec::SmallVec;
 use self::coordinator::CoordinatorState;
 pub(crate) use self::execution::Execution;
 pub(crate) use self::host::RangeHost;
-pub(crate) use self::image::*;
+pub(crate) use self::snapshot::*;
 pub(crate) use self::state_machine::*;
 pub(crate) use self::supervisor::Supervision;
 use self::table::TableMarks;
 pub(crate) use self::table::{RangeTable, RemovedRange, Visit};
 pub(crate) use self::totals::RangeTotals;
 use crate::StateDigest;
+use crate::context::NodeContext;
 use crate::durability::LogRecord;
 use crate::network::{GRANT_DURATION_US, PeerMessage};
-use crate::shared::Shared;
 use crate::transfer::OutgoingStream;
 
 /// A command that is still unexecuted at this age waits for a failed member, not for a promise.
@@ -58,7 +58,7 @@ pub(crate) struct DurableState {
 
 /// The volatile state that outlives an epoch.
 #[derive(Debug)]
-pub(crate) struct Activity {
+pub(crate) struct VolatileState {
     pub policy: RangePolicy,
     pub sampler: LoadSampler,
     pub coordination: CoordinatorState,
@@ -76,10 +76,10 @@ pub(crate) struct RangeData {
     pub interval: KeyInterval,
     pub nodes: SmallVec<[NodeId; MAX_MEMBERS]>,
     pub named_members: MemberSet,
-    /// This replica's index, if the epoch names the running boot. Only then are the tickets of that origin this boot's.
+    /// This replica's index, if the epoch names the running boot. Only then are the request numbers of that origin this boot's.
     pub named_index: Option<MemberIndex>,
     pub durable: DurableState,
-    pub activity: Activity,
+    pub volatile: VolatileState,
     pub supervision: Supervision,
     /// The oldest log position that a restart needs, if the snapshot file is not current.
     pub dirty_since: Option<u64>,
@@ -95,7 +95,7 @@ pub(crate) struct Range {
     expired_before_s: u32,
 }
 
-impl Activity {
+impl VolatileState {
     pub fn new(now_us: u64) -> Self {
         let (sampler, coordination, streams) = Default::default();
         Self {
@@ -115,14 +115,14 @@ impl Range {
     pub fn new(
         log: EpochLog,
         mut durable: DurableState,
-        label: Label,
-        mut activity: Activity,
-        shared: &Shared,
+        trust: DiskTrust,
+        mut volatile: VolatileState,
+        context: &NodeContext,
     ) -> Self {
         let epoch = log.get_epoch();
-        let own_index = epoch.find_member(shared.get_own_id());
-        activity.policy.record_epoch(shared.now_us, epoch);
-        activity.coordination.horizon.observe_horizon(durable.state.horizon_s, shared.now_us);
+        let own_index = epoch.find_member(context.get_own_id());
+        volatile.policy.record_epoch(context.now_us, epoch);
+        volatile.coordination.horizon.observe_horizon(durable.state.horizon_s, context.now_us);
         durable.named_boots.retain(|&node, _| epoch.find_member(node).is_some());
         durable
             .named_boots
@@ -134,13 +134,13 @@ impl Range {
             nodes: epoch.members.iter().map(|member| member.node).collect(),
             named_members: epoch.get_named_members(),
             named_index: own_index
-                .filter(|&index| epoch.get_member(index).boot == Some(shared.boot)),
+                .filter(|&index| epoch.get_member(index).boot == Some(context.boot)),
             durable,
-            activity,
-            supervision: Supervision::new(shared.now_us),
+            volatile,
+            supervision: Supervision::new(context.now_us),
             dirty_since: None,
         };
-        let replica = Replica::new(log, own_index, label, shared.booted_at_us + GRANT_DURATION_US);
+        let replica = Replica::new(log, own_index, trust, context.booted_at_us + GRANT_DURATION_US);
         Self {
             replica,
             data,
@@ -157,10 +157,10 @@ impl Range {
     /// Calls the consensus replica with its host.
     pub fn run<R>(
         &mut self,
-        shared: &mut Shared,
+        context: &mut NodeContext,
         call: impl FnOnce(&mut Replica, &mut RangeHost) -> R,
     ) -> R {
-        call(&mut self.replica, &mut RangeHost { data: &mut self.data, shared })
+        call(&mut self.replica, &mut RangeHost { data: &mut self.data, context })
     }
 
     /// Returns whether requests may be submitted here: the replica votes and can reach a majority.
@@ -186,7 +186,7 @@ impl Range {
     pub fn needs_frequent_promises(&self, now_us: u64) -> bool {
         matches!(self.get_epoch().protocol, ProtocolKind::Timestamp { .. })
             && (self.replica.get_read_count() > 0
-                || now_us < self.data.activity.last_request_us + RECENT_REQUEST_AGE_US)
+                || now_us < self.data.volatile.last_request_us + RECENT_REQUEST_AGE_US)
     }
 
     /// Returns the members that append to a lane.
@@ -232,18 +232,18 @@ impl Range {
         }
     }
 
-    pub fn lower_label(&mut self, label: Label, shared: &mut Shared) {
-        if label > self.replica.get_label() {
-            self.replica.lower_label(label);
-            self.data.log_record(&LogRecord::LowerLabel { range: self.data.id, label }, shared);
+    pub fn lower_trust(&mut self, trust: DiskTrust, context: &mut NodeContext) {
+        if trust > self.replica.get_trust() {
+            self.replica.lower_trust(trust);
+            self.data.log_record(&LogRecord::LowerTrust { range: self.data.id, trust }, context);
         }
     }
 
     /// Sends `message` to the other members that are not suspected.
-    pub fn broadcast_message(&self, message: &PeerMessage, shared: &mut Shared) {
+    pub fn broadcast_message(&self, message: &PeerMessage, context: &mut NodeContext) {
         for node in self.iter_other_nodes(self.get_epoch().get_all_members()) {
-            if !shared.network.is_suspected(node) {
-                shared.network.send_message(node, message);
+            if !context.links.is_suspected(node) {
+                context.links.send_message(node, message);
             }
         }
     }
@@ -267,8 +267,8 @@ impl RangeData {
         (0..).zip(&self.nodes).find_map(|(index, &member)| (member == node).then_some(index))
     }
 
-    pub fn log_record(&mut self, record: &LogRecord<&Record>, shared: &mut Shared) {
-        self.dirty_since.get_or_insert(shared.log.get_next_position());
-        shared.log.append_record(record);
+    pub fn log_record(&mut self, record: &LogRecord<&Record>, context: &mut NodeContext) {
+        self.dirty_since.get_or_insert(context.log.get_next_position());
+        context.log.append_record(record);
     }
 }

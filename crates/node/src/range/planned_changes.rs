@@ -5,8 +5,8 @@ use epochkv_control::{Change, ConfigCommand, NodeState, PlannedChange};
 
 use super::Range;
 use super::successors::Intent;
+use crate::context::NodeContext;
 use crate::network::PeerMessage;
-use crate::shared::Shared;
 
 /// Whether a planned change can start.
 enum Readiness {
@@ -18,7 +18,7 @@ enum Readiness {
 impl Range {
     /// Stores a change that the configuration leader has sent. The coordinator starts it at its next tick.
     pub fn accept_planned_change(&mut self, planned: PlannedChange) {
-        let coordination = &mut self.data.activity.coordination;
+        let coordination = &mut self.data.volatile.coordination;
         if coordination.planned.as_ref().is_none_or(|current| current.id < planned.id) {
             (coordination.planned, coordination.next_reminder_us) = (Some(planned), 0);
         }
@@ -28,17 +28,17 @@ impl Range {
     pub(super) fn take_planned_change(
         &mut self,
         is_reminder_due: bool,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) -> Option<Intent> {
         let last_change_id = self.get_epoch().last_change_id;
-        let planned = self.data.activity.coordination.planned.take();
+        let planned = self.data.volatile.coordination.planned.take();
         let planned = planned.filter(|planned| planned.id > last_change_id)?;
-        match self.prepare_change(&planned.change, is_reminder_due, shared) {
+        match self.prepare_change(&planned.change, is_reminder_due, context) {
             Readiness::Ready => return Some(Intent::from_planned(planned)),
-            Readiness::Waiting => self.data.activity.coordination.planned = Some(planned),
+            Readiness::Waiting => self.data.volatile.coordination.planned = Some(planned),
             Readiness::Impossible => {
-                shared.count_event("change_abandoned");
-                shared.requests.queue_internal(ConfigCommand::AbandonChange {
+                context.count_event("change_abandoned");
+                context.requests.queue_internal(ConfigCommand::AbandonChange {
                     range: planned.range,
                     change_id: planned.id,
                 });
@@ -51,13 +51,13 @@ impl Range {
         &self,
         change: &Change,
         is_reminder_due: bool,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) -> Readiness {
         let epoch = self.get_epoch();
         let is_inner_key =
             |key: &[u8]| epoch.interval.contains(key) && *key != epoch.interval.start;
         match change {
-            Change::Move { nodes } => self.prepare_move(nodes, is_reminder_due, shared),
+            Change::Move { nodes } => self.prepare_move(nodes, is_reminder_due, context),
             Change::Protocol { epoch_number, .. } if *epoch_number != epoch.number => {
                 Readiness::Impossible
             }
@@ -75,23 +75,23 @@ impl Range {
         &self,
         nodes: &[NodeId],
         is_reminder_due: bool,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) -> Readiness {
         let epoch = self.get_epoch();
         let learners: Vec<_> =
             nodes.iter().copied().filter(|&node| epoch.find_member(node).is_none()).collect();
         // Without its directory entry a learner has no address, and would be suspected at every attempt.
-        shared.is_directory_stale |=
-            learners.iter().any(|&node| shared.directory.get_node(node).is_none());
-        report_lost_learners(&learners, shared);
-        report_unreachable_learners(epoch.range, &learners, shared);
-        if learners.iter().any(|&node| shared.network.is_suspected(node) || shared.is_lost(node)) {
+        context.is_directory_stale |=
+            learners.iter().any(|&node| context.directory.get_node(node).is_none());
+        report_lost_learners(&learners, context);
+        report_unreachable_learners(epoch.range, &learners, context);
+        if learners.iter().any(|&node| context.links.is_suspected(node) || context.is_lost(node)) {
             return Readiness::Impossible;
         }
         for &node in &learners {
-            shared.network.monitor_peer(node, shared.now_us);
+            context.links.monitor_peer(node, context.now_us);
             if is_reminder_due {
-                shared.network.send_message(node, &PeerMessage::Learn(Box::new(epoch.clone())));
+                context.links.send_message(node, &PeerMessage::Learn(Box::new(epoch.clone())));
             }
         }
         let staying_count = epoch
@@ -99,7 +99,7 @@ impl Range {
             .iter()
             .filter(|member| member.boot.is_some() && nodes.contains(&member.node))
             .count();
-        let could_serve = self.data.has_ready_learners(nodes, shared)
+        let could_serve = self.data.has_ready_learners(nodes, context)
             && staying_count + learners.len() > nodes.len() / 2;
         if could_serve { Readiness::Ready } else { Readiness::Waiting }
     }
@@ -107,9 +107,9 @@ impl Range {
 
 /// Repeats the loss of the `learners` that an operator has declared lost at this node. The configuration log may have
 /// missed it, or rejected it before the node's addition, and would then plan the same move for ever.
-fn report_lost_learners(learners: &[NodeId], shared: &mut Shared) {
-    for &node in learners.iter().filter(|node| shared.metadata.lost_nodes.contains(node)) {
-        shared
+fn report_lost_learners(learners: &[NodeId], context: &mut NodeContext) {
+    for &node in learners.iter().filter(|node| context.metadata.lost_nodes.contains(node)) {
+        context
             .requests
             .queue_internal(ConfigCommand::SetNodeState { node, state: NodeState::Lost });
     }
@@ -117,15 +117,15 @@ fn report_lost_learners(learners: &[NodeId], shared: &mut Shared) {
 
 /// Reports the `learners` that have been unreachable for the replacement timeout and have no replica. No range monitors
 /// such a node as a member, so the configuration log would plan the same move for ever.
-fn report_unreachable_learners(range: RangeId, learners: &[NodeId], shared: &mut Shared) {
+fn report_unreachable_learners(range: RangeId, learners: &[NodeId], context: &mut NodeContext) {
     let (now_us, timeout_us) =
-        (shared.now_us, shared.config.settings.replacement_timeout_ms * 1000);
+        (context.now_us, context.config.settings.replacement_timeout_ms * 1000);
     for &node in learners {
-        let peer = shared.network.find_peer(node);
+        let peer = context.links.find_peer(node);
         if peer.is_some_and(|peer| peer.is_suspected && peer.get_outage_us(now_us) > timeout_us)
-            && shared.iter_assigned_routes(node).next().is_none()
+            && context.iter_assigned_routes(node).next().is_none()
         {
-            shared.requests.report_unreachable(range, node, now_us);
+            context.requests.report_unreachable(range, node, now_us);
         }
     }
 }

@@ -9,7 +9,7 @@ use epochkv_control::ClusterVersion;
 use super::Range;
 use super::coordinator::restart_timer;
 use super::successors::Intent;
-use crate::shared::Shared;
+use crate::context::NodeContext;
 
 /// The shortest time between two purges of a range, in intervals of the horizon.
 const HORIZON_INTERVALS_PER_PURGE: u64 = 3;
@@ -18,30 +18,30 @@ const MIN_TOMBSTONE_PERCENT: u64 = 2;
 
 impl Range {
     /// Returns whether the range is too large, and a purge would do more about that than a split.
-    pub(super) fn is_oversized_by_tombstones(&self, shared: &Shared) -> bool {
+    pub(super) fn is_oversized_by_tombstones(&self, context: &NodeContext) -> bool {
         self.data.durable.state.get_memory_use().stored_bytes
-            > shared.config.settings.max_range_bytes
-            && self.has_purgeable_share(50, shared)
+            > context.config.settings.max_range_bytes
+            && self.has_purgeable_share(50, context)
     }
 
-    fn has_purgeable_share(&self, percent: u64, shared: &Shared) -> bool {
+    fn has_purgeable_share(&self, percent: u64, context: &NodeContext) -> bool {
         let state = &self.data.durable.state;
-        shared.get_cluster_version() >= ClusterVersion::V2
+        context.get_cluster_version() >= ClusterVersion::V2
             && 100 * state.get_stats().tombstone_bytes
                 > percent * state.get_memory_use().stored_bytes
     }
 
     /// Returns the purge that is due.
-    pub(super) fn find_purge_switch(&mut self, shared: &Shared) -> Option<Intent> {
+    pub(super) fn find_purge_switch(&mut self, context: &NodeContext) -> Option<Intent> {
         let state = &self.data.durable.state;
         let is_needed = state.find_store()?.has_tombstones_before(state.horizon_s)
-            && (self.is_oversized_by_tombstones(shared)
-                || (self.find_fullest_member(shared).is_some()
-                    && self.has_purgeable_share(MIN_TOMBSTONE_PERCENT, shared)));
+            && (self.is_oversized_by_tombstones(context)
+                || (self.find_fullest_member(context).is_some()
+                    && self.has_purgeable_share(MIN_TOMBSTONE_PERCENT, context)));
         let interval_us =
-            HORIZON_INTERVALS_PER_PURGE * shared.config.settings.horizon_interval_ms * 1000;
-        let next_purge_us = &mut self.data.activity.coordination.next_purge_us;
-        (is_needed && restart_timer(next_purge_us, interval_us, shared.now_us)).then(|| {
+            HORIZON_INTERVALS_PER_PURGE * context.config.settings.horizon_interval_ms * 1000;
+        let next_purge_us = &mut self.data.volatile.coordination.next_purge_us;
+        (is_needed && restart_timer(next_purge_us, interval_us, context.now_us)).then(|| {
             let tombstone_bytes = state.get_stats().tombstone_bytes;
             Intent::new(
                 Cause::Purge,

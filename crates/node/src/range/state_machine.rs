@@ -9,16 +9,16 @@ use crate::ClusterVersion;
 use crate::encoding::{decode_exact, encode_into};
 
 /// The first byte of a payload: a command of the range's [`Contents`].
-const COMMAND_TAG: u8 = 0;
+const COMMAND_KIND: u8 = 0;
 /// The first byte of a payload: a new expiry horizon.
-const HORIZON_TAG: u8 = 1;
+const HORIZON_KIND: u8 = 1;
 /// The first byte of a payload since cluster version 2: the origin's Unix second, and a command on a key.
-const TIMED_COMMAND_TAG: u8 = 2;
+const TIMED_COMMAND_KIND: u8 = 2;
 /// The first byte of a payload since cluster version 2: a new horizon, and an optional [`ExpiryChange`].
-const EXPIRY_TAG: u8 = 3;
+const EXPIRY_KIND: u8 = 3;
 
-/// The ticket of a horizon command, for which no request waits. Tickets of requests start at 1.
-pub(crate) const HORIZON_TICKET: u64 = 0;
+/// The request number of a horizon command, for which no request waits. Numbers of requests start at 1.
+pub(crate) const HORIZON_REQUEST_NUMBER: u64 = 0;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Contents {
@@ -30,7 +30,7 @@ pub(crate) enum Contents {
 #[derive(Debug, thiserror::Error)]
 enum PayloadError {
     #[error("unknown payload tag {0:?}")]
-    Tag(Option<u8>),
+    Kind(Option<u8>),
     #[error(transparent)]
     Command(#[from] epochkv_kv::DecodeError),
     #[error("malformed configuration entry ({0})")]
@@ -56,17 +56,17 @@ pub(crate) struct StateMachine {
 pub(crate) fn encode_write(command: &Command, time_s: u32, version: ClusterVersion) -> Bytes {
     let mut payload = Vec::with_capacity(command.get_size() + 20);
     if version >= ClusterVersion::V2 {
-        payload.push(TIMED_COMMAND_TAG);
+        payload.push(TIMED_COMMAND_KIND);
         payload.extend_from_slice(&time_s.to_le_bytes());
     } else {
-        payload.push(COMMAND_TAG);
+        payload.push(COMMAND_KIND);
     }
     epochkv_kv::encode_command(command, &mut payload);
     payload.into()
 }
 
 pub(crate) fn encode_configuration_entry(commands: &[&ConfigCommand], wall_ms: u64) -> Bytes {
-    let mut payload = vec![COMMAND_TAG];
+    let mut payload = vec![COMMAND_KIND];
     encode_into(&(commands, wall_ms), &mut payload);
     payload.into()
 }
@@ -78,9 +78,9 @@ pub(crate) fn encode_horizon(
 ) -> Bytes {
     let mut payload = Vec::new();
     if version >= ClusterVersion::V2 {
-        encode_into(&(EXPIRY_TAG, horizon_s, change), &mut payload);
+        encode_into(&(EXPIRY_KIND, horizon_s, change), &mut payload);
     } else {
-        encode_into(&(HORIZON_TAG, horizon_s), &mut payload);
+        encode_into(&(HORIZON_KIND, horizon_s), &mut payload);
     }
     payload.into()
 }
@@ -88,7 +88,7 @@ pub(crate) fn encode_horizon(
 /// Returns the encoded command, unless `instance` only advances the horizon.
 pub(crate) fn find_command(instance: &Instance) -> Option<&[u8]> {
     match &instance.proposal.payload[..] {
-        [COMMAND_TAG, command @ ..] | [TIMED_COMMAND_TAG, _, _, _, _, command @ ..] => {
+        [COMMAND_KIND, command @ ..] | [TIMED_COMMAND_KIND, _, _, _, _, command @ ..] => {
             Some(command)
         }
         _ => None,
@@ -113,15 +113,15 @@ impl StateMachine {
 
     fn execute_payload(&mut self, payload: &[u8], horizon_s: u32) -> Result<Outcome, PayloadError> {
         Ok(match (payload.split_first(), &mut self.contents) {
-            (Some((&COMMAND_TAG, command)), Contents::Keys(store)) => {
+            (Some((&COMMAND_KIND, command)), Contents::Keys(store)) => {
                 Outcome::Write(store.apply(command, horizon_s)?)
             }
-            (Some((&COMMAND_TAG, entry)), Contents::Configuration(state)) => {
+            (Some((&COMMAND_KIND, entry)), Contents::Configuration(state)) => {
                 let (commands, wall_ms): (Vec<ConfigCommand>, u64) =
                     decode_exact(entry).map_err(PayloadError::Configuration)?;
                 Outcome::Configuration(state.apply(&commands, wall_ms))
             }
-            (Some((&TIMED_COMMAND_TAG, timed)), Contents::Keys(store)) => {
+            (Some((&TIMED_COMMAND_KIND, timed)), Contents::Keys(store)) => {
                 let (time, command) = timed
                     .split_first_chunk()
                     .ok_or(epochkv_kv::DecodeError::Malformed("command time"))?;
@@ -131,18 +131,18 @@ impl StateMachine {
                     Some(u32::from_le_bytes(*time)),
                 )?)
             }
-            (Some((&EXPIRY_TAG, expiry)), Contents::Keys(store)) => {
+            (Some((&EXPIRY_KIND, expiry)), Contents::Keys(store)) => {
                 let (horizon_s, change) = decode_exact(expiry).map_err(PayloadError::Horizon)?;
                 store.request_expiry_change(change, horizon_s);
                 self.horizon_s = self.horizon_s.max(horizon_s);
                 Outcome::Horizon
             }
-            (Some((&HORIZON_TAG, horizon)), _) => {
+            (Some((&HORIZON_KIND, horizon)), _) => {
                 let horizon_s = decode_exact(horizon).map_err(PayloadError::Horizon)?;
                 self.horizon_s = self.horizon_s.max(horizon_s);
                 Outcome::Horizon
             }
-            _ => return Err(PayloadError::Tag(payload.first().copied())),
+            _ => return Err(PayloadError::Kind(payload.first().copied())),
         })
     }
 
@@ -212,10 +212,10 @@ mod tests {
         let cases: [(&Contents, &[u8], &str); 7] = [
             (&keys, &[], "payload tag None"),
             (&keys, &[0x7f, 1], "payload tag Some(127)"),
-            (&keys, &[COMMAND_TAG, 1], "malformed command"),
-            (&keys, &[HORIZON_TAG], "horizon"),
-            (&keys, &[HORIZON_TAG, 1, 1], "horizon"),
-            (&configuration, &[COMMAND_TAG, 1, 0x7f, 1], "configuration entry"),
+            (&keys, &[COMMAND_KIND, 1], "malformed command"),
+            (&keys, &[HORIZON_KIND], "horizon"),
+            (&keys, &[HORIZON_KIND, 1, 1], "horizon"),
+            (&configuration, &[COMMAND_KIND, 1, 0x7f, 1], "configuration entry"),
             (&configuration, &[&entry[..], &[1]].concat(), "configuration entry"),
         ];
         for (contents, payload, expected) in cases {

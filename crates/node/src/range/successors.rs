@@ -6,7 +6,7 @@ use epochkv_consensus::{
 use epochkv_control::{Change, PlannedChange, choose_coordinator};
 
 use super::RangeData;
-use crate::shared::Shared;
+use crate::context::NodeContext;
 
 /// Why this replica starts a switch.
 #[derive(Clone, Debug)]
@@ -41,21 +41,21 @@ impl RangeData {
         &self,
         epoch: &Epoch,
         reporters: MemberSet,
-        shared: &Shared,
+        context: &NodeContext,
     ) -> Vec<Epoch> {
-        let intent = self.resolve_intent(epoch, shared);
+        let intent = self.resolve_intent(epoch, context);
         let mut successor = Epoch {
             number: epoch.number + 1,
-            members: self.name_members(epoch, reporters, shared),
+            members: self.name_members(epoch, reporters, context),
             pin: epoch
                 .pin
                 .clone()
-                .filter(|pin| pin.expires_at_ms.is_none_or(|at_ms| shared.wall_ms < at_ms)),
+                .filter(|pin| pin.expires_at_ms.is_none_or(|at_ms| context.wall_ms < at_ms)),
             last_change_id: intent
                 .planned
                 .as_ref()
                 .map_or(epoch.last_change_id, |planned| planned.id),
-            opened_at_ms: shared.wall_ms,
+            opened_at_ms: context.wall_ms,
             cause: intent.cause,
             reason: intent.reason,
             ..epoch.clone()
@@ -63,10 +63,10 @@ impl RangeData {
         let change = intent.planned.map(|planned| planned.change);
         match &change {
             Some(Change::Pin(pin)) => successor.pin = pin.clone(),
-            Some(Change::Move { nodes }) => self.move_members(&mut successor, nodes, shared),
+            Some(Change::Move { nodes }) => self.move_members(&mut successor, nodes, context),
             _ => {}
         }
-        self.choose_ordering(&mut successor, epoch, intent.protocol, shared);
+        self.choose_ordering(&mut successor, epoch, intent.protocol, context);
         match change {
             Some(Change::Split { keys, first_range }) => {
                 split_epoch(&successor, &keys, first_range)
@@ -81,16 +81,16 @@ impl RangeData {
         successor: &mut Epoch,
         epoch: &Epoch,
         requested: Option<ProtocolKind>,
-        shared: &Shared,
+        context: &NodeContext,
     ) {
         // A move keeps each region at its index, so the old members' round trips approximate those of the new ones.
-        let (round_trips, _) = self.get_round_trips(MemberSet::default(), shared);
+        let (round_trips, _) = self.get_round_trips(MemberSet::default(), context);
         let regions: Vec<_> =
-            successor.members.iter().map(|member| shared.get_region(member.node)).collect();
-        let (policy, settings) = (&self.activity.policy, &shared.config.settings.policy);
+            successor.members.iter().map(|member| context.get_region(member.node)).collect();
+        let (policy, settings) = (&self.volatile.policy, &context.config.settings.policy);
         let has_same_members = successor.get_named_members() == epoch.get_named_members();
         successor.protocol = requested.filter(|_| has_same_members).unwrap_or_else(|| {
-            policy.choose_protocol(settings, successor, &regions, &round_trips, shared.now_us)
+            policy.choose_protocol(settings, successor, &regions, &round_trips, context.now_us)
         });
         successor.coordinator = choose_coordinator(successor, &round_trips);
     }
@@ -99,17 +99,17 @@ impl RangeData {
     /// again right after it, for example when the coordinator has died during that pin's switch.
     ///
     /// A move whose learner has failed since the seal becomes a recovery, since it would give up an intact replica.
-    fn resolve_intent(&self, epoch: &Epoch, shared: &Shared) -> Intent {
+    fn resolve_intent(&self, epoch: &Epoch, context: &NodeContext) -> Intent {
         let intent = self.supervision.intent.clone().expect("a sealer has an intent");
         if let Some(PlannedChange { change: Change::Move { nodes }, .. }) = &intent.planned
-            && !self.has_ready_learners(nodes, shared)
+            && !self.has_ready_learners(nodes, context)
         {
             return Intent::new(Cause::Recovery, format!("a learner failed: {}", intent.reason));
         }
         let is_pending_pin = |planned: &&PlannedChange| {
             planned.id > epoch.last_change_id && matches!(planned.change, Change::Pin(_))
         };
-        match self.activity.coordination.planned.as_ref().filter(is_pending_pin) {
+        match self.volatile.coordination.planned.as_ref().filter(is_pending_pin) {
             Some(planned) if intent.cause == Cause::Recovery => Intent {
                 reason: format!("{}; {}", planned.reason, intent.reason),
                 ..Intent::from_planned(planned.clone())
@@ -118,14 +118,19 @@ impl RangeData {
         }
     }
 
-    fn name_members(&self, epoch: &Epoch, reporters: MemberSet, shared: &Shared) -> Vec<Member> {
-        let mut named = self.select_members(epoch, reporters, shared);
+    fn name_members(
+        &self,
+        epoch: &Epoch,
+        reporters: MemberSet,
+        context: &NodeContext,
+    ) -> Vec<Member> {
+        let mut named = self.select_members(epoch, reporters, context);
         if named.is_empty() {
             named = reporters;
         }
         let name_member = |(index, member): (u8, &Member)| {
-            let running_boot = match shared.network.find_peer(member.node) {
-                _ if member.node == shared.get_own_id() => Some(shared.boot),
+            let running_boot = match context.links.find_peer(member.node) {
+                _ if member.node == context.get_own_id() => Some(context.boot),
                 peer => peer.and_then(|peer| peer.get_boot()),
             };
             Member {
@@ -136,10 +141,10 @@ impl RangeData {
         (0..).zip(&epoch.members).map(name_member).collect()
     }
 
-    fn move_members(&self, successor: &mut Epoch, nodes: &[NodeId], shared: &Shared) {
+    fn move_members(&self, successor: &mut Epoch, nodes: &[NodeId], context: &NodeContext) {
         let build_member = |&node: &NodeId| match successor.find_member(node) {
             Some(index) => successor.get_member(index),
-            None => Member { node, boot: Self::find_boot(node, shared) },
+            None => Member { node, boot: Self::find_boot(node, context) },
         };
         successor.members = nodes.iter().map(build_member).collect();
         successor.route_number = successor.number;

@@ -9,8 +9,8 @@ use epochkv_control::Change;
 use super::Range;
 use super::membership::OPENING_GRACE_US;
 use super::successors::Intent;
+use crate::context::NodeContext;
 use crate::network::PeerMessage;
-use crate::shared::Shared;
 
 /// The wait of each rank after the previous one. It exceeds a one-way delay, so that the first seal arrives in time.
 const RANK_DELAY_US: u64 = 400_000;
@@ -87,29 +87,29 @@ impl Range {
     ///
     /// The delay of a recovery counts from `due_at_us`, so a request does not wait for it again on a node whose round of
     /// visits has not reached this range since the failure.
-    pub fn supervise_epoch(&mut self, due_at_us: u64, shared: &mut Shared) -> bool {
+    pub fn supervise_epoch(&mut self, due_at_us: u64, context: &mut NodeContext) -> bool {
         let Some(own_index) = self.replica.get_own_index() else { return false };
         let epoch = self.replica.get_log().get_epoch();
-        let selected = self.data.select_members(epoch, MemberSet::default(), shared);
+        let selected = self.data.select_members(epoch, MemberSet::default(), context);
         let suspected_count = self
             .iter_other_nodes(epoch.get_named_members())
-            .filter(|&node| shared.network.is_suspected(node))
+            .filter(|&node| context.links.is_suspected(node))
             .count();
         let has_missed_switch = self.replica.is_voting() && self.data.supervision.is_superseded;
         let is_cut_off = has_missed_switch
             || epoch.get_named_members().len() - suspected_count < epoch.get_quorum_size();
         let can_close = selected.len() >= epoch.get_quorum_size();
-        let trigger = self.find_recovery_trigger(selected, shared);
+        let trigger = self.find_recovery_trigger(selected, context);
         self.data.supervision.is_cut_off = is_cut_off;
         if (trigger.is_some() && !can_close) || own_index == epoch.coordinator {
-            self.query_holders(selected, shared);
+            self.query_holders(selected, context);
         }
 
         if let Some(trigger) = trigger.filter(|_| can_close) {
-            let rank = self.get_rank(own_index, selected, shared);
+            let rank = self.get_rank(own_index, selected, context);
             let supervision = &mut self.data.supervision;
             supervision.triggered_at_us.get_or_insert(due_at_us.max(supervision.opened_at_us));
-            self.start_recovery_if_due(trigger, rank, shared);
+            self.start_recovery_if_due(trigger, rank, context);
             return false;
         }
         self.data.supervision.triggered_at_us = None;
@@ -118,43 +118,48 @@ impl Range {
         }
         // A named member that never opens the epoch sends nothing that would bring a tick.
         let is_complete = self.replica.get_connected_members() == self.data.named_members;
-        let is_idle = own_index != self.get_epoch().coordinator || self.coordinate_epoch(shared);
+        let is_idle = own_index != self.get_epoch().coordinator || self.coordinate_epoch(context);
         is_idle && is_complete
     }
 
     /// Seals the epoch once `trigger` has lasted for its own delay and that of `rank`, which double after a failed attempt.
-    fn start_recovery_if_due(&mut self, trigger: RecoveryTrigger, rank: u64, shared: &mut Shared) {
+    fn start_recovery_if_due(
+        &mut self,
+        trigger: RecoveryTrigger,
+        rank: u64,
+        context: &mut NodeContext,
+    ) {
         let supervision = &mut self.data.supervision;
         let since_us = supervision
             .triggered_at_us
-            .unwrap_or(shared.now_us)
+            .unwrap_or(context.now_us)
             .max(supervision.last_switch_message_us);
         let min_delay_us = if supervision.is_superseded { SUPERSEDED_DELAY_US } else { 0 };
         let delay_us = (trigger.delay_us.max(min_delay_us) + RANK_DELAY_US * rank)
             << supervision.attempt_count.min(2);
-        if shared.now_us < since_us + delay_us {
+        if context.now_us < since_us + delay_us {
             return;
         }
         let is_takeover = self.replica.is_switching();
-        shared.count_event(if is_takeover { "switch_takeover" } else { "switch_recovery" });
+        context.count_event(if is_takeover { "switch_takeover" } else { "switch_recovery" });
         let intent = supervision.intent.take().filter(|_| is_takeover);
         self.start_switch(
             intent.unwrap_or_else(|| Intent::new(Cause::Recovery, trigger.reason)),
-            shared,
+            context,
         );
     }
 
     /// Compares epochs with the members outside `selected`. What they sent before this replica opened may have been
     /// dropped, and they do not repeat it.
-    fn query_holders(&mut self, selected: MemberSet, shared: &mut Shared) {
-        if !self.restart_query_timer(shared.now_us) {
+    fn query_holders(&mut self, selected: MemberSet, context: &mut NodeContext) {
+        if !self.restart_query_timer(context.now_us) {
             return;
         }
         let mut query_count = 0;
         for node in self.iter_other_nodes(self.get_epoch().get_all_members().subtract(selected)) {
-            if !shared.network.is_suspected(node) && !shared.is_lost(node) {
-                shared.network.send_message(node, &self.describe_holding());
-                shared.network.send_message(node, &PeerMessage::QueryHolding(self.data.id));
+            if !context.links.is_suspected(node) && !context.is_lost(node) {
+                context.links.send_message(node, &self.describe_holding());
+                context.links.send_message(node, &PeerMessage::QueryHolding(self.data.id));
                 query_count += 1;
             }
         }
@@ -162,9 +167,9 @@ impl Range {
     }
 
     /// Makes a replica that is no member, such as one that was moved away, tell the members that it holds their state.
-    pub fn remind_members_if_due(&mut self, shared: &mut Shared) {
-        if self.replica.get_own_index().is_none() && self.restart_query_timer(shared.now_us) {
-            self.broadcast_message(&self.describe_holding(), shared);
+    pub fn remind_members_if_due(&mut self, context: &mut NodeContext) {
+        if self.replica.get_own_index().is_none() && self.restart_query_timer(context.now_us) {
+            self.broadcast_message(&self.describe_holding(), context);
         }
     }
 
@@ -179,7 +184,7 @@ impl Range {
         is_due
     }
 
-    pub(super) fn start_switch(&mut self, intent: Intent, shared: &mut Shared) {
+    pub(super) fn start_switch(&mut self, intent: Intent, context: &mut NodeContext) {
         tracing::debug!(
             range = self.data.id.0,
             epoch = self.data.epoch_number,
@@ -188,28 +193,28 @@ impl Range {
         );
         let supervision = &mut self.data.supervision;
         supervision.attempt_count += u32::from(supervision.last_switch_message_us > 0);
-        (supervision.intent, supervision.last_switch_message_us) = (Some(intent), shared.now_us);
-        supervision.sealed_at_us = shared.now_us;
-        self.run(shared, |replica, host| replica.start_switch(host.shared.boot, host));
+        (supervision.intent, supervision.last_switch_message_us) = (Some(intent), context.now_us);
+        supervision.sealed_at_us = context.now_us;
+        self.run(context, |replica, host| replica.start_switch(host.context.boot, host));
     }
 
     /// Returns the reason, if any, to replace the epoch by one that names the `selected` members.
     fn find_recovery_trigger(
         &self,
         selected: MemberSet,
-        shared: &Shared,
+        context: &NodeContext,
     ) -> Option<RecoveryTrigger> {
         let epoch = self.get_epoch();
         let named = epoch.get_named_members();
-        let mut working = self.data.get_running_members(epoch, shared).intersect(selected);
+        let mut working = self.data.get_running_members(epoch, context).intersect(selected);
         if self.replica.is_voting()
-            && shared.now_us >= self.data.supervision.opened_at_us + OPENING_GRACE_US
+            && context.now_us >= self.data.supervision.opened_at_us + OPENING_GRACE_US
         {
             working = working.intersect(self.replica.get_connected_members());
         }
         let (failed, returned) = (named.subtract(working), selected.subtract(named));
         if self.replica.is_switching() {
-            return Some(self.plan_takeover(failed, shared));
+            return Some(self.plan_takeover(failed, context));
         }
         if !self.replica.is_voting() {
             // The voters start the switch that names this replica, unless none is left.
@@ -225,7 +230,7 @@ impl Range {
         if !failed.is_empty() {
             let is_stalled = !working.contains_all(self.get_proposers())
                 || working.len() < epoch.get_quorum_size();
-            let is_urgent = is_stalled || shared.is_leaving;
+            let is_urgent = is_stalled || context.is_leaving;
             return Some(RecoveryTrigger {
                 delay_us: if is_urgent { 0 } else { DEBOUNCE_DELAY_US },
                 reason: self.describe_failure(failed),
@@ -237,14 +242,14 @@ impl Range {
                 reason: self.describe_event(returned, "caught up"),
             });
         }
-        self.check_log_limits(shared)
+        self.check_log_limits(context)
     }
 
     /// Returns when and why to take over the running switch.
-    fn plan_takeover(&self, failed: MemberSet, shared: &Shared) -> RecoveryTrigger {
+    fn plan_takeover(&self, failed: MemberSet, context: &NodeContext) -> RecoveryTrigger {
         let sealer = self.replica.get_log().get_header().promised.map(|ballot| ballot.member);
         let is_sealer_alive = sealer.is_none_or(|sealer| {
-            !shared.network.is_suspected(self.get_epoch().get_member(sealer).node)
+            !context.links.is_suspected(self.get_epoch().get_member(sealer).node)
         });
         let reason = if failed.is_empty() {
             "a switch stalled".to_owned()
@@ -267,8 +272,8 @@ impl Range {
     }
 
     /// Returns a trigger if the log exceeds [`MAX_BACKLOG_AGE_US`] or [`MAX_LANE_INDEX`].
-    fn check_log_limits(&self, shared: &Shared) -> Option<RecoveryTrigger> {
-        let backlog_age_us = self.get_backlog_age_us(shared.now_us);
+    fn check_log_limits(&self, context: &NodeContext) -> Option<RecoveryTrigger> {
+        let backlog_age_us = self.get_backlog_age_us(context.now_us);
         if backlog_age_us > MAX_BACKLOG_AGE_US {
             return Some(RecoveryTrigger {
                 delay_us: 0,
@@ -285,13 +290,13 @@ impl Range {
 
     /// Returns how many members should get the chance to act before this one. The coordinator is first, and then the
     /// members that reach a majority soonest.
-    fn get_rank(&self, own_index: MemberIndex, selected: MemberSet, shared: &Shared) -> u64 {
+    fn get_rank(&self, own_index: MemberIndex, selected: MemberSet, context: &NodeContext) -> u64 {
         let epoch = self.get_epoch();
-        if shared.is_leaving && own_index == epoch.coordinator {
+        if context.is_leaving && own_index == epoch.coordinator {
             return 0;
         }
-        let (round_trips, _) = self.data.get_round_trips(selected, shared);
-        let running = self.data.get_running_members(epoch, shared);
+        let (round_trips, _) = self.data.get_round_trips(selected, context);
+        let running = self.data.get_running_members(epoch, context);
         let get_precedence = |member: MemberIndex| {
             let mut delays_us: Vec<_> = selected
                 .iter()

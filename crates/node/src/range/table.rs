@@ -86,7 +86,7 @@ impl Range {
 
     fn disconnect_node(&mut self, node: NodeId) {
         self.data.supervision.ready_learners.retain(|&learner| learner != node);
-        self.data.activity.streams.retain(|stream| stream.node != node);
+        self.data.volatile.streams.retain(|stream| stream.node != node);
         if let Some(member) = self.data.find_member(node) {
             self.replica.disconnect_member(member);
             self.data.supervision.holders.remove(member);
@@ -230,7 +230,7 @@ impl RangeTable {
             let (terms, marks) = (RangeTotals::from_range(range), &mut range.marks);
             self.totals.replace_terms(&marks.counted, &terms);
             (marks.counted, marks.is_changed) = (terms, false);
-            if range.data.activity.last_request_us > marks.visits.get_visit_time_us() {
+            if range.data.volatile.last_request_us > marks.visits.get_visit_time_us() {
                 self.visits.request_urgent_visit(id, &mut marks.visits);
             }
         }

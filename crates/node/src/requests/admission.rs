@@ -7,8 +7,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::congestion::STALLED_AGE_US;
 use super::{Caller, PendingRequest};
+use crate::context::NodeContext;
 use crate::range::{Range, encode_write};
-use crate::shared::Shared;
 use crate::{ReadMode, Refusal, Request};
 
 /// Entries stay until the slowest named member has executed them, which takes a few times as long as execution.
@@ -17,7 +17,7 @@ const RETAINED_ENTRIES_PER_BACKLOG: usize = 8;
 /// One slow request keeps the slots of all later ones until its timeout.
 const SLOTS_PER_PENDING_REQUEST: usize = 8;
 
-impl Shared {
+impl NodeContext {
     /// Checks a request that has just arrived.
     pub(super) fn check_admission(&self, request: &Request, caller: Caller) -> Result<(), Refusal> {
         let validity = match request {
@@ -47,7 +47,7 @@ impl Shared {
         let (now_us, requests) = (self.now_us, &mut self.requests);
         let oldest = requests.pending.iter().next();
         let age_us = oldest.map_or(0, |(_, pending)| now_us - pending.arrived_at_us);
-        let delay_ms = self.network.get_max_processing_delay_ms(now_us);
+        let delay_ms = self.links.get_max_processing_delay_ms(now_us);
         requests.congestion.record_load(now_us, requests.pending.get_count(), age_us, delay_ms);
     }
 
@@ -73,101 +73,107 @@ impl Range {
     /// Starts an attempt of `pending` at this serving replica.
     pub(super) fn submit_request(
         &mut self,
-        ticket: u64,
+        request_number: u64,
         pending: &mut PendingRequest,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) -> Result<(), Refusal> {
         match &pending.request {
-            Request::Write(command) => match self.check_write(command, shared) {
+            Request::Write(command) => match self.check_write(command, context) {
                 Ok(()) => {
                     let payload = encode_write(
                         command,
-                        shared.get_command_time_s(),
-                        shared.get_cluster_version(),
+                        context.get_command_time_s(),
+                        context.get_cluster_version(),
                     );
-                    self.submit_payload(ticket, xxh3_64(&command.key), payload, shared);
+                    self.submit_payload(request_number, xxh3_64(&command.key), payload, context);
                 }
                 // Clients do not retry these refusals, so they would take a booking for failed whose earlier attempt
                 // was applied. A linearizable read of the key finds that attempt's result.
                 Err(refusal @ (Refusal::Full(_) | Refusal::Invalid(_))) => {
                     pending.deferred_refusal = Some(Box::new(refusal));
-                    return self.start_read(ticket, Some(xxh3_64(&command.key)), shared);
+                    return self.start_read(request_number, Some(xxh3_64(&command.key)), context);
                 }
                 Err(refusal) => return Err(refusal),
             },
-            Request::Configure(_) => shared.requests.configuration_batch.push(ticket),
-            Request::Get(key) => self.start_read(ticket, Some(xxh3_64(key)), shared)?,
-            Request::Scan(_) | Request::Query(_) => self.start_read(ticket, None, shared)?,
-            Request::Copy(_) => self.start_read(ticket, None, shared)?,
+            Request::Configure(_) => context.requests.configuration_batch.push(request_number),
+            Request::Get(key) => self.start_read(request_number, Some(xxh3_64(key)), context)?,
+            Request::Scan(_) | Request::Query(_) => {
+                self.start_read(request_number, None, context)?
+            }
+            Request::Copy(_) => self.start_read(request_number, None, context)?,
         }
         pending.open_attempt_count += 1;
         Ok(())
     }
 
     /// Checks what can differ between the attempts of `command`.
-    fn check_write(&self, command: &Command, shared: &Shared) -> Result<(), Refusal> {
-        let agreed_ms = shared.wall_clock.get_agreed_ms(shared.now_us).unwrap_or(0);
-        (command.validate_times(shared.wall_ms.max(agreed_ms)))
+    fn check_write(&self, command: &Command, context: &NodeContext) -> Result<(), Refusal> {
+        let agreed_ms = context.wall_clock.get_agreed_ms(context.now_us).unwrap_or(0);
+        (command.validate_times(context.wall_ms.max(agreed_ms)))
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
         match command.operation {
             // It is how an operator empties a full cluster.
             Operation::RemoveRequestIds { .. } => Ok(()),
-            _ => self.admit_write(command, shared),
+            _ => self.admit_write(command, context),
         }
     }
 
     /// Orders a payload of the range's state machine. The replica must be voting.
     pub fn submit_payload(
         &mut self,
-        ticket: u64,
+        request_number: u64,
         key_hash: u64,
         payload: Bytes,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) {
         let origin = self.data.named_index.expect("a voter is named");
         let proposer = self
             .data
             .supervision
             .proposer
-            .unwrap_or_else(|| self.find_nearest_proposer(origin, shared));
+            .unwrap_or_else(|| self.find_nearest_proposer(origin, context));
         self.data.supervision.proposer = Some(proposer);
-        self.run(shared, |replica, host| {
-            replica.submit_command(Proposal { key_hash, origin, ticket, payload }, proposer, host)
+        self.run(context, |replica, host| {
+            replica.submit_command(
+                Proposal { key_hash, origin, request_number, payload },
+                proposer,
+                host,
+            )
         });
     }
 
-    fn find_nearest_proposer(&self, origin: MemberIndex, shared: &Shared) -> MemberIndex {
+    fn find_nearest_proposer(&self, origin: MemberIndex, context: &NodeContext) -> MemberIndex {
         let get_distance = |&member: &MemberIndex| {
-            (member != origin, shared.get_distance(self.data.nodes[usize::from(member)]))
+            (member != origin, context.get_distance(self.data.nodes[usize::from(member)]))
         };
         self.get_proposers().iter().min_by_key(get_distance).expect("an epoch has a proposer")
     }
 
-    fn admit_write(&self, command: &Command, shared: &Shared) -> Result<(), Refusal> {
-        let (log, settings) = (self.replica.get_log(), &shared.config.settings);
+    fn admit_write(&self, command: &Command, context: &NodeContext) -> Result<(), Refusal> {
+        let (log, settings) = (self.replica.get_log(), &context.config.settings);
         if log.get_unexecuted_count() >= settings.max_range_backlog
             || log.get_entry_count() >= RETAINED_ENTRIES_PER_BACKLOG * settings.max_range_backlog
         {
             return Err(Refusal::Overloaded);
         }
-        self.check_capacity(command, shared)
+        self.check_capacity(command, context)
     }
 
     fn start_read(
         &mut self,
-        ticket: u64,
+        request_number: u64,
         key_hash: Option<u64>,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) -> Result<(), Refusal> {
         // Reads that have timed out stay in the replica until they are confirmed or the epoch ends.
-        if self.replica.get_read_count() >= shared.config.settings.max_pending_requests {
+        if self.replica.get_read_count() >= context.config.settings.max_pending_requests {
             return Err(Refusal::Overloaded);
         }
-        if shared.config.settings.reads == ReadMode::Lease && self.is_leader() {
-            shared.network.second_clock.request_probe(shared.now_us);
+        if context.config.settings.reads == ReadMode::Lease && self.is_leader() {
+            context.links.second_clock.request_probe(context.now_us);
         }
         self.has_new_reads = true;
-        self.run(shared, |replica, host| replica.start_read(ticket, key_hash, host));
+        self.run(context, |replica, host| replica.start_read(request_number, key_hash, host));
         Ok(())
     }
 }

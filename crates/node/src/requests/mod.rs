@@ -14,9 +14,9 @@ use smallvec::SmallVec;
 
 use self::congestion::Congestion;
 use self::pending::PendingTable;
+use crate::context::NodeContext;
 use crate::memory::{Recipient, ResponseBudget, SMALL_PAYLOAD_BYTES, WriteBudget, WriteCharge};
 use crate::network::PeerMessage;
-use crate::shared::Shared;
 use crate::{Channel, Request, Response};
 
 /// The time between two reports of the same unreachable node.
@@ -29,13 +29,13 @@ const MAX_INTERNAL_COMMANDS: usize = 10_000;
 pub(crate) enum Caller {
     Client {
         client: u32,
-        token: u64,
+        call_id: u64,
     },
     /// A node that forwarded the request. It is not forwarded again.
     Peer {
         node: NodeId,
         boot: BootId,
-        ticket: u64,
+        request_number: u64,
     },
     /// This node's own use of the configuration log.
     Internal,
@@ -86,7 +86,7 @@ pub(crate) struct Requests {
     queued: VecDeque<u64>,
     /// The configuration commands that wait for the next log entry, if this node leads the configuration log.
     pub configuration_batch: Vec<u64>,
-    /// The tickets of each proposed configuration entry, by the entry's ticket.
+    /// The request numbers of each proposed configuration entry, by the entry's request number.
     pub configuration_entries: FxHashMap<u64, Vec<u64>>,
     /// The last known leader of the configuration log.
     pub configuration_leader: Option<NodeId>,
@@ -118,12 +118,12 @@ impl Requests {
     }
 
     /// Returns a number that this boot never uses again.
-    pub fn take_ticket(&mut self) -> u64 {
-        self.pending.take_ticket()
+    pub fn take_request_number(&mut self) -> u64 {
+        self.pending.take_request_number()
     }
 
-    pub fn find_request(&self, ticket: u64) -> Option<&Request> {
-        self.pending.find(ticket).map(|pending| &pending.request)
+    pub fn find_request(&self, request_number: u64) -> Option<&Request> {
+        self.pending.find(request_number).map(|pending| &pending.request)
     }
 
     /// Iterates over the local replicas at which the requests that arrived before `arrived_before_us` wait.
@@ -136,12 +136,12 @@ impl Requests {
         })
     }
 
-    pub fn find_deferred_refusal(&self, ticket: u64) -> Option<&crate::Refusal> {
-        self.pending.find(ticket)?.deferred_refusal.as_deref()
+    pub fn find_deferred_refusal(&self, request_number: u64) -> Option<&crate::Refusal> {
+        self.pending.find(request_number)?.deferred_refusal.as_deref()
     }
 
-    pub fn prefetch_request(&self, ticket: u64) {
-        self.pending.prefetch_slot(ticket);
+    pub fn prefetch_request(&self, request_number: u64) {
+        self.pending.prefetch_slot(request_number);
     }
 
     pub fn queue_internal(&mut self, command: ConfigCommand) {
@@ -162,24 +162,29 @@ impl Requests {
     }
 }
 
-impl Shared {
-    /// Answers the request `ticket` and returns its latency, unless it has been answered.
+impl NodeContext {
+    /// Answers the request `request_number` and returns its latency, unless it has been answered.
     pub fn finish_request(
         &mut self,
-        ticket: u64,
+        request_number: u64,
         response: Response,
         release: Release,
     ) -> Option<u64> {
-        let pending = self.requests.pending.remove(ticket)?;
+        let pending = self.requests.pending.remove(request_number)?;
         let latency_us = self.now_us - pending.arrived_at_us;
         self.answer_request(pending, response, release);
         Some(latency_us)
     }
 
-    pub fn finish_configuration_entry(&mut self, entry_ticket: u64, results: Vec<ConfigResult>) {
-        let tickets = self.requests.configuration_entries.remove(&entry_ticket).unwrap_or_default();
-        for (ticket, result) in tickets.into_iter().zip(results) {
-            self.finish_request(ticket, Response::Configure(result), Release::AfterSync);
+    pub fn finish_configuration_entry(
+        &mut self,
+        entry_request_number: u64,
+        results: Vec<ConfigResult>,
+    ) {
+        let request_numbers =
+            self.requests.configuration_entries.remove(&entry_request_number).unwrap_or_default();
+        for (request_number, result) in request_numbers.into_iter().zip(results) {
+            self.finish_request(request_number, Response::Configure(result), Release::AfterSync);
         }
     }
 
@@ -193,15 +198,15 @@ impl Shared {
         };
         let response = self.limit_response(pending.caller, response);
         match pending.caller {
-            Caller::Client { token, .. } if release == Release::Immediately => {
-                self.outputs.responses.push((token, response))
+            Caller::Client { call_id, .. } if release == Release::Immediately => {
+                self.outputs.responses.push((call_id, response))
             }
-            Caller::Client { token, .. } => self.batch.responses.push((token, response)),
-            Caller::Peer { node, boot, ticket } => {
+            Caller::Client { call_id, .. } => self.batch.responses.push((call_id, response)),
+            Caller::Peer { node, boot, request_number } => {
                 self.reply_to_boot(
                     node,
                     boot,
-                    &PeerMessage::Reply { ticket, response: Box::new(response) },
+                    &PeerMessage::Reply { request_number, response: Box::new(response) },
                     release,
                 );
             }
@@ -215,10 +220,13 @@ impl Shared {
         }
     }
 
-    /// Returns whether the caller of the request `ticket` may get a large response now.
-    pub fn has_response_room(&self, ticket: u64) -> bool {
-        let recipient =
-            self.requests.pending.find(ticket).and_then(|pending| pending.caller.get_recipient());
+    /// Returns whether the caller of the request `request_number` may get a large response now.
+    pub fn has_response_room(&self, request_number: u64) -> bool {
+        let recipient = self
+            .requests
+            .pending
+            .find(request_number)
+            .and_then(|pending| pending.caller.get_recipient());
         recipient.is_none_or(|recipient| self.has_room_for(recipient))
     }
 
@@ -226,7 +234,7 @@ impl Shared {
     fn has_room_for(&self, recipient: Recipient) -> bool {
         let has_link_room = |node| {
             let peers = self
-                .network
+                .links
                 .iter_peers()
                 .filter(|&(other, peer)| other == node || !peer.is_suspected);
             let weighted_sizes = peers.map(|(other, peer)| {
@@ -260,7 +268,7 @@ impl Shared {
         response
     }
 
-    /// Sends `message` unless the node has restarted, and so reuses its tickets.
+    /// Sends `message` unless the node has restarted, and so reuses its request numbers.
     fn reply_to_boot(
         &mut self,
         node: NodeId,
@@ -268,10 +276,10 @@ impl Shared {
         message: &PeerMessage,
         release: Release,
     ) {
-        if self.network.find_peer(node).is_some_and(|peer| peer.get_boot() == Some(boot)) {
+        if self.links.find_peer(node).is_some_and(|peer| peer.get_boot() == Some(boot)) {
             match release {
-                Release::Immediately => self.network.send_early_message(node, message),
-                Release::AfterSync => self.network.send_message(node, message),
+                Release::Immediately => self.links.send_early_message(node, message),
+                Release::AfterSync => self.links.send_message(node, message),
             }
         }
     }

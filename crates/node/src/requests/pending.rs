@@ -7,7 +7,7 @@ use crate::memory::WriteBudget;
 
 #[derive(Debug, Default)]
 pub(super) struct PendingTable {
-    /// The slot of ticket `base + 1 + index`.
+    /// The slot of request number `base + 1 + index`.
     slots: VecDeque<Option<PendingRequest>>,
     base: u64,
     count: usize,
@@ -21,7 +21,7 @@ impl PendingTable {
         self.count
     }
 
-    /// Returns the count of tickets from the oldest unanswered one on.
+    /// Returns the count of request numbers from the oldest unanswered one on.
     pub fn get_slot_count(&self) -> usize {
         self.slots.len()
     }
@@ -30,41 +30,42 @@ impl PendingTable {
         self.bytes
     }
 
-    pub fn take_ticket(&mut self) -> u64 {
+    pub fn take_request_number(&mut self) -> u64 {
         self.slots.push_back(None);
         self.base + self.slots.len() as u64
     }
 
-    fn find_index(&self, ticket: u64) -> Option<usize> {
-        usize::try_from(ticket.checked_sub(self.base + 1)?).ok()
+    fn find_index(&self, request_number: u64) -> Option<usize> {
+        usize::try_from(request_number.checked_sub(self.base + 1)?).ok()
     }
 
-    pub fn find(&self, ticket: u64) -> Option<&PendingRequest> {
-        self.slots.get(self.find_index(ticket)?)?.as_ref()
+    pub fn find(&self, request_number: u64) -> Option<&PendingRequest> {
+        self.slots.get(self.find_index(request_number)?)?.as_ref()
     }
 
-    pub fn prefetch_slot(&self, ticket: u64) {
-        if let Some(slot) = self.find_index(ticket).and_then(|index| self.slots.get(index)) {
+    pub fn prefetch_slot(&self, request_number: u64) {
+        if let Some(slot) = self.find_index(request_number).and_then(|index| self.slots.get(index))
+        {
             epochkv_kv::prefetch_value(slot);
         }
     }
 
-    pub fn find_mut(&mut self, ticket: u64) -> Option<&mut PendingRequest> {
-        let index = self.find_index(ticket)?;
+    pub fn find_mut(&mut self, request_number: u64) -> Option<&mut PendingRequest> {
+        let index = self.find_index(request_number)?;
         self.slots.get_mut(index)?.as_mut()
     }
 
-    /// Stores a request under a ticket that was taken, or emptied, since the last [`Self::release_slots`].
-    pub fn insert(&mut self, ticket: u64, pending: PendingRequest) {
+    /// Stores a request under a request number that was taken, or emptied, since the last [`Self::release_slots`].
+    pub fn insert(&mut self, request_number: u64, pending: PendingRequest) {
         self.count += 1;
         self.write_budget.add_charge(pending.charge);
         self.bytes += pending.request.get_size();
-        let index = self.find_index(ticket).expect("the ticket's slot is not released");
+        let index = self.find_index(request_number).expect("the ticket's slot is not released");
         self.slots[index] = Some(pending);
     }
 
-    pub fn remove(&mut self, ticket: u64) -> Option<PendingRequest> {
-        let index = self.find_index(ticket)?;
+    pub fn remove(&mut self, request_number: u64) -> Option<PendingRequest> {
+        let index = self.find_index(request_number)?;
         let pending = self.slots.get_mut(index)?.take()?;
         self.count -= 1;
         self.write_budget.remove_charge(pending.charge);
@@ -82,10 +83,10 @@ impl PendingTable {
         }
     }
 
-    /// Iterates over the requests with their tickets, oldest first.
+    /// Iterates over the requests with their request numbers, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = (u64, &PendingRequest)> {
         (self.base + 1..)
             .zip(&self.slots)
-            .filter_map(|(ticket, slot)| Some((ticket, slot.as_ref()?)))
+            .filter_map(|(request_number, slot)| Some((request_number, slot.as_ref()?)))
     }
 }

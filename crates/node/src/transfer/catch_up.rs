@@ -1,13 +1,13 @@
 //! The catch-up of one range: whether it is still needed, and which donor to ask.
 
-use epochkv_consensus::{Epoch, Label, NodeId};
+use epochkv_consensus::{DiskTrust, Epoch, NodeId};
 
 use super::incoming_stream::IncomingStream;
+use crate::context::NodeContext;
 use crate::network::{HeldState, PeerMessage};
 use crate::range::{Range, RangeTable};
-use crate::shared::Shared;
 
-/// The wait before asking for an image of a later epoch, in which the closing usually arrives by itself.
+/// The wait before asking for a snapshot of a later epoch, in which the closing usually arrives by itself.
 const CLOSING_WAIT_US: u64 = 600_000;
 const RETRY_INTERVAL_US: u64 = 300_000;
 /// How long a learner continues without a reminder from the coordinator.
@@ -34,7 +34,7 @@ impl Range {
             .get_own_index()
             .is_some_and(|index| self.get_epoch().get_member(index).boot.is_some());
         let may_hold_votes = is_named && !self.data.durable.is_copy;
-        !may_hold_votes || self.replica.get_label() == Label::Unusable
+        !may_hold_votes || self.replica.get_trust() == DiskTrust::Unusable
     }
 
     /// Returns whether the replica depends on a donor for its own epoch.
@@ -72,41 +72,41 @@ impl CatchUp {
     }
 
     /// Returns whether the node still requires the epoch, and a copy could still replace what it has.
-    pub fn is_needed(&self, ranges: &RangeTable, shared: &Shared) -> bool {
-        let (own_id, epoch) = (shared.get_own_id(), &self.epoch);
+    pub fn is_needed(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
+        let (own_id, epoch) = (context.get_own_id(), &self.epoch);
         let is_required = match epoch.find_member(own_id) {
-            Some(_) => !shared.is_recorded_elsewhere(epoch),
-            None => shared.now_us < self.learner_until_us,
+            Some(_) => !context.is_recorded_elsewhere(epoch),
+            None => context.now_us < self.learner_until_us,
         };
         let is_possible = match ranges.find(epoch.range) {
             Some(range) => range.data.epoch_number < epoch.number || range.needs_donor(),
             None => ranges.is_after_removal(epoch, own_id),
         };
-        is_required && is_possible && !shared.is_leaving
+        is_required && is_possible && !context.is_leaving
     }
 
     /// Returns whether the stream's donor has failed, or has left the replica `range` behind.
-    pub fn detect_stall(&mut self, range: Option<&Range>, shared: &mut Shared) -> bool {
+    pub fn detect_stall(&mut self, range: Option<&Range>, context: &mut NodeContext) -> bool {
         let is_behind = range.is_none_or(|range| {
             range.data.epoch_number < self.epoch.number || range.replica.lacks_base()
         });
-        self.stream.as_mut().is_some_and(|stream| stream.detect_stall(is_behind, shared))
+        self.stream.as_mut().is_some_and(|stream| stream.detect_stall(is_behind, context))
     }
 
     /// Asks the next donor for a stream, if an attempt is due. Returns the donor and the stream's ID.
     pub fn send_request(
         &self,
         range: Option<&Range>,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) -> Option<(NodeId, u64)> {
-        if shared.now_us < self.next_attempt_us {
+        if context.now_us < self.next_attempt_us {
             return None;
         }
-        let donors = self.list_donors(shared);
+        let donors = self.list_donors(context);
         let donor = *donors.get(self.attempt_count % donors.len().max(1))?;
         // Every second pass over the donors also accepts an earlier epoch.
         let is_fallback = self.attempt_count / donors.len() % 2 == 1
-            && self.epoch.find_member(shared.get_own_id()).is_some();
+            && self.epoch.find_member(context.get_own_id()).is_some();
         let epoch_number =
             if is_fallback { self.get_fallback_epoch_number(range) } else { self.epoch.number };
         let held = range.map(|range| range.replica.get_log()).map(|log| HeldState {
@@ -115,38 +115,38 @@ impl CatchUp {
             end: log.get_end(),
             horizon_floor_s: log.get_header().horizon_floor_s,
         });
-        let (range, stream) = (self.epoch.range, shared.requests.take_ticket());
-        shared
-            .network
+        let (range, stream) = (self.epoch.range, context.requests.take_request_number());
+        context
+            .links
             .send_message(donor, &PeerMessage::Follow { range, stream, epoch_number, held });
         Some((donor, stream))
     }
 
     /// Ends the stream, so that the next donor is tried. Returns whether there was one.
-    pub fn stop_stream(&mut self, shared: &mut Shared) -> bool {
+    pub fn stop_stream(&mut self, context: &mut NodeContext) -> bool {
         let Some(stream) = self.stream.take() else { return false };
         self.attempt_count += 1;
-        self.next_attempt_us = shared.now_us + RETRY_INTERVAL_US;
+        self.next_attempt_us = context.now_us + RETRY_INTERVAL_US;
         let message = PeerMessage::Unfollow { range: self.epoch.range, stream: stream.id };
-        shared.network.send_message(stream.donor, &message);
+        context.links.send_message(stream.donor, &message);
         true
     }
 
     /// Returns the holders that are not suspected: the named members first, and the nearest of those first.
-    fn list_donors(&self, shared: &mut Shared) -> Vec<NodeId> {
+    fn list_donors(&self, context: &mut NodeContext) -> Vec<NodeId> {
         let members = self.epoch.members.iter().map(|member| (member.boot.is_none(), member.node));
         let other_holder = self.known_holder.filter(|&node| self.epoch.find_member(node).is_none());
         let mut donors: Vec<_> = members
             .chain(other_holder.map(|node| (true, node)))
-            .filter(|&(_, node)| node != shared.get_own_id())
+            .filter(|&(_, node)| node != context.get_own_id())
             .collect();
-        donors.iter().for_each(|&(_, node)| shared.network.monitor_peer(node, shared.now_us));
-        donors.retain(|&(_, node)| !shared.network.is_suspected(node));
-        donors.sort_by_cached_key(|&(is_unnamed, node)| (is_unnamed, shared.get_distance(node)));
+        donors.iter().for_each(|&(_, node)| context.links.monitor_peer(node, context.now_us));
+        donors.retain(|&(_, node)| !context.links.is_suspected(node));
+        donors.sort_by_cached_key(|&(is_unnamed, node)| (is_unnamed, context.get_distance(node)));
         donors.into_iter().map(|(_, node)| node).collect()
     }
 
-    /// Returns the earliest epoch whose image helps `range` to close an epoch before `self.epoch`.
+    /// Returns the earliest epoch whose snapshot helps `range` to close an epoch before `self.epoch`.
     ///
     /// If the only holder of `self.epoch` is lost, the other members must close its predecessor again, and may need this
     /// member for their quorum.

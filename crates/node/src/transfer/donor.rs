@@ -6,19 +6,19 @@ use epochkv_consensus::{NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
 use crate::Channel;
+use crate::context::NodeContext;
 use crate::encoding::encode_into;
-use crate::network::{AwaitedSync, HeldState, IMAGE_WINDOW_BYTES, PeerMessage, StreamItem};
-use crate::range::{ImageParts, Range, RangeData, RangeTable, Recipient};
-use crate::shared::Shared;
+use crate::network::{AwaitedSync, HeldState, PeerMessage, SNAPSHOT_WINDOW_BYTES, StreamItem};
+use crate::range::{Range, RangeData, RangeTable, SnapshotParts, SnapshotTarget};
 use crate::version::VersionedContent;
 
-/// The most image bytes per flush, which bounds the delay that a transfer adds to votes.
+/// The most snapshot bytes per flush, which bounds the delay that a transfer adds to votes.
 const MAX_BURST_BYTES: i64 = 256 << 10;
 /// The least that a part is charged, because the follower must log and install even an empty range.
 const MIN_PART_COST_BYTES: i64 = 2 << 10;
 /// The same for a part of a delta, because finding nothing to send also takes time.
 const MIN_DELTA_PART_COST_BYTES: i64 = 8 << 10;
-/// The time between flushes that only continue an image.
+/// The time between flushes that only continue a snapshot.
 const PUMP_INTERVAL_US: u64 = 4_000;
 
 /// A follower that receives this replica's records.
@@ -26,12 +26,12 @@ const PUMP_INTERVAL_US: u64 = 4_000;
 pub(crate) struct OutgoingStream {
     pub node: NodeId,
     id: u64,
-    /// The encoded records that wait for the end of the image.
+    /// The encoded records that wait for the end of the snapshot.
     backlog: Option<Vec<Vec<u8>>>,
     backlog_bytes: usize,
-    /// The image bytes sent so far. `backlog_bytes` may exceed `max_link_buffer_bytes` by as much, so that an image of
+    /// The snapshot bytes sent so far. `backlog_bytes` may exceed `max_link_buffer_bytes` by as much, so that a snapshot of
     /// any size completes while it is sent faster than new records arrive.
-    image_bytes: usize,
+    snapshot_bytes: usize,
 }
 
 /// A follower's request for a stream.
@@ -45,38 +45,38 @@ pub(crate) struct FollowRequest {
     pub held: Option<HeldState>,
 }
 
-/// A request whose image is not completely sent.
-struct QueuedImage {
+/// A request whose snapshot is not completely sent.
+struct QueuedSnapshot {
     request: FollowRequest,
     /// Taken when its turn comes, so that no records accumulate before.
-    parts: Option<ImageParts>,
+    parts: Option<SnapshotParts>,
     min_part_cost_bytes: i64,
 }
 
-/// The queued images of one follower, at most one per range.
+/// The queued snapshots of one follower, at most one per range.
 #[derive(Default)]
-struct ImageQueue {
+struct SnapshotQueue {
     /// By the request's sequence number.
-    images: BTreeMap<u64, QueuedImage>,
+    snapshots: BTreeMap<u64, QueuedSnapshot>,
     sequence_numbers: FxHashMap<RangeId, u64>,
 }
 
-impl ImageQueue {
-    /// Removes the image of `range` if `is_selected` accepts its stream's ID.
-    fn remove_image(&mut self, range: RangeId, is_selected: impl Fn(u64) -> bool) {
+impl SnapshotQueue {
+    /// Removes the snapshot of `range` if `is_selected` accepts its stream's ID.
+    fn remove_snapshot(&mut self, range: RangeId, is_selected: impl Fn(u64) -> bool) {
         if let Some(&number) = self.sequence_numbers.get(&range)
-            && is_selected(self.images[&number].request.stream)
+            && is_selected(self.snapshots[&number].request.stream)
         {
-            self.images.remove(&number);
+            self.snapshots.remove(&number);
             self.sequence_numbers.remove(&range);
         }
     }
 }
 
-/// Sends one image at a time to each follower, under a rate limit for the whole node.
+/// Sends one snapshot at a time to each follower, under a rate limit for the whole node.
 #[derive(Default)]
 pub(crate) struct Donor {
-    queues: BTreeMap<NodeId, ImageQueue>,
+    queues: BTreeMap<NodeId, SnapshotQueue>,
     request_count: u64,
     budget_bytes: i64,
     refilled_at_us: u64,
@@ -88,21 +88,25 @@ fn send_item(
     range: RangeId,
     stream: u64,
     item: StreamItem,
-    shared: &mut Shared,
+    context: &mut NodeContext,
 ) -> usize {
-    item.assert_supported(shared.get_cluster_version());
-    let body = shared.network.get_body(node, Channel::Bulk, Some(AwaitedSync::Next));
+    item.assert_supported(context.get_cluster_version());
+    let body = context.links.get_body(node, Channel::Bulk, Some(AwaitedSync::Next));
     let start = body.len();
     encode_into(&PeerMessage::<()>::Stream { range, stream, item: Box::new(item) }, body);
     body.len() - start
 }
 
 impl RangeData {
-    pub fn send_to_followers(&mut self, build_item: impl Fn() -> StreamItem, shared: &mut Shared) {
-        let (range, max_bytes) = (self.id, shared.config.settings.max_link_buffer_bytes);
-        self.activity.streams.retain_mut(|stream| {
+    pub fn send_to_followers(
+        &mut self,
+        build_item: impl Fn() -> StreamItem,
+        context: &mut NodeContext,
+    ) {
+        let (range, max_bytes) = (self.id, context.config.settings.max_link_buffer_bytes);
+        self.volatile.streams.retain_mut(|stream| {
             let Some(backlog) = &mut stream.backlog else {
-                send_item(stream.node, range, stream.id, build_item(), shared);
+                send_item(stream.node, range, stream.id, build_item(), context);
                 return true;
             };
             let mut message = Vec::new();
@@ -116,14 +120,14 @@ impl RangeData {
             );
             stream.backlog_bytes += message.len();
             backlog.push(message);
-            stream.backlog_bytes <= max_bytes.saturating_add(stream.image_bytes)
+            stream.backlog_bytes <= max_bytes.saturating_add(stream.snapshot_bytes)
         });
     }
 
     /// Tells the followers to find another donor.
-    pub fn end_streams(&mut self, shared: &mut Shared) {
-        for stream in self.activity.streams.drain(..) {
-            send_item(stream.node, self.id, stream.id, StreamItem::End, shared);
+    pub fn end_streams(&mut self, context: &mut NodeContext) {
+        for stream in self.volatile.streams.drain(..) {
+            send_item(stream.node, self.id, stream.id, StreamItem::End, context);
         }
     }
 }
@@ -164,7 +168,7 @@ impl Donor {
         request: FollowRequest,
         is_catching_up: bool,
         ranges: &mut RangeTable,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) {
         let FollowRequest { node, range, stream, epoch_number, held } = request;
         self.remove_stream(node, range, |_| true, ranges);
@@ -172,23 +176,26 @@ impl Donor {
             ranges.find(range).filter(|local| local.data.epoch_number >= epoch_number)
         {
             if is_catching_up && held.is_some_and(|held| local.is_covered_by(held)) {
-                // An image ends the streams of its receiver, so followers that copy each other would never stop.
-                shared.count_event("transfer_unnecessary");
-                send_item(node, range, stream, StreamItem::CaughtUp, shared);
+                // A snapshot ends the streams of its receiver, so followers that copy each other would never stop.
+                context.count_event("transfer_unnecessary");
+                send_item(node, range, stream, StreamItem::CaughtUp, context);
             } else if held.is_some_and(|held| local.is_behind(held)) {
-                // The follower would reject the image, and ask again.
-                shared.count_event("donor_behind");
+                // The follower would reject the snapshot, and ask again.
+                context.count_event("donor_behind");
             } else {
                 self.request_count += 1;
                 let queue = self.queues.entry(node).or_default();
-                let image =
-                    QueuedImage { request, parts: None, min_part_cost_bytes: MIN_PART_COST_BYTES };
-                queue.images.insert(self.request_count, image);
+                let snapshot = QueuedSnapshot {
+                    request,
+                    parts: None,
+                    min_part_cost_bytes: MIN_PART_COST_BYTES,
+                };
+                queue.snapshots.insert(self.request_count, snapshot);
                 queue.sequence_numbers.insert(range, self.request_count);
                 return;
             }
         }
-        send_item(node, range, stream, StreamItem::End, shared);
+        send_item(node, range, stream, StreamItem::End, context);
     }
 
     /// Stops the stream of `range` to `node` if `is_selected` accepts its ID, without telling the follower.
@@ -200,95 +207,101 @@ impl Donor {
         ranges: &mut RangeTable,
     ) {
         if let Some(queue) = self.queues.get_mut(&node) {
-            queue.remove_image(range, &is_selected);
+            queue.remove_snapshot(range, &is_selected);
         }
         if let Some(range) = ranges.find_mut(range) {
-            let streams = &mut range.data.activity.streams;
+            let streams = &mut range.data.volatile.streams;
             streams.retain(|stream| stream.node != node || !is_selected(stream.id));
         }
     }
 
-    /// Drops the queued images for `node`, whose link was reset. [`RangeTable::record_link_reset`] ends its streams.
+    /// Drops the queued snapshots for `node`, whose link was reset. [`RangeTable::record_link_reset`] ends its streams.
     pub fn record_link_reset(&mut self, node: NodeId) {
         self.queues.remove(&node);
     }
 
-    /// Continues the queued images, oldest first, as far as the rate limit and the links permit.
-    pub fn send_images(&mut self, ranges: &mut RangeTable, shared: &mut Shared) {
-        let now_us = shared.now_us;
+    /// Continues the queued snapshots, oldest first, as far as the rate limit and the links permit.
+    pub fn send_snapshots(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
+        let now_us = context.now_us;
         let elapsed_us =
             (now_us - std::mem::replace(&mut self.refilled_at_us, now_us)).min(1_000_000);
         let refill_bytes =
-            shared.config.settings.transfer_bytes_per_s.saturating_mul(elapsed_us) / 1_000_000;
+            context.config.settings.transfer_bytes_per_s.saturating_mul(elapsed_us) / 1_000_000;
         self.budget_bytes = (self.budget_bytes + refill_bytes as i64).min(MAX_BURST_BYTES);
         while self.budget_bytes > 0 {
             let has_capacity = |node| {
-                (shared.network.find_peer(node))
-                    .is_none_or(|peer| peer.get_buffered_bytes(Channel::Bulk) < IMAGE_WINDOW_BYTES)
+                (context.links.find_peer(node)).is_none_or(|peer| {
+                    peer.get_buffered_bytes(Channel::Bulk) < SNAPSHOT_WINDOW_BYTES
+                })
             };
             let ready = self.queues.iter_mut().filter(|(node, _)| has_capacity(**node));
-            let heads = ready.filter_map(|(_, queue)| Some((*queue.images.keys().next()?, queue)));
+            let heads =
+                ready.filter_map(|(_, queue)| Some((*queue.snapshots.keys().next()?, queue)));
             let Some((number, queue)) = heads.min_by_key(|&(number, _)| number) else { break };
-            let image = queue.images.get_mut(&number).expect("it is the first key");
-            match image.send_next_part(ranges, shared) {
+            let snapshot = queue.snapshots.get_mut(&number).expect("it is the first key");
+            match snapshot.send_next_part(ranges, context) {
                 Some(cost_bytes) => self.budget_bytes -= cost_bytes,
                 None => {
-                    let range = image.request.range;
-                    queue.remove_image(range, |_| true);
+                    let range = snapshot.request.range;
+                    queue.remove_snapshot(range, |_| true);
                 }
             }
         }
-        self.queues.retain(|_, queue| !queue.images.is_empty());
+        self.queues.retain(|_, queue| !queue.snapshots.is_empty());
     }
 }
 
-impl QueuedImage {
-    /// Sends the next part and returns its cost in bytes, or ends the image and returns `None`.
-    fn send_next_part(&mut self, ranges: &mut RangeTable, shared: &mut Shared) -> Option<i64> {
+impl QueuedSnapshot {
+    /// Sends the next part and returns its cost in bytes, or ends the snapshot and returns `None`.
+    fn send_next_part(
+        &mut self,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) -> Option<i64> {
         let FollowRequest { node, range: id, stream: stream_id, .. } = self.request;
         let mut range = ranges.find_mut(id);
         if let Some(range) = range.as_mut().filter(|_| self.parts.is_none()) {
-            self.start_export(range, shared);
+            self.start_export(range, context);
         }
-        let mut streams = range.into_iter().flat_map(|range| &mut range.data.activity.streams);
+        let mut streams = range.into_iter().flat_map(|range| &mut range.data.volatile.streams);
         let stream = streams.find(|stream| (stream.node, stream.id) == (node, stream_id));
         let (Some(stream), Some(parts)) = (stream, &mut self.parts) else {
-            send_item(node, id, stream_id, StreamItem::End, shared);
+            send_item(node, id, stream_id, StreamItem::End, context);
             return None;
         };
         if let Some(part) = parts.next() {
-            let part_bytes = send_item(node, id, stream_id, StreamItem::Image(part), shared);
-            stream.image_bytes += part_bytes;
+            let part_bytes = send_item(node, id, stream_id, StreamItem::Snapshot(part), context);
+            stream.snapshot_bytes += part_bytes;
             return Some((part_bytes as i64).max(self.min_part_cost_bytes));
         }
-        send_item(node, id, stream_id, StreamItem::ImageEnd, shared);
+        send_item(node, id, stream_id, StreamItem::SnapshotEnd, context);
         for message in stream.backlog.take().into_iter().flatten() {
-            shared
-                .network
+            context
+                .links
                 .get_body(node, Channel::Bulk, Some(AwaitedSync::Next))
                 .extend_from_slice(&message);
         }
-        send_item(node, id, stream_id, StreamItem::CaughtUp, shared);
+        send_item(node, id, stream_id, StreamItem::CaughtUp, context);
         None
     }
 
     /// Clones the state of `range`, and starts to collect its later records.
-    fn start_export(&mut self, range: &mut Range, shared: &mut Shared) {
+    fn start_export(&mut self, range: &mut Range, context: &mut NodeContext) {
         let since_s = self.request.held.and_then(|held| range.find_delta_start_s(held));
-        shared.count_event(if since_s.is_some() { "transfer_delta" } else { "transfer_full" });
+        context.count_event(if since_s.is_some() { "transfer_delta" } else { "transfer_full" });
         if since_s.is_some() {
             // The pages that a part reads are no more than the range has.
             let data_bytes = range.data.durable.state.get_stats().data_bytes as i64;
             self.min_part_cost_bytes =
                 data_bytes.clamp(MIN_PART_COST_BYTES, MIN_DELTA_PART_COST_BYTES);
         }
-        self.parts = Some(range.export_image(Recipient::Follower { since_s }));
-        range.data.activity.streams.push(OutgoingStream {
+        self.parts = Some(range.export_snapshot(SnapshotTarget::Follower { since_s }));
+        range.data.volatile.streams.push(OutgoingStream {
             node: self.request.node,
             id: self.request.stream,
             backlog: Some(Vec::new()),
             backlog_bytes: 0,
-            image_bytes: 0,
+            snapshot_bytes: 0,
         });
     }
 }

@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use epochkv_consensus::{Epoch, Label, NodeId, RangeId};
+use epochkv_consensus::{DiskTrust, Epoch, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
 use super::catch_up::CatchUp;
 use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent};
-use crate::durability::Labeler;
+use crate::context::NodeContext;
+use crate::durability::TrustAssessor;
 use crate::network::StreamItem;
 use crate::range::RangeTable;
-use crate::shared::Shared;
 
-/// The most images that are requested and not installed, besides those of urgent ranges.
-const MAX_IMAGE_COUNT: usize = 1_024;
+/// The most snapshots that are requested and not installed, besides those of urgent ranges.
+const MAX_SNAPSHOT_COUNT: usize = 1_024;
 /// The most catch-ups that one tick checks in rotation.
 const MAX_CHECKS_PER_TICK: usize = 512;
 
@@ -23,8 +23,8 @@ pub(crate) struct CatchUps {
     by_range: BTreeMap<RangeId, Box<CatchUp>>,
     /// Has every catch-up without a stream, oldest first. The other entries are skipped.
     queue: VecDeque<RangeId>,
-    /// The catch-ups with a stream whose image is not installed yet.
-    awaiting_image: BTreeSet<RangeId>,
+    /// The catch-ups with a stream whose snapshot is not installed yet.
+    awaiting_snapshot: BTreeSet<RangeId>,
     /// The first range of the next rotating check.
     next_check: u64,
     /// How often each donor's link has been reset.
@@ -41,15 +41,15 @@ impl CatchUps {
         self.find_stream(id).is_some_and(|stream| stream.is_following() && self.is_intact(stream))
     }
 
-    /// Returns whether the log has the first parts of an unfinished image of range `id`.
+    /// Returns whether the log has the first parts of an unfinished snapshot of range `id`.
     pub fn is_installing(&self, id: RangeId) -> bool {
-        self.find_stream(id).is_some_and(|stream| stream.find_image_position().is_some())
+        self.find_stream(id).is_some_and(|stream| stream.find_snapshot_position().is_some())
     }
 
-    /// Returns the lowest log position of a part of an unfinished image.
-    pub fn find_oldest_image_position(&self) -> Option<u64> {
-        let streams = self.awaiting_image.iter().filter_map(|&id| self.find_stream(id));
-        streams.filter_map(IncomingStream::find_image_position).min()
+    /// Returns the lowest log position of a part of an unfinished snapshot.
+    pub fn find_oldest_snapshot_position(&self) -> Option<u64> {
+        let streams = self.awaiting_snapshot.iter().filter_map(|&id| self.find_stream(id));
+        streams.filter_map(IncomingStream::find_snapshot_position).min()
     }
 
     /// Notes that this node is a member of `epoch` and must obtain it. `holder` has it.
@@ -74,7 +74,12 @@ impl CatchUps {
     }
 
     /// Starts following if the local replica of `id` is a member that cannot keep up by itself.
-    pub fn follow_if_needed(&mut self, id: RangeId, ranges: &mut RangeTable, shared: &mut Shared) {
+    pub fn follow_if_needed(
+        &mut self,
+        id: RangeId,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
         let Some(range) =
             ranges.find_mut(id).filter(|range| range.replica.get_own_index().is_some())
         else {
@@ -82,33 +87,38 @@ impl CatchUps {
         };
         // Every named member has executed a closing's base, so this disk was rolled back.
         if range.replica.lacks_base() && !range.is_replaceable() {
-            shared.count_event("rollback_detected_by_closing");
-            range.lower_label(Label::Unusable, shared);
-            return Labeler::new(ranges, shared).distrust_marker();
+            context.count_event("rollback_detected_by_closing");
+            range.lower_trust(DiskTrust::Unusable, context);
+            return TrustAssessor::new(ranges, context).distrust_marker();
         }
         if range.needs_donor() && !self.contains(id) {
-            self.get_or_insert(range.get_epoch(), false, shared.now_us);
+            self.get_or_insert(range.get_epoch(), false, context.now_us);
         }
     }
 
     /// Runs at each tick: drops the catch-ups that are done or pointless, and finds donors for the others. Those of the
     /// `urgent` ranges do not wait for their turn.
-    pub fn handle_tick(&mut self, urgent: &[RangeId], ranges: &RangeTable, shared: &mut Shared) {
+    pub fn handle_tick(
+        &mut self,
+        urgent: &[RangeId],
+        ranges: &RangeTable,
+        context: &mut NodeContext,
+    ) {
         for &id in [RangeId::CONFIGURATION].iter().chain(urgent) {
-            self.check_catch_up(id, ranges, shared);
-            self.request_stream(id, ranges, shared);
+            self.check_catch_up(id, ranges, context);
+            self.request_stream(id, ranges, context);
         }
         let rotation = self.by_range.range(RangeId(self.next_check)..).map(|(&id, _)| id);
         let mut checked: Vec<_> = rotation.take(MAX_CHECKS_PER_TICK).collect();
         self.next_check = checked.get(MAX_CHECKS_PER_TICK - 1).map_or(0, |last| last.0 + 1);
-        checked.extend(&self.awaiting_image);
-        checked.into_iter().for_each(|id| self.check_catch_up(id, ranges, shared));
+        checked.extend(&self.awaiting_snapshot);
+        checked.into_iter().for_each(|id| self.check_catch_up(id, ranges, context));
 
-        for _ in 0..self.queue.len().min(MAX_IMAGE_COUNT) {
-            let has_capacity = self.awaiting_image.len() < MAX_IMAGE_COUNT;
+        for _ in 0..self.queue.len().min(MAX_SNAPSHOT_COUNT) {
+            let has_capacity = self.awaiting_snapshot.len() < MAX_SNAPSHOT_COUNT;
             let Some(id) = self.queue.pop_front_if(|_| has_capacity) else { break };
-            self.check_catch_up(id, ranges, shared);
-            self.request_stream(id, ranges, shared);
+            self.check_catch_up(id, ranges, context);
+            self.request_stream(id, ranges, context);
             if self.by_range.get(&id).is_some_and(|catch_up| catch_up.stream.is_none()) {
                 self.queue.push_back(id);
             }
@@ -122,30 +132,30 @@ impl CatchUps {
         id: RangeId,
         item: StreamItem,
         ranges: &mut RangeTable,
-        shared: &mut Shared,
+        context: &mut NodeContext,
     ) -> Option<StreamEvent> {
         let current = (donor, stream_id, self.get_reset_count(donor));
         let stream = (self.by_range.get_mut(&id)?.stream.as_mut())
             .filter(|stream| (stream.donor, stream.id, stream.reset_count) == current)?;
-        match stream.apply_item(id, item, ranges, shared) {
+        match stream.apply_item(id, item, ranges, context) {
             Ok(event) => {
                 if matches!(event, Some(StreamEvent::Installed { .. })) {
-                    self.awaiting_image.remove(&id);
+                    self.awaiting_snapshot.remove(&id);
                 }
                 return event;
             }
             Err(StreamEnd::Obsolete) => {}
-            Err(StreamEnd::InvalidImage(error)) => {
-                tracing::error!(range = id.0, donor = donor.0, %error, "invalid image")
+            Err(StreamEnd::InvalidSnapshot(error)) => {
+                tracing::error!(range = id.0, donor = donor.0, %error, "invalid snapshot")
             }
         }
-        self.stop_stream(id, shared);
+        self.stop_stream(id, context);
         None
     }
 
     /// Ends the stream of range `id`, if any. If the catch-up is still needed, it then tries the next donor.
-    pub fn stop_stream(&mut self, id: RangeId, shared: &mut Shared) {
-        if self.by_range.get_mut(&id).is_some_and(|catch_up| catch_up.stop_stream(shared)) {
+    pub fn stop_stream(&mut self, id: RangeId, context: &mut NodeContext) {
+        if self.by_range.get_mut(&id).is_some_and(|catch_up| catch_up.stop_stream(context)) {
             self.enqueue_range(id);
         }
     }
@@ -181,39 +191,39 @@ impl CatchUps {
 
     /// Updates the indexes for a catch-up whose stream has just ended.
     fn enqueue_range(&mut self, id: RangeId) {
-        self.awaiting_image.remove(&id);
+        self.awaiting_snapshot.remove(&id);
         self.queue.push_back(id);
     }
 
     /// Drops the catch-up of range `id` if it is not needed, and its stream if that is broken or stalled.
-    fn check_catch_up(&mut self, id: RangeId, ranges: &RangeTable, shared: &mut Shared) {
+    fn check_catch_up(&mut self, id: RangeId, ranges: &RangeTable, context: &mut NodeContext) {
         let is_broken = self.find_stream(id).is_some_and(|stream| !self.is_intact(stream));
         let Some(catch_up) = self.by_range.get_mut(&id) else { return };
         let range = ranges.find(id);
         if let Some(range) = range {
             catch_up.record_epoch(range.get_epoch(), None);
         }
-        if !catch_up.is_needed(ranges, shared) {
-            catch_up.stop_stream(shared);
-            self.awaiting_image.remove(&id);
+        if !catch_up.is_needed(ranges, context) {
+            catch_up.stop_stream(context);
+            self.awaiting_snapshot.remove(&id);
             self.by_range.remove(&id);
         } else if is_broken {
             catch_up.stream = None;
             self.enqueue_range(id);
-        } else if catch_up.detect_stall(range, shared) {
-            shared.count_event("transfer_restarted");
-            self.stop_stream(id, shared);
+        } else if catch_up.detect_stall(range, context) {
+            context.count_event("transfer_restarted");
+            self.stop_stream(id, context);
         }
     }
 
-    fn request_stream(&mut self, id: RangeId, ranges: &RangeTable, shared: &mut Shared) {
+    fn request_stream(&mut self, id: RangeId, ranges: &RangeTable, context: &mut NodeContext) {
         let catch_up = self.by_range.get_mut(&id).filter(|catch_up| catch_up.stream.is_none());
         if let Some(catch_up) = catch_up
-            && let Some((donor, stream_id)) = catch_up.send_request(ranges.find(id), shared)
+            && let Some((donor, stream_id)) = catch_up.send_request(ranges.find(id), context)
         {
             let reset_count = self.reset_counts.get(&donor).copied().unwrap_or(0);
             catch_up.stream = Some(IncomingStream::new(donor, stream_id, reset_count));
-            self.awaiting_image.insert(id);
+            self.awaiting_snapshot.insert(id);
         }
     }
 }

@@ -11,7 +11,7 @@ use epochkv_kv::{Condition, Operation, RestoredRecord, WriteStatus};
 
 use crate::durability::LogRecord;
 use crate::network::{FrameKind, PeerMessage, StreamItem};
-use crate::range::ImagePart;
+use crate::range::SnapshotPart;
 use crate::{Refusal, Request, Response};
 
 const V1: ClusterVersion = ClusterVersion::V1;
@@ -79,15 +79,15 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
 impl VersionedContent for StreamItem {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
-            Self::Image(part) => part.get_min_version(),
+            Self::Snapshot(part) => part.get_min_version(),
             Self::Record(_, record) => record.get_min_version(),
             Self::Close(_, closing) => closing.get_min_version(),
-            Self::ImageEnd | Self::CaughtUp | Self::End => V1,
+            Self::SnapshotEnd | Self::CaughtUp | Self::End => V1,
         }
     }
 }
 
-impl VersionedContent for ImagePart {
+impl VersionedContent for SnapshotPart {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
             Self::Header(header) => header.log.epoch.get_min_version(),
@@ -101,11 +101,11 @@ impl<R: VersionedContent> VersionedContent for LogRecord<R> {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
             Self::Consensus { record, .. } => record.get_min_version(),
-            Self::ImagePart { part, .. } => part.get_min_version(),
+            Self::SnapshotPart { part, .. } => part.get_min_version(),
             Self::Metadata(metadata) => metadata.format_version,
             Self::Close { closing, .. } => closing.get_min_version(),
             Self::Install { .. }
-            | Self::LowerLabel { .. }
+            | Self::LowerTrust { .. }
             | Self::Remove { .. }
             | Self::Checkpoint(_) => V1,
             // Only damage causes it, after which the first release would erase the directory. It refuses this record.

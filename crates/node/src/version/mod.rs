@@ -18,11 +18,11 @@ use epochkv_control::{ClusterVersion, NodeState};
 pub(crate) use self::content::VersionedContent;
 use self::survey::SurveyStep;
 pub(crate) use self::survey::VersionSurvey;
+use crate::context::NodeContext;
 use crate::network::VersionMessage;
-use crate::shared::Shared;
 use crate::{Node, Refusal, Request};
 
-impl Shared {
+impl NodeContext {
     /// Returns the highest version whose content this node may propose, send and write. It never falls within a boot.
     ///
     /// It may lag behind the cluster's, so a state machine must never read it: replicas would diverge.
@@ -83,7 +83,7 @@ impl Shared {
     }
 
     fn send_version_message(&mut self, node: NodeId, message: &VersionMessage) {
-        let frame = self.network.build_version_frame(self.metadata.cluster_id, node, message);
+        let frame = self.links.build_version_frame(self.metadata.cluster_id, node, message);
         self.batch.frames.push(frame);
     }
 }
@@ -91,25 +91,25 @@ impl Shared {
 impl Node {
     /// Returns the cluster version as far as this node knows it.
     pub fn get_cluster_version(&self) -> ClusterVersion {
-        self.shared.get_cluster_version()
+        self.context.get_cluster_version()
     }
 
     pub(crate) fn handle_version_message(&mut self, sender: NodeId, message: VersionMessage) {
-        let shared = &mut self.shared;
+        let context = &mut self.context;
         let (supported_version, own_directory_version) =
-            (shared.config.supported_version, shared.directory.get_version());
+            (context.config.supported_version, context.directory.get_version());
         match message {
             VersionMessage::Query { round } if supported_version > ClusterVersion::V1 => {
                 let directory_version = own_directory_version;
                 let answer = VersionMessage::Answer { round, supported_version, directory_version };
-                shared.send_version_message(sender, &answer);
+                context.send_version_message(sender, &answer);
             }
             // A deposed leader may lack nodes that were added since, and must not decide without them.
             VersionMessage::Answer { round, supported_version, directory_version }
                 if directory_version <= own_directory_version =>
             {
                 let survey = &mut self.configuration_leader.version_survey;
-                survey.record_answer(sender, round, supported_version, shared.now_us);
+                survey.record_answer(sender, round, supported_version, context.now_us);
             }
             VersionMessage::Query { .. } | VersionMessage::Answer { .. } => {}
         }

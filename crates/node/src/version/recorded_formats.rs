@@ -38,11 +38,25 @@ fn load_bytes(name: &str) -> Vec<Vec<u8>> {
     list_lines(COMMANDS, name).iter().map(|fields| decode_hex(fields[0])).collect()
 }
 
+/// Replaces the names of version 1 in `json` by the current ones. Names are no part of the binary encoding.
+fn translate_names(json: &str) -> String {
+    const NAMES: [(&str, &str); 7] = [
+        (r#""label""#, r#""trust""#),
+        (r#""LowerLabel""#, r#""LowerTrust""#),
+        (r#""ticket""#, r#""request_number""#),
+        (r#""ImagePart""#, r#""SnapshotPart""#),
+        (r#""ImageEnd""#, r#""SnapshotEnd""#),
+        (r#""item":{"Image""#, r#""item":{"Snapshot""#),
+        (r#"{"Image""#, r#"{"Replica""#),
+    ];
+    NAMES.iter().fold(json.to_owned(), |json, (old, new)| json.replace(old, new))
+}
+
 /// Decodes the recorded values of a type, and checks that they encode to the same bytes. Their JSON forms must be equal
 /// too, which detects an exchange of two fields or variants of the same type.
 fn load_values<T: Serialize + DeserializeOwned>(name: &str) -> Vec<T> {
     let load_value = |fields: Vec<&str>| {
-        let (bytes, json) = (decode_hex(fields[0]), fields[1]);
+        let (bytes, json) = (decode_hex(fields[0]), translate_names(fields[1]));
         let value = decode_exact(&bytes).unwrap_or_else(|error| panic!("{name} {json}: {error}"));
         assert_eq!(encode_value(&value), bytes, "{name} {json}");
         assert_eq!(serde_json::to_string(&value).as_deref().unwrap_or("null"), json);
@@ -56,7 +70,8 @@ fn check_versioned_values<T: Serialize + DeserializeOwned + VersionedContent>(na
 }
 
 fn apply_payload(state: &mut StateMachine, payload: &[u8]) -> Outcome {
-    let proposal = Proposal { key_hash: 0, origin: 0, ticket: 1, payload: payload.to_vec().into() };
+    let proposal =
+        Proposal { key_hash: 0, origin: 0, request_number: 1, payload: payload.to_vec().into() };
     state.apply(RangeId(7), &Instance { proposal, horizon_s: HORIZON_S, order: Order::Slot })
 }
 
@@ -145,9 +160,10 @@ fn command_of_a_later_release_stops_the_replica() {
 #[should_panic(expected = "needs cluster version 2, and this node has 1")]
 fn message_of_version_2_cannot_be_sent_at_version_1() {
     let request = crate::Request::Configure(ConfigCommand::RaiseClusterVersion(ClusterVersion::V2));
-    let message: PeerMessage = PeerMessage::Forward { ticket: 1, request: Box::new(request) };
+    let message: PeerMessage =
+        PeerMessage::Forward { request_number: 1, request: Box::new(request) };
     let own_id = epochkv_consensus::NodeId(1);
-    let mut network =
-        crate::network::Network::new(own_id, epochkv_consensus::BootId(1), &Default::default());
-    network.send_message(epochkv_consensus::NodeId(2), &message);
+    let mut links =
+        crate::network::Links::new(own_id, epochkv_consensus::BootId(1), &Default::default());
+    links.send_message(epochkv_consensus::NodeId(2), &message);
 }

@@ -1,6 +1,6 @@
 //! Which replicas a damaged file costs, and what a crash during the recovery leaves.
 
-use epochkv_consensus::Label;
+use epochkv_consensus::DiskTrust;
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::{Request, salvage_directory};
@@ -59,7 +59,7 @@ impl Fixture {
             let statuses = process.node.get_replica_statuses();
             let ranges: Vec<_> = statuses.iter().map(|status| status.epoch.range.0).collect();
             assert_eq!(ranges, expected_ranges);
-            assert!(statuses.iter().all(|status| status.label == Label::Trusted));
+            assert!(statuses.iter().all(|status| status.trust == DiskTrust::Trusted));
             assert_eq!(process.get_counter("replica_lost"), lost_count, "boot {boot}");
             process.run_step([]);
         }
@@ -143,7 +143,10 @@ fn crash_while_a_damaged_log_is_replaced_keeps_the_sound_writes_and_trusts_nothi
             let mut process = Process::start(boot, &data, &marker);
             let statuses = process.node.get_replica_statuses();
             assert_eq!(statuses.len(), 2, "seed {seed}");
-            assert!(statuses.iter().all(|status| status.label == Label::Unusable), "seed {seed}");
+            assert!(
+                statuses.iter().all(|status| status.trust == DiskTrust::Unusable),
+                "seed {seed}"
+            );
             process.run_step([]);
         }
         assert_eq!(read_value(&data), expected, "seed {seed}");

@@ -70,8 +70,8 @@ impl Process {
         self.now.monotonic_us += STEP_US;
         self.now.wall_ms += STEP_US / 1000;
         self.node.set_time(self.now);
-        for (token, request) in (self.now.monotonic_us..).zip(requests) {
-            self.node.handle_request(token, request);
+        for (call_id, request) in (self.now.monotonic_us..).zip(requests) {
+            self.node.handle_request(call_id, request);
         }
         let mut outputs = self.node.flush();
         if let Some(batch) = outputs.batch.take() {

@@ -142,7 +142,7 @@ impl Queue {
     }
 }
 
-struct Shared {
+struct HandleState {
     queue: Mutex<Queue>,
     waker: Arc<mio::Waker>,
     faults: Option<FaultInjector>,
@@ -154,7 +154,7 @@ struct Shared {
 
 /// The way to reach the node from any thread.
 #[derive(Clone)]
-pub struct NodeHandle(Arc<Shared>);
+pub struct NodeHandle(Arc<HandleState>);
 
 impl NodeHandle {
     /// Creates the queue of the core thread that `waker` wakes.
@@ -163,7 +163,7 @@ impl NodeHandle {
         faults: Option<FaultInjector>,
         buffer_bytes: usize,
     ) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(HandleState {
             queue: Mutex::default(),
             waker,
             faults,

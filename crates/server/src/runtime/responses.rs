@@ -122,7 +122,7 @@ pub struct Caller {
     pub(super) submitted_at: Instant,
 }
 
-/// Maps the tokens that the node sees to the callers' sinks and tags.
+/// Maps the call IDs that the node sees to the callers' sinks and tags.
 #[derive(Default)]
 pub struct PendingRequests {
     callers: Slab<Caller>,
@@ -131,7 +131,7 @@ pub struct PendingRequests {
 }
 
 impl PendingRequests {
-    /// Returns the token for a new request. The low half is its index; the high half makes it unique.
+    /// Returns the call ID for a new request. The low half is its index; the high half makes it unique.
     pub fn register(&mut self, caller: Caller) -> u64 {
         self.sequence_number = self.sequence_number.wrapping_add(1);
         u64::from(self.sequence_number) << 32 | self.callers.insert(caller) as u64
@@ -142,12 +142,12 @@ impl PendingRequests {
         if responses.is_empty() {
             return;
         }
-        let get_submission_time = |token: u64| self.callers[token as u32 as usize].submitted_at;
+        let get_submission_time = |call_id: u64| self.callers[call_id as u32 as usize].submitted_at;
         let samples =
-            responses.iter().map(|(token, response)| (response, get_submission_time(*token)));
+            responses.iter().map(|(call_id, response)| (response, get_submission_time(*call_id)));
         metrics.record(Instant::now(), samples);
-        for (token, response) in responses {
-            let Caller { sink, tag, .. } = self.callers.remove(token as u32 as usize);
+        for (call_id, response) in responses {
+            let Caller { sink, tag, .. } = self.callers.remove(call_id as u32 as usize);
             if sink.push(tag, response) {
                 self.sinks_to_notify.push(sink);
             }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, Epoch, Label};
+use epochkv_consensus::{BootId, DiskTrust, Epoch};
 use epochkv_node::ReplicaState;
 
 use crate::Failure;
@@ -103,7 +103,7 @@ impl Simulation {
         }
         let stalled = self.list_machines(|machine| {
             machine.statuses.iter().any(|status| {
-                status.state == ReplicaState::Sealed && status.label == Label::Unverified
+                status.state == ReplicaState::Sealed && status.trust == DiskTrust::Unverified
             })
         });
         let is_reported = stalled.iter().any(|&index| {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, Epoch, Label, RangeId};
+use epochkv_consensus::{BootId, DiskTrust, Epoch, RangeId};
 use epochkv_node::{ReplicaStatus, Time, open_node, salvage_directory};
 use epochkv_storage::FileSystem;
 
@@ -79,7 +79,7 @@ impl Simulation {
             return self.check_recovered_replicas(index, &expected, &actual);
         }
         let is_changed = |status: &&ReplicaStatus| is_marked && !expected.contains(status);
-        match actual.iter().filter(is_changed).find(|status| status.label == Label::Trusted) {
+        match actual.iter().filter(is_changed).find(|status| status.trust == DiskTrust::Trusted) {
             Some(status) => {
                 let message = format!("damage to {name} leaves {status:?} trusted");
                 Err(self.create_failure(FailureKind::Divergence, message))
@@ -179,7 +179,7 @@ impl Simulation {
         let damage = self.faults.snapshot_damages.get(&index);
         let lost_number =
             damage.and_then(|damage| damage.lost_epoch_numbers.get(&status.epoch.range));
-        if status.label == Label::Unusable || Some(&status.epoch.number) > lost_number {
+        if status.trust == DiskTrust::Unusable || Some(&status.epoch.number) > lost_number {
             return Ok(());
         }
         let message = format!("node {} has lost its votes in {status:?}", get_node_id(index));

@@ -130,7 +130,7 @@ pub(crate) struct Faults {
     pub is_running: bool,
     /// The time at which the last fault ends.
     pub end_us: u64,
-    /// Whether any disk may have a label other than trusted.
+    /// Whether any disk may have a trust level other than trusted.
     pub has_untrusted_disks: bool,
     /// The machines whose wall clock has ever jumped.
     pub wrong_clocks: BTreeSet<usize>,

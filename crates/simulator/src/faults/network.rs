@@ -52,7 +52,7 @@ impl Simulation {
             }
             NetworkFault::Delay => {
                 for (sender, receiver) in self.draw_links() {
-                    let link = self.network.get_link(sender, receiver);
+                    let link = self.network.get_path(sender, receiver);
                     link.slow_until_us = now_us + duration_us;
                     link.extra_delay_us = self.random.draw_log_uniform(10_000..=1_500_000);
                 }
@@ -64,7 +64,7 @@ impl Simulation {
             NetworkFault::ConnectionReset => {
                 for (sender, receiver) in self.draw_links() {
                     let keeps_frames = self.random.draw_bool(0.5);
-                    self.network.get_link(sender, receiver).reset_connection(now_us, keeps_frames);
+                    self.network.get_path(sender, receiver).reset_connection(now_us, keeps_frames);
                 }
             }
         }
@@ -101,7 +101,7 @@ impl Simulation {
             format_args!("link to node {} {verb} frames until {until_us} us", receiver + 1),
         );
         self.faults.end_us = self.faults.end_us.max(until_us);
-        let link = self.network.get_link(sender, receiver);
+        let link = self.network.get_path(sender, receiver);
         let end_us = if loses_frames { &mut link.cut_until_us } else { &mut link.stalled_until_us };
         *end_us = until_us.max(*end_us);
     }

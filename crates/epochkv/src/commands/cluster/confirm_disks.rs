@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use epochkv_client::{AdminClient, RangeReport, Survey};
-use epochkv_consensus::{Label, NodeId};
+use epochkv_consensus::{DiskTrust, NodeId};
 use epochkv_node::{ClusterVersion, NodeStatus};
 use serde_json::json;
 
@@ -35,8 +35,8 @@ impl UnverifiedStall {
     pub fn from_survey(survey: &Survey) -> Option<Self> {
         let mut stall = Self { range_count: 0, nodes: BTreeSet::new() };
         for range in &survey.ranges {
-            let unverified = list_members(range, Label::Unverified);
-            let usable_count = unverified.len() + list_members(range, Label::Trusted).len();
+            let unverified = list_members(range, DiskTrust::Unverified);
+            let usable_count = unverified.len() + list_members(range, DiskTrust::Trusted).len();
             if Health::from_range(range) == Health::Stalled
                 && !unverified.is_empty()
                 && usable_count >= range.get_quorum_size()
@@ -58,8 +58,8 @@ impl UnverifiedStall {
     }
 }
 
-fn list_members(range: &RangeReport, label: Label) -> Vec<NodeId> {
-    let replicas = range.replicas.iter().filter(|(_, replica)| replica.label == label);
+fn list_members(range: &RangeReport, trust: DiskTrust) -> Vec<NodeId> {
+    let replicas = range.replicas.iter().filter(|(_, replica)| replica.trust == trust);
     replicas.map(|(&node, _)| node).collect()
 }
 

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use epochkv_consensus::{Label, MemberSet, ProtocolKind, RangeId};
+use epochkv_consensus::{DiskTrust, MemberSet, ProtocolKind, RangeId};
 use epochkv_node::{NodeStatus, ReplicaState, ReplicaStatus};
 use hdrhistogram::Histogram;
 use prometheus_client::collector::Collector;
@@ -193,7 +193,7 @@ impl Snapshot {
         let sum = |get_value: fn(&ReplicaStatus) -> u64| replicas().map(get_value).sum();
         let key_count = sum(|replica| replica.key_count);
         let backlog_count = sum(|replica| replica.backlog_count);
-        let untrusted_count = sum(|replica| (replica.label != Label::Trusted).into());
+        let untrusted_count = sum(|replica| (replica.trust != DiskTrust::Trusted).into());
         let degraded_count = sum(|ReplicaStatus { epoch, .. }| {
             (epoch.get_named_members() != epoch.get_all_members()).into()
         });

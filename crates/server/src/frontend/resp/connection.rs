@@ -11,7 +11,7 @@ use epochkv_node::Response;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
-use super::Shared;
+use super::ListenerState;
 use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
 use super::output::Output;
 use super::pipeline::Pipeline;
@@ -35,7 +35,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Connection<'a> {
-    shared: &'a Shared,
+    listener_state: &'a ListenerState,
     activity: ConnectionActivity,
     session: Session<'a>,
     decoder: Decoder,
@@ -53,17 +53,20 @@ struct Connection<'a> {
 /// Serves one client until it disconnects or the node shuts down.
 pub async fn serve_connection(
     stream: ClientConnection,
-    shared: &Shared,
+    listener_state: &ListenerState,
     activity: ConnectionActivity,
     memory: &ClientMemory,
 ) -> io::Result<()> {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let (sink, mut receiver) = NodeHandle::create_response_channel(memory);
-    let mut submitter =
-        Submitter::new(shared.context.node.clone(), sink, shared.context.shutdown.clone());
-    let mut shutdown = std::pin::pin!(shared.context.shutdown.cancelled());
-    let cluster_id = shared.context.node.get_cluster_id().await;
-    let mut connection = Connection::new(shared, activity, cluster_id, memory);
+    let mut submitter = Submitter::new(
+        listener_state.context.node.clone(),
+        sink,
+        listener_state.context.shutdown.clone(),
+    );
+    let mut shutdown = std::pin::pin!(listener_state.context.shutdown.cancelled());
+    let cluster_id = listener_state.context.node.get_cluster_id().await;
+    let mut connection = Connection::new(listener_state, activity, cluster_id, memory);
     let mut needs_flush = false;
     loop {
         let needs_input = connection.process_commands();
@@ -85,7 +88,7 @@ pub async fn serve_connection(
                 if let Some(scan) = connection.pipeline.find_submitted_scan().cloned()
                     && let [(_, Response::Scan(page))] = &mut responses[..]
                 {
-                    extend_sparse_page(&shared.context.node, memory, scan, page).await;
+                    extend_sparse_page(&listener_state.context.node, memory, scan, page).await;
                 }
                 connection.handle_responses(responses);
             }
@@ -110,15 +113,15 @@ pub async fn serve_connection(
 
 impl<'a> Connection<'a> {
     fn new(
-        shared: &'a Shared,
+        listener_state: &'a ListenerState,
         activity: ConnectionActivity,
         cluster_id: Option<u64>,
         memory: &'a ClientMemory,
     ) -> Self {
         Self {
-            shared,
+            listener_state,
             activity,
-            session: Session::new(shared, cluster_id),
+            session: Session::new(listener_state, cluster_id),
             decoder: Decoder::default(),
             pipeline: Pipeline::default(),
             input: BytesMut::new(),
@@ -160,7 +163,7 @@ impl<'a> Connection<'a> {
 
     fn decode_action(&mut self) -> Option<Action> {
         let max_size = if self.session.is_authenticated() {
-            self.shared.context.limits.max_message_bytes
+            self.listener_state.context.limits.max_message_bytes
         } else {
             MAX_UNAUTHENTICATED_SIZE
         };
@@ -194,7 +197,7 @@ impl<'a> Connection<'a> {
         let available_size = self.pipeline.get_size() + self.memory.get_room_bytes();
         let max_size = available_size.max(CONNECTION_ALLOWANCE);
         for (tag, response) in responses {
-            self.pipeline.handle_response(tag, response, &self.shared.cursors, max_size);
+            self.pipeline.handle_response(tag, response, &self.listener_state.cursors, max_size);
         }
     }
 
@@ -205,7 +208,8 @@ impl<'a> Connection<'a> {
         let reserved_size = self.pipeline.get_reserved_size();
         // One flush of the node copies at most an eighth of the budget for one client.
         let room_bytes = self.memory.get_room_bytes().min(self.memory.get_budget_bytes() / 8);
-        let max_command_count = self.shared.context.limits.max_requests_per_connection.max(1);
+        let max_command_count =
+            self.listener_state.context.limits.max_requests_per_connection.max(1);
         !self.pipeline.has_scan()
             && self.pipeline.get_command_count() < max_command_count
             && size + reserved_size < MAX_CONNECTION_SIZE

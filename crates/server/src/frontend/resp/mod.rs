@@ -28,7 +28,7 @@ use tokio::net::TcpListener;
 use crate::{FrontendContext, Interface};
 
 /// What all Redis connections of a node share.
-struct Shared {
+struct ListenerState {
     context: FrontendContext,
     cursors: cursors::CursorTable,
     client_ids: std::sync::atomic::AtomicI64,
@@ -36,16 +36,17 @@ struct Shared {
 
 /// Serves the Redis protocol on `listener` until the shutdown.
 pub async fn serve(listener: TcpListener, context: FrontendContext) {
-    let shared = Arc::new(Shared {
+    let listener_state = Arc::new(ListenerState {
         context: context.clone(),
         cursors: cursors::CursorTable::new(),
         client_ids: 1.into(),
     });
     let serve_connection = move |stream, address, activity| {
-        let shared = shared.clone();
+        let listener_state = listener_state.clone();
         async move {
-            let memory = shared.context.node.get_memory_budget().create_account();
-            let connection = connection::serve_connection(stream, &shared, activity, &memory);
+            let memory = listener_state.context.node.get_memory_budget().create_account();
+            let connection =
+                connection::serve_connection(stream, &listener_state, activity, &memory);
             if let Some(Err(error)) = memory.run_until_evicted(connection).await {
                 tracing::debug!(%address, %error, "a Redis connection failed");
             }

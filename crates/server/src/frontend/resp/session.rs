@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use epochkv_kv::Operation;
 
-use super::Shared;
+use super::ListenerState;
 use super::arguments::{CommandError, Keyword, quote_argument};
 use super::catalog::{Handler, NO_TRANSACTIONS, NOT_ATOMIC, Specification};
 use super::handshake::{ClientState, SessionCommand};
@@ -26,7 +26,7 @@ pub enum Action {
 
 /// The state that commands leave behind on their connection.
 pub struct Session<'a> {
-    shared: &'a Shared,
+    listener_state: &'a ListenerState,
     client: ClientState,
     /// Set from a refused `MULTI` until `EXEC` or `DISCARD`.
     is_in_transaction: bool,
@@ -34,15 +34,15 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     /// Returns the session of a new connection.
-    pub fn new(shared: &'a Shared, cluster_id: Option<u64>) -> Self {
+    pub fn new(listener_state: &'a ListenerState, cluster_id: Option<u64>) -> Self {
         let client =
-            ClientState::new(shared.client_ids.fetch_add(1, Ordering::Relaxed), cluster_id);
-        Self { shared, client, is_in_transaction: false }
+            ClientState::new(listener_state.client_ids.fetch_add(1, Ordering::Relaxed), cluster_id);
+        Self { listener_state, client, is_in_transaction: false }
     }
 
     /// Looks the token up again, so that a reload of the token file reaches open connections.
     pub fn refresh_role(&mut self) {
-        self.client.refresh_role(&self.shared.context.authenticator);
+        self.client.refresh_role(&self.listener_state.context.authenticator);
     }
 
     /// Returns whether the client has a role.
@@ -87,8 +87,11 @@ impl<'a> Session<'a> {
         let arguments = &command[1..];
         let task = match specification.handler {
             Handler::Session(command) => {
-                let reply =
-                    self.client.execute_command(command, arguments, &self.shared.context)?;
+                let reply = self.client.execute_command(
+                    command,
+                    arguments,
+                    &self.listener_state.context,
+                )?;
                 return Ok(Action::Reply(reply));
             }
             Handler::Read(command) => {
@@ -106,7 +109,7 @@ impl<'a> Session<'a> {
                 format: WriteFormat::Fields,
             },
             Handler::Scan => {
-                let (scan, filter) = parse_scan(arguments, &self.shared.cursors)?;
+                let (scan, filter) = parse_scan(arguments, &self.listener_state.cursors)?;
                 Task::Scan { scan, filter }
             }
         };
@@ -120,7 +123,7 @@ impl<'a> Session<'a> {
             Handler::Write(_) | Handler::Once | Handler::Resolve => Role::Write,
         };
         let Some(role) = self.client.role else {
-            self.shared.context.authenticator.record_failure(AccessError::MissingToken);
+            self.listener_state.context.authenticator.record_failure(AccessError::MissingToken);
             return Err(CommandError::Unauthenticated);
         };
         role.require_role(required)
@@ -143,7 +146,7 @@ impl<'a> Session<'a> {
         let (operation, format) = command.parse(&arguments[1..])?;
         if matches!(operation, Operation::Add { .. })
             && request_id.is_none()
-            && !self.shared.context.allows_counters_without_id
+            && !self.listener_state.context.allows_counters_without_id
         {
             return Err(CommandError::Invalid(format!(
                 "a client that reconnects may send a counter update twice; use \

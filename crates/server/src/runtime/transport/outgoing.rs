@@ -41,7 +41,7 @@ enum State {
 }
 
 /// One channel to one peer.
-struct Link {
+struct OutgoingConnection {
     node: NodeId,
     channel: Channel,
     state: State,
@@ -52,22 +52,29 @@ struct Link {
     failure_count: u32,
 }
 
-/// Every link of this node.
+/// Every connection of this node.
 pub struct OutgoingConnections {
     endpoint: Arc<Endpoint>,
     resolver: Resolver,
     /// The last two addresses of each node, latest first. The node list can be older than a
     /// handshake and the reverse, so attempts to connect alternate between them.
     addresses: FxHashMap<NodeId, Vec<String>>,
-    links: Vec<Link>,
-    link_indexes: FxHashMap<(NodeId, Channel), usize>,
+    connections: Vec<OutgoingConnection>,
+    connection_indexes: FxHashMap<(NodeId, Channel), usize>,
     has_logged_conflict: bool,
 }
 
 impl OutgoingConnections {
     pub fn new(endpoint: Arc<Endpoint>, resolver: Resolver) -> Self {
-        let (addresses, links, link_indexes) = Default::default();
-        Self { endpoint, resolver, addresses, links, link_indexes, has_logged_conflict: false }
+        let (addresses, connections, connection_indexes) = Default::default();
+        Self {
+            endpoint,
+            resolver,
+            addresses,
+            connections,
+            connection_indexes,
+            has_logged_conflict: false,
+        }
     }
 
     /// Records an address of `node`, and lets the next frame to it connect at once.
@@ -78,16 +85,19 @@ impl OutgoingConnections {
         addresses.insert(0, address);
         addresses.truncate(2);
         for channel in [Channel::Control, Channel::Bulk] {
-            if let Some(&index) = self.link_indexes.get(&(node, channel))
+            if let Some(&index) = self.connection_indexes.get(&(node, channel))
                 && is_new
-                && matches!(self.links[index].state, State::Resolving)
+                && matches!(self.connections[index].state, State::Resolving)
             {
                 self.resolver.cancel_resolution(index);
-                self.links[index] = Link::new(node, channel);
+                self.connections[index] = OutgoingConnection::new(node, channel);
             }
-            if let Some(&index) = self.link_indexes.get(&(node, channel))
-                && let Link { state: State::Closed { retry_at_us }, failure_count, .. } =
-                    &mut self.links[index]
+            if let Some(&index) = self.connection_indexes.get(&(node, channel))
+                && let OutgoingConnection {
+                    state: State::Closed { retry_at_us },
+                    failure_count,
+                    ..
+                } = &mut self.connections[index]
             {
                 (*retry_at_us, *failure_count) = (0, 0);
             }
@@ -99,64 +109,65 @@ impl OutgoingConnections {
         let indexes: Vec<usize> =
             frames.iter().filter_map(|frame| self.buffer_frame(frame, now_us)).collect();
         for index in indexes {
-            let link = &mut self.links[index];
-            if let Err(error) = link.write_output() {
-                link.handle_failure(&error, now_us);
+            let connection = &mut self.connections[index];
+            if let Err(error) = connection.write_output() {
+                connection.handle_failure(&error, now_us);
             }
         }
     }
 
-    /// Returns the index of the frame's link, or `None` if the frame is dropped.
+    /// Returns the index of the frame's connection, or `None` if the frame is dropped.
     fn buffer_frame(&mut self, frame: &OutgoingFrame, now_us: u64) -> Option<usize> {
-        let index = *self.link_indexes.entry((frame.node, frame.channel)).or_insert_with(|| {
-            self.links.push(Link::new(frame.node, frame.channel));
-            self.links.len() - 1
-        });
-        if matches!(self.links[index].state, State::Closed { retry_at_us } if retry_at_us <= now_us)
-            && let Err(error) = self.open_link(index, now_us)
+        let index =
+            *self.connection_indexes.entry((frame.node, frame.channel)).or_insert_with(|| {
+                self.connections.push(OutgoingConnection::new(frame.node, frame.channel));
+                self.connections.len() - 1
+            });
+        if matches!(self.connections[index].state, State::Closed { retry_at_us } if retry_at_us <= now_us)
+            && let Err(error) = self.open_connection(index, now_us)
         {
-            self.links[index].handle_failure(&error, now_us);
+            self.connections[index].handle_failure(&error, now_us);
         }
-        let link = &mut self.links[index];
-        if matches!(link.state, State::Closed { .. })
-            || link.output.len() >= self.endpoint.settings.max_send_buffer_bytes
+        let connection = &mut self.connections[index];
+        if matches!(connection.state, State::Closed { .. })
+            || connection.output.len() >= self.endpoint.settings.max_send_buffer_bytes
         {
             return None;
         }
-        encode_frame(&mut link.output, now_us, &[&frame.header, &frame.body]);
-        link.last_send_us = now_us;
+        encode_frame(&mut connection.output, now_us, &[&frame.header, &frame.body]);
+        connection.last_send_us = now_us;
         Some(index)
     }
 
-    fn open_link(&mut self, index: usize, now_us: u64) -> Result<(), ConnectionError> {
-        let link = &mut self.links[index];
-        let Some(addresses) = self.addresses.get(&link.node) else { return Ok(()) };
+    fn open_connection(&mut self, index: usize, now_us: u64) -> Result<(), ConnectionError> {
+        let connection = &mut self.connections[index];
+        let Some(addresses) = self.addresses.get(&connection.node) else { return Ok(()) };
         let Endpoint { cluster_name, info, .. } = &*self.endpoint;
         let hello = Hello {
             cluster_name: cluster_name.clone(),
             sender: info.id,
             region: info.region.clone(),
             address: info.peer_address.clone(),
-            receiver: link.node,
-            channel: link.channel,
+            receiver: connection.node,
+            channel: connection.channel,
         };
-        encode_frame(&mut link.output, now_us, &[&hello.encode()]);
-        link.opened_at_us = now_us;
-        let address = &addresses[link.failure_count as usize % addresses.len()];
+        encode_frame(&mut connection.output, now_us, &[&hello.encode()]);
+        connection.opened_at_us = now_us;
+        let address = &addresses[connection.failure_count as usize % addresses.len()];
         if let Ok(socket_address) = address.parse() {
-            return self.connect_link(index, &[socket_address]);
+            return self.connect_connection(index, &[socket_address]);
         }
-        link.state = State::Resolving;
+        connection.state = State::Resolving;
         Ok(self.resolver.start_resolution(index, address.clone())?)
     }
 
-    fn connect_link(
+    fn connect_connection(
         &mut self,
         index: usize,
         candidates: &[SocketAddr],
     ) -> Result<(), ConnectionError> {
-        let link = &mut self.links[index];
-        let attempt = link.failure_count as usize / self.addresses[&link.node].len();
+        let connection = &mut self.connections[index];
+        let attempt = connection.failure_count as usize / self.addresses[&connection.node].len();
         let address = candidates.get(attempt % candidates.len().max(1));
         let address = address.ok_or_else(|| io::Error::other("the host name has no address"))?;
         let session = self.endpoint.tls.as_ref().map(|tls| tls.connect_peer()).transpose()?;
@@ -165,53 +176,55 @@ impl OutgoingConnections {
         let token = Token(FIRST_OUTGOING_TOKEN + index);
         self.endpoint.registry.register(&mut socket, token, interest)?;
         let stream = Stream::new(socket, session);
-        link.state = State::Open { stream, is_writable: false, is_established: false };
+        connection.state = State::Open { stream, is_writable: false, is_established: false };
         Ok(())
     }
 
-    /// Connects the links whose host name has been resolved.
+    /// Connects the connections whose host name has been resolved.
     pub fn handle_resolutions(&mut self, now_us: u64) {
         while let Some((index, result)) = self.resolver.take_resolution() {
             let result = result.map_err(ConnectionError::from);
-            if let Err(error) = result.and_then(|addresses| self.connect_link(index, &addresses)) {
-                self.links[index].handle_failure(&error, now_us);
+            if let Err(error) =
+                result.and_then(|addresses| self.connect_connection(index, &addresses))
+            {
+                self.connections[index].handle_failure(&error, now_us);
             }
         }
     }
 
     pub fn handle_event(&mut self, index: usize, event: &Event, buffer: &mut [u8], now_us: u64) {
-        let link = &mut self.links[index];
-        if let Err(error) = link.handle_event(event, buffer) {
+        let connection = &mut self.connections[index];
+        if let Err(error) = connection.handle_event(event, buffer) {
             if matches!(error, ConnectionError::Conflict(_)) && !self.has_logged_conflict {
                 self.has_logged_conflict = true;
-                let (id, peer) = (self.endpoint.info.id.0, link.node.0);
+                let (id, peer) = (self.endpoint.info.id.0, connection.node.0);
                 tracing::error!(id, peer, "rejected: another process runs with this node's id");
             }
-            link.handle_failure(&error, now_us);
+            connection.handle_failure(&error, now_us);
         }
     }
 
     /// Closes the connections that are idle or whose handshake has timed out, and frees empty buffers.
     pub fn close_expired(&mut self, now_us: u64) {
-        for link in &mut self.links {
-            let State::Open { is_established, .. } = link.state else { continue };
-            if !is_established && now_us >= link.opened_at_us + HANDSHAKE_TIMEOUT_US {
-                link.handle_failure(&io::Error::from(io::ErrorKind::TimedOut).into(), now_us);
-            } else if now_us >= link.last_send_us + IDLE_TIMEOUT_US {
-                *link = Link::new(link.node, link.channel);
-            } else if link.output.is_empty() {
-                link.output = BytesMut::new();
+        for connection in &mut self.connections {
+            let State::Open { is_established, .. } = connection.state else { continue };
+            if !is_established && now_us >= connection.opened_at_us + HANDSHAKE_TIMEOUT_US {
+                connection.handle_failure(&io::Error::from(io::ErrorKind::TimedOut).into(), now_us);
+            } else if now_us >= connection.last_send_us + IDLE_TIMEOUT_US {
+                *connection = OutgoingConnection::new(connection.node, connection.channel);
+            } else if connection.output.is_empty() {
+                connection.output = BytesMut::new();
             }
         }
     }
 
     #[cfg(test)]
-    pub fn has_failed_link(&self) -> bool {
-        self.links.iter().any(|link| link.failure_count > 0)
+    pub fn has_failed_connection(&self) -> bool {
+        self.connections.iter().any(|connection| connection.failure_count > 0)
     }
 }
 
-impl Link {
+impl OutgoingConnection {
     fn new(node: NodeId, channel: Channel) -> Self {
         Self {
             node,

@@ -95,7 +95,7 @@ fn check_rejection(mut sender: TestNode, receiver_id: u32, receiver: TestNode) {
     sender.transport.set_address(NodeId(receiver_id), receiver.address.to_string());
     sender.send_payload(receiver_id, Channel::Control, b"rejected");
     let mut nodes = [sender, receiver];
-    poll_until(&mut nodes, |nodes| nodes[0].transport.outgoing.has_failed_link());
+    poll_until(&mut nodes, |nodes| nodes[0].transport.outgoing.has_failed_connection());
     assert!(nodes[1].payloads.is_empty());
 }
 

@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::{Directory, NodeState};
 
-use crate::durability::{LogRecord, LogWriter, LostReplicas, Metadata};
+use crate::durability::{LogBuffer, LogRecord, LostReplicas, Metadata};
 use crate::memory::Capacity;
-use crate::network::Network;
+use crate::network::Links;
 use crate::range::Execution;
 use crate::requests::Requests;
 use crate::wall_clock::WallClock;
 use crate::{Batch, NodeConfig, Outputs};
 
 #[derive(Debug)]
-pub(crate) struct Shared {
+pub(crate) struct NodeContext {
     pub config: NodeConfig,
     pub boot: BootId,
     pub booted_at_us: u64,
@@ -28,9 +28,9 @@ pub(crate) struct Shared {
     pub directory: Directory,
     /// Something contradicts `directory`, so the next tick polls another node for a newer one.
     pub is_directory_stale: bool,
-    pub network: Network,
+    pub links: Links,
     pub requests: Requests,
-    pub log: LogWriter,
+    pub log: LogBuffer,
     /// The outputs that wait for the sync of the open batch.
     pub batch: Batch,
     /// The outputs that wait for no sync.
@@ -44,7 +44,7 @@ pub(crate) struct Shared {
     pub scratch: Vec<u8>,
 }
 
-impl Shared {
+impl NodeContext {
     pub fn get_own_id(&self) -> NodeId {
         self.config.info.id
     }
@@ -67,21 +67,20 @@ impl Shared {
     /// Returns a sort key that puts nearer nodes first. A node that was never contacted is as far as its region.
     pub fn get_distance(&self, node: NodeId) -> (bool, u32) {
         let region = self.get_region(node);
-        let round_trip_us =
-            self.network.find_round_trip_us(self.get_own_id(), node).or_else(|| {
-                let mut in_region =
-                    self.network.iter_peers().filter(|&(peer, _)| self.get_region(peer) == region);
-                in_region
-                    .find_map(|(_, peer)| peer.get_round_trip_us())
-                    .map(|round_trip_us| round_trip_us as u32)
-            });
+        let round_trip_us = self.links.find_round_trip_us(self.get_own_id(), node).or_else(|| {
+            let mut in_region =
+                self.links.iter_peers().filter(|&(peer, _)| self.get_region(peer) == region);
+            in_region
+                .find_map(|(_, peer)| peer.get_round_trip_us())
+                .map(|round_trip_us| round_trip_us as u32)
+        });
         (region != self.config.info.region, round_trip_us.unwrap_or(u32::MAX))
     }
 
     pub fn log_metadata(&mut self) {
         // Each boot and each rise of the version passes here before it produces a record or a frame.
         self.log.set_cluster_version(self.get_cluster_version());
-        self.network.set_cluster_version(self.get_cluster_version());
+        self.links.set_cluster_version(self.get_cluster_version());
         self.log.append_record(&LogRecord::Metadata(Box::new(self.metadata.clone())));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::frame::{LinkPosition, PeerMessage};
+use super::frame::{ChannelPosition, PeerMessage};
 use super::held_messages::HeldMessages;
 use crate::MAX_FRAME_SIZE;
 use crate::encoding::encode_value;
@@ -19,7 +19,7 @@ const MAX_BODY_BYTES: usize = MAX_FRAME_SIZE - (4 << 10);
 const WINDOW_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Default)]
-pub(super) struct Link {
+pub(super) struct ReliableChannel {
     /// The messages that join the sequence after a sync. A reset drops them with the rest, so that none follows a gap.
     pub held: HeldMessages,
     open_body: Vec<u8>,
@@ -47,7 +47,7 @@ pub(super) struct Link {
     fragments: Vec<u8>,
 }
 
-impl Link {
+impl ReliableChannel {
     /// Returns the buffer to append one whole message to.
     pub fn get_open_body(&mut self) -> &mut Vec<u8> {
         if self.open_body.len() >= BODY_TARGET_BYTES {
@@ -73,7 +73,7 @@ impl Link {
     }
 
     /// Returns the next frame's position and body, which is empty if none can be sent.
-    pub fn take_frame(&mut self, may_send_body: bool, now_us: u64) -> (LinkPosition, Bytes) {
+    pub fn take_frame(&mut self, may_send_body: bool, now_us: u64) -> (ChannelPosition, Bytes) {
         let sequence = self.first_sequence + self.sent_count as u64;
         let mut body = Bytes::new();
         if may_send_body && self.has_sendable_body() {
@@ -87,7 +87,12 @@ impl Link {
         (self.owes_acknowledgement, self.must_send, self.last_sent_us) = (false, false, now_us);
         let is_current = self.sent_bytes == self.get_buffered_bytes();
         (
-            LinkPosition { sequence, expected: self.expected, has_gap: self.has_gap, is_current },
+            ChannelPosition {
+                sequence,
+                expected: self.expected,
+                has_gap: self.has_gap,
+                is_current,
+            },
             body,
         )
     }
@@ -95,7 +100,7 @@ impl Link {
     /// Handles a frame's position, and returns whether the frame directly follows those handled so far.
     pub fn receive_frame(
         &mut self,
-        position: LinkPosition,
+        position: ChannelPosition,
         has_body: bool,
         now_us: u64,
         round_trip_us: u64,
@@ -166,7 +171,7 @@ mod tests {
     proptest! {
         #[test]
         fn bodies_arrive_once_and_in_order_despite_losses(losses in prop::collection::vec(any::<(bool, bool)>(), 1..100)) {
-            let (mut sender, mut receiver) = (Link::default(), Link::default());
+            let (mut sender, mut receiver) = (ReliableChannel::default(), ReliableChannel::default());
             let expected: Vec<u8> = (0..losses.len() as u8).collect();
             let mut actual = Vec::new();
             for step in 0..losses.len() + 4 {

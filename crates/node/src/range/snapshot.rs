@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, EpochLog, Label, LogHeader, NodeId, RangeId, Record};
+use epochkv_consensus::{BootId, DiskTrust, EpochLog, LogHeader, NodeId, RangeId, Record};
 use epochkv_control::{ConfigDecoder, EpochRecord, Extension};
 use epochkv_kv::Store;
 use serde::{Deserialize, Serialize};
@@ -13,12 +13,12 @@ use super::{Contents, DurableState, Range, StateMachine};
 const PART_TARGET_BYTES: usize = 128 << 10;
 
 /// The parts are computed on demand, from a copy-on-write clone.
-pub(crate) type ImageParts = Box<dyn Iterator<Item = ImagePart> + Send>;
+pub(crate) type SnapshotParts = Box<dyn Iterator<Item = SnapshotPart> + Send>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ImageHeader {
+pub(crate) struct ReplicaHeader {
     pub log: LogHeader,
-    pub label: Label,
+    pub trust: DiskTrust,
     pub horizon_s: u32,
     pub unrecorded: Vec<EpochRecord>,
     pub is_copy: bool,
@@ -27,34 +27,34 @@ pub(crate) struct ImageHeader {
     pub is_delta: bool,
     /// It follows the header as a part of its own, unless it is empty.
     #[serde(skip)]
-    pub extension: Extension<ImageExtension>,
+    pub extension: Extension<ReplicaHeaderExtension>,
 }
 
-/// The fields of [`ImageHeader`] that cluster version 1 lacks. Append new ones, and leave them at their defaults
+/// The fields of [`ReplicaHeader`] that cluster version 1 lacks. Append new ones, and leave them at their defaults
 /// before their cluster version.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ImageExtension {}
+pub(crate) struct ReplicaHeaderExtension {}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum ImagePart {
-    Header(Box<ImageHeader>),
+pub(crate) enum SnapshotPart {
+    Header(Box<ReplicaHeader>),
     Entries(Vec<Record>),
     State(Bytes),
-    HeaderExtension(Extension<ImageExtension>),
+    HeaderExtension(Extension<ReplicaHeaderExtension>),
 }
 
-/// For whom an image is made.
+/// For whom a snapshot is made.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Recipient {
+pub(crate) enum SnapshotTarget {
     /// This replica's own disk.
-    Snapshot,
+    Disk,
     /// Another node, which gets no vote or promise. It holds every command with a horizon below `since_s`.
     Follower { since_s: Option<u32> },
 }
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum ImageError {
-    #[error("the image has no header, or its delta has no base")]
+pub(crate) enum SnapshotError {
+    #[error("the snapshot has no header, or its delta has no base")]
     Incomplete,
     #[error(transparent)]
     Store(#[from] epochkv_kv::DecodeError),
@@ -63,21 +63,21 @@ pub(crate) enum ImageError {
 }
 
 impl Range {
-    pub fn export_image(&self, recipient: Recipient) -> ImageParts {
+    pub fn export_snapshot(&self, target: SnapshotTarget) -> SnapshotParts {
         let (log, durable) = (self.replica.get_log(), &self.data.durable);
-        let mut header = ImageHeader {
+        let mut header = ReplicaHeader {
             log: log.get_header().clone(),
-            label: self.replica.get_label(),
+            trust: self.replica.get_trust(),
             horizon_s: durable.state.horizon_s,
             unrecorded: durable.unrecorded.clone(),
             is_copy: durable.is_copy,
             named_boots: durable.named_boots.clone(),
             is_delta: false,
-            extension: Extension(ImageExtension {}),
+            extension: Extension(ReplicaHeaderExtension {}),
         };
-        let (records, since_s): (Vec<_>, _) = match recipient {
-            Recipient::Snapshot => (log.iter_records().collect(), None),
-            Recipient::Follower { since_s } => {
+        let (records, since_s): (Vec<_>, _) = match target {
+            SnapshotTarget::Disk => (log.iter_records().collect(), None),
+            SnapshotTarget::Follower { since_s } => {
                 (header.log.promised, header.log.accepted) = (None, None);
                 (header.is_copy, header.is_delta) = (true, since_s.is_some());
                 (log.iter_records().filter_map(|record| record.to_copy()).collect(), since_s)
@@ -92,14 +92,14 @@ impl Range {
             }
         };
         let extension = Some(header.extension.clone()).filter(|extension| !extension.is_empty());
-        let parts = std::iter::once(ImagePart::Header(Box::new(header)))
-            .chain(extension.map(ImagePart::HeaderExtension))
+        let parts = std::iter::once(SnapshotPart::Header(Box::new(header)))
+            .chain(extension.map(SnapshotPart::HeaderExtension))
             .chain(group_entries(records));
-        Box::new(parts.chain(state.map(|chunk| ImagePart::State(chunk.into()))))
+        Box::new(parts.chain(state.map(|chunk| SnapshotPart::State(chunk.into()))))
     }
 }
 
-fn group_entries(records: Vec<Record>) -> impl Iterator<Item = ImagePart> {
+fn group_entries(records: Vec<Record>) -> impl Iterator<Item = SnapshotPart> {
     let mut records = records.into_iter();
     std::iter::from_fn(move || {
         let (mut group, mut size) = (Vec::new(), 0);
@@ -110,26 +110,26 @@ fn group_entries(records: Vec<Record>) -> impl Iterator<Item = ImagePart> {
             }
             group.push(record);
         }
-        (!group.is_empty()).then_some(ImagePart::Entries(group))
+        (!group.is_empty()).then_some(SnapshotPart::Entries(group))
     })
 }
 
 /// A replica that is being assembled from its parts.
 #[derive(Debug)]
-pub(crate) struct ImageBuilder {
-    pub header: ImageHeader,
+pub(crate) struct SnapshotBuilder {
+    pub header: ReplicaHeader,
     pub log: EpochLog,
     store: Store,
     configuration: Option<Box<ConfigDecoder>>,
 }
 
-impl ImageBuilder {
+impl SnapshotBuilder {
     /// Starts from the first part. `base` is the replica to which a delta applies.
-    pub fn new(header: ImageHeader, base: Option<&Range>) -> Result<Self, ImageError> {
+    pub fn new(header: ReplicaHeader, base: Option<&Range>) -> Result<Self, SnapshotError> {
         let store = match header.is_delta {
             true => base
                 .and_then(|range| range.data.durable.state.find_store())
-                .ok_or(ImageError::Incomplete)?
+                .ok_or(SnapshotError::Incomplete)?
                 .clone(),
             false => Store::new(0),
         };
@@ -141,24 +141,24 @@ impl ImageBuilder {
         })
     }
 
-    pub fn add_part(&mut self, part: ImagePart) -> Result<(), ImageError> {
+    pub fn add_part(&mut self, part: SnapshotPart) -> Result<(), SnapshotError> {
         match part {
-            ImagePart::Header(_) => return Err(ImageError::Incomplete),
-            ImagePart::HeaderExtension(extension) => self.header.extension = extension,
-            ImagePart::Entries(records) => {
+            SnapshotPart::Header(_) => return Err(SnapshotError::Incomplete),
+            SnapshotPart::HeaderExtension(extension) => self.header.extension = extension,
+            SnapshotPart::Entries(records) => {
                 for record in records {
                     self.log.apply(record);
                 }
             }
-            ImagePart::State(chunk) if self.is_configuration() => {
+            SnapshotPart::State(chunk) if self.is_configuration() => {
                 self.configuration.get_or_insert_default().add_chunk(&chunk)?
             }
-            ImagePart::State(chunk) => self.store.load_chunk(&chunk)?,
+            SnapshotPart::State(chunk) => self.store.load_chunk(&chunk)?,
         }
         Ok(())
     }
 
-    pub fn finish(self) -> Result<(EpochLog, DurableState), ImageError> {
+    pub fn finish(self) -> Result<(EpochLog, DurableState), SnapshotError> {
         let contents = match self.is_configuration() {
             true => {
                 Contents::Configuration(Box::new(self.configuration.unwrap_or_default().finish()?))

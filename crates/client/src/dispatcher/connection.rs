@@ -54,8 +54,8 @@ impl BatchLimits {
     }
 }
 
-/// The position of a [`Link`] in the router.
-pub(super) type LinkIndex = usize;
+/// The position of a [`NodeConnection`] in the router.
+pub(super) type ConnectionIndex = usize;
 
 enum State {
     Closed,
@@ -64,7 +64,7 @@ enum State {
 }
 
 /// The dispatcher's side of a stream. The stream is opened when a request needs it.
-pub(super) struct Link {
+pub(super) struct NodeConnection {
     pub(super) address: String,
     /// Whether the node is known to be in the client's region.
     pub(super) is_local: bool,
@@ -79,7 +79,7 @@ pub(super) struct Link {
     reconnect_at: Option<Instant>,
 }
 
-impl Link {
+impl NodeConnection {
     pub(super) fn new(address: String) -> Self {
         Self {
             address,
@@ -150,7 +150,7 @@ impl Link {
     /// Sends the queue, or starts to open the stream. Returns false if the stream is congested.
     pub(super) fn flush(
         &mut self,
-        index: LinkIndex,
+        index: ConnectionIndex,
         limits: BatchLimits,
         connector: &Connector,
         events: &mpsc::Sender<Event>,
@@ -192,7 +192,7 @@ fn take_batch(queue: &mut VecDeque<proto::Request>, limits: BatchLimits) -> Requ
 
 /// Opens one stream and forwards its responses. Its last event is [`Event::Closed`].
 struct StreamTask {
-    index: LinkIndex,
+    index: ConnectionIndex,
     address: String,
     connector: Connector,
     events: mpsc::Sender<Event>,
