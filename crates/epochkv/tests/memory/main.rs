@@ -4,6 +4,7 @@
 mod common;
 
 mod buffers;
+mod listings;
 mod load;
 mod mixed;
 mod stored_data;

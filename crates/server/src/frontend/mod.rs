@@ -5,7 +5,8 @@ mod charged_body;
 mod connection_table;
 pub mod grpc;
 pub mod http;
-pub(crate) mod read_ahead;
+pub(crate) mod listing_budget;
+mod read_ahead;
 pub mod resp;
 
 pub use connection_table::ConnectionActivity;

@@ -4,13 +4,17 @@ use epochkv_client::Refusal;
 use epochkv_client::proto::admin_server::Admin;
 use epochkv_client::proto::{self, Empty, Json, decode_json, encode_json};
 use epochkv_consensus::{BootId, NodeId, RangeId};
-use epochkv_control::{ConfigAnswer, ConfigCommand, Genesis};
+use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, Genesis};
 use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
 use tonic::{Request, Response, Status};
 
 use super::access::Gate;
 use super::backup::{ChunkStream, CopyBudget, start_backup};
+use super::budget::CallMemory;
 use super::data::create_unknown_status;
+use crate::frontend::charged_body::compute_response_charge;
+use crate::frontend::listing_budget::ListingBudget;
 use crate::{FaultInjector, FaultRules, NodeHandle, Role, machine};
 
 type CallResult<T> = Result<Response<T>, Status>;
@@ -18,11 +22,16 @@ type CallResult<T> = Result<Response<T>, Status>;
 pub struct AdminService {
     gate: Gate,
     copy_budget: CopyBudget,
+    directory_budget: ListingBudget,
+    query_budget: ListingBudget,
+    status_budget: ListingBudget,
 }
 
 impl AdminService {
     pub fn new(gate: Gate) -> Self {
-        Self { copy_budget: CopyBudget::new(gate.context.max_data_bytes), gate }
+        let (directory_budget, query_budget, status_budget) = Default::default();
+        let copy_budget = CopyBudget::new(gate.context.max_data_bytes);
+        Self { gate, copy_budget, directory_budget, query_budget, status_budget }
     }
 
     /// Returns the message of `request` if the caller has the role `required`.
@@ -60,13 +69,17 @@ impl Admin for AdminService {
         &self,
         request: Request<proto::GetDirectoryRequest>,
     ) -> CallResult<proto::GetDirectoryResponse> {
+        let call = CallMemory::from_request(&request);
         let since_version = self.admit_call(request, Role::Read).await?.since_version;
+        let cluster_id = self.get_node().get_cluster_id().await;
+        let permit = self.directory_budget.reserve_listing(self.get_node()).await;
         let delta = self.get_node().get_directory_delta(since_version).await;
-        let delta = encode_listing(delta.iter_routes().count(), delta).await.text;
+        let delta =
+            encode_listing(delta.iter_routes().count(), delta, Some(permit), call).await.text;
         Ok(Response::new(proto::GetDirectoryResponse {
             node_id: self.gate.context.info.id.0,
             region: self.gate.context.info.region.clone(),
-            cluster_id: self.get_node().get_cluster_id().await,
+            cluster_id,
             delta,
             max_batch_requests: self.gate.context.limits.max_batch_requests as u64,
             max_message_bytes: self.gate.context.limits.max_message_bytes as u64,
@@ -76,7 +89,12 @@ impl Admin for AdminService {
     }
 
     async fn query(&self, request: Request<Json>) -> CallResult<Json> {
+        let call = CallMemory::from_request(&request);
         let query = decode_json(&self.admit_call(request, Role::Read).await?.text)?;
+        let permit = match query {
+            ConfigQuery::Ranges => Some(self.query_budget.reserve_listing(self.get_node()).await),
+            _ => None,
+        };
         match self.get_node().query_configuration(query).await {
             epochkv_node::Response::Query(answer) => {
                 let entry_count = match &*answer {
@@ -84,7 +102,7 @@ impl Admin for AdminService {
                     ConfigAnswer::Epochs(entries) => entries.len(),
                     ConfigAnswer::Summary(summary) => summary.nodes.len(),
                 };
-                Ok(Response::new(encode_listing(entry_count, answer).await))
+                Ok(Response::new(encode_listing(entry_count, answer, permit, call).await))
             }
             failure => Err(convert_failure(failure)),
         }
@@ -108,9 +126,11 @@ impl Admin for AdminService {
     }
 
     async fn get_replica_statuses(&self, request: Request<Empty>) -> CallResult<Json> {
+        let call = CallMemory::from_request(&request);
         self.admit_node_call(request, Role::Read).await?;
+        let permit = self.status_budget.reserve_listing(self.get_node()).await;
         let statuses = self.get_node().list_replica_statuses().await;
-        Ok(Response::new(encode_listing(statuses.len(), statuses).await))
+        Ok(Response::new(encode_listing(statuses.len(), statuses, Some(permit), call).await))
     }
 
     async fn get_recent_latency(&self, request: Request<Empty>) -> CallResult<Json> {
@@ -194,13 +214,21 @@ fn is_operator_command(command: &ConfigCommand) -> bool {
 }
 
 /// Encodes a `listing` of `entry_count` entries. A long one would delay every request of the frontends' thread.
-async fn encode_listing(entry_count: usize, listing: impl Serialize + Send + 'static) -> Json {
+/// The encoding holds `permit`, because it continues when the call is cancelled. The result is charged to `call`.
+async fn encode_listing(
+    entry_count: usize,
+    listing: impl Serialize + Send + 'static,
+    permit: Option<OwnedSemaphorePermit>,
+    call: CallMemory,
+) -> Json {
     const MAX_INLINE_ENTRY_COUNT: usize = 4_096;
-    if entry_count <= MAX_INLINE_ENTRY_COUNT {
-        return encode_json(&listing);
-    }
-    let task = tokio::task::spawn_blocking(move || encode_json(&listing));
-    task.await.expect("the encoding does not panic")
+    let encode = move || (encode_json(&listing), permit);
+    let (json, _permit) = match entry_count <= MAX_INLINE_ENTRY_COUNT {
+        true => encode(),
+        false => tokio::task::spawn_blocking(encode).await.expect("the encoding does not panic"),
+    };
+    call.record_response(compute_response_charge(json.text.len(), &call.client));
+    json
 }
 
 fn convert_failure(response: epochkv_node::Response) -> Status {

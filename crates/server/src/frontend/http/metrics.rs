@@ -16,6 +16,7 @@ use prometheus_client::registry::Registry;
 
 use super::credential_metrics::CredentialMetrics;
 use super::{HttpError, read_node};
+use crate::frontend::listing_budget::ListingBudget;
 use crate::request_metrics::{FAILURE_NAMES, OPERATION_NAMES, RequestTotals};
 use crate::runtime::MemoryBudget;
 use crate::{FrontendContext, machine};
@@ -52,10 +53,11 @@ struct Snapshot {
 
 /// Answers a scrape.
 pub async fn get_metrics(
-    State(context): State<FrontendContext>,
+    State((context, budget)): State<(FrontendContext, ListingBudget)>,
 ) -> Result<impl IntoResponse, HttpError> {
     let (node, processing_delay_ms) =
         read_node(&context, |node| (node.get_status(), node.get_max_processing_delay_ms())).await?;
+    let _permit = budget.reserve_listing(&context.node).await;
     let replicas = context.node.list_replica_statuses().await;
     let requests = context.node.get_request_metrics().get_totals();
     let mut registry = Registry::with_prefix("epochkv");

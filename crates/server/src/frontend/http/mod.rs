@@ -36,6 +36,7 @@ use self::access::BearerToken;
 use self::poller::ClusterPoller;
 use crate::frontend::ConnectionActivity;
 use crate::frontend::charged_body::charge_frame;
+use crate::frontend::listing_budget::ListingBudget;
 use crate::{FrontendContext, Interface};
 
 /// The time after which a core thread that does not answer counts as stalled.
@@ -99,7 +100,10 @@ fn create_router(context: &FrontendContext) -> Router {
     let poller = Arc::new(ClusterPoller::new(context.clone()));
     assets::create_router()
         .route("/api/cluster", get(get_cluster_view).with_state(poller))
-        .route("/metrics", get(metrics::get_metrics))
+        .route(
+            "/metrics",
+            get(metrics::get_metrics).with_state((context.clone(), ListingBudget::default())),
+        )
         .route_layer(middleware::from_fn_with_state(context.clone(), access::require_read_role))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(get_readiness))
