@@ -55,7 +55,8 @@ pub enum Operation {
     Resolve,
     /// Replays one record of a backup; see [`BackupItem::into_command`](crate::BackupItem::into_command).
     Restore(Box<RestoredRecord>),
-    /// Starts to remove permanent request records of the key's range, from the key on. A removed ID can execute again.
+    /// Starts to remove the request records of the key's range, from the key on, except the results of IDs that live for at
+    /// most an hour. A removed ID can execute again.
     RemoveRequestIds {
         /// The first key whose records stay; `None` for no upper bound.
         end: Option<Bytes>,

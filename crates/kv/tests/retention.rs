@@ -235,3 +235,39 @@ fn removal_takes_bounded_steps_and_keeps_younger_records_and_other_keys() {
     assert_eq!(count_records(&store), 150_000);
     assert!(!store.can_export_since(NOW_S));
 }
+
+#[test]
+fn removal_frees_long_lifetimes_and_ids_that_arrived_expired_but_no_short_lifetime() {
+    let mut store = Store::create_first(NOW_S);
+    let kept = [create_id(NOW_S, 60), create_id(NOW_S, 3600), create_id(NOW_S + 50, YEAR_S)];
+    let removed = [create_id(NOW_S, YEAR_S), create_id(NOW_S - YEAR_S, 3600)];
+    let results = kept.each_ref().map(|id| increment_counter(&mut store, id, NOW_S, Some(NOW_S)));
+    let statuses = removed.map(|id| increment_counter(&mut store, &id, NOW_S, Some(NOW_S)).status);
+    assert_eq!((statuses, count_records(&store)), ([Applied, IdExpired], 5));
+
+    let removal = Operation::RemoveRequestIds { end: None, min_age_s: 10 };
+    execute_command(&mut store, "a", "removal", removal, NOW_S, Some(NOW_S + 55));
+    close_epoch(&mut store, NOW_S);
+    assert_eq!(count_records(&store), kept.len());
+    assert_eq!(kept.map(|id| increment_counter(&mut store, &id, NOW_S, Some(NOW_S + 55))), results);
+}
+
+#[test]
+fn removal_step_does_not_depend_on_the_expired_records_that_a_replica_still_holds() {
+    let mut store = Store::create_first(NOW_S);
+    increment_counter(&mut store, &create_id(NOW_S, 60), NOW_S, Some(NOW_S));
+    for index in 0..200_000 {
+        execute_command(
+            &mut store,
+            "b",
+            &format!("id-{index}"),
+            Operation::Resolve,
+            NOW_S,
+            Some(NOW_S),
+        );
+    }
+    let removal = Operation::RemoveRequestIds { end: None, min_age_s: 0 };
+    execute_command(&mut store, "a", "removal", removal, NOW_S, Some(NOW_S));
+    store.advance_request_removal(NOW_S + 100);
+    assert_eq!((count_records(&store), store.is_removing_requests()), (0, false));
+}

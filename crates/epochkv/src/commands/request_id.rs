@@ -1,4 +1,4 @@
-//! `request-id`: creates request IDs that expire, and removes those that do not.
+//! `request-id`: creates request IDs that expire, and removes those that are permanent or long-lived.
 
 use std::ffi::OsString;
 use std::time::{Duration, Instant};
@@ -7,6 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use epochkv_client::{Operation, RangeReport, Survey};
 use epochkv_consensus::{KeyInterval, RangeId};
+use epochkv_node::ReplicaStatus;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
@@ -27,7 +28,7 @@ pub enum RequestIdCommand {
         #[arg(long, default_value = "1day", value_name = "DURATION", value_parser = parse_lifetime_s)]
         lifetime: u32,
     },
-    /// Remove permanent request IDs; a write that is retried with a removed ID executes again
+    /// Remove request IDs that are permanent or live for over an hour; a write that is retried with a removed ID executes again
     Remove(RemoveArguments),
 }
 
@@ -88,7 +89,8 @@ async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) 
     let operation =
         Operation::RemoveRequestIds { end: interval.end.clone(), min_age_s: arguments.older_than };
     let mut survey = admin.survey_cluster().await?;
-    let initial_count = sum_permanent_ids(&survey).0;
+    let (initial_count, initial_data_bytes) =
+        (sum_permanent_ids(&survey).0, sum_data_bytes(&survey));
     let (mut started_keys, mut progress) = (Vec::new(), (Instant::now(), Vec::new()));
     loop {
         // A range that was split before its request arrived shows up here as new keys.
@@ -119,16 +121,18 @@ async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) 
         tokio::time::sleep(SURVEY_INTERVAL).await;
         survey = admin.survey_cluster().await?;
     }
-    let (count, bytes) = sum_permanent_ids(&survey);
+    let ((count, bytes), data_bytes) = (sum_permanent_ids(&survey), sum_data_bytes(&survey));
     if connection.json {
         print_json(&json!({
             "initial_permanent_id_count": initial_count,
             "permanent_id_count": count,
             "permanent_id_bytes": bytes,
+            "initial_data_bytes": initial_data_bytes,
+            "data_bytes": data_bytes,
         }))?;
     } else {
         print_line(format!(
-            "the cluster had {}, and now has {count}",
+            "the cluster had {} in {initial_data_bytes} bytes of data, and now has {count} in {data_bytes}",
             format_count(initial_count, "permanent request ID")
         ))?;
     }
@@ -155,15 +159,23 @@ fn has_finished(range: &RangeReport) -> bool {
         && voters.iter().all(|node| !range.replicas[node].is_removing_ids)
 }
 
-/// Returns the count and the size of the permanent request IDs, from one up-to-date replica per range.
-pub(super) fn sum_permanent_ids(survey: &Survey) -> (u64, u64) {
-    let replicas = survey.ranges.iter().filter_map(|range| {
+/// Iterates over one up-to-date replica per range.
+fn iter_latest_replicas(survey: &Survey) -> impl Iterator<Item = &ReplicaStatus> {
+    survey.ranges.iter().filter_map(|range| {
         range
             .replicas
             .values()
             .max_by_key(|replica| (replica.epoch.number, replica.permanent_id_count))
-    });
-    replicas.fold((0, 0), |(count, bytes), replica| {
+    })
+}
+
+fn sum_data_bytes(survey: &Survey) -> u64 {
+    iter_latest_replicas(survey).map(|replica| replica.data_bytes).sum()
+}
+
+/// Returns the count and the size of the permanent request IDs.
+pub(super) fn sum_permanent_ids(survey: &Survey) -> (u64, u64) {
+    iter_latest_replicas(survey).fold((0, 0), |(count, bytes), replica| {
         (count + replica.permanent_id_count, bytes + replica.permanent_id_bytes)
     })
 }

@@ -18,7 +18,7 @@ use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId};
 const GENESIS_MARGIN_S: u32 = 55;
 /// How long cluster version 1 could take writes after a jump, before their stamps showed it.
 const STAMP_MARGIN_S: u32 = 15;
-/// The count of permanent request records that one closing examines for removal.
+/// The count of request records that one closing examines for removal.
 const MAX_EXAMINED_RECORD_COUNT: usize = 200_000;
 
 /// A change of the expired intervals, with the Unix time `now_s` that the range's coordinator trusts.
@@ -40,7 +40,7 @@ pub enum ExpiryChange {
     },
 }
 
-/// The removal of the permanent request records of the keys from `start` until before `end`.
+/// The removal of the long-lived request records of the keys from `start` until before `end`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Removal {
     pub start: Bytes,
@@ -245,7 +245,9 @@ impl Store {
     /// Makes one bounded step of the requested removals. Every replica must call this at the same closing.
     pub fn advance_request_removal(&mut self, horizon_s: u32) {
         let Some(removal) = self.requests.retention.requested.removals.pop_first() else { return };
-        if let Some(cursor) = self.requests.remove_permanent(&removal, MAX_EXAMINED_RECORD_COUNT) {
+        // Replicas differ in which expired records they still hold; the count of examined records must not.
+        self.requests.remove_expired(horizon_s);
+        if let Some(cursor) = self.requests.remove_selected(&removal, MAX_EXAMINED_RECORD_COUNT) {
             self.requests.retention.request_removal(Removal { cursor, ..removal });
         }
         self.forbid_earlier_deltas(horizon_s);
