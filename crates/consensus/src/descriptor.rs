@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, MemberIndex, MemberSet, NodeId, RangeId};
+use crate::{BootId, EpochNumber, MemberIndex, MemberSet, NodeId, RangeId};
 
 /// The keys from `start` (inclusive) to `end` (exclusive). The default holds every key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -154,9 +154,9 @@ pub struct Epoch {
     /// The range.
     pub range: RangeId,
     /// The predecessor's number plus 1, also across a split, so the numbers of one key's epochs increase.
-    pub number: u64,
+    pub number: EpochNumber,
     /// The number of the latest epoch that changed the interval or the members' nodes.
-    pub route_number: u64,
+    pub route_number: EpochNumber,
     /// The keys.
     pub interval: KeyInterval,
     /// The 1, 3 or 5 replicas.
@@ -182,8 +182,8 @@ impl Epoch {
     pub fn create_initial(range: RangeId, members: Vec<Member>, protocol: ProtocolKind) -> Self {
         Self {
             range,
-            number: 1,
-            route_number: 1,
+            number: EpochNumber(1),
+            route_number: EpochNumber(1),
             interval: KeyInterval::default(),
             members,
             protocol,
@@ -231,7 +231,7 @@ pub struct ClosingSummary {
     /// The closed epoch's range.
     pub range: RangeId,
     /// The closed epoch's number.
-    pub number: u64,
+    pub number: EpochNumber,
     /// The hash of the closing. Every replica computes the same one.
     pub digest: u64,
     /// The count of reported commands above the collected prefix that the closing kept.

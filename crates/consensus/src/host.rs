@@ -1,6 +1,6 @@
 //! What a replica needs from the node that runs it.
 
-use crate::{Epoch, Instance, MemberIndex, MemberSet, Message, Record};
+use crate::{Epoch, Instance, LogPosition, MemberIndex, MemberSet, Message, Record, Timestamp};
 
 /// What the link to a member says about every range that the two nodes share.
 ///
@@ -10,7 +10,7 @@ pub struct LinkState {
     /// The latest local time whose frame the member has answered.
     pub echo_us: u64,
     /// The member stamps no further command at or below this timestamp.
-    pub promise: u64,
+    pub promise: Timestamp,
     /// The local time until which the member may rely on the lease that this node granted it.
     pub grant_expiry_us: u64,
 }
@@ -38,9 +38,9 @@ pub trait Environment {
     /// Returns the local monotonic time. It is strictly higher after each poll.
     fn get_time_us(&self) -> u64;
     /// Returns a timestamp that is at least every promise given so far, and below every later stamp.
-    fn get_clock(&self) -> u64;
+    fn get_clock(&self) -> Timestamp;
     /// Returns a stamp for a new command.
-    fn take_timestamp(&mut self) -> u64;
+    fn take_timestamp(&mut self) -> Timestamp;
     /// Returns the state of the link to `member`.
     fn get_link(&self, member: MemberIndex) -> LinkState;
     /// Returns the latest lease proof, if lease reads are enabled.
@@ -56,15 +56,20 @@ pub trait Effects {
     /// Appends `record` to the write-ahead log.
     fn append_record(&mut self, record: &Record);
     /// Returns the log position whose sync makes every record appended so far durable.
-    fn get_log_position(&self) -> u64;
+    fn get_log_position(&self) -> LogPosition;
     /// Returns the log position up to which the records are durable.
-    fn get_synced_position(&self) -> u64;
+    fn get_synced_position(&self) -> LogPosition;
     /// Sends `message` to `receivers`, which never include this replica, once every record appended before the end of
     /// the next [`crate::Replica::poll`] is synced. Later promises and echoes may overtake it.
     fn send_message(&mut self, receivers: MemberSet, message: &Message);
     /// Sends `message` once `position` is synced, behind the messages that waited for that. If it is synced already, the
     /// message precedes every later promise and echo.
-    fn send_message_after(&mut self, position: u64, receivers: MemberSet, message: &Message);
+    fn send_message_after(
+        &mut self,
+        position: LogPosition,
+        receivers: MemberSet,
+        message: &Message,
+    );
     /// Returns whether [`Message::ProposeEarly`] may be sent. While it may not, no promise overtakes a message in timestamp order.
     fn may_propose_early(&self) -> bool;
     /// Counts one occurrence of a rare branch.

@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_MEMBERS, MemberIndex};
+use crate::{MAX_MEMBERS, MemberIndex, Timestamp};
 
 /// A position in a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,7 +93,7 @@ pub enum Order {
     /// Multi-Paxos: the index is the slot.
     Slot,
     /// Timestamp order: the proposer's clock.
-    Timestamp(u64),
+    Timestamp(Timestamp),
     /// Dependency order: the initial dependencies. They cover every conflicting instance up to the frontier.
     Dependencies(Frontier),
 }
@@ -110,7 +110,7 @@ pub struct Instance {
 }
 
 impl Instance {
-    pub(crate) fn get_timestamp(&self) -> u64 {
+    pub(crate) fn get_timestamp(&self) -> Timestamp {
         match self.order {
             Order::Timestamp(timestamp) => timestamp,
             order => panic!("instance with order {order:?} in a timestamp epoch"),

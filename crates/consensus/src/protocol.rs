@@ -5,7 +5,7 @@ use crate::multi_paxos::MultiPaxos;
 use crate::voter::Votes;
 use crate::{
     DependencyMessage, EpochLog, Frontier, Host, Instance, InstanceId, MemberIndex, Order,
-    ProtocolKind, Release, Status,
+    ProtocolKind, Release, Status, Timestamp,
 };
 
 /// What a protocol reads and changes besides its own state.
@@ -21,7 +21,7 @@ pub(crate) struct ReadPosition {
     /// The join of what a majority had voted on. The local lanes hold all of it.
     pub frontier: Frontier,
     /// The local clock at the read's arrival.
-    pub clock: u64,
+    pub clock: Timestamp,
 }
 
 /// An ordering rule over the lanes.

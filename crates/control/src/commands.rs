@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochkv_consensus::{
-    BootId, ClosingSummary, Epoch, KeyInterval, NodeId, Pin, ProtocolKind, RangeId,
+    BootId, ClosingSummary, Epoch, EpochNumber, KeyInterval, NodeId, Pin, ProtocolKind, RangeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ pub struct Route {
     /// The range.
     pub range: RangeId,
     /// [`Epoch::route_number`]. Where routes overlap, the higher number is the newer one.
-    pub number: u64,
+    pub number: EpochNumber,
     /// The keys.
     pub interval: KeyInterval,
     /// The members' nodes.
@@ -93,7 +93,7 @@ pub enum Change {
     /// The policy's choice. Abandoned if the range has left epoch `epoch_number`.
     Protocol {
         /// The epoch in which the policy decided.
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         /// The successor's protocol.
         protocol: ProtocolKind,
     },
@@ -134,7 +134,7 @@ pub enum ConfigCommand {
         /// The range.
         range: RangeId,
         /// The epoch in which the policy decided.
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         /// The protocol to switch to.
         protocol: ProtocolKind,
         /// The measurements behind the decision.

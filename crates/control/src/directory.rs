@@ -267,7 +267,7 @@ impl Directory {
                 index.remove(&(old.version, segment.start.clone()));
             }
         }
-        self.key_routes.insert(&interval, number, route);
+        self.key_routes.insert(&interval, number.0, route);
         self.key_routes.update_surrounding(&interval, |segment, route| {
             route.value.interval.clone_from(segment);
             if let Some(index) = &mut by_version {

@@ -1,6 +1,6 @@
 //! The bounds that are exhausted.
 
-use epochkv_consensus::{DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind};
+use epochkv_consensus::{DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, Timestamp};
 
 use crate::choice::{check_choice, select_switch_route};
 use crate::host::Command;
@@ -17,7 +17,7 @@ const READER: MemberIndex = 1;
 /// The member that has proposed a write before a switch.
 const ORIGIN: MemberIndex = 2;
 /// A timestamp above that of every write.
-const FINAL_TIMESTAMP: u64 = 9;
+const FINAL_TIMESTAMP: Timestamp = Timestamp(9);
 
 type Script = Vec<(MemberIndex, Input)>;
 
@@ -168,7 +168,7 @@ fn list_timestamp_bounds() -> Vec<Bound> {
         )
     };
     // Member 0 stamps 2 and the others 1, so timestamp order differs from lane order and has a tie.
-    let skew_clock = |writes| [vec![(0, Input::AdvanceClock(1))], writes].concat();
+    let skew_clock = |writes| [vec![(0, Input::AdvanceClock(Timestamp(1)))], writes].concat();
     vec![
         build_bound("timestamp-2", 2, skew_clock(build_writes(&[0, 1])), select_ordered_route),
         build_bound(
@@ -208,8 +208,11 @@ fn list_timestamp_bounds() -> Vec<Bound> {
         build_bound(
             "timestamp-1-proposer-read",
             2,
-            [build_writes(&[0]), vec![(READER, Input::AdvanceClock(1)), (READER, Input::Read)]]
-                .concat(),
+            [
+                build_writes(&[0]),
+                vec![(READER, Input::AdvanceClock(Timestamp(1))), (READER, Input::Read)],
+            ]
+            .concat(),
             select_ordered_route,
         ),
     ]

@@ -2,7 +2,7 @@
 
 use epochkv_consensus::{
     Application, Effects, Environment, Epoch, EpochLog, Frontier, Instance, Lease, LinkState,
-    MemberIndex, MemberSet, Message, Record, Release,
+    LogPosition, MemberIndex, MemberSet, Message, Record, Release, Timestamp,
 };
 
 use crate::MEMBER_COUNT;
@@ -68,7 +68,7 @@ pub struct ModelHost {
     pub observation: Observation,
     pub own_index: MemberIndex,
     pub boot_count: u64,
-    pub clock: u64,
+    pub clock: Timestamp,
     pub links: [LinkState; MEMBER_COUNT],
     pub outbox: Vec<(MemberSet, Input)>,
     /// `observation` at the last sync, while the disk is slow.
@@ -120,12 +120,12 @@ impl Environment for ModelHost {
         TIME_US
     }
 
-    fn get_clock(&self) -> u64 {
+    fn get_clock(&self) -> Timestamp {
         self.clock
     }
 
-    fn take_timestamp(&mut self) -> u64 {
-        self.clock += 1;
+    fn take_timestamp(&mut self) -> Timestamp {
+        self.clock.0 += 1;
         self.clock
     }
 
@@ -151,17 +151,22 @@ impl Effects for ModelHost {
         self.held_messages.push((receivers, Input::Message(message.clone())));
     }
 
-    fn send_message_after(&mut self, position: u64, receivers: MemberSet, message: &Message) {
+    fn send_message_after(
+        &mut self,
+        position: LogPosition,
+        receivers: MemberSet,
+        message: &Message,
+    ) {
         assert!(position <= self.get_synced_position(), "the epoch opens on a synced log");
         self.outbox.push((receivers, Input::Message(message.clone())));
     }
 
-    fn get_log_position(&self) -> u64 {
-        count_instances(&self.observation.log)
+    fn get_log_position(&self) -> LogPosition {
+        LogPosition(count_instances(&self.observation.log))
     }
 
-    fn get_synced_position(&self) -> u64 {
-        count_instances(&self.synced.as_deref().unwrap_or(&self.observation).log)
+    fn get_synced_position(&self) -> LogPosition {
+        LogPosition(count_instances(&self.synced.as_deref().unwrap_or(&self.observation).log))
     }
 
     fn may_propose_early(&self) -> bool {

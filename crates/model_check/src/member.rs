@@ -4,7 +4,7 @@ use std::hash::Hash;
 
 use epochkv_consensus::{
     BootId, DependencyMessage, DiskTrust, Epoch, InstanceId, MemberIndex, MemberSet, Message,
-    Proposal, ProtocolKind, Replica,
+    Proposal, ProtocolKind, Replica, Timestamp,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -22,11 +22,11 @@ pub enum Input {
     /// The answer to [`Input::Ping`].
     Echo,
     /// The sender stamps nothing more at or below this timestamp.
-    Promise(u64),
+    Promise(Timestamp),
     Write(Command),
     Read,
     /// Advances the clock to this timestamp, and promises it.
-    AdvanceClock(u64),
+    AdvanceClock(Timestamp),
     StartSwitch,
     /// From now on, records are synced only by [`Input::Sync`].
     SlowDisk,

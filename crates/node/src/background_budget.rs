@@ -2,7 +2,7 @@
 //!
 //! See `journal/many-ranges.md`.
 
-use epochkv_consensus::RangeId;
+use epochkv_consensus::{EpochNumber, RangeId};
 
 use crate::range::RangeTable;
 
@@ -30,7 +30,7 @@ const SWITCH_TIMEOUT_US: u64 = 3_000_000;
 #[derive(Debug)]
 struct StartedSwitch {
     range: RangeId,
-    epoch_number: u64,
+    epoch_number: EpochNumber,
     started_at_us: u64,
 }
 
@@ -74,7 +74,7 @@ impl BackgroundBudget {
     pub fn charge_switch(
         &mut self,
         range: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         successor_count: usize,
         now_us: u64,
     ) {

@@ -1,6 +1,6 @@
 //! The outputs of a node, and the batches of its log with the outputs that wait for their sync.
 
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{LogPosition, NodeId};
 
 use crate::{Job, OutgoingFrame, Response};
 
@@ -23,10 +23,10 @@ pub struct Outputs {
 #[derive(Debug, Default)]
 pub struct Batch {
     /// The position of `log` in the write-ahead log.
-    pub(crate) log_position: u64,
+    pub(crate) log_position: LogPosition,
     pub(crate) log: Vec<u8>,
     /// After the sync, the batches below this position are no longer needed.
-    pub(crate) truncate_before: Option<u64>,
+    pub(crate) truncate_before: Option<LogPosition>,
     pub(crate) frames: Vec<OutgoingFrame>,
     pub(crate) responses: Vec<(u64, Response)>,
     pub(crate) jobs: Vec<Job>,

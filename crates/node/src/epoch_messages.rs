@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochkv_consensus::{Closing, Epoch, EpochLog, Message, NodeId, RangeId, SwitchMessage};
+use epochkv_consensus::{
+    Closing, Epoch, EpochLog, EpochNumber, Message, NodeId, RangeId, SwitchMessage,
+};
 
 use crate::Node;
 use crate::durability::TrustAssessor;
@@ -13,7 +15,7 @@ use crate::network::PeerMessage;
 const RETENTION_US: u64 = 5_000_000;
 
 /// A range and an epoch number.
-type EpochKey = (RangeId, u64);
+type EpochKey = (RangeId, EpochNumber);
 
 /// The messages for an epoch that has not opened here yet. They are kept or dropped as a whole per sender, and start with
 /// [`Message::Opened`], so dropping them only leaves that sender unconnected.
@@ -92,7 +94,7 @@ impl Node {
         &mut self,
         sender: NodeId,
         id: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         message: Message,
         size: usize,
     ) {
@@ -139,7 +141,7 @@ impl Node {
         &mut self,
         sender: NodeId,
         id: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         message: &Message,
     ) {
         match message {
@@ -162,7 +164,7 @@ impl Node {
     }
 
     /// Tells `node` that an epoch is closed: with the closing if it is still at hand, and with the latest epoch.
-    fn announce_closed(&mut self, node: NodeId, id: RangeId, epoch_number: u64) {
+    fn announce_closed(&mut self, node: NodeId, id: RangeId, epoch_number: EpochNumber) {
         if let Some((closing, _)) =
             self.adjacent_epochs.closed.get(&(id, epoch_number)).map(Box::as_ref)
         {
@@ -182,7 +184,7 @@ impl Node {
         &mut self,
         node: NodeId,
         range: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         message: SwitchMessage,
     ) {
         self.context.links.send_message(

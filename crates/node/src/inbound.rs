@@ -253,7 +253,7 @@ impl Node {
         {
             tracing::error!(
                 range = id.0,
-                epoch = digest.epoch_number,
+                epoch = digest.epoch_number.0,
                 peer = sender.0,
                 "replicas have different state"
             );

@@ -1,6 +1,6 @@
 //! The node, and the order of the work in one flush.
 
-use epochkv_consensus::{BootId, RangeId};
+use epochkv_consensus::{BootId, LogPosition, RangeId};
 
 use crate::background_budget::BackgroundBudget;
 use crate::cluster_choice::ClusterChoice;
@@ -38,7 +38,7 @@ pub struct Node {
     pub(crate) recorder: Recorder,
     pub(crate) directory_sync: DirectorySync,
     /// The last log position that this boot found on its disk.
-    pub(crate) recovered_position: u64,
+    pub(crate) recovered_position: LogPosition,
     pub(crate) duplicate_processes: Vec<crate::DuplicateProcess>,
     pub(crate) next_tick_us: u64,
     pub(crate) tick_count: u64,
@@ -93,7 +93,7 @@ impl Node {
             configuration_leader: Default::default(),
             recorder: Default::default(),
             directory_sync: Default::default(),
-            recovered_position: 0,
+            recovered_position: LogPosition(0),
             duplicate_processes: Vec::new(),
             next_tick_us: 0,
             tick_count: 0,
@@ -229,12 +229,12 @@ impl Node {
     }
 
     /// Returns the log position that the present state rests on.
-    pub fn get_log_position(&self) -> u64 {
+    pub fn get_log_position(&self) -> LogPosition {
         self.context.log.get_appended_position()
     }
 
     /// Returns the log position up to which the state is durable.
-    pub fn get_synced_position(&self) -> u64 {
+    pub fn get_synced_position(&self) -> LogPosition {
         self.context.log.get_synced_position()
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, DiskTrust, Epoch, NodeId};
+use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochNumber, NodeId};
 use epochkv_control::{ClusterVersion, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -89,7 +89,7 @@ pub enum ReplicaState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateDigest {
     /// The epoch.
-    pub epoch_number: u64,
+    pub epoch_number: EpochNumber,
     /// The hash.
     pub hash: u128,
 }

@@ -78,7 +78,7 @@ impl Node {
         let epoch = range.get_epoch();
         tracing::debug!(
             range = id.0,
-            epoch = epoch.number,
+            epoch = epoch.number.0,
             protocol = epoch.protocol.get_name(),
             reason = epoch.reason,
             "opened"

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochkv_consensus::{Cause, Epoch, RangeId};
+use epochkv_consensus::{Cause, Epoch, EpochNumber, RangeId};
 use epochkv_node::{ReplicaStatus, StateDigest};
 
 use crate::simulation::Simulation;
@@ -14,12 +14,12 @@ use crate::{Failure, FailureKind};
 #[derive(Debug, Default)]
 pub(crate) struct Monitor {
     /// Every observed epoch, by number.
-    epochs: BTreeMap<u64, Vec<Epoch>>,
+    epochs: BTreeMap<EpochNumber, Vec<Epoch>>,
     /// The observed epochs without an observed successor.
     pub latest_epochs: Vec<Epoch>,
     /// The ranges and route numbers in which a majority has been seen voting.
-    pub established_routes: BTreeSet<(RangeId, u64)>,
-    digests: BTreeMap<(RangeId, u64), u128>,
+    pub established_routes: BTreeSet<(RangeId, EpochNumber)>,
+    digests: BTreeMap<(RangeId, EpochNumber), u128>,
 }
 
 /// Returns whether both epochs replicate the configuration log, or a common key.

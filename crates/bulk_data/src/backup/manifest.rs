@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 
+use epochkv_consensus::EpochNumber;
 use fs_err::File;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -28,7 +29,7 @@ pub(super) struct Manifest {
 pub(super) struct RangeEntry {
     pub file_number: u64,
     pub range_id: u64,
-    pub epoch_number: u64,
+    pub epoch_number: EpochNumber,
     pub key_count: u64,
     pub request_count: u64,
     /// The highest version of any key, present or absent.

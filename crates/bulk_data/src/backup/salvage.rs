@@ -55,7 +55,7 @@ type NewestStates<'a> = IntervalMap<Option<Rc<Candidate<'a>>>>;
 fn compute_rank(description: &SalvageDescription) -> u64 {
     const MAX_COMMAND_COUNT: u64 = (1 << 35) - 1;
     let SalvageDescription { epoch_number, command_count, defect, .. } = description;
-    (epoch_number + 1) << 36
+    (epoch_number.0 + 1) << 36
         | command_count.min(&MAX_COMMAND_COUNT) << 1
         | u64::from(defect.is_none())
 }

@@ -152,7 +152,7 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
-    use epochkv_consensus::RangeId;
+    use epochkv_consensus::{EpochNumber, RangeId};
     use epochkv_control::{NodeEntry, NodeInfo, NodeState, Route};
 
     use super::*;
@@ -173,7 +173,7 @@ mod tests {
         let nodes = [2, 4, 5].map(NodeId).into();
         directory.set_route(Route {
             range: RangeId(1),
-            number: 1,
+            number: EpochNumber(1),
             interval: <_>::default(),
             nodes,
         });

@@ -192,9 +192,9 @@ fn group_replicas(
     let (mut configuration_routes, mut key_routes) = <(IntervalMap<_>, IntervalMap<_>)>::default();
     for route in known_routes.chain(reported_routes) {
         if route.range == RangeId::CONFIGURATION {
-            configuration_routes.insert(&KeyInterval::default(), route.number, route);
+            configuration_routes.insert(&KeyInterval::default(), route.number.0, route);
         } else {
-            key_routes.insert(&route.interval.clone(), route.number, route);
+            key_routes.insert(&route.interval.clone(), route.number.0, route);
         }
     }
     // A partly split range remains in several intervals.

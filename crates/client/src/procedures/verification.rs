@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochkv_consensus::{NodeId, RangeId};
+use epochkv_consensus::{EpochNumber, NodeId, RangeId};
 use epochkv_control::ConfigCommand;
 use epochkv_node::StateDigest;
 use tokio::time::{Instant, sleep};
@@ -34,7 +34,7 @@ pub enum VerificationFailure {
         /// The range.
         range: RangeId,
         /// The epoch.
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         /// The hash of each member that reported one.
         hashes: BTreeMap<NodeId, u128>,
     },
@@ -89,7 +89,7 @@ impl AdminClient {
 /// The verdicts so far. A verdict is final, because a later hash replaces the one that it used.
 struct Comparison {
     /// Each range's epoch before the request. Only hashes of later epochs count.
-    initial_epoch_numbers: BTreeMap<RangeId, u64>,
+    initial_epoch_numbers: BTreeMap<RangeId, EpochNumber>,
     equal_ranges: BTreeSet<RangeId>,
     differences: BTreeMap<RangeId, VerificationFailure>,
 }
@@ -120,7 +120,8 @@ impl Comparison {
                 continue;
             }
             let digests = report.replicas.iter().filter_map(|(&id, r)| Some((id, r.digest?)));
-            let initial_number = self.initial_epoch_numbers.get(&range).copied().unwrap_or(0);
+            let initial_number =
+                self.initial_epoch_numbers.get(&range).copied().unwrap_or(EpochNumber(0));
             match compare_digests(range, &report.route.nodes, digests.collect(), initial_number) {
                 Ok(()) => drop(self.equal_ranges.insert(range)),
                 Err(failure @ VerificationFailure::Missing { .. }) => missing.push(failure),
@@ -140,10 +141,10 @@ fn compare_digests(
     range: RangeId,
     members: &[NodeId],
     digests: Vec<(NodeId, StateDigest)>,
-    initial_epoch_number: u64,
+    initial_epoch_number: EpochNumber,
 ) -> Result<(), VerificationFailure> {
     let numbers = digests.iter().map(|(_, digest)| digest.epoch_number);
-    let epoch_number = numbers.fold(initial_epoch_number + 1, u64::max);
+    let epoch_number = numbers.fold(initial_epoch_number + 1, Ord::max);
     let latest = digests.iter().filter(|(_, digest)| digest.epoch_number == epoch_number);
     let hashes: BTreeMap<_, _> = latest.map(|&(node, digest)| (node, digest.hash)).collect();
     if hashes.values().min() != hashes.values().max() {
@@ -169,10 +170,17 @@ mod tests {
     /// Compares `(epoch_number, hash)` digests of nodes 1 to 3, for a request in epoch 4.
     fn compare_member_digests(digests: &[(u64, u128)]) -> Result<(), String> {
         let members = [NodeId(1), NodeId(2), NodeId(3)];
-        let digests =
-            digests.iter().map(|&(epoch_number, hash)| StateDigest { epoch_number, hash });
-        compare_digests(RangeId(7), &members, members.into_iter().zip(digests).collect(), 4)
-            .map_err(|failure| failure.to_string())
+        let digests = digests.iter().map(|&(epoch_number, hash)| StateDigest {
+            epoch_number: EpochNumber(epoch_number),
+            hash,
+        });
+        compare_digests(
+            RangeId(7),
+            &members,
+            members.into_iter().zip(digests).collect(),
+            EpochNumber(4),
+        )
+        .map_err(|failure| failure.to_string())
     }
 
     #[test]

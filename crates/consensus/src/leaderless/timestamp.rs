@@ -12,21 +12,22 @@ use smallvec::SmallVec;
 use crate::protocol::{Context, Protocol, ReadPosition};
 use crate::{
     EpochLog, Frontier, Instance, InstanceId, MAX_MEMBERS, MemberIndex, MemberSet, Order, Status,
+    Timestamp,
 };
 
 /// Instances of one key with their timestamps. Most keys have one, which needs no allocation.
-type KeyQueue = SmallVec<[(u64, InstanceId); 1]>;
+type KeyQueue = SmallVec<[(Timestamp, InstanceId); 1]>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct TimestampOrder {
     proposers: MemberSet,
     own_index: MemberIndex,
     /// The lowest promise of all proposers.
-    stable_timestamp: u64,
+    stable_timestamp: Timestamp,
     /// The instances at or below `stable_timestamp`.
     stable: Frontier,
     /// The timestamp of each lane's first instance above `stable`. Most polls find none due, and read no entry.
-    next_timestamps: [Option<u64>; MAX_MEMBERS],
+    next_timestamps: [Option<Timestamp>; MAX_MEMBERS],
     /// The instances that a majority holds.
     committed: Frontier,
     /// The stable, unexecuted instances of each key, in order. The first one is not committed.
@@ -39,7 +40,7 @@ impl TimestampOrder {
         Self {
             proposers,
             own_index,
-            stable_timestamp: 0,
+            stable_timestamp: Timestamp(0),
             stable,
             next_timestamps,
             committed,
@@ -74,7 +75,7 @@ impl TimestampOrder {
                 true => context.host.get_clock(),
                 false => context.host.get_link(member).promise,
             });
-            self.stable_timestamp = self.stable_timestamp.max(promises.min().unwrap_or(0));
+            self.stable_timestamp = self.stable_timestamp.max(promises.min().unwrap_or_default());
         }
         while let Some((timestamp, lane)) = self.find_next_stable() {
             self.stable[lane] += 1;
@@ -91,7 +92,7 @@ impl TimestampOrder {
         }
     }
 
-    fn find_next_stable(&self) -> Option<(u64, MemberIndex)> {
+    fn find_next_stable(&self) -> Option<(Timestamp, MemberIndex)> {
         let candidates = self
             .next_timestamps
             .iter()
@@ -101,7 +102,7 @@ impl TimestampOrder {
     }
 
     /// Returns a timestamp at or above that of every write that had executed anywhere when the read arrived.
-    fn get_read_timestamp(&self, position: &ReadPosition, log: &EpochLog) -> u64 {
+    fn get_read_timestamp(&self, position: &ReadPosition, log: &EpochLog) -> Timestamp {
         // No write executes before this proposer's promise has passed it.
         if self.proposers.contains(self.own_index) {
             return position.clock;
@@ -111,7 +112,7 @@ impl TimestampOrder {
             .proposers
             .iter()
             .filter_map(|lane| log.find_entry(InstanceId { lane, index: position.frontier[lane] }));
-        last_entries.map(|entry| entry.instance.get_timestamp()).max().unwrap_or(0)
+        last_entries.map(|entry| entry.instance.get_timestamp()).max().unwrap_or_default()
     }
 }
 

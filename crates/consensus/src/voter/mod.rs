@@ -11,8 +11,8 @@ use self::reads::Reads;
 pub(crate) use self::votes::Votes;
 use crate::protocol::{AnyProtocol, Context};
 use crate::{
-    Entry, EpochLog, Host, Instance, InstanceId, MemberIndex, MemberSet, Message, Order, Proposal,
-    Record, Release, Wakeup, iter_lanes,
+    Entry, EpochLog, Host, Instance, InstanceId, LogPosition, MemberIndex, MemberSet, Message,
+    Order, Proposal, Record, Release, Wakeup, iter_lanes,
 };
 
 /// A named member, from the opening of its epoch until it seals or its process ends.
@@ -28,7 +28,7 @@ pub(crate) struct Voter {
     /// A buffer that is empty between polls.
     ready: Vec<InstanceId>,
     /// The log position of the closing before this epoch.
-    opening_position: u64,
+    opening_position: LogPosition,
 }
 
 impl Voter {

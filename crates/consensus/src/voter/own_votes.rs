@@ -2,13 +2,13 @@
 
 use smallvec::SmallVec;
 
-use crate::Frontier;
+use crate::{Frontier, LogPosition};
 
 /// The ends of the lanes at earlier polls, each with the log position whose sync makes it a vote.
 #[derive(Clone, Debug, Default)]
 pub(super) struct OwnVotes {
     /// In order of position. A node has one batch in its sync and one open, so two entries need no allocation.
-    unsynced: SmallVec<[(u64, Frontier); 2]>,
+    unsynced: SmallVec<[(LogPosition, Frontier); 2]>,
     /// The end of the lanes at the last poll.
     end: Frontier,
 }
@@ -19,7 +19,7 @@ impl OwnVotes {
     }
 
     /// Notes that the records of the lanes up to `end` are at or before `position`.
-    pub fn record_end(&mut self, end: Frontier, position: u64) {
+    pub fn record_end(&mut self, end: Frontier, position: LogPosition) {
         if std::mem::replace(&mut self.end, end) != end {
             self.unsynced.retain(|(earlier, _)| *earlier != position);
             self.unsynced.push((position, end));
@@ -27,7 +27,7 @@ impl OwnVotes {
     }
 
     /// Returns the votes that have become durable since the last call, now that `synced_position` is.
-    pub fn take_synced(&mut self, synced_position: u64) -> Option<Frontier> {
+    pub fn take_synced(&mut self, synced_position: LogPosition) -> Option<Frontier> {
         let count = self.unsynced.partition_point(|&(position, _)| position <= synced_position);
         self.unsynced.drain(..count).next_back().map(|(_, end)| end)
     }

@@ -51,7 +51,7 @@ impl Runner for Cluster {
             }
             ("drop", [sender, receiver]) => self.drop_messages(sender.parse()?, receiver.parse()?),
             ("clock", [member, timestamp]) => {
-                let timestamp = timestamp.parse()?;
+                let timestamp = Timestamp(timestamp.parse()?);
                 self.run_step(member.parse()?, |_, host| host.clock = timestamp);
             }
             ("seal", [member]) => self

@@ -5,7 +5,7 @@ use epochkv_consensus::*;
 #[derive(Debug, Default)]
 pub struct ScriptHost {
     pub time_us: u64,
-    pub clock: u64,
+    pub clock: Timestamp,
     pub links: [LinkState; MAX_MEMBERS],
     pub synced_records: Vec<Record>,
     unsynced_records: Vec<Record>,
@@ -39,12 +39,12 @@ impl Environment for ScriptHost {
         self.time_us
     }
 
-    fn get_clock(&self) -> u64 {
+    fn get_clock(&self) -> Timestamp {
         self.clock
     }
 
-    fn take_timestamp(&mut self) -> u64 {
-        self.clock += 1;
+    fn take_timestamp(&mut self) -> Timestamp {
+        self.clock.0 += 1;
         self.clock
     }
 
@@ -70,19 +70,24 @@ impl Effects for ScriptHost {
         self.held_messages.push((receivers, message.clone()));
     }
 
-    fn send_message_after(&mut self, position: u64, receivers: MemberSet, message: &Message) {
+    fn send_message_after(
+        &mut self,
+        position: LogPosition,
+        receivers: MemberSet,
+        message: &Message,
+    ) {
         match position <= self.get_synced_position() {
             true => self.sent_messages.push((receivers, message.clone())),
             false => self.send_message(receivers, message),
         }
     }
 
-    fn get_log_position(&self) -> u64 {
+    fn get_log_position(&self) -> LogPosition {
         self.get_synced_position() + self.unsynced_records.len() as u64
     }
 
-    fn get_synced_position(&self) -> u64 {
-        self.synced_records.len() as u64
+    fn get_synced_position(&self) -> LogPosition {
+        LogPosition(self.synced_records.len() as u64)
     }
 
     fn may_propose_early(&self) -> bool {

@@ -35,13 +35,13 @@ impl History {
     /// Returns whether `epoch` was certainly never inserted.
     pub fn is_missing(&self, epoch: &Epoch) -> bool {
         Some(epoch.opened_at_ms) > self.discarded_until_ms
-            && !self.sequence_numbers.contains_key(&(epoch.range, epoch.number))
+            && !self.sequence_numbers.contains_key(&(epoch.range, epoch.number.0))
     }
 
     /// Appends `epoch`, and discards the oldest epochs above the limits.
     pub fn insert_epoch(&mut self, epoch: Arc<Epoch>, predecessor_closing: Option<ClosingSummary>) {
         let range = epoch.range;
-        self.sequence_numbers.insert((range, epoch.number), self.next_sequence_number);
+        self.sequence_numbers.insert((range, epoch.number.0), self.next_sequence_number);
         self.entries.insert(self.next_sequence_number, Entry { epoch, predecessor_closing });
         self.next_sequence_number += 1;
         let surplus = self
@@ -52,7 +52,7 @@ impl History {
         let discarded = surplus.map(|(_, sequence_number)| sequence_number).or(oldest).copied();
         if let Some(Entry { epoch, .. }) = discarded.and_then(|number| self.entries.remove(&number))
         {
-            self.sequence_numbers.remove(&(epoch.range, epoch.number));
+            self.sequence_numbers.remove(&(epoch.range, epoch.number.0));
             self.discarded_until_ms = self.discarded_until_ms.max(Some(epoch.opened_at_ms));
         }
     }

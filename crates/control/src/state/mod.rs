@@ -15,7 +15,7 @@ mod records;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochkv_consensus::{Epoch, NodeId, RangeId};
+use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
 use serde::{Deserialize, Serialize};
 
 pub use self::decoder::ConfigDecoder;
@@ -54,7 +54,7 @@ enum Rejection {
     #[error("range {0} is not a current key range")]
     UnknownRange(RangeId),
     #[error("range {range} has left epoch {epoch_number}")]
-    ClosedEpoch { range: RangeId, epoch_number: u64 },
+    ClosedEpoch { range: RangeId, epoch_number: EpochNumber },
     #[error("range {0} has another unfinished change")]
     BusyRange(RangeId),
     #[error("the switch rate limit of {} per second is reached", planner::SWITCHES_PER_S)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{NodeId, ProtocolKind, RangeId};
+use epochkv_consensus::{EpochNumber, NodeId, ProtocolKind, RangeId};
 use serde::{Deserialize, Serialize};
 
 use super::nodes::count_occurrences;
@@ -60,7 +60,7 @@ impl ConfigState {
     pub(super) fn request_protocol(
         &mut self,
         range: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         protocol: ProtocolKind,
         reason: &str,
     ) -> Result<(), Rejection> {

@@ -26,7 +26,7 @@ fn get_chain_numbers(cluster: &Cluster, key_index: usize) -> Vec<(u64, Option<u6
     let chain = cluster.query_epochs(ConfigQuery::History(make_key(key_index)));
     chain
         .iter()
-        .map(|entry| (entry.epoch.number, entry.closing.as_ref().map(|closing| closing.number)))
+        .map(|entry| (entry.epoch.number.0, entry.closing.as_ref().map(|closing| closing.number.0)))
         .collect()
 }
 
@@ -232,7 +232,7 @@ fn history_has_ancestors_and_late_records_with_their_closings() {
         (Some(latest.epoch), 3)
     );
     let events = cluster.query_epochs(ConfigQuery::Events(2));
-    assert_eq!(events.iter().map(|entry| entry.epoch.number).collect::<Vec<_>>(), [4, 3]);
+    assert_eq!(events.iter().map(|entry| entry.epoch.number.0).collect::<Vec<_>>(), [4, 3]);
 }
 
 #[test]

@@ -60,7 +60,7 @@ pub fn make_recovery(old: &Epoch) -> EpochRecord {
             range: old.range,
             number: old.number,
             digest: 0,
-            carried: old.number,
+            carried: old.number.0,
             dropped: 0,
         },
         epoch: Epoch {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use epochkv_consensus::RangeId;
+use epochkv_consensus::{EpochNumber, RangeId};
 use epochkv_control::{ConfigCommand, NodeState};
 
 use crate::network::PeerMessage;
@@ -20,7 +20,7 @@ pub(crate) struct Recorder {
     /// The ranges that this node coordinates and that had unrecorded epochs at their last visit or their opening.
     candidates: BTreeSet<RangeId>,
     /// The ranges in the command that is in flight, with their last epoch in it.
-    in_flight: Option<Vec<(RangeId, u64)>>,
+    in_flight: Option<Vec<(RangeId, EpochNumber)>>,
     /// Whether the configuration log has yet to hear that this boot is running.
     pub must_report_start: bool,
     /// When a node that had no replica repeats that report.
@@ -48,7 +48,7 @@ impl Range {
             && self.replica.get_connected_members().len() >= self.get_epoch().get_quorum_size()
     }
 
-    pub fn forget_recorded_epochs(&mut self, epoch_number: u64) {
+    pub fn forget_recorded_epochs(&mut self, epoch_number: EpochNumber) {
         self.data.durable.unrecorded.retain(|record| record.epoch.number > epoch_number);
     }
 }

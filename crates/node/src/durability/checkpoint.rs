@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::RangeId;
+use epochkv_consensus::{EpochNumber, LogPosition, RangeId};
 use epochkv_storage::{SnapshotHeader, StorageError};
 
 use super::disk::{FileContent, Job, JobKind, VerifiedFiles};
@@ -33,7 +33,7 @@ enum PendingFile {
     /// It is queued only once every replica has its file.
     RemovedRange {
         id: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
     },
 }
 
@@ -41,7 +41,7 @@ enum PendingFile {
 #[derive(Debug)]
 struct Checkpoint {
     /// The batches below this position become unnecessary.
-    target: u64,
+    target: LogPosition,
     pending_files: Vec<PendingFile>,
     next_search_us: u64,
 }
@@ -52,7 +52,7 @@ impl Checkpoint {
         Self { target, pending_files: Vec::new(), next_search_us: 0 }
     }
 
-    fn is_needed(&self, dirty_since: Option<u64>) -> bool {
+    fn is_needed(&self, dirty_since: Option<LogPosition>) -> bool {
         dirty_since.is_some_and(|position| position < self.target)
     }
 
@@ -115,8 +115,12 @@ pub(crate) struct Checkpointer {
 }
 
 /// Returns the header of the files that the running boot writes at log `position`.
-pub(super) fn create_header(position: u64, context: &NodeContext) -> SnapshotHeader {
-    SnapshotHeader { position, node: context.get_own_id().0.into(), boot: context.boot.0 }
+pub(super) fn create_header(position: LogPosition, context: &NodeContext) -> SnapshotHeader {
+    SnapshotHeader {
+        position: position.0,
+        node: context.get_own_id().0.into(),
+        boot: context.boot.0,
+    }
 }
 
 impl Checkpointer {
@@ -186,7 +190,8 @@ impl Checkpointer {
 
     /// Logs that recovery needs the current files, or later ones.
     pub(super) fn log_files(&self, context: &mut NodeContext) {
-        let positions = self.files.iter().map(|(&id, header)| (id, header.position)).collect();
+        let positions =
+            self.files.iter().map(|(&id, header)| (id, LogPosition(header.position))).collect();
         context.log.append_record(&LogRecord::Checkpoint(positions));
     }
 
@@ -247,8 +252,11 @@ impl Checkpointer {
                 self.checkpoint = None;
                 self.next_attempt_us = context.now_us + RETRY_INTERVAL_US;
                 // A range may have been split since the job started, so any replica may depend on a missing file.
-                ranges.iter_mut().for_each(|range| range.data.dirty_since = Some(0));
-                ranges.removed.values_mut().for_each(|removed| removed.dirty_since = Some(0));
+                ranges.iter_mut().for_each(|range| range.data.dirty_since = Some(LogPosition(0)));
+                ranges
+                    .removed
+                    .values_mut()
+                    .for_each(|removed| removed.dirty_since = Some(LogPosition(0)));
             }
         }
     }
@@ -266,9 +274,9 @@ impl Checkpointer {
             tracing::error!(range = id.0, %error, "a snapshot fails its verification and is rewritten");
             context.count_event("damaged_snapshot_found");
             if let Some(removed) = ranges.removed.get_mut(&id) {
-                removed.dirty_since = Some(0);
+                removed.dirty_since = Some(LogPosition(0));
             } else if let Some(range) = ranges.find_mut(id) {
-                range.data.dirty_since = Some(0);
+                range.data.dirty_since = Some(LogPosition(0));
             }
             // The new target includes the parts of a split since the last one, which depend on the damaged file.
             self.checkpoint = Some(Checkpoint::new(context));

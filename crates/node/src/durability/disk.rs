@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use epochkv_consensus::RangeId;
+use epochkv_consensus::{EpochNumber, RangeId};
 use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 
 use super::record::SnapshotChunk;
@@ -25,11 +25,11 @@ pub struct Storage<F: FileSystem> {
 impl<F: FileSystem> Storage<F> {
     /// Makes `batch` durable. After an error the process must stop: what the disk holds is then unknown.
     pub fn persist_batch(&mut self, batch: Batch) -> Result<SyncedBatch, StorageError> {
-        self.log.append(batch.log_position, &batch.log)?;
+        self.log.append(batch.log_position.0, &batch.log)?;
         self.log.sync()?;
         self.marker.write_position(batch.log_position)?;
         if let Some(position) = batch.truncate_before {
-            self.log.truncate_before(position);
+            self.log.truncate_before(position.0);
         }
         Ok(SyncedBatch(batch))
     }
@@ -38,7 +38,7 @@ impl<F: FileSystem> Storage<F> {
 /// A copy of what one snapshot file will hold.
 pub(super) enum FileContent {
     Replica(SnapshotParts),
-    RemovedRange { epoch_number: u64 },
+    RemovedRange { epoch_number: EpochNumber },
 }
 
 impl FileContent {
@@ -69,7 +69,7 @@ pub(super) enum JobKind {
     RemoveSetAsideFiles,
     Digest {
         range: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         state: Box<StateMachine>,
     },
 }

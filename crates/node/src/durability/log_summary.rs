@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochkv_consensus::{NodeId, RangeId};
+use epochkv_consensus::{LogPosition, NodeId, RangeId};
 use epochkv_control::ClusterVersion;
 use epochkv_storage::{FileSystem, SnapshotHeader, read_log};
 
@@ -14,13 +14,13 @@ use crate::encoding::decode_next;
 pub(super) struct LogSummary {
     /// The owner, unless no metadata record is left.
     pub node: Option<NodeId>,
-    pub last_position: u64,
+    pub last_position: LogPosition,
     /// The first loss of batches.
     pub damage: Option<String>,
     /// The position of the latest checkpoint record.
-    checkpoint_position: u64,
+    checkpoint_position: LogPosition,
     /// The position of each file at that checkpoint.
-    pub required_files: BTreeMap<RangeId, u64>,
+    pub required_files: BTreeMap<RangeId, LogPosition>,
     /// The boots that have written to the log since that checkpoint, and some earlier ones.
     boots: BTreeSet<u64>,
 }
@@ -34,7 +34,9 @@ impl LogSummary {
         let mut summary = Self::default();
         for batch in read_log(data)? {
             match batch {
-                Ok((position, batch)) => summary.add_batch(position, &batch, supported_version)?,
+                Ok((position, batch)) => {
+                    summary.add_batch(LogPosition(position), &batch, supported_version)?
+                }
                 Err(error) if error.is_damage() => {
                     summary.damage.get_or_insert(error.to_string());
                 }
@@ -46,7 +48,7 @@ impl LogSummary {
 
     fn add_batch(
         &mut self,
-        position: u64,
+        position: LogPosition,
         mut batch: &[u8],
         supported_version: ClusterVersion,
     ) -> Result<(), OpenError> {
@@ -80,7 +82,7 @@ impl LogSummary {
         range: RangeId,
         header: SnapshotHeader,
     ) -> Option<String> {
-        let SnapshotHeader { position, boot, .. } = header;
+        let (position, boot) = (LogPosition(header.position), header.boot);
         // Another node's file holds that node's votes.
         if boot != 0 && header.node != u64::from(node.0) {
             return Some(format!("the snapshot was written by node {}", header.node));

@@ -3,7 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use epochkv_consensus::{BootId, Closing, DiskTrust, NodeId, RangeId, Record};
+use epochkv_consensus::{
+    BootId, Closing, DiskTrust, EpochNumber, LogPosition, NodeId, RangeId, Record,
+};
 use epochkv_control::{ClusterVersion, Directory, Extension};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -82,14 +84,14 @@ impl<'de> Visitor<'de> for MetadataVisitor {
 pub(crate) enum LogRecord<R = Record> {
     Consensus {
         range: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         record: R,
     },
     Metadata(Box<Metadata>),
     /// The replica executed the closing, and its successors have `trust`.
     Close {
         range: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         closing: Arc<Closing>,
         trust: DiskTrust,
     },
@@ -109,10 +111,10 @@ pub(crate) enum LogRecord<R = Record> {
     },
     Remove {
         range: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
     },
     /// The log before this checkpoint is no longer needed, provided that each range has a file of at least this position.
-    Checkpoint(Vec<(RangeId, u64)>),
+    Checkpoint(Vec<(RangeId, LogPosition)>),
     /// The replicas of `discarded` end here, because their files are damaged. `boots` replaces the node's
     /// [`super::LostReplicas`].
     LostReplicas {
@@ -127,7 +129,7 @@ pub(crate) enum SnapshotChunk {
     Replica(SnapshotPart),
     /// The only chunk of a removed replica's file.
     RemovedRange {
-        epoch_number: u64,
+        epoch_number: EpochNumber,
     },
 }
 
@@ -138,12 +140,12 @@ pub(crate) struct LogBuffer {
     sector_size: usize,
     cluster_version: ClusterVersion,
     buffer: Vec<u8>,
-    last_position: u64,
+    last_position: LogPosition,
     /// While the last batch is in its sync: the position before it.
-    synced_position: Option<u64>,
+    synced_position: Option<LogPosition>,
     total_bytes: u64,
     /// Positions, about one per MiB, with the `total_bytes` before them. The first is at or before the truncation.
-    offsets: VecDeque<(u64, u64)>,
+    offsets: VecDeque<(LogPosition, u64)>,
 }
 
 impl LogBuffer {
@@ -152,28 +154,28 @@ impl LogBuffer {
             sector_size,
             cluster_version: ClusterVersion::V1,
             buffer: Vec::new(),
-            last_position: 0,
+            last_position: LogPosition(0),
             synced_position: None,
             total_bytes: 0,
             offsets: VecDeque::new(),
         }
     }
 
-    pub fn get_last_position(&self) -> u64 {
+    pub fn get_last_position(&self) -> LogPosition {
         self.last_position
     }
 
     /// Returns a lower bound of the position of the records appended now, above that of every earlier batch.
-    pub fn get_next_position(&self) -> u64 {
+    pub fn get_next_position(&self) -> LogPosition {
         self.last_position + 1
     }
 
     /// Returns a position that is durable only once every record appended so far is.
-    pub fn get_appended_position(&self) -> u64 {
+    pub fn get_appended_position(&self) -> LogPosition {
         self.last_position + u64::from(!self.buffer.is_empty())
     }
 
-    pub fn get_synced_position(&self) -> u64 {
+    pub fn get_synced_position(&self) -> LogPosition {
         self.synced_position.unwrap_or(self.last_position)
     }
 
@@ -224,7 +226,7 @@ impl LogBuffer {
     }
 
     /// Accounts for a batch that is in the log.
-    pub(super) fn record_batch(&mut self, position: u64, size: usize) {
+    pub(super) fn record_batch(&mut self, position: LogPosition, size: usize) {
         if self.offsets.back().is_none_or(|&(_, offset)| self.total_bytes - offset >= 1 << 20) {
             self.offsets.push_back((position, self.total_bytes));
         }
@@ -232,7 +234,7 @@ impl LogBuffer {
         self.total_bytes += size.next_multiple_of(self.sector_size) as u64;
     }
 
-    pub(super) fn record_truncation(&mut self, before_position: u64) {
+    pub(super) fn record_truncation(&mut self, before_position: LogPosition) {
         self.offsets.retain(|&(position, _)| position >= before_position);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, DiskTrust, NodeId, RangeId};
+use epochkv_consensus::{BootId, DiskTrust, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 
 use super::checkpoint::{MAX_JOB_FILE_COUNT, create_header};
@@ -90,7 +90,7 @@ pub fn open_node<F: FileSystem>(
     let marker = assess_boot(&mut node, marker, log_damage.is_some())?;
     node.checkpointer = Checkpointer::new(files);
     if let Some(position) = salvage_position {
-        node.context.log.record_batch(position, 0);
+        node.context.log.record_batch(LogPosition(position), 0);
         node.checkpointer.log_files(&mut node.context);
     }
     for (id, reason) in &lost {
@@ -126,8 +126,8 @@ fn save_replicas<F: FileSystem>(
     files: &mut BTreeMap<RangeId, SnapshotHeader>,
     data: &F,
 ) -> Result<u64, StorageError> {
-    let positions = files.values().map(|header| header.position);
-    let position = positions.fold(node.context.log.get_last_position(), u64::max) + 1;
+    let positions = files.values().map(|header| LogPosition(header.position));
+    let position = positions.fold(node.context.log.get_last_position(), Ord::max) + 1;
     let header = create_header(position, &node.context);
     let mut replicas = Vec::new();
     for range in node.ranges.iter_mut() {
@@ -149,5 +149,5 @@ fn save_replicas<F: FileSystem>(
             Snapshots::new(data.clone()).write(header, group)?;
         }
     }
-    Ok(position)
+    Ok(position.0)
 }

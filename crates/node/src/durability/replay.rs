@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochkv_consensus::{BootId, Closing, DiskTrust, EpochLog, RangeId, Record};
+use epochkv_consensus::{BootId, Closing, DiskTrust, EpochLog, LogPosition, RangeId, Record};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, read_log};
 use rustc_hash::FxHashMap;
 
@@ -37,13 +37,13 @@ struct Replay {
     rejected_files: BTreeMap<RangeId, String>,
     remnants: Vec<SalvagedRange>,
     /// The position up to which each loaded file, also a damaged one, holds the records of its range.
-    covered_positions: FxHashMap<RangeId, u64>,
+    covered_positions: FxHashMap<RangeId, LogPosition>,
     /// The ranges whose state at the current position is unknown. A replica of one is replayed only for its remnant.
     defects: BTreeMap<RangeId, Defect>,
     /// The replicas that stay as they were before a gap in the log.
     halted: BTreeSet<RangeId>,
     /// The unfinished snapshots, with the position of their first part.
-    snapshots: BTreeMap<RangeId, (SnapshotBuilder, u64)>,
+    snapshots: BTreeMap<RangeId, (SnapshotBuilder, LogPosition)>,
 }
 
 /// Replays the data directory `data`, whose log has `summary`.
@@ -144,13 +144,13 @@ impl Replay {
         }
         let Some(defect) = defect else {
             self.files.insert(id, header);
-            self.covered_positions.insert(id, header.position);
+            self.covered_positions.insert(id, LogPosition(header.position));
             return Ok(());
         };
         self.rejected_files.insert(id, defect.reason.clone());
         // Without a checkpoint that relies on the file, the log has the whole history of the range.
         if is_continued && summary.required_files.contains_key(&id) && ranges.find(id).is_some() {
-            self.covered_positions.insert(id, header.position);
+            self.covered_positions.insert(id, LogPosition(header.position));
             self.defects.insert(id, defect);
         } else {
             self.discard_replica(id, &defect);
@@ -169,12 +169,12 @@ impl Replay {
                 result => result?,
             };
             if std::mem::take(&mut follows_gap) {
-                self.halt_replicas(position - 1);
+                self.halt_replicas(LogPosition(position - 1));
             }
-            self.node.context.log.record_batch(position, batch.len());
+            self.node.context.log.record_batch(LogPosition(position), batch.len());
             let mut input = batch.as_slice();
             while !input.is_empty() {
-                self.replay_record(position, decode_next(&mut input)?)?;
+                self.replay_record(LogPosition(position), decode_next(&mut input)?)?;
             }
         }
         Ok(())
@@ -182,14 +182,14 @@ impl Replay {
 
     /// Stops the replay of each replica whose file does not cover a gap that ends at `position`. The gap may hold
     /// only the execution of one of its commands, which no later record would reveal.
-    fn halt_replicas(&mut self, position: u64) {
+    fn halt_replicas(&mut self, position: LogPosition) {
         let ids = self.node.ranges.iter().map(|range| range.data.id);
         let halted: Vec<_> = ids.filter(|&id| !self.is_covered(id, position)).collect();
         self.halted.extend(halted);
         self.snapshots.clear();
     }
 
-    fn is_covered(&self, id: RangeId, position: u64) -> bool {
+    fn is_covered(&self, id: RangeId, position: LogPosition) -> bool {
         self.covered_positions.get(&id).is_some_and(|&covered| position <= covered)
     }
 
@@ -204,7 +204,7 @@ impl Replay {
     }
 
     /// Notes that the record at `position` does not follow from what is known of range `id`.
-    fn reject_record(&mut self, id: RangeId, position: u64) {
+    fn reject_record(&mut self, id: RangeId, position: LogPosition) {
         if !self.defects.contains_key(&id) || self.node.ranges.find(id).is_some() {
             let defect =
                 Defect::new(format!("the state before log position {position} is missing"));
@@ -213,7 +213,7 @@ impl Replay {
         }
     }
 
-    fn replay_record(&mut self, position: u64, record: LogRecord) -> Result<(), OpenError> {
+    fn replay_record(&mut self, position: LogPosition, record: LogRecord) -> Result<(), OpenError> {
         let id = match record {
             LogRecord::Metadata(metadata) => {
                 self.node.context.metadata = *metadata;
@@ -305,7 +305,12 @@ impl Replay {
     }
 
     /// Returns the ranges that the split of `id` at `position` created on this node, and that have no later file.
-    fn list_new_parts(&self, id: RangeId, closing: &Closing, position: u64) -> Vec<RangeId> {
+    fn list_new_parts(
+        &self,
+        id: RangeId,
+        closing: &Closing,
+        position: LogPosition,
+    ) -> Vec<RangeId> {
         let (ranges, own_id) = (&self.node.ranges, self.node.context.get_own_id());
         let parts = closing.successors.iter().filter(|epoch| {
             epoch.range != id
@@ -318,7 +323,7 @@ impl Replay {
 
     /// Handles a split that is not executed, so that only their own files can restore the parts. A part without one
     /// is lost, even if it has no record: the missing file may be all that holds its votes.
-    fn require_parts(&mut self, id: RangeId, closing: &Closing, position: u64) {
+    fn require_parts(&mut self, id: RangeId, closing: &Closing, position: LogPosition) {
         for part in self.list_new_parts(id, closing, position) {
             let reason =
                 format!("it has no snapshot, and range {id}, from which it was split, has none");
@@ -327,7 +332,7 @@ impl Replay {
     }
 
     /// Passes the defect of `id`, if any, to the parts of its split.
-    fn inherit_defect(&mut self, id: RangeId, closing: &Closing, position: u64) {
+    fn inherit_defect(&mut self, id: RangeId, closing: &Closing, position: LogPosition) {
         if let Some(defect) = self.defects.get(&id).cloned() {
             for part in self.list_new_parts(id, closing, position) {
                 self.defects.insert(part, defect.clone());
@@ -338,7 +343,7 @@ impl Replay {
     /// Repeats the discarding of replicas by an earlier boot, whatever their files hold now.
     fn replay_losses(
         &mut self,
-        position: u64,
+        position: LogPosition,
         discarded: Vec<RangeId>,
         boots: Vec<(RangeId, BootId)>,
     ) {
@@ -368,7 +373,7 @@ impl Replay {
     fn add_snapshot_part(
         &mut self,
         id: RangeId,
-        position: u64,
+        position: LogPosition,
         part: SnapshotPart,
     ) -> Result<(), SnapshotError> {
         match (part, self.snapshots.get_mut(&id)) {
@@ -402,7 +407,7 @@ impl Replay {
             lost.insert(id, reason.clone());
         }
         // A file is written only after the log up to its position is synced.
-        let later_file = files.iter().find(|(_, header)| header.position > summary.last_position);
+        let later_file = files.iter().find(|(_, header)| header.position > summary.last_position.0);
         let log_damage = summary.damage.clone().or(later_file.map(|(id, header)| {
             format!(
                 "the log ends at position {}, before position {} of the snapshot of range {id}",

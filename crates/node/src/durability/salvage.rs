@@ -4,7 +4,7 @@
 //! truncated later.
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, DiskTrust, KeyInterval, NodeId, Order, RangeId};
+use epochkv_consensus::{BootId, DiskTrust, EpochNumber, KeyInterval, NodeId, Order, RangeId};
 use epochkv_control::{ClusterVersion, IntervalMap, NodeInfo};
 use epochkv_kv::{RestoredRecord, Store};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
@@ -37,7 +37,7 @@ pub struct SalvageDescription {
     /// The range.
     pub range: RangeId,
     /// The latest epoch, or 0 if it is unknown. For each key, a higher number means a later state.
-    pub epoch_number: u64,
+    pub epoch_number: EpochNumber,
     /// The count of that epoch's commands that the state includes.
     pub command_count: u64,
     /// The expiry horizon, in Unix seconds, which is near the time of the last write; 0 if it is unknown.
@@ -99,7 +99,7 @@ impl SalvagedRange {
         let count_instances = |end| epochkv_consensus::Frontier::default().count_until(end);
         entries.sort_by_key(|&(id, entry)| match entry.instance.order {
             Order::Slot => (0, id),
-            Order::Timestamp(timestamp) => (timestamp, id),
+            Order::Timestamp(timestamp) => (timestamp.0, id),
             Order::Dependencies(dependencies) => (count_instances(dependencies), id),
         });
         for (_, entry) in entries {
@@ -122,7 +122,7 @@ impl SalvagedRange {
         let interval = KeyInterval { start, end: Some([&last[..], &[0]].concat().into()) };
         let description = SalvageDescription {
             range,
-            epoch_number: 0,
+            epoch_number: EpochNumber(0),
             command_count: 0,
             horizon_s: 0,
             intervals: subtract_missing_keys(&interval, Some(defect)),

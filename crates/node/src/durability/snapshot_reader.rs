@@ -1,7 +1,7 @@
 //! Loads one snapshot file, or the sound chunks of a damaged one.
 
 use bytes::Bytes;
-use epochkv_consensus::KeyInterval;
+use epochkv_consensus::{EpochNumber, KeyInterval};
 use epochkv_kv::{RestoredRecord, Store};
 use epochkv_storage::StorageError;
 
@@ -14,7 +14,7 @@ use crate::range::{SnapshotBuilder, SnapshotError, SnapshotPart};
 pub(super) enum SnapshotContent {
     Replica(Box<SnapshotBuilder>),
     RemovedRange {
-        epoch_number: u64,
+        epoch_number: EpochNumber,
     },
     /// The records of a file whose first chunk is lost, and with it the epoch.
     Records(Store),

@@ -8,7 +8,7 @@
 //! Such a boot votes only in epochs that name it and in their successors. So an earlier directory that returns has lost
 //! nothing before those epochs, and recognizes them by a boot that it does not know.
 
-use epochkv_consensus::{BootId, DiskTrust, Epoch, NodeId, RangeId};
+use epochkv_consensus::{BootId, DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, MarkedPosition, Marker, StorageError};
 
 use super::Metadata;
@@ -27,8 +27,8 @@ pub(super) struct LogMarker<F: FileSystem> {
 
 impl<F: FileSystem> LogMarker<F> {
     /// Records that the log is synced up to `position`.
-    pub fn write_position(&mut self, position: u64) -> Result<(), StorageError> {
-        self.marker.write(MarkedPosition { log_id: self.log_id, position })
+    pub fn write_position(&mut self, position: LogPosition) -> Result<(), StorageError> {
+        self.marker.write(MarkedPosition { log_id: self.log_id, position: position.0 })
     }
 }
 
@@ -72,7 +72,7 @@ pub(super) fn assess_boot<F: FileSystem>(
     let (own_id, boot) = (node.context.get_own_id(), node.context.boot);
     let recovered = MarkedPosition {
         log_id: node.context.metadata.log_id,
-        position: node.context.log.get_last_position(),
+        position: node.context.log.get_last_position().0,
     };
     let read_marker = |name: &str| {
         Marker::read(&directory, name, kernel_boot_id)
@@ -100,12 +100,13 @@ pub(super) fn assess_boot<F: FileSystem>(
     let marker = Marker::create(&directory, &format_marker_name(own_id, log_id), kernel_boot_id)?;
     let mut marker = LogMarker { marker, log_id };
     if trust == DiskTrust::Trusted {
-        marker.write_position(recovered.position)?;
+        marker.write_position(LogPosition(recovered.position))?;
     }
     if previous.is_some() && trust != DiskTrust::Unusable {
         directory.remove_file(previous_name)?;
     }
-    (node.recovered_position, node.context.metadata.log_id) = (recovered.position, log_id);
+    (node.recovered_position, node.context.metadata.log_id) =
+        (LogPosition(recovered.position), log_id);
     // The trust levels are in the first batch, so they are durable before the marker says that the log is current.
     TrustAssessor::new(&mut node.ranges, &mut node.context).lower_trust(trust);
     Ok(marker)
@@ -212,10 +213,12 @@ impl<'a> TrustAssessor<'a> {
         &mut self,
         sender: NodeId,
         boot: BootId,
-        log_position: u64,
-        recovered_position: u64,
+        log_position: LogPosition,
+        recovered_position: LogPosition,
     ) {
-        if boot == self.context.boot || !(1..log_position).contains(&recovered_position) {
+        if boot == self.context.boot
+            || !(LogPosition(1)..log_position).contains(&recovered_position)
+        {
             return;
         }
         match self.context.metadata.find_trust(boot) {
@@ -226,8 +229,8 @@ impl<'a> TrustAssessor<'a> {
                 let peer = sender.0;
                 tracing::error!(
                     peer,
-                    log_position,
-                    recovered_position,
+                    log_position = log_position.0,
+                    recovered_position = recovered_position.0,
                     "the data directory was rolled back"
                 );
                 self.context.count_event("rollback_detected_by_peer");

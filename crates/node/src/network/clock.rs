@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use epochkv_consensus::Timestamp;
+
 /// How far a peer's clock may appear to be ahead without being followed. It absorbs the error of the estimate, which
 /// would otherwise make the nodes overtake each other in turn.
 const FOLLOW_MARGIN_US: i64 = 700;
@@ -14,23 +16,23 @@ const SAMPLE_COUNT: usize = 15;
 #[derive(Debug, Default)]
 pub(crate) struct ProtocolClock {
     offset_us: u64,
-    last_timestamp: u64,
+    last_timestamp: Timestamp,
 }
 
 impl ProtocolClock {
     /// Returns a value below every later stamp.
-    pub fn get_promise(&self, now_us: u64) -> u64 {
-        self.last_timestamp.max(now_us + self.offset_us)
+    pub fn get_promise(&self, now_us: u64) -> Timestamp {
+        self.last_timestamp.max(Timestamp(now_us + self.offset_us))
     }
 
-    pub fn take_timestamp(&mut self, now_us: u64) -> u64 {
+    pub fn take_timestamp(&mut self, now_us: u64) -> Timestamp {
         self.last_timestamp = self.get_promise(now_us) + 1;
         self.last_timestamp
     }
 
     /// Advances to a peer's `promise`, and to about where that peer's clock is `transit_us` later.
-    pub fn follow_peer(&mut self, now_us: u64, promise: u64, transit_us: Option<i64>) {
-        let target = promise.saturating_add(
+    pub fn follow_peer(&mut self, now_us: u64, promise: Timestamp, transit_us: Option<i64>) {
+        let target = promise.0.saturating_add(
             transit_us.map_or(0, |transit_us| (transit_us - FOLLOW_MARGIN_US).max(0) as u64),
         );
         self.offset_us = self.offset_us.max(target.saturating_sub(now_us));

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, Closing, Epoch, Frontier, Message, NodeId, RangeId, Record};
+use epochkv_consensus::{
+    BootId, Closing, Epoch, EpochNumber, Frontier, LogPosition, Message, NodeId, RangeId, Record,
+    Timestamp,
+};
 use epochkv_control::{ClusterVersion, DirectoryDelta, PlannedChange};
 use serde::{Deserialize, Serialize};
 
@@ -142,9 +145,9 @@ pub(crate) struct Heartbeat {
     /// How long ago it received that.
     pub hold_us: u64,
     /// The sender stamps no further command at or below this timestamp.
-    pub promise: u64,
+    pub promise: Timestamp,
     /// The sender's log position, which is synced when the frame leaves.
-    pub log_position: u64,
+    pub log_position: LogPosition,
     /// The sender's [`crate::Node::set_processing_delay`].
     pub processing_delay_ms: u16,
     /// The sender detects failures of the receiver, and so needs regular echoes.
@@ -176,7 +179,7 @@ pub(crate) struct NodeCondition {
 /// What a replica that asks for a copy already holds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct HeldState {
-    pub epoch_number: u64,
+    pub epoch_number: EpochNumber,
     pub executed: Frontier,
     pub end: Frontier,
     pub horizon_floor_s: u32,
@@ -188,9 +191,9 @@ pub(crate) enum StreamItem {
     Snapshot(SnapshotPart),
     SnapshotEnd,
     /// A change to the donor's log of this epoch.
-    Record(u64, Record),
+    Record(EpochNumber, Record),
     /// The donor has executed the closing of this epoch.
-    Close(u64, Arc<Closing>),
+    Close(EpochNumber, Arc<Closing>),
     /// The records that accumulated during the snapshot have been sent.
     CaughtUp,
     /// The donor cannot serve the stream.
@@ -202,7 +205,7 @@ pub(crate) enum StreamItem {
 pub(crate) enum PeerMessage<M = Message> {
     Consensus {
         range: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         message: M,
     },
     /// The latest epoch that the sender holds. `is_ready` if it could be named in the successor.
@@ -215,7 +218,7 @@ pub(crate) enum PeerMessage<M = Message> {
     /// The configuration log has the range's epochs up to this one.
     Recorded {
         range: RangeId,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
     },
     /// From the configuration leader: carry this out.
     Plan(Box<PlannedChange>),
@@ -246,7 +249,7 @@ pub(crate) enum PeerMessage<M = Message> {
     Follow {
         range: RangeId,
         stream: u64,
-        epoch_number: u64,
+        epoch_number: EpochNumber,
         held: Option<HeldState>,
     },
     Unfollow {
@@ -267,7 +270,7 @@ pub(crate) enum PeerMessage<M = Message> {
     /// The highest log position that the sender saw from another boot of the receiver.
     PreviousPosition {
         boot: BootId,
-        log_position: u64,
+        log_position: LogPosition,
     },
     /// A part of a body that is too large for one frame. It is the only message of its own body.
     Fragment {

@@ -9,7 +9,7 @@ mod reliable_channel;
 mod second_clock;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, NodeId};
+use epochkv_consensus::{BootId, LogPosition, NodeId};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::clock::ProtocolClock;
@@ -379,7 +379,7 @@ impl Links {
     pub fn build_link_frames(
         &mut self,
         cluster_id: Option<u64>,
-        log_position: u64,
+        log_position: LogPosition,
         now_us: u64,
         frames: &mut Vec<OutgoingFrame>,
     ) {

@@ -1,7 +1,7 @@
 //! Everything that a node knows about one other node.
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, LinkState};
+use epochkv_consensus::{BootId, LinkState, LogPosition, Timestamp};
 
 use super::SNAPSHOT_WINDOW_BYTES;
 use super::clock::PathEstimate;
@@ -44,7 +44,7 @@ pub(crate) struct Peer {
     first_suspected_at_us: Option<u64>,
     /// While the buffers exceed their limit: their state at the last comparison.
     overflow: Option<BufferSample>,
-    pub(super) log_position: u64,
+    pub(super) log_position: LogPosition,
     processing_delay_ms: u16,
     pub(super) monitored_until_us: u64,
     pub(super) echoes_until_us: u64,
@@ -69,7 +69,7 @@ pub(super) enum Handshake {
     Unchanged,
     /// Messages were lost in both directions. `previous` is the boot and log position that were replaced.
     Reset {
-        previous: Option<(BootId, u64)>,
+        previous: Option<(BootId, LogPosition)>,
     },
 }
 
@@ -213,8 +213,8 @@ impl Peer {
         &mut self,
         channel: Channel,
         boot: BootId,
-        promise: u64,
-        log_position: u64,
+        promise: Timestamp,
+        log_position: LogPosition,
         processing_delay_ms: u16,
         now_us: u64,
     ) -> Option<(LinkHeader, Bytes)> {

@@ -1,8 +1,8 @@
 //! The node, as the consensus replica of one range sees it.
 
 use epochkv_consensus::{
-    Application, Effects, Entry, Environment, Epoch, Instance, Lease, LinkState, MemberIndex,
-    MemberSet, Message, RangeId, Record, Release, Status,
+    Application, Effects, Entry, Environment, Epoch, Instance, Lease, LinkState, LogPosition,
+    MemberIndex, MemberSet, Message, RangeId, Record, Release, Status, Timestamp,
 };
 use epochkv_kv::prefetch_value;
 
@@ -68,11 +68,11 @@ impl Environment for RangeHost<'_> {
         self.context.now_us
     }
 
-    fn get_clock(&self) -> u64 {
+    fn get_clock(&self) -> Timestamp {
         self.context.links.clock.get_promise(self.context.now_us)
     }
 
-    fn take_timestamp(&mut self) -> u64 {
+    fn take_timestamp(&mut self) -> Timestamp {
         self.context.links.clock.take_timestamp(self.context.now_us)
     }
 
@@ -116,11 +116,11 @@ impl Effects for RangeHost<'_> {
         }
     }
 
-    fn get_log_position(&self) -> u64 {
+    fn get_log_position(&self) -> LogPosition {
         self.context.log.get_appended_position()
     }
 
-    fn get_synced_position(&self) -> u64 {
+    fn get_synced_position(&self) -> LogPosition {
         self.context.log.get_synced_position()
     }
 
@@ -128,7 +128,12 @@ impl Effects for RangeHost<'_> {
         self.queue_message(Some(AwaitedSync::Next), receivers, message);
     }
 
-    fn send_message_after(&mut self, position: u64, receivers: MemberSet, message: &Message) {
+    fn send_message_after(
+        &mut self,
+        position: LogPosition,
+        receivers: MemberSet,
+        message: &Message,
+    ) {
         let log = &self.context.log;
         let sync = if position > log.get_last_position() {
             AwaitedSync::Next

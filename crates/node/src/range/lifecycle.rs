@@ -2,7 +2,9 @@
 //!
 //! The running node and the replay of its log make them through the same functions.
 
-use epochkv_consensus::{Cause, Closing, DiskTrust, Epoch, EpochLog, RangeId, Record, Release};
+use epochkv_consensus::{
+    Cause, Closing, DiskTrust, Epoch, EpochLog, EpochNumber, LogPosition, RangeId, Record, Release,
+};
 use epochkv_control::EpochRecord;
 
 use super::table::RemovedRange;
@@ -79,7 +81,7 @@ impl RangeTable {
         snapshot: SnapshotBuilder,
         trust: DiskTrust,
         kept: Vec<Record>,
-        dirty_since: Option<u64>,
+        dirty_since: Option<LogPosition>,
         context: &NodeContext,
     ) -> Result<(), SnapshotError> {
         let (mut log, durable) = snapshot.finish()?;
@@ -100,14 +102,19 @@ impl RangeTable {
     }
 
     /// Deletes the replica of range `id`, whose last epoch was `epoch_number`, by a record at `position`.
-    pub fn remove_replica(&mut self, id: RangeId, epoch_number: u64, position: u64) {
+    pub fn remove_replica(
+        &mut self,
+        id: RangeId,
+        epoch_number: EpochNumber,
+        position: LogPosition,
+    ) {
         let dirty_since = self.find(id).and_then(|range| range.data.dirty_since).or(Some(position));
         self.insert_removed(id, RemovedRange { epoch_number, dirty_since });
     }
 
     /// Drops everything that is known of range `id`, whose files are damaged.
     pub fn forget_replica(&mut self, id: RangeId) {
-        self.insert_removed(id, RemovedRange { epoch_number: 0, dirty_since: None });
+        self.insert_removed(id, RemovedRange { epoch_number: EpochNumber(0), dirty_since: None });
         self.removed.remove(&id);
     }
 }

@@ -20,8 +20,8 @@ mod visits;
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{
-    BootId, DiskTrust, Epoch, EpochLog, KeyInterval, MAX_MEMBERS, MemberIndex, MemberSet, NodeId,
-    ProtocolKind, RangeId, Record, Replica,
+    BootId, DiskTrust, Epoch, EpochLog, EpochNumber, KeyInterval, LogPosition, MAX_MEMBERS,
+    MemberIndex, MemberSet, NodeId, ProtocolKind, RangeId, Record, Replica,
 };
 use epochkv_control::{EpochRecord, LoadSampler, RangePolicy};
 use smallvec::SmallVec;
@@ -72,7 +72,7 @@ pub(crate) struct VolatileState {
 #[derive(Debug)]
 pub(crate) struct RangeData {
     pub id: RangeId,
-    pub epoch_number: u64,
+    pub epoch_number: EpochNumber,
     pub interval: KeyInterval,
     pub nodes: SmallVec<[NodeId; MAX_MEMBERS]>,
     pub named_members: MemberSet,
@@ -82,7 +82,7 @@ pub(crate) struct RangeData {
     pub volatile: VolatileState,
     pub supervision: Supervision,
     /// The oldest log position that a restart needs, if the snapshot file is not current.
-    pub dirty_since: Option<u64>,
+    pub dirty_since: Option<LogPosition>,
 }
 
 #[derive(Debug)]

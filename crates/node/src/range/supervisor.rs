@@ -187,7 +187,7 @@ impl Range {
     pub(super) fn start_switch(&mut self, intent: Intent, context: &mut NodeContext) {
         tracing::debug!(
             range = self.data.id.0,
-            epoch = self.data.epoch_number,
+            epoch = self.data.epoch_number.0,
             reason = intent.reason,
             "sealing"
         );

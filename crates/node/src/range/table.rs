@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{Epoch, KeyInterval, NodeId, RangeId};
+use epochkv_consensus::{Epoch, EpochNumber, KeyInterval, LogPosition, NodeId, RangeId};
 use epochkv_control::IntervalMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,9 +18,9 @@ use super::{Range, RangeTotals};
 pub(crate) struct RemovedRange {
     /// The last epoch that the replica held. It must never hold an empty log of that epoch or an earlier one: its report
     /// would deny the votes that it gave.
-    pub epoch_number: u64,
+    pub epoch_number: EpochNumber,
     /// See [`super::RangeData::dirty_since`].
-    pub dirty_since: Option<u64>,
+    pub dirty_since: Option<LogPosition>,
 }
 
 /// What the table stores in each replica.
@@ -276,7 +276,7 @@ impl RangeTable {
         let id = range.data.id;
         self.take(id);
         if id != RangeId::CONFIGURATION {
-            self.by_key.insert(&range.data.interval, range.data.epoch_number, id);
+            self.by_key.insert(&range.data.interval, range.data.epoch_number.0, id);
         }
         for &node in &range.data.nodes {
             *self.member_counts.entry(node).or_default() += 1;

@@ -1,6 +1,6 @@
 //! The catch-up of one range: whether it is still needed, and which donor to ask.
 
-use epochkv_consensus::{DiskTrust, Epoch, NodeId};
+use epochkv_consensus::{DiskTrust, Epoch, EpochNumber, NodeId};
 
 use super::incoming_stream::IncomingStream;
 use crate::context::NodeContext;
@@ -150,8 +150,8 @@ impl CatchUp {
     ///
     /// If the only holder of `self.epoch` is lost, the other members must close its predecessor again, and may need this
     /// member for their quorum.
-    fn get_fallback_epoch_number(&self, range: Option<&Range>) -> u64 {
-        let Some(range) = range else { return self.epoch.number.saturating_sub(1) };
+    fn get_fallback_epoch_number(&self, range: Option<&Range>) -> EpochNumber {
+        let Some(range) = range else { return EpochNumber(self.epoch.number.0.saturating_sub(1)) };
         let needs_copy = range.needs_donor()
             && (range.replica.lacks_base() || !range.data.supervision.is_caught_up);
         self.epoch.number.min(range.data.epoch_number + u64::from(!needs_copy))

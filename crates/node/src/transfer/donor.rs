@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{NodeId, RangeId};
+use epochkv_consensus::{EpochNumber, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
 use crate::Channel;
@@ -41,7 +41,7 @@ pub(crate) struct FollowRequest {
     pub range: RangeId,
     pub stream: u64,
     /// The earliest epoch that the follower accepts.
-    pub epoch_number: u64,
+    pub epoch_number: EpochNumber,
     pub held: Option<HeldState>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use epochkv_consensus::{DiskTrust, Epoch, NodeId, RangeId};
+use epochkv_consensus::{DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
 use super::catch_up::CatchUp;
@@ -47,7 +47,7 @@ impl CatchUps {
     }
 
     /// Returns the lowest log position of a part of an unfinished snapshot.
-    pub fn find_oldest_snapshot_position(&self) -> Option<u64> {
+    pub fn find_oldest_snapshot_position(&self) -> Option<LogPosition> {
         let streams = self.awaiting_snapshot.iter().filter_map(|&id| self.find_stream(id));
         streams.filter_map(IncomingStream::find_snapshot_position).min()
     }

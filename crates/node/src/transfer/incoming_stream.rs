@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use epochkv_consensus::{Closing, DiskTrust, Effects, NodeId, RangeId, Record};
+use epochkv_consensus::{
+    Closing, DiskTrust, Effects, EpochNumber, LogPosition, NodeId, RangeId, Record,
+};
 
 use crate::context::NodeContext;
 use crate::durability::{LogRecord, TrustAssessor};
@@ -43,7 +45,7 @@ enum Phase {
     /// The snapshot's first part was logged at `position`.
     Installing {
         snapshot: Box<SnapshotBuilder>,
-        position: u64,
+        position: LogPosition,
     },
     Following {
         behind_since_us: Option<u64>,
@@ -70,7 +72,7 @@ impl IncomingStream {
     }
 
     /// Returns the log position of the snapshot that is being installed.
-    pub fn find_snapshot_position(&self) -> Option<u64> {
+    pub fn find_snapshot_position(&self) -> Option<LogPosition> {
         match self.phase {
             Phase::Installing { position, .. } => Some(position),
             Phase::Requested | Phase::Following { .. } => None,
@@ -205,7 +207,7 @@ fn plan_installation(
 /// Applies one of the donor's records.
 fn follow_record(
     id: RangeId,
-    epoch_number: u64,
+    epoch_number: EpochNumber,
     record: Record,
     ranges: &mut RangeTable,
     context: &mut NodeContext,

@@ -113,7 +113,7 @@ fn snapshot_of_another_node_or_of_an_unknown_boot_is_not_used() {
         let (header, chunks) = snapshots.read(2).unwrap();
         let header = match is_foreign_node {
             true => SnapshotHeader { node: 2, ..header },
-            false => SnapshotHeader { boot: 99, position, ..header },
+            false => SnapshotHeader { boot: 99, position: position.0, ..header },
         };
         snapshots.write(header, [(2, chunks.map(Result::unwrap).collect::<Vec<_>>())]).unwrap();
         fixture.check_losses(1, &[0, 3]);

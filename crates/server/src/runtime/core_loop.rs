@@ -8,6 +8,7 @@ use std::io;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
+use epochkv_consensus::LogPosition;
 use epochkv_node::{FrameError, Job, Node, Outputs, SyncedBatch};
 use mio::{Events, Poll};
 
@@ -33,7 +34,7 @@ struct Cycle {
     inputs: Inputs,
     pending: PendingRequests,
     /// The results of calls, each with the log position whose sync it waits for.
-    call_replies: VecDeque<(u64, Box<dyn FnOnce()>)>,
+    call_replies: VecDeque<(LogPosition, Box<dyn FnOnce()>)>,
 }
 
 /// What a wait on the poll needs.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, DiskTrust, Epoch, RangeId};
+use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochNumber, RangeId};
 use epochkv_node::{ReplicaStatus, Time, open_node, salvage_directory};
 use epochkv_storage::FileSystem;
 
@@ -24,7 +24,7 @@ pub(crate) struct SnapshotDamage {
     /// An epoch of each range whose file was damaged. It covers the keys of the range's parts too.
     scope: Vec<Epoch>,
     /// The last epoch number of each replica that the latest damage has destroyed.
-    lost_epoch_numbers: BTreeMap<RangeId, u64>,
+    lost_epoch_numbers: BTreeMap<RangeId, EpochNumber>,
 }
 
 impl SnapshotDamage {

@@ -217,7 +217,7 @@ impl EpochView {
         };
         Self {
             range_id: epoch.range,
-            epoch: epoch.number,
+            epoch: epoch.number.0,
             start: format_key(&epoch.interval.start),
             end: epoch.interval.end.as_deref().map(format_key),
             protocol: epoch.protocol.get_name(),
