@@ -30,6 +30,10 @@ machines, one disk at 50 operations/s failed 106,537 requests in 25 s and made e
 
 - The first design had the voter itself hold back its opening notice until the closing was synced. A later batch's vote could then leave
   before the notice, be ignored, and be missing behind an echo. The notice and what follows it now wait on the link.
+- That was still wrong in timestamp order. The notice and the proposals behind it were released together, but a large group spans several frames. A peer
+  polled between them, applied a promise that had overtaken both, and stopped at the assertion that guards promises. A bulk load on separate machines found it. The simulator
+  had never filled a 512 KiB body. A proposer now stamps nothing before its opening is synced, and the body size follows `max_link_buffer_bytes`, which the simulator lowers.
+- A node's own command to the configuration log left at once, and could report an epoch whose closing it had not synced. A reviewer found that by reading.
 - A new process's frames must wait for its first batch. An epoch could otherwise name a boot that a restart does not know, which is the evidence for a rollback.
 - The model check first reported a dropped command in dependency order with a slow origin. It had counted an execution whose answer still waited for the sync.
   Its observation of a slow member is now what a client can have seen.

@@ -29,6 +29,8 @@ pub(crate) struct Voter {
     ready: Vec<InstanceId>,
     /// The log position of the closing before this epoch.
     opening_position: LogPosition,
+    /// The commands that get their timestamps once that position is synced, in order of arrival.
+    unstamped: Vec<Proposal>,
 }
 
 impl Voter {
@@ -47,13 +49,11 @@ impl Voter {
             has_proposed_early: false,
             ready,
             opening_position,
+            unstamped: Vec::new(),
         }
     }
 
-    /// Sends a message that rests on no unsynced record.
-    ///
-    /// It waits only with `Opened`, and then leaves together with it. Otherwise a peer could count a promise or an echo
-    /// between the two, and miss a proposal below that promise or a seal before that echo.
+    /// Sends a message that rests on no unsynced record. It waits only for `Opened`, which it must follow.
     pub fn send_early_message(&self, receivers: MemberSet, message: &Message, host: &mut dyn Host) {
         host.send_message_after(self.opening_position, receivers, message);
     }
@@ -63,6 +63,17 @@ impl Voter {
     }
 
     pub fn propose(&mut self, proposal: Proposal, log: &mut EpochLog, host: &mut dyn Host) {
+        // Promises overtake `Opened`, and a peer counts them from its arrival. A proposal that had waited with it can
+        // arrive in a later frame, after the peer has executed commands with higher timestamps.
+        let is_stamped = matches!(self.protocol, AnyProtocol::Timestamp(_));
+        let must_wait = !self.is_opening_synced(host) || !self.unstamped.is_empty();
+        if is_stamped && must_wait {
+            return self.unstamped.push(proposal);
+        }
+        self.append_proposal(proposal, log, host);
+    }
+
+    fn append_proposal(&mut self, proposal: Proposal, log: &mut EpochLog, host: &mut dyn Host) {
         let lane = self.votes.own_index;
         let id = InstanceId { lane, index: log.get_end()[lane] + 1 };
         let order = self
@@ -130,6 +141,11 @@ impl Voter {
 
     /// Executes what is ready, answers reads, and sends the cumulative messages.
     pub fn poll(&mut self, log: &mut EpochLog, host: &mut dyn Host) -> Wakeup {
+        if self.is_opening_synced(host) {
+            for proposal in std::mem::take(&mut self.unstamped) {
+                self.append_proposal(proposal, log, host);
+            }
+        }
         self.count_synced_votes(log, host);
         self.own_votes.record_end(log.get_end(), host.get_log_position());
         self.execute_ready(log, host);
@@ -144,7 +160,7 @@ impl Voter {
         }
         let awaits_links = self.reads.awaits_links() || protocol.awaits_links(log);
         Wakeup {
-            after_sync: self.own_votes.has_unsynced_votes(),
+            after_sync: self.own_votes.has_unsynced_votes() || !self.unstamped.is_empty(),
             on_link_change: awaits_links,
             at_us: report_at_us,
         }

@@ -1,7 +1,5 @@
 //! The messages of one link that wait for a sync of the log.
 
-use super::reliable_channel::BODY_TARGET_BYTES;
-
 /// The sync that a message waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum AwaitedSync {
@@ -17,9 +15,9 @@ pub(super) struct HeldMessages([Vec<Vec<u8>>; 2]);
 
 impl HeldMessages {
     /// Returns the buffer to append one whole message to.
-    pub fn get_open_body(&mut self, sync: AwaitedSync) -> &mut Vec<u8> {
+    pub fn get_open_body(&mut self, sync: AwaitedSync, target_bytes: usize) -> &mut Vec<u8> {
         let bodies = &mut self.0[sync as usize];
-        if bodies.last().is_none_or(|body| body.len() >= BODY_TARGET_BYTES) {
+        if bodies.last().is_none_or(|body| body.len() >= target_bytes) {
             bodies.push(Vec::new());
         }
         bodies.last_mut().expect("a body was just added")

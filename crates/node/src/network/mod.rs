@@ -18,7 +18,7 @@ pub(crate) use self::frame::*;
 pub(crate) use self::held_messages::AwaitedSync;
 use self::peer::Handshake;
 pub(crate) use self::peer::Peer;
-use self::reliable_channel::ReliableChannel;
+use self::reliable_channel::{BODY_TARGET_BYTES, ReliableChannel};
 pub use self::second_clock::SIMULATED_HOST_PREFIX;
 pub(crate) use self::second_clock::{ClockSource, GRANT_DURATION_US, SecondClock};
 use crate::encoding::{encode_into, encode_value};
@@ -60,6 +60,8 @@ pub(crate) struct Links {
     cluster_version: ClusterVersion,
     /// Whether frames leave while a sync runs. Otherwise the frames wait for it, so the messages need not.
     is_pipelined: bool,
+    /// The size at which a body is closed. It is small beside the limit of a link's buffers.
+    body_target_bytes: usize,
     failure_timeout_us: u64,
     peers: FxHashMap<NodeId, Peer>,
     pub clock: ProtocolClock,
@@ -81,6 +83,7 @@ impl Links {
             boot,
             cluster_version: ClusterVersion::V1,
             is_pipelined: false,
+            body_target_bytes: (settings.max_link_buffer_bytes / 256).clamp(1, BODY_TARGET_BYTES),
             failure_timeout_us,
             peers,
             clock,
@@ -173,12 +176,13 @@ impl Links {
         sync: Option<AwaitedSync>,
     ) -> &mut Vec<u8> {
         let sync = sync.filter(|_| self.is_pipelined);
+        let target_bytes = self.body_target_bytes;
         let may_fragment = self.cluster_version >= ClusterVersion::V2;
         let link = &mut self.get_peer_mut(node).channels[channel as usize];
         link.may_fragment = may_fragment;
         match sync {
-            Some(sync) => link.held.get_open_body(sync),
-            None => link.get_open_body(),
+            Some(sync) => link.held.get_open_body(sync, target_bytes),
+            None => link.get_open_body(target_bytes),
         }
     }
 
@@ -199,7 +203,8 @@ impl Links {
 
     /// Releases the messages that waited for the sync that has ended.
     pub fn finish_sync(&mut self) {
-        self.iter_links_mut().for_each(ReliableChannel::release_held_messages);
+        let target_bytes = self.body_target_bytes;
+        self.iter_links_mut().for_each(|channel| channel.release_held_messages(target_bytes));
     }
 
     fn iter_links_mut(&mut self) -> impl Iterator<Item = &mut ReliableChannel> {

@@ -295,7 +295,7 @@ mod tests {
         (1..=100).any(|sent_count| {
             let (now_us, link) =
                 (100_000 * sent_count, &mut peer.channels[Channel::Control as usize]);
-            link.get_open_body().extend([0; BODY_BYTES]);
+            link.get_open_body(BODY_BYTES).extend([0; BODY_BYTES]);
             link.take_frame(true, now_us);
             let expected = get_acknowledged_count(sent_count);
             let position =

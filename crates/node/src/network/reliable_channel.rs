@@ -49,17 +49,17 @@ pub(super) struct ReliableChannel {
 
 impl ReliableChannel {
     /// Returns the buffer to append one whole message to.
-    pub fn get_open_body(&mut self) -> &mut Vec<u8> {
-        if self.open_body.len() >= BODY_TARGET_BYTES {
+    pub fn get_open_body(&mut self, target_bytes: usize) -> &mut Vec<u8> {
+        if self.open_body.len() >= target_bytes {
             self.close_body();
         }
         &mut self.open_body
     }
 
     /// Appends the messages that waited for the sync that has ended.
-    pub fn release_held_messages(&mut self) {
+    pub fn release_held_messages(&mut self, target_bytes: usize) {
         for body in self.held.finish_sync() {
-            self.get_open_body().extend_from_slice(&body);
+            self.get_open_body(target_bytes).extend_from_slice(&body);
         }
     }
 
@@ -177,7 +177,7 @@ mod tests {
             for step in 0..losses.len() + 4 {
                 let now_us = 100_000 * step as u64;
                 let (loses_frame, loses_answer) = losses.get(step).copied().unwrap_or_default();
-                sender.get_open_body().extend(expected.get(step));
+                sender.get_open_body(BODY_TARGET_BYTES).extend(expected.get(step));
                 loop {
                     let (position, body) = sender.take_frame(true, now_us);
                     if !loses_frame && receiver.receive_frame(position, !body.is_empty(), now_us, 0) {
