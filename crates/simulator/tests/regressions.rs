@@ -486,6 +486,30 @@ fn move_is_dropped_when_its_learner_is_lost_during_the_seal() {
     assert_ne!((3_000..5_000).step_by(100).filter(|&lost_at_ms| is_dropped(lost_at_ms)).count(), 0);
 }
 
+/// The only replica moves to a node that loses power during the sync of the closing. If that node has reported its
+/// epoch to the configuration log meanwhile, the previous member deletes the only copy of the closing.
+#[test]
+fn epoch_is_recorded_only_after_its_closing_is_synced() {
+    // The placement decides which node is the target, and the stall must begin after its copy.
+    for (drained, target) in (2..=4).flat_map(|drained| (1..=4).map(move |node| (drained, node))) {
+        for stalled_at_ms in (3_400..4_000).step_by(40) {
+            let script = [
+                drain_node(3_000, drained),
+                inject_fault(stalled_at_ms, &[target], NodeFault::DiskStall, 950),
+                inject_fault(stalled_at_ms + 900, &[target], NodeFault::PowerLoss, 15_000),
+            ];
+            assert_passes(Scenario {
+                replica_count: 1,
+                machine_regions: vec![0, 1, 2, 3],
+                initial_node_count: 4,
+                initial_split_count: 6,
+                delays_us: [[50_000; 5]; 5],
+                ..create_idle_scenario(LEADER, &script)
+            });
+        }
+    }
+}
+
 /// Stops all members after they have accepted a move to node 6, restarts node 6, and then tries to lose nodes 3 and 5.
 fn run_interrupted_move(learner_faults: Script) -> Counters {
     let script = [
