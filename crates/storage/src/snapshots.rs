@@ -54,9 +54,13 @@ pub struct SnapshotHeader {
     /// The file reflects the log up to this position.
     pub position: u64,
     /// The node that wrote the file, if `boot` is not 0.
-    pub node: u64,
+    pub node: u32,
     /// The boot that wrote the file; 0 if the writer is not recorded.
     pub boot: u64,
+    /// The writer's cluster; 0 if it is not recorded.
+    pub cluster_id: u64,
+    /// The writer's cluster version; 0 if it is not recorded.
+    pub cluster_version: u8,
 }
 
 /// The snapshot files of a data directory, at most one per ID. Only one instance may write.
@@ -109,14 +113,16 @@ impl<F: FileSystem> Snapshots<F> {
         &self,
         name: &str,
         id: u64,
-        SnapshotHeader { position, node, boot }: SnapshotHeader,
+        SnapshotHeader { position, node, boot, cluster_id, cluster_version }: SnapshotHeader,
         chunks: impl IntoIterator<Item = Vec<u8>>,
     ) -> Result<()> {
         self.file_system.remove_file(name)?;
         let salt = self.file_system.generate_salt();
+        let versioned_node = u64::from(cluster_version) << 32 | u64::from(node);
         let mut writer = SnapshotWriter::<F> {
             file: self.file_system.create_file(name, Caching::Direct)?,
-            buffer: encode_header(MAGIC, &[id, position, salt, node, boot]).to_vec(),
+            buffer: encode_header(MAGIC, &[id, position, salt, versioned_node, boot, cluster_id])
+                .to_vec(),
             checksum: salt as u32,
             offset: 0,
             synced_offset: 0,
@@ -160,7 +166,7 @@ impl<F: FileSystem> Snapshots<F> {
     }
 
     fn read_file(file: F::File, id: u64) -> Result<(SnapshotHeader, SnapshotChunks<F>)> {
-        let Some([_, position, salt, node, boot]) =
+        let Some([_, position, salt, versioned_node, boot, cluster_id]) =
             read_header(&file, MAGIC)?.filter(|fields| fields[0] == id)
         else {
             return Err(StorageError::from_damage(file.get_name(), "invalid header"));
@@ -172,7 +178,8 @@ impl<F: FileSystem> Snapshots<F> {
             offset: Some(HEADER_SIZE as u64),
             follows_damage: false,
         };
-        Ok((SnapshotHeader { position, node, boot }, chunks))
+        let (node, cluster_version) = (versioned_node as u32, (versioned_node >> 32) as u8);
+        Ok((SnapshotHeader { position, node, boot, cluster_id, cluster_version }, chunks))
     }
 
     /// Reads the snapshot `id` from the device, and returns its size if it is intact and has the `expected` header.

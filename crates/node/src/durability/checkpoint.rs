@@ -118,8 +118,10 @@ pub(crate) struct Checkpointer {
 pub(super) fn create_header(position: LogPosition, context: &NodeContext) -> SnapshotHeader {
     SnapshotHeader {
         position: position.0,
-        node: context.get_own_id().0.into(),
+        node: context.get_own_id().0,
         boot: context.boot.0,
+        cluster_id: context.metadata.cluster_id.unwrap_or(0),
+        cluster_version: context.get_cluster_version().0,
     }
 }
 

@@ -14,6 +14,7 @@ use crate::encoding::decode_next;
 pub(super) struct LogSummary {
     /// The owner, unless no metadata record is left.
     pub node: Option<NodeId>,
+    cluster_id: Option<u64>,
     pub last_position: LogPosition,
     /// The first loss of batches.
     pub damage: Option<String>,
@@ -62,7 +63,7 @@ impl LogSummary {
                     )));
                 }
                 LogRecord::Metadata(metadata) => {
-                    self.node = Some(metadata.node);
+                    (self.node, self.cluster_id) = (Some(metadata.node), metadata.cluster_id);
                     self.boots.extend(metadata.boots.last().map(|(boot, _)| boot.0));
                 }
                 LogRecord::Checkpoint(files) => {
@@ -84,8 +85,11 @@ impl LogSummary {
     ) -> Option<String> {
         let (position, boot) = (LogPosition(header.position), header.boot);
         // Another node's file holds that node's votes.
-        if boot != 0 && header.node != u64::from(node.0) {
+        if boot != 0 && header.node != node.0 {
             return Some(format!("the snapshot was written by node {}", header.node));
+        }
+        if header.cluster_id != 0 && self.cluster_id.is_some_and(|id| id != header.cluster_id) {
+            return Some(format!("the snapshot belongs to cluster {}", header.cluster_id));
         }
         if self.required_files.get(&range) == Some(&position) {
             return None;

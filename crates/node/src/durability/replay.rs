@@ -13,7 +13,7 @@ use super::snapshot_reader::{SnapshotContent, load_snapshot, salvage_snapshot};
 use super::{LogBuffer, LogRecord, LostReplicas, Metadata, OpenError};
 use crate::encoding::decode_next;
 use crate::range::{RemovedRange, SnapshotBuilder, SnapshotError, SnapshotPart};
-use crate::{Node, NodeConfig, Time};
+use crate::{ClusterVersion, Node, NodeConfig, Time};
 
 /// The result of a replay.
 pub(super) struct Replayed {
@@ -114,6 +114,13 @@ impl Replay {
             }
             result => result?,
         };
+        let supported_version = self.node.context.config.supported_version;
+        if header.cluster_version > supported_version.0 {
+            return Err(OpenError::Format(format!(
+                "the snapshot of range {id} has cluster_version {}, above the supported version {supported_version}",
+                header.cluster_version
+            )));
+        }
         let mismatch = summary.find_mismatch(self.node.context.get_own_id(), id, header);
         let is_continued = mismatch.is_none();
         let (content, defect) = match load_snapshot(chunks) {
@@ -400,7 +407,14 @@ impl Replay {
             }
             lost.insert(id, defect.reason);
         }
-        let Self { node, files, rejected_files, remnants, .. } = self;
+        let Self { mut node, files, rejected_files, remnants, .. } = self;
+        // Without these, a node that has lost its log would join any cluster, and its epochs would supersede that cluster's.
+        let metadata = &mut node.context.metadata;
+        for header in files.values().filter(|header| header.cluster_id != 0) {
+            metadata.cluster_id.get_or_insert(header.cluster_id);
+            metadata.format_version =
+                metadata.format_version.max(ClusterVersion(header.cluster_version));
+        }
         let is_unknown =
             |id| node.ranges.find(id).is_none() && !node.ranges.removed.contains_key(&id);
         for (&id, reason) in rejected_files.iter().filter(|(id, _)| is_unknown(**id)) {

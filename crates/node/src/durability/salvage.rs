@@ -197,5 +197,5 @@ pub(super) fn find_snapshot_writer<F: FileSystem>(
     let snapshots = Snapshots::new(data.clone());
     let mut headers =
         snapshots.list()?.into_iter().filter_map(|id| Some(snapshots.read(id).ok()?.0));
-    Ok(headers.find(|header| header.boot != 0).map(|header| NodeId(header.node as u32)))
+    Ok(headers.find(|header| header.boot != 0).map(|header| NodeId(header.node)))
 }

@@ -1,7 +1,7 @@
 //! Which replicas a damaged file costs, and what a crash during the recovery leaves.
 
 use epochkv_consensus::DiskTrust;
-use epochkv_control::ConfigCommand;
+use epochkv_control::{ClusterVersion, ConfigCommand};
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::{Request, salvage_directory};
 use epochkv_storage::{
@@ -103,18 +103,20 @@ fn part_without_its_file_is_lost_once_the_parent_has_none() {
 }
 
 #[test]
-fn snapshot_of_another_node_or_of_an_unknown_boot_is_not_used() {
-    for is_foreign_node in [true, false] {
+fn snapshot_of_another_node_cluster_or_boot_is_not_used() {
+    let changes: [fn(SnapshotHeader, u64) -> SnapshotHeader; 3] = [
+        |header, _| SnapshotHeader { node: 2, ..header },
+        |header, position| SnapshotHeader { cluster_id: 2, position: position + 100, ..header },
+        |header, position| SnapshotHeader { boot: 99, position, ..header },
+    ];
+    for change_header in changes {
         let mut fixture = Fixture::new();
         (0..10).for_each(|number| drop(fixture.process.run_step([create_put(number)])));
         fixture.process.run_step([]);
         let position = fixture.process.node.get_synced_position();
         let mut snapshots = Snapshots::new(fixture.data.clone());
         let (header, chunks) = snapshots.read(2).unwrap();
-        let header = match is_foreign_node {
-            true => SnapshotHeader { node: 2, ..header },
-            false => SnapshotHeader { boot: 99, position: position.0, ..header },
-        };
+        let header = change_header(header, position.0);
         snapshots.write(header, [(2, chunks.map(Result::unwrap).collect::<Vec<_>>())]).unwrap();
         fixture.check_losses(1, &[0, 3]);
     }
@@ -151,4 +153,16 @@ fn crash_while_a_damaged_log_is_replaced_keeps_the_sound_writes_and_trusts_nothi
         }
         assert_eq!(read_value(&data), expected, "seed {seed}");
     }
+}
+
+/// Otherwise the node would join any cluster, and its epochs would supersede that cluster's.
+#[test]
+fn node_that_has_lost_its_log_keeps_its_cluster_and_version() {
+    let fixture = Fixture::new();
+    for name in fixture.data.list_files().unwrap().iter().filter(|name| name.ends_with(".segment"))
+    {
+        fixture.data.remove_file(name).unwrap();
+    }
+    let status = Process::start(2, &fixture.data, &fixture.marker).node.get_status();
+    assert_eq!((status.cluster_id, status.cluster_version), (Some(1), ClusterVersion::LATEST));
 }
