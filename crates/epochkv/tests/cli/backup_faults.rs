@@ -56,6 +56,20 @@ async fn backup_through_an_isolated_endpoint_follows_splits_and_moves() {
     assert_eq!(runner.run_json(backup, 0)["key_count"], 300);
 }
 
+/// With one replica on two nodes, the key range and the configuration log are on different ones.
+#[tokio::test]
+async fn backup_needs_no_majority_of_the_configuration_log() {
+    let runner = Runner::start(2).await;
+    runner.write_file("capacity.csv", create_counter_csv(300));
+    runner.run_line("import capacity.csv", 0);
+    let admin = runner.cluster.create_admin_client().unwrap();
+    admin.wait_until_settled(TIMEOUT).await.unwrap();
+    let directory = admin.get_directory().await.unwrap();
+    let nodes = &directory.get_configuration_route().unwrap().nodes;
+    runner.cluster.kill_nodes(nodes).await.unwrap();
+    assert_eq!(runner.run_json("backup backup", 0)["key_count"], 300);
+}
+
 #[tokio::test]
 async fn can_stop_does_not_count_an_isolated_replica() {
     let runner = Runner::start(5).await;

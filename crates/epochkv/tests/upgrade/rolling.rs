@@ -137,8 +137,10 @@ async fn disk_confirmation_names_a_node_of_the_previous_release() {
     let cluster = Previous.start_cluster(3, &[]).await;
     cluster.kill_nodes(&NODES[..3]).await.unwrap();
     cluster.remove_markers().await.unwrap();
-    Current.start_nodes(&cluster, &NODES[..1]).await;
-    Previous.start_nodes(&cluster, &NODES[1..2]).await;
+    for (release, node) in [(Current, NODES[0]), (Previous, NODES[1])] {
+        cluster.set_binary(&release.get_binary()).await.unwrap();
+        cluster.start_nodes(&[node]).await.unwrap();
+    }
     let output = Current.try_line(&cluster, "cluster confirm-disks --none-restored").await;
     let error = String::from_utf8_lossy(&output.stderr);
     assert!(error.contains("node 2 runs a release that cannot confirm"), "{error}");
