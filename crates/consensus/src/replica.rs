@@ -6,8 +6,8 @@ use crate::epoch::{Switch, SwitchContext};
 use crate::role::Role;
 use crate::voter::Voter;
 use crate::{
-    BootId, Closing, DiskTrust, Entry, EpochLog, Host, Instance, InstanceId, MemberIndex,
-    MemberSet, Message, Proposal, ProtocolKind, Record, Status,
+    Ballot, BootId, Closing, DiskTrust, Entry, EpochLog, Host, Instance, InstanceId, MemberIndex,
+    MemberSet, Message, Proposal, ProtocolKind, Record, Status, SwitchMessage,
 };
 
 /// When a replica needs its next [`Replica::poll`], besides after any input.
@@ -199,6 +199,17 @@ impl Replica {
     /// Seals the epoch and tries to close it, at a new ballot of `boot`.
     pub fn start_switch(&mut self, boot: BootId, host: &mut dyn Host) {
         self.run_switch(host, |switch, context| switch.start_ballot(boot, context));
+    }
+
+    /// Seals the epoch, and reports to the named member `sealer` as if the `Seal` of its first ballot had arrived.
+    ///
+    /// That saves the sealer half a round trip. A promise is safe at any time, so a wrong guess only costs time.
+    pub fn anticipate_seal(&mut self, sealer: MemberIndex, host: &mut dyn Host) {
+        let is_first = self.log.get_header().promised.is_none();
+        let ballot = Ballot::find_first(self.log.get_epoch(), sealer);
+        if let Some(ballot) = ballot.filter(|_| is_first && self.get_own_index() != Some(sealer)) {
+            self.handle_message(sealer, Message::Switch(SwitchMessage::Seal(ballot)), host);
+        }
     }
 
     /// Does the work that the inputs since the last call permit.

@@ -280,6 +280,7 @@ fn list_choice_bounds() -> Vec<Bound> {
         build_bound("choice-2-fetch", &[0, ORIGIN], &[])
             .with_write(ProtocolKind::Dependency, majority),
         build_bound("choice-2", &[0, 1], &[]),
+        build_bound("choice-2-anticipated", &[0, 1], &[(2, Input::AnticipateSeal(0))]),
         build_bound("choice-2-restart", &[0, 1], &[(2, restart.clone())]),
         build_bound("choice-2-rollback", &[0, 1], &rollback),
         build_bound("choice-2-empty-disk", &[0, 1], &[(2, Input::Restart(DiskTrust::Unusable))]),

@@ -28,6 +28,8 @@ pub enum Input {
     /// Advances the clock to this timestamp, and promises it.
     AdvanceClock(Timestamp),
     StartSwitch,
+    /// Reports to this sealer before its first `Seal` arrives.
+    AnticipateSeal(MemberIndex),
     /// From now on, records are synced only by [`Input::Sync`].
     SlowDisk,
     Sync,
@@ -102,6 +104,7 @@ impl Member {
                 host.outbox.push((peers, Input::Promise(host.clock)));
             }
             Input::StartSwitch => replica.start_switch(BootId(host.boot_count), host),
+            Input::AnticipateSeal(sealer) => replica.anticipate_seal(sealer, host),
             Input::SlowDisk => host.synced = Some(Box::new(host.observation.clone())),
             Input::Sync => host.sync_records(),
             Input::TakeBackup => *backup = Some(Box::new(host.observation.clone())),

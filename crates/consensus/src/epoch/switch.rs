@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::answers::Answers;
 use super::{Closing, Report};
 use crate::{
-    BootId, DiskTrust, Entry, EpochLog, Frontier, Host, MAX_MEMBERS, MemberIndex, MemberSet,
+    BootId, DiskTrust, Entry, Epoch, EpochLog, Frontier, Host, MAX_MEMBERS, MemberIndex, MemberSet,
     Message, Record, Status, SwitchMessage,
 };
 
@@ -24,6 +24,13 @@ pub struct Ballot {
     pub member: MemberIndex,
     /// The sealer's boot.
     pub boot: BootId,
+}
+
+impl Ballot {
+    /// Returns the ballot of the first attempt of the boot that `epoch` names for `member`, unless it has seen another.
+    pub(crate) fn find_first(epoch: &Epoch, member: MemberIndex) -> Option<Self> {
+        Some(Self { round: 1, member, boot: epoch.get_member(member).boot? })
+    }
 }
 
 /// What the switch reads and changes besides its own state.
@@ -57,6 +64,8 @@ struct Sealer {
 pub(crate) struct Switch {
     sealer: Option<Sealer>,
     highest_round: u32,
+    /// The reports that arrived before this member's first attempt, from members that anticipated it.
+    early_reports: Vec<(MemberIndex, Ballot, Option<Box<Report>>)>,
     /// A promised ballot whose report waits for a lease to end.
     unanswered_seal: Option<Ballot>,
     /// The highest proposal seen, accepted or not.
@@ -100,6 +109,9 @@ impl Switch {
         self.sealer =
             Some(Sealer { ballot, answers, reports, examined, closing: None, has_proposed: false });
         self.fetched = Default::default();
+        for (sender, ballot, report) in std::mem::take(&mut self.early_reports) {
+            self.handle_report(sender, ballot, report);
+        }
         self.send_message(
             context.log.get_epoch().get_all_members(),
             SwitchMessage::Seal(ballot),
@@ -202,6 +214,9 @@ impl Switch {
     }
 
     fn handle_report(&mut self, sender: MemberIndex, ballot: Ballot, report: Option<Box<Report>>) {
+        if self.sealer.is_none() {
+            return self.early_reports.push((sender, ballot, report));
+        }
         let is_expected = |sealer: &&mut Sealer| {
             sealer.ballot == ballot && !sealer.answers.answered.contains(sender)
         };

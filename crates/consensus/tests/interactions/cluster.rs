@@ -10,6 +10,7 @@
 //! | `drop SENDER RECEIVER` | Loses the messages that have left, and tells the receiver of the gap. |
 //! | `clock MEMBER TIMESTAMP` | Advances the member's clock. |
 //! | `seal MEMBER` | Starts a ballot. |
+//! | `anticipate MEMBER SEALER` | Seals, and reports to the sealer before its `Seal` arrives. |
 //! | `restart MEMBER` | Cuts the power, and starts from the synced records. |
 //! | `settle MEMBER...` | Syncs those members and delivers between them until nothing changes. |
 
@@ -56,6 +57,12 @@ impl Runner for Cluster {
             }
             ("seal", [member]) => self
                 .run_step(member.parse()?, |replica, host| replica.start_switch(BootId(1), host)),
+            ("anticipate", [member, sealer]) => {
+                let sealer = sealer.parse()?;
+                self.run_step(member.parse()?, |replica, host| {
+                    replica.anticipate_seal(sealer, host)
+                });
+            }
             ("restart", [member]) => self.restart_member(member.parse()?),
             ("settle", members) => self.settle_members(
                 members
