@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_consensus::{LogPosition, NodeId, RangeId};
 use epochkv_control::ClusterVersion;
-use epochkv_storage::{FileSystem, SnapshotHeader, read_log};
+use epochkv_storage::{FileSystem, SnapshotHeader};
 
+use super::parallel::{DecodedBatch, LogWindows};
 use super::{LogRecord, OpenError};
-use crate::encoding::decode_next;
 
 /// What the sound batches of a log say about its data directory.
 #[derive(Debug, Default)]
@@ -33,11 +33,12 @@ impl LogSummary {
         supported_version: ClusterVersion,
     ) -> Result<Self, OpenError> {
         let mut summary = Self::default();
-        for batch in read_log(data)? {
+        let is_selected = |record: &LogRecord| {
+            matches!(record, LogRecord::Metadata(_) | LogRecord::Checkpoint(_))
+        };
+        for batch in LogWindows::open(data, is_selected)?.flatten() {
             match batch {
-                Ok((position, batch)) => {
-                    summary.add_batch(LogPosition(position), &batch, supported_version)?
-                }
+                Ok(batch) => summary.add_batch(batch, supported_version)?,
                 Err(error) if error.is_damage() => {
                     summary.damage.get_or_insert(error.to_string());
                 }
@@ -49,13 +50,12 @@ impl LogSummary {
 
     fn add_batch(
         &mut self,
-        position: LogPosition,
-        mut batch: &[u8],
+        DecodedBatch { position, records, error, .. }: DecodedBatch,
         supported_version: ClusterVersion,
     ) -> Result<(), OpenError> {
         self.last_position = position;
-        while !batch.is_empty() {
-            match decode_next::<LogRecord>(&mut batch)? {
+        for record in records {
+            match record {
                 LogRecord::Metadata(metadata) if metadata.format_version > supported_version => {
                     return Err(OpenError::Format(format!(
                         "it has format_version {}, above the supported version {supported_version}",
@@ -73,7 +73,7 @@ impl LogSummary {
                 _ => {}
             }
         }
-        Ok(())
+        error.map_or(Ok(()), Err)
     }
 
     /// Returns why the log of `node` does not continue the file of `range` that has `header`, if it does not.

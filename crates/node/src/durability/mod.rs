@@ -4,11 +4,13 @@
 //! covers the batches up to its position. A checkpoint rewrites the files that need old batches, and then truncates.
 
 mod checkpoint;
+mod deferred_records;
 mod digests;
 mod disk;
 mod jobs;
 mod log_summary;
 mod lost;
+mod parallel;
 mod record;
 mod recovery;
 mod replay;

@@ -3,15 +3,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochkv_consensus::{BootId, Closing, DiskTrust, EpochLog, LogPosition, RangeId, Record};
-use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, read_log};
+use epochkv_consensus::{BootId, Closing, DiskTrust, LogPosition, RangeId};
+use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots};
 use rustc_hash::FxHashMap;
 
+use super::deferred_records::DeferredRecords;
 use super::log_summary::LogSummary;
+use super::parallel::{LogWindows, map_in_parallel};
 use super::salvage::{Defect, SalvagedRange};
-use super::snapshot_reader::{SnapshotContent, load_snapshot, salvage_snapshot};
+use super::snapshot_reader::{LoadedFile, SnapshotContent, load_file};
 use super::{LogBuffer, LogRecord, LostReplicas, Metadata, OpenError};
-use crate::encoding::decode_next;
 use crate::range::{RemovedRange, SnapshotBuilder, SnapshotError, SnapshotPart};
 use crate::{ClusterVersion, Node, NodeConfig, Time};
 
@@ -44,6 +45,8 @@ struct Replay {
     halted: BTreeSet<RangeId>,
     /// The unfinished snapshots, with the position of their first part.
     snapshots: BTreeMap<RangeId, (SnapshotBuilder, LogPosition)>,
+    deferred: DeferredRecords,
+    thread_count: usize,
 }
 
 /// Replays the data directory `data`, whose log has `summary`.
@@ -74,10 +77,14 @@ pub(super) fn replay_directory<F: FileSystem>(
         defects: BTreeMap::new(),
         halted: BTreeSet::new(),
         snapshots: BTreeMap::new(),
+        deferred: DeferredRecords::default(),
+        thread_count: data.get_reader_count(),
     };
-    let snapshots = Snapshots::new(data.clone());
-    for id in snapshots.list()? {
-        replay.load_file(&snapshots, RangeId(id), summary)?;
+    let ids = Snapshots::new(data.clone()).list()?.into_iter();
+    let files = ids.map(|id| (RangeId(id), Snapshots::new(data.clone()))).collect();
+    let load = |(id, snapshots)| (id, load_file(&snapshots, id));
+    for (id, file) in map_in_parallel(files, replay.thread_count, load) {
+        replay.install_file(id, file, summary)?;
     }
     for &id in summary.required_files.keys().filter(|id| !replay.files.contains_key(id)) {
         let reason = replay.rejected_files.get(&id).map_or("the snapshot is missing", |text| text);
@@ -87,28 +94,15 @@ pub(super) fn replay_directory<F: FileSystem>(
     Ok(replay.finish_replay(summary))
 }
 
-/// Returns whether `record` can follow the content of `log`.
-fn is_applicable(log: &EpochLog, record: &Record) -> bool {
-    match record {
-        Record::Append(id, _) => log.is_next(*id) || log.get_end().covers(*id),
-        Record::Decide(id, _) => log.find_entry(*id).is_some(),
-        Record::Execute(id) => log.find_entry(*id).is_some_and(|entry| !entry.is_executed),
-        Record::Collect { prefix, .. } => {
-            log.get_executed().covers_all(prefix) && prefix.covers_all(&log.get_header().collected)
-        }
-        Record::Promise(_) | Record::Accept(..) => true,
-    }
-}
-
 impl Replay {
-    fn load_file<F: FileSystem>(
+    fn install_file(
         &mut self,
-        snapshots: &Snapshots<F>,
         id: RangeId,
+        file: Result<LoadedFile, OpenError>,
         summary: &LogSummary,
     ) -> Result<(), OpenError> {
-        let (header, chunks) = match snapshots.read(id.0) {
-            Err(error) if error.is_damage() => {
+        let LoadedFile { header, content, damage } = match file {
+            Err(OpenError::Storage(error)) if error.is_damage() => {
                 self.rejected_files.insert(id, error.to_string());
                 return Ok(());
             }
@@ -123,18 +117,7 @@ impl Replay {
         }
         let mismatch = summary.find_mismatch(self.node.context.get_own_id(), id, header);
         let is_continued = mismatch.is_none();
-        let (content, defect) = match load_snapshot(chunks) {
-            Ok(content) => (Some(content), mismatch.map(Defect::new)),
-            Err(OpenError::Storage(error)) if error.is_damage() => {
-                let mut defect = Defect::new(error);
-                let content = match id {
-                    RangeId::CONFIGURATION => None,
-                    _ => salvage_snapshot(snapshots.read(id.0)?.1, &mut defect)?,
-                };
-                (content, Some(defect))
-            }
-            Err(error) => return Err(error),
-        };
+        let defect = damage.or(mismatch.map(Defect::new));
         let Node { ranges, context, .. } = &mut self.node;
         match (content, &defect) {
             (Some(SnapshotContent::Replica(snapshot)), _) => {
@@ -167,24 +150,50 @@ impl Replay {
 
     fn replay_log<F: FileSystem>(&mut self, data: &F) -> Result<(), OpenError> {
         let mut follows_gap = false;
-        for batch in read_log(data)? {
-            let (position, batch) = match batch {
-                Err(error) if error.is_damage() => {
-                    follows_gap = true;
-                    continue;
+        for window in LogWindows::open(data, |_| true)? {
+            for batch in window {
+                let batch = match batch {
+                    Err(error) if error.is_damage() => {
+                        follows_gap = true;
+                        continue;
+                    }
+                    result => result?,
+                };
+                if std::mem::take(&mut follows_gap) {
+                    self.apply_deferred_records();
+                    self.halt_replicas(LogPosition(batch.position.0 - 1));
                 }
-                result => result?,
-            };
-            if std::mem::take(&mut follows_gap) {
-                self.halt_replicas(LogPosition(position - 1));
+                self.node.context.log.record_batch(batch.position, batch.size);
+                for record in batch.records {
+                    self.replay_record(batch.position, record)?;
+                }
+                batch.error.map_or(Ok(()), Err)?;
             }
-            self.node.context.log.record_batch(LogPosition(position), batch.len());
-            let mut input = batch.as_slice();
-            while !input.is_empty() {
-                self.replay_record(LogPosition(position), decode_next(&mut input)?)?;
-            }
+            self.apply_deferred_records();
         }
         Ok(())
+    }
+
+    fn apply_deferred_records(&mut self) {
+        for (id, position) in self.deferred.apply_to_all(&mut self.node.ranges, self.thread_count) {
+            self.reject_record(id, position);
+        }
+    }
+
+    /// Applies the deferred records of the replicas that `record`, of range `id`, reads or replaces.
+    fn prepare_replicas(&mut self, id: RangeId, record: &LogRecord) {
+        match (record, self.node.ranges.find(id)) {
+            (LogRecord::Consensus { epoch_number, .. }, Some(range))
+                if *epoch_number == range.data.epoch_number => {}
+            (LogRecord::Close { closing, .. }, _) if closing.successors[0].range != id => {
+                self.apply_deferred_records()
+            }
+            _ => {
+                if let Some(position) = self.deferred.apply_to_range(id, &mut self.node.ranges) {
+                    self.reject_record(id, position);
+                }
+            }
+        }
     }
 
     /// Stops the replay of each replica whose file does not cover a gap that ends at `position`. The gap may hold
@@ -227,6 +236,7 @@ impl Replay {
                 return Ok(());
             }
             LogRecord::LostReplicas { discarded, boots } => {
+                self.apply_deferred_records();
                 self.replay_losses(position, discarded, boots);
                 return Ok(());
             }
@@ -238,6 +248,7 @@ impl Replay {
             | LogRecord::LowerTrust { range, .. }
             | LogRecord::Remove { range, .. } => range,
         };
+        self.prepare_replicas(id, &record);
         if self.is_covered(id, position) {
             if let LogRecord::Close { closing, .. } = &record {
                 self.require_parts(id, closing, position);
@@ -272,10 +283,9 @@ impl Replay {
             },
             _ if self.halted.contains(&id) => {}
             (LogRecord::Consensus { epoch_number, record, .. }, Some(range))
-                if epoch_number == range.data.epoch_number
-                    && is_applicable(range.replica.get_log(), &record) =>
+                if epoch_number == range.data.epoch_number =>
             {
-                range.replay_record(record);
+                self.deferred.push_record(id, position, record);
             }
             (LogRecord::LowerTrust { trust, .. }, Some(range)) => range.replica.lower_trust(trust),
             (LogRecord::Close { epoch_number, closing, trust, .. }, range) => {

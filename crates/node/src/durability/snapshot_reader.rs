@@ -1,9 +1,9 @@
 //! Loads one snapshot file, or the sound chunks of a damaged one.
 
 use bytes::Bytes;
-use epochkv_consensus::{EpochNumber, KeyInterval};
+use epochkv_consensus::{EpochNumber, KeyInterval, RangeId};
 use epochkv_kv::{RestoredRecord, Store};
-use epochkv_storage::StorageError;
+use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
 
 use super::OpenError;
 use super::record::SnapshotChunk;
@@ -22,10 +22,35 @@ pub(super) enum SnapshotContent {
 
 type Chunk = Result<Vec<u8>, StorageError>;
 
+/// A snapshot file whose header is sound.
+pub(super) struct LoadedFile {
+    pub header: SnapshotHeader,
+    pub content: Option<SnapshotContent>,
+    /// What `content` lacks.
+    pub damage: Option<Defect>,
+}
+
+/// Loads what is sound of the file of range `id`. A damaged header is an error.
+pub(super) fn load_file<F: FileSystem>(
+    snapshots: &Snapshots<F>,
+    id: RangeId,
+) -> Result<LoadedFile, OpenError> {
+    let (header, chunks) = snapshots.read(id.0)?;
+    match load_snapshot(chunks) {
+        Err(OpenError::Storage(error)) if error.is_damage() => {
+            let mut defect = Defect::new(error);
+            let content = match id {
+                RangeId::CONFIGURATION => None,
+                _ => salvage_snapshot(snapshots.read(id.0)?.1, &mut defect)?,
+            };
+            Ok(LoadedFile { header, content, damage: Some(defect) })
+        }
+        content => Ok(LoadedFile { header, content: Some(content?), damage: None }),
+    }
+}
+
 /// Loads an intact file. Damage is an error.
-pub(super) fn load_snapshot(
-    chunks: impl Iterator<Item = Chunk>,
-) -> Result<SnapshotContent, OpenError> {
+fn load_snapshot(chunks: impl Iterator<Item = Chunk>) -> Result<SnapshotContent, OpenError> {
     let mut content = None;
     for chunk in chunks {
         add_chunk(&mut content, postcard::from_bytes(&chunk?)?)?;
@@ -58,7 +83,7 @@ fn add_chunk(
 }
 
 /// Loads the sound chunks of a damaged file of a key range, and adds the keys of the others to `defect`.
-pub(super) fn salvage_snapshot(
+fn salvage_snapshot(
     chunks: impl Iterator<Item = Chunk>,
     defect: &mut Defect,
 ) -> Result<Option<SnapshotContent>, OpenError> {

@@ -1,6 +1,7 @@
 //! What a single node may answer and trust, given what its disk holds.
 
 mod damaged_files;
+mod parallel_recovery;
 
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::{ConfigCommand, Genesis, NodeInfo};
@@ -14,10 +15,10 @@ use epochkv_storage::{FileSystem, MemoryFileSystem};
 const CREATED_AT_MS: u64 = 1_800_000_000_000;
 const STEP_US: u64 = 10_000;
 
-struct Process {
+struct Process<F: FileSystem = MemoryFileSystem> {
     node: Node,
-    storage: Storage<MemoryFileSystem>,
-    worker: SnapshotWorker<MemoryFileSystem>,
+    storage: Storage<F>,
+    worker: SnapshotWorker<F>,
     now: Time,
 }
 
@@ -27,17 +28,13 @@ fn create_node_info() -> NodeInfo {
     NodeInfo { id: NodeId(1), region, host, peer_address, grpc_address }
 }
 
-impl Process {
+impl<F: FileSystem> Process<F> {
     /// Starts from `data`. A new `marker` stands for a reboot of the machine.
-    fn start(boot: u64, data: &MemoryFileSystem, marker: &MemoryFileSystem) -> Self {
+    fn start(boot: u64, data: &F, marker: &F) -> Self {
         Self::try_start(boot, data, marker).unwrap()
     }
 
-    fn try_start(
-        boot: u64,
-        data: &MemoryFileSystem,
-        marker: &MemoryFileSystem,
-    ) -> Result<Self, OpenError> {
+    fn try_start(boot: u64, data: &F, marker: &F) -> Result<Self, OpenError> {
         let config = NodeConfig {
             supported_version: epochkv_control::ClusterVersion::LATEST,
             info: create_node_info(),
@@ -51,7 +48,7 @@ impl Process {
     }
 
     /// Starts the only node of a new cluster.
-    fn initialize(data: &MemoryFileSystem, marker: &MemoryFileSystem) -> Self {
+    fn initialize(data: &F, marker: &F) -> Self {
         let mut process = Self::start(1, data, marker);
         let genesis = Genesis {
             cluster_version: epochkv_control::ClusterVersion::LATEST,

@@ -48,6 +48,11 @@ pub trait FileSystem: Clone + Send + 'static {
 
     /// Returns a number that clients cannot predict, so that no stored value can pose as a frame.
     fn generate_salt(&self) -> u64;
+
+    /// Returns how many threads a recovery may use. With one, its file operations have a fixed order.
+    fn get_reader_count(&self) -> usize {
+        1
+    }
 }
 
 /// An open file. Writes are durable only after [`Self::sync_data`].

@@ -14,6 +14,8 @@ use crate::error::Result;
 const SECTOR_SIZE: usize = 4096;
 /// The largest single direct write, and so the largest aligned buffer.
 const MAX_DIRECT_WRITE_SIZE: usize = 1 << 20;
+/// More threads would wait for the one that reads the log.
+const MAX_READER_COUNT: usize = 16;
 
 /// A directory on disk. Clones share its lock.
 #[derive(Clone, Debug)]
@@ -158,6 +160,10 @@ impl FileSystem for OsFileSystem {
         self.sync_delay
             .run_sync(|| self.directory.sync_all())
             .map_err(|error| convert_error("sync", &self.path, error))
+    }
+
+    fn get_reader_count(&self) -> usize {
+        std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_READER_COUNT))
     }
 
     fn generate_salt(&self) -> u64 {

@@ -1,0 +1,117 @@
+//! Spreads the independent steps of a recovery over threads. No result depends on their count or their timing.
+
+use std::sync::Mutex;
+
+use epochkv_consensus::LogPosition;
+use epochkv_storage::{FileSystem, RecoveredBatches, StorageError, read_log};
+
+use super::{LogRecord, OpenError};
+use crate::encoding::decode_next;
+
+/// The size of the batches that are decoded together, which bounds the memory of a recovery beyond its result.
+const WINDOW_BYTES: usize = 8 << 20;
+/// Less work than the decoding of this size is not worth a thread.
+const MIN_BYTES_PER_THREAD: usize = 256 << 10;
+
+/// Returns the result of `function` for each of `items`, in order. It uses up to `thread_count` threads, which have
+/// ended when it returns.
+pub(super) fn map_in_parallel<T: Send, R: Send>(
+    items: Vec<T>,
+    thread_count: usize,
+    function: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let helper_count = thread_count.min(items.len()).saturating_sub(1);
+    let queue = Mutex::new(items.into_iter().enumerate());
+    let take_item = || queue.lock().expect("no holder of the lock panics").next();
+    let run_items = || -> Vec<_> {
+        std::iter::from_fn(take_item).map(|(index, item)| (index, function(item))).collect()
+    };
+    let mut results = std::thread::scope(|scope| {
+        // At the system's limit of threads, the calling thread does more of the work.
+        let helpers: Vec<_> = (0..helper_count)
+            .filter_map(|_| std::thread::Builder::new().spawn_scoped(scope, run_items).ok())
+            .collect();
+        let mut results = run_items();
+        for helper in helpers {
+            results.extend(helper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        }
+        results
+    });
+    results.sort_unstable_by_key(|&(index, _)| index);
+    results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// One batch of the log, up to its first record that cannot be decoded.
+pub(super) struct DecodedBatch {
+    pub position: LogPosition,
+    pub size: usize,
+    pub records: Vec<LogRecord>,
+    pub error: Option<OpenError>,
+}
+
+/// The batches of a log, in order and in windows that are decoded in parallel. See [`RecoveredBatches`] for the errors.
+pub(super) struct LogWindows<F: FileSystem> {
+    batches: RecoveredBatches<F>,
+    thread_count: usize,
+    is_selected: fn(&LogRecord) -> bool,
+}
+
+impl<F: FileSystem> LogWindows<F> {
+    /// Reads the log of `data`, and keeps the records that satisfy `is_selected`.
+    pub fn open(data: &F, is_selected: fn(&LogRecord) -> bool) -> Result<Self, StorageError> {
+        Ok(Self { batches: read_log(data)?, thread_count: data.get_reader_count(), is_selected })
+    }
+}
+
+impl<F: FileSystem> Iterator for LogWindows<F> {
+    type Item = Vec<Result<DecodedBatch, StorageError>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (mut window, mut size) = (Vec::new(), 0);
+        while size < WINDOW_BYTES
+            && let Some(batch) = self.batches.next()
+        {
+            size += batch.as_ref().map_or(WINDOW_BYTES, |(_, bytes)| bytes.len());
+            window.push(batch);
+        }
+        let (thread_count, is_selected) =
+            (self.thread_count.min(size / MIN_BYTES_PER_THREAD), self.is_selected);
+        let window = map_in_parallel(window, thread_count, |batch| {
+            batch.map(|(position, bytes)| decode_batch(LogPosition(position), &bytes, is_selected))
+        });
+        (!window.is_empty()).then_some(window)
+    }
+}
+
+fn decode_batch(
+    position: LogPosition,
+    mut bytes: &[u8],
+    is_selected: fn(&LogRecord) -> bool,
+) -> DecodedBatch {
+    let mut batch = DecodedBatch { position, size: bytes.len(), records: Vec::new(), error: None };
+    while !bytes.is_empty() && batch.error.is_none() {
+        match decode_next(&mut bytes) {
+            Ok(record) if is_selected(&record) => batch.records.push(record),
+            Ok(_) => {}
+            Err(error) => batch.error = Some(error.into()),
+        }
+    }
+    batch
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn results_keep_their_order_when_all_threads_take_part() {
+        let barrier = Barrier::new(4);
+        let results = map_in_parallel((0..40).collect(), 4, |item: u32| {
+            barrier.wait();
+            2 * item
+        });
+        assert_eq!(results, (0..80).step_by(2).collect::<Vec<_>>());
+    }
+}
