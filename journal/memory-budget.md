@@ -67,7 +67,8 @@ By calculation, Delmora's 60 million keys count as 9.9 GB instead of 9.1, and it
 
 ## Left alone
 
-- Placement ignores `max_data_bytes`, and a replica that catches up stores whatever its range holds. Refusing that would trade memory for a lost replica.
+- A member that catches up stores whatever its range holds. Refusing that would trade memory for a lost replica. Moves were first left
+  alone too; [the review](fault-review-limits.md#moves) limited them.
 - An unreachable node does not count as full. Otherwise one dead node would refuse its ranges' writes until it is replaced.
 - Small writes that reached the queue still execute after their client has gone, because Redis clients send commands and close.
 - A client is a connection. One that opens many connections gets many shares, and the budget still holds.

@@ -178,6 +178,25 @@ impl Node {
                 }
             }
             PeerMessage::Learn(epoch) => self.handle_learn(sender, &epoch),
+            PeerMessage::OfferReplica { epoch, range_bytes } => {
+                match self.catch_ups.admit_replica(
+                    &epoch,
+                    range_bytes,
+                    &self.ranges,
+                    &mut self.context,
+                ) {
+                    true => self.handle_learn(sender, &epoch),
+                    false => self
+                        .context
+                        .links
+                        .send_message(sender, &PeerMessage::RefuseReplica(epoch.range)),
+                }
+            }
+            PeerMessage::RefuseReplica(id) => {
+                if let Some(range) = self.ranges.find_mut(id) {
+                    range.abandon_move_to(sender, &mut self.context);
+                }
+            }
             PeerMessage::Digest { range, digest } => self.compare_digest(sender, range, digest),
             PeerMessage::Forward { request_number, request } => {
                 self.handle_forward(sender, request_number, *request)

@@ -7,6 +7,7 @@ mod buffers;
 mod listings;
 mod load;
 mod mixed;
+mod moves;
 mod stored_data;
 
 use bytes::Bytes;

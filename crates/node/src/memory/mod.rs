@@ -3,6 +3,7 @@
 //! | Memory | Limited by |
 //! |---|---|
 //! | Keys, values, tombstones and request records | [`Capacity`] |
+//! | Replicas that move to the node | [`MoveBudget`] |
 //! | Writes in flight, the log entries and link frames that repeat them | [`WriteBudget`] |
 //! | The values that one flush copies into responses | [`ResponseBudget`] |
 //!
@@ -11,10 +12,12 @@
 
 mod admission;
 mod capacity;
+mod move_budget;
 mod response_budget;
 mod write_budget;
 
 pub(crate) use self::capacity::{Capacity, Fullness};
+pub(crate) use self::move_budget::MoveBudget;
 pub(crate) use self::response_budget::{Recipient, ResponseBudget};
 pub(crate) use self::write_budget::{WriteBudget, WriteCharge};
 use crate::Settings;

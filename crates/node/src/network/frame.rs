@@ -279,4 +279,11 @@ pub(crate) enum PeerMessage<M = Message> {
     },
     /// The sender's request records have exhausted its reserve above `max_data_bytes`.
     ReserveExhausted,
+    /// `Learn`, for a receiver that has room for `range_bytes`.
+    OfferReplica {
+        epoch: Box<Epoch>,
+        range_bytes: u64,
+    },
+    /// The sender has no room for the offered replica.
+    RefuseReplica(RangeId),
 }

@@ -1,7 +1,7 @@
 //! How the coordinator starts, delays or abandons the change that the configuration log has approved.
 
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::{Change, ConfigCommand, NodeState, PlannedChange};
+use epochkv_control::{Change, ClusterVersion, ConfigCommand, NodeState, PlannedChange};
 
 use super::Range;
 use super::successors::Intent;
@@ -36,15 +36,17 @@ impl Range {
         match self.prepare_change(&planned.change, is_reminder_due, context) {
             Readiness::Ready => return Some(Intent::from_planned(planned)),
             Readiness::Waiting => self.data.volatile.coordination.planned = Some(planned),
-            Readiness::Impossible => {
-                context.count_event("change_abandoned");
-                context.requests.queue_internal(ConfigCommand::AbandonChange {
-                    range: planned.range,
-                    change_id: planned.id,
-                });
-            }
+            Readiness::Impossible => abandon_change(&planned, context),
         }
         None
+    }
+
+    /// Abandons the waiting move to `learner`, which has no room, so that the range's other changes can run.
+    pub fn abandon_move_to(&mut self, learner: NodeId, context: &mut NodeContext) {
+        let is_refused = |planned: &mut PlannedChange| matches!(&planned.change, Change::Move { nodes } if nodes.contains(&learner));
+        if let Some(planned) = self.data.volatile.coordination.planned.take_if(is_refused) {
+            abandon_change(&planned, context);
+        }
     }
 
     fn prepare_change(
@@ -91,7 +93,13 @@ impl Range {
         for &node in &learners {
             context.links.monitor_peer(node, context.now_us);
             if is_reminder_due {
-                context.links.send_message(node, &PeerMessage::Learn(Box::new(epoch.clone())));
+                let epoch = Box::new(epoch.clone());
+                let range_bytes = self.data.durable.state.get_memory_use().stored_bytes;
+                let message = match context.get_cluster_version() >= ClusterVersion::V2 {
+                    true => PeerMessage::OfferReplica { epoch, range_bytes },
+                    false => PeerMessage::Learn(epoch),
+                };
+                context.links.send_message(node, &message);
             }
         }
         let staying_count = epoch
@@ -103,6 +111,14 @@ impl Range {
             && staying_count + learners.len() > nodes.len() / 2;
         if could_serve { Readiness::Ready } else { Readiness::Waiting }
     }
+}
+
+fn abandon_change(planned: &PlannedChange, context: &mut NodeContext) {
+    context.count_event("change_abandoned");
+    context.requests.queue_internal(ConfigCommand::AbandonChange {
+        range: planned.range,
+        change_id: planned.id,
+    });
 }
 
 /// Repeats the loss of the `learners` that an operator has declared lost at this node. The configuration log may have

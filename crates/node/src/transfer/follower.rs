@@ -9,6 +9,7 @@ use super::catch_up::CatchUp;
 use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent};
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
+use crate::memory::MoveBudget;
 use crate::network::StreamItem;
 use crate::range::RangeTable;
 
@@ -29,6 +30,7 @@ pub(crate) struct CatchUps {
     next_check: u64,
     /// How often each donor's link has been reset.
     reset_counts: FxHashMap<NodeId, u64>,
+    move_budget: MoveBudget,
 }
 
 impl CatchUps {
@@ -64,6 +66,18 @@ impl CatchUps {
             .find(epoch.range)
             .is_none_or(|range| range.data.epoch_number + 1 == epoch.number);
         self.get_or_insert(epoch, may_close_itself, now_us).record_epoch(epoch, holder);
+    }
+
+    /// Returns whether there is room for the range of `epoch`. The caller must then start it as a learner.
+    pub fn admit_replica(
+        &mut self,
+        epoch: &Epoch,
+        range_bytes: u64,
+        ranges: &RangeTable,
+        context: &mut NodeContext,
+    ) -> bool {
+        let is_catching_up = |id| self.by_range.contains_key(&id);
+        self.move_budget.admit_replica(epoch, range_bytes, is_catching_up, ranges, context)
     }
 
     /// Notes that `coordinator` is moving the range of `epoch` to this node.

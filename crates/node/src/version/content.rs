@@ -59,7 +59,8 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::Forward { request, .. } => request.get_min_version(),
             Self::Reply { response, .. } => response.get_min_version(),
             Self::Stream { item, .. } => item.get_min_version(),
-            Self::ReserveExhausted => V2,
+            Self::ReserveExhausted | Self::RefuseReplica(_) => V2,
+            Self::OfferReplica { epoch, .. } => epoch.get_min_version().max(V2),
             Self::Holds { epoch, .. } | Self::Learn(epoch) => epoch.get_min_version(),
             Self::QueryHolding(_)
             | Self::Recorded { .. }
