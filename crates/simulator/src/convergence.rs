@@ -40,9 +40,9 @@ impl Simulation {
         self.wait_for_latest_version()?;
         self.resolve_open_writes()?;
         self.check_progress()?;
+        self.check_new_ids()?;
         let epochs = self.wait_for_epochs(|simulation, epochs| simulation.check_members(epochs))?;
         self.check_digests(&epochs)?;
-        self.check_new_ids()?;
         self.wait_until(STEP_TIMEOUT_US, |simulation| simulation.clients.check_all_answered())
     }
 
