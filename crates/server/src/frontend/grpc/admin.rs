@@ -72,10 +72,14 @@ impl Admin for AdminService {
         let call = CallMemory::from_request(&request);
         let since_version = self.admit_call(request, Role::Read).await?.since_version;
         let cluster_id = self.get_node().get_cluster_id().await;
-        let permit = self.directory_budget.reserve_listing(self.get_node()).await;
+        // A client that is up to date, or only asks for the cluster's ID, must not wait behind whole directories.
+        let version = self.get_node().call(|node| node.get_directory().get_version()).await;
+        let permit = match since_version < version {
+            true => Some(self.directory_budget.reserve_listing(self.get_node()).await),
+            false => None,
+        };
         let delta = self.get_node().get_directory_delta(since_version).await;
-        let delta =
-            encode_listing(delta.iter_routes().count(), delta, Some(permit), call).await.text;
+        let delta = encode_listing(delta.iter_routes().count(), delta, permit, call).await.text;
         Ok(Response::new(proto::GetDirectoryResponse {
             node_id: self.gate.context.info.id.0,
             region: self.gate.context.info.region.clone(),
