@@ -93,12 +93,13 @@ impl CatchUp {
         self.stream.as_mut().is_some_and(|stream| stream.detect_stall(is_behind, context))
     }
 
-    /// Asks the next donor for a stream, if an attempt is due. Returns the donor and the stream's ID.
+    /// Asks the next donor for a stream with the ID `stream`, if an attempt is due. Returns the donor.
     pub fn send_request(
         &self,
+        stream: u64,
         range: Option<&Range>,
         context: &mut NodeContext,
-    ) -> Option<(NodeId, u64)> {
+    ) -> Option<NodeId> {
         if context.now_us < self.next_attempt_us {
             return None;
         }
@@ -115,11 +116,11 @@ impl CatchUp {
             end: log.get_end(),
             horizon_floor_s: log.get_header().horizon_floor_s,
         });
-        let (range, stream) = (self.epoch.range, context.requests.take_request_number());
+        let range = self.epoch.range;
         context
             .links
             .send_message(donor, &PeerMessage::Follow { range, stream, epoch_number, held });
-        Some((donor, stream))
+        Some(donor)
     }
 
     /// Ends the stream, so that the next donor is tried. Returns whether there was one.

@@ -31,6 +31,8 @@ pub(crate) struct CatchUps {
     /// How often each donor's link has been reset.
     reset_counts: FxHashMap<NodeId, u64>,
     move_budget: MoveBudget,
+    /// The count of requested streams, which is the ID of the next one.
+    stream_count: u64,
 }
 
 impl CatchUps {
@@ -233,10 +235,11 @@ impl CatchUps {
     fn request_stream(&mut self, id: RangeId, ranges: &RangeTable, context: &mut NodeContext) {
         let catch_up = self.by_range.get_mut(&id).filter(|catch_up| catch_up.stream.is_none());
         if let Some(catch_up) = catch_up
-            && let Some((donor, stream_id)) = catch_up.send_request(ranges.find(id), context)
+            && let Some(donor) = catch_up.send_request(self.stream_count, ranges.find(id), context)
         {
             let reset_count = self.reset_counts.get(&donor).copied().unwrap_or(0);
-            catch_up.stream = Some(IncomingStream::new(donor, stream_id, reset_count));
+            catch_up.stream = Some(IncomingStream::new(donor, self.stream_count, reset_count));
+            self.stream_count += 1;
             self.awaiting_snapshot.insert(id);
         }
     }
