@@ -96,3 +96,28 @@ impl Default for Settings {
         }
     }
 }
+
+/// The buffer budget of a node with a small `max_data_bytes`.
+const MIN_BUFFER_BUDGET_BYTES: u64 = 64 << 20;
+
+/// The least room for records above `max_data_bytes`.
+const MIN_RESERVE_BYTES: u64 = 64 << 10;
+
+impl Settings {
+    /// Returns the size from which all limits on requests and responses in flight derive.
+    pub fn get_buffer_budget_bytes(&self) -> usize {
+        let bytes = (self.max_data_bytes / 8).max(MIN_BUFFER_BUDGET_BYTES);
+        self.max_pending_bytes.saturating_mul(2).min(bytes as usize)
+    }
+
+    /// Returns the size of the large writes in flight at which further ones should wait. At twice this size the node
+    /// refuses them.
+    pub fn get_write_window_bytes(&self) -> usize {
+        (self.get_buffer_budget_bytes() / 8).max(1)
+    }
+
+    /// Returns the room above `max_data_bytes` for the records of deletes, resolves and counter updates.
+    pub fn get_reserve_bytes(&self) -> u64 {
+        (self.max_data_bytes / 8).max(MIN_RESERVE_BYTES)
+    }
+}

@@ -1,56 +1,108 @@
-//! The part of a node that every range uses.
+//! What every part of a node reads, and the services that each may use.
+//!
+//! The facts about the node are private, and only their getters are for general use. Each service owns its state.
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, NodeId};
-use epochkv_control::{Directory, NodeState};
+use epochkv_consensus::{BootId, Epoch, NodeId, RangeId};
+use epochkv_control::{ClusterVersion, Directory, DirectoryDelta, NodeState, Route};
+use epochkv_kv::MemoryUse;
 
-use crate::durability::{LogBuffer, LogRecord, LostReplicas, Metadata};
-use crate::memory::Capacity;
+use crate::events::Events;
+use crate::format::{LogRecord, Metadata, NodeCondition};
+use crate::log_buffer::LogBuffer;
+use crate::memory::{Capacity, Fullness};
 use crate::network::Links;
-use crate::range::Execution;
-use crate::requests::Requests;
+use crate::outbox::Outbox;
 use crate::wall_clock::WallClock;
-use crate::{Batch, NodeConfig, Outputs};
+use crate::{NodeConfig, Settings, Time};
 
 #[derive(Debug)]
 pub(crate) struct NodeContext {
-    pub config: NodeConfig,
-    pub boot: BootId,
-    pub booted_at_us: u64,
-    /// The monotonic time. It is strictly higher after each flush even if the clock stands still, so comparing two
-    /// values shows which event came first.
-    pub now_us: u64,
-    pub wall_ms: u64,
-    pub wall_clock: WallClock,
-    pub metadata: Metadata,
-    pub lost_replicas: LostReplicas,
-    pub directory: Directory,
-    /// Something contradicts `directory`, so the next tick polls another node for a newer one.
-    pub is_directory_stale: bool,
     pub links: Links,
-    pub requests: Requests,
     pub log: LogBuffer,
-    /// The outputs that wait for the sync of the open batch.
-    pub batch: Batch,
-    /// The outputs that wait for no sync.
-    pub outputs: Outputs,
-    /// What the polls of the current flush have released.
-    pub executions: Vec<Execution>,
-    pub counters: BTreeMap<&'static str, u64>,
-    pub is_leaving: bool,
-    pub capacity: Capacity,
-    /// A buffer for a message that goes to several peers.
-    pub scratch: Vec<u8>,
+    pub outbox: Outbox,
+    pub events: Events,
+    config: NodeConfig,
+    boot: BootId,
+    booted_at_us: u64,
+    now: Time,
+    wall_clock: WallClock,
+    metadata: Metadata,
+    directory: Directory,
+    capacity: Capacity,
+    is_leaving: bool,
+    counters: BTreeMap<&'static str, u64>,
 }
 
+/// The getters.
 impl NodeContext {
     pub fn get_own_id(&self) -> NodeId {
         self.config.info.id
     }
 
-    pub fn count_event(&mut self, name: &'static str) {
-        *self.counters.entry(name).or_default() += 1;
+    pub fn get_boot(&self) -> BootId {
+        self.boot
+    }
+
+    pub fn get_config(&self) -> &NodeConfig {
+        &self.config
+    }
+
+    pub fn get_settings(&self) -> &Settings {
+        &self.config.settings
+    }
+
+    /// Returns the monotonic time. It is strictly higher after each flush even if the clock stands still, so comparing two
+    /// values shows which event came first.
+    pub fn get_time_us(&self) -> u64 {
+        self.now.monotonic_us
+    }
+
+    pub fn get_boot_time_us(&self) -> u64 {
+        self.booted_at_us
+    }
+
+    /// Returns this node's own Unix time, which may be wrong.
+    pub fn get_wall_ms(&self) -> u64 {
+        self.now.wall_ms
+    }
+
+    pub fn get_wall_clock(&self) -> &WallClock {
+        &self.wall_clock
+    }
+
+    pub fn get_metadata(&self) -> &Metadata {
+        &self.metadata
+    }
+
+    pub fn get_directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn get_capacity(&self) -> &Capacity {
+        &self.capacity
+    }
+
+    /// Returns whether the node is handing its epochs over.
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving
+    }
+
+    pub fn get_counters(&self) -> &BTreeMap<&'static str, u64> {
+        &self.counters
+    }
+
+    /// Returns the highest version whose content this node may propose, send and write. It never falls within a boot.
+    ///
+    /// It may lag behind the cluster's, so a state machine must never read it: replicas would diverge.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.metadata.format_version
+    }
+
+    /// Returns whether this node's release supports a higher version than the cluster has.
+    pub fn awaits_version_rise(&self) -> bool {
+        self.get_cluster_version() < self.config.supported_version
     }
 
     /// Returns whether an operator has fenced `node`.
@@ -64,17 +116,94 @@ impl NodeContext {
         self.directory.get_node(node).map_or("", |entry| &entry.info.region)
     }
 
-    /// Returns a sort key that puts nearer nodes first. A node that was never contacted is as far as its region.
+    /// Iterates over the routes that include `node`, that of the configuration log too.
+    pub fn iter_assigned_routes(&self, node: NodeId) -> impl Iterator<Item = &Route> {
+        let routes = self.directory.iter_routes().chain(self.directory.get_configuration_route());
+        routes.filter(move |route| route.nodes.contains(&node))
+    }
+
+    /// Returns whether the configuration log has recorded successors for all of `epoch`'s keys that make this node's
+    /// replica of it unnecessary: other ranges, or this range without this node.
+    pub fn is_recorded_elsewhere(&self, epoch: &Epoch) -> bool {
+        let replaces = |route: &Route| match route.range == epoch.range {
+            true => route.number >= epoch.route_number && !route.nodes.contains(&self.get_own_id()),
+            false => route.number > epoch.number,
+        };
+        if epoch.range == RangeId::CONFIGURATION {
+            return self.directory.get_configuration_route().is_some_and(replaces);
+        }
+        let mut routes = self.directory.iter_overlapping_routes(&epoch.interval);
+        routes.all(replaces) && self.directory.find_unrouted_key(&epoch.interval).is_none()
+    }
+
+    /// Returns a sort key that puts nearer nodes first.
     pub fn get_distance(&self, node: NodeId) -> (bool, u32) {
-        let region = self.get_region(node);
-        let round_trip_us = self.links.find_round_trip_us(self.get_own_id(), node).or_else(|| {
-            let mut in_region =
-                self.links.iter_peers().filter(|&(peer, _)| self.get_region(peer) == region);
-            in_region
-                .find_map(|(_, peer)| peer.get_round_trip_us())
-                .map(|round_trip_us| round_trip_us as u32)
-        });
-        (region != self.config.info.region, round_trip_us.unwrap_or(u32::MAX))
+        self.links.get_distance(node, &self.config.info.region, &self.directory)
+    }
+
+    /// Returns whether `node` is another node that may answer a request.
+    pub fn is_usable_peer(&self, node: NodeId) -> bool {
+        node != self.get_own_id() && !self.links.is_suspected(node) && !self.is_lost(node)
+    }
+}
+
+/// The changes.
+impl NodeContext {
+    pub fn new(
+        config: NodeConfig,
+        boot: BootId,
+        now: Time,
+        metadata: Metadata,
+        log: LogBuffer,
+    ) -> Self {
+        let now = Time { monotonic_us: now.monotonic_us.max(1), ..now };
+        Self {
+            links: Links::new(config.info.id, boot, &config.settings),
+            log,
+            outbox: Outbox::default(),
+            events: Events::default(),
+            config,
+            boot,
+            booted_at_us: now.monotonic_us,
+            now,
+            wall_clock: WallClock::default(),
+            metadata,
+            directory: Directory::default(),
+            capacity: Capacity::default(),
+            is_leaving: false,
+            counters: BTreeMap::new(),
+        }
+    }
+
+    pub fn count_event(&mut self, name: &'static str) {
+        *self.counters.entry(name).or_default() += 1;
+    }
+
+    pub fn advance_time(&mut self, elapsed_us: u64, wall_ms: u64) {
+        self.now = Time { monotonic_us: self.now.monotonic_us + elapsed_us, wall_ms };
+    }
+
+    pub fn begin_leaving(&mut self) {
+        self.is_leaving = true;
+    }
+
+    /// Takes the metadata of a record that is being replayed.
+    pub fn replay_metadata(&mut self, metadata: Metadata) {
+        self.metadata = metadata;
+    }
+
+    /// Starts from the node list that the replayed metadata holds.
+    pub fn restore_directory(&mut self) {
+        self.directory = self.metadata.directory.clone();
+        let nodes = self.directory.iter_nodes();
+        self.outbox
+            .push_addresses(nodes.map(|entry| (entry.info.id, entry.info.peer_address.clone())));
+    }
+
+    /// Changes the metadata and logs it. Nothing else changes it while the node runs.
+    pub fn update_metadata(&mut self, update: impl FnOnce(&mut Metadata)) {
+        update(&mut self.metadata);
+        self.log_metadata();
     }
 
     pub fn log_metadata(&mut self) {
@@ -82,5 +211,69 @@ impl NodeContext {
         self.log.set_cluster_version(self.get_cluster_version());
         self.links.set_cluster_version(self.get_cluster_version());
         self.log.append_record(&LogRecord::Metadata(Box::new(self.metadata.clone())));
+    }
+
+    /// Raises the version to `version`. Its record precedes all content of that version in the log.
+    pub fn adopt_cluster_version(&mut self, version: ClusterVersion) {
+        if version > self.get_cluster_version() {
+            tracing::info!(cluster_version = version.0, "the cluster version has risen");
+            self.update_metadata(|metadata| metadata.format_version = version);
+        }
+    }
+
+    /// Merges `delta` into the directory. Returns whether the node list or the configuration log's route has changed.
+    pub fn apply_directory_delta(&mut self, delta: DirectoryDelta) -> bool {
+        self.directory.apply_delta(delta);
+        let (known, directory) = (&self.metadata.directory, &self.directory);
+        let changed =
+            directory.iter_nodes().filter(|entry| known.get_node(entry.info.id) != Some(entry));
+        let addresses: Vec<_> =
+            changed.map(|entry| (entry.info.id, entry.info.peer_address.clone())).collect();
+        let has_changed = !addresses.is_empty()
+            || known.get_configuration_route() != directory.get_configuration_route();
+        if has_changed {
+            let node_list = directory.without_key_routes();
+            self.outbox.push_addresses(addresses);
+            self.update_metadata(|metadata| metadata.directory = node_list);
+        }
+        has_changed
+    }
+
+    pub fn update_wall_clock(&mut self) {
+        let (settling_ms, fullness) =
+            (self.config.settings.clock_settling_ms, self.capacity.get_fullness());
+        self.wall_clock.handle_tick(&self.links, self.now, settling_ms, fullness);
+    }
+
+    pub fn select_second_clock(&mut self) {
+        self.links.select_second_clock(&self.config.info, &self.directory, self.now.monotonic_us);
+    }
+
+    /// Takes the total of this node's replicas. Returns whether that has changed the fullness.
+    pub fn record_memory_use(&mut self, memory: MemoryUse) -> bool {
+        self.capacity.record_memory_use(memory, &self.config.settings)
+    }
+
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        self.capacity.set_disk_full(is_full);
+    }
+
+    pub fn record_exhausted_peer(&mut self, node: NodeId) {
+        self.capacity.record_exhausted_peer(node, self.now.monotonic_us);
+    }
+
+    pub fn exchange_fullness(&mut self) {
+        let version = self.get_cluster_version();
+        self.capacity.exchange_fullness(&mut self.links, version, self.now.monotonic_us);
+    }
+
+    pub fn send_gossip(&mut self) {
+        let condition = NodeCondition {
+            directory_version: self.directory.get_version(),
+            is_full: self.capacity.get_fullness() != Fullness::Available,
+            is_leaving: self.is_leaving,
+            ..NodeCondition::default()
+        };
+        self.links.send_gossip(condition, self.now.wall_ms, self.now.monotonic_us);
     }
 }

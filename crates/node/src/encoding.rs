@@ -40,8 +40,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::durability::LogRecord;
-    use crate::network::{FrameHeader, PeerMessage};
+    use crate::format::{FrameHeader, LogRecord, PeerMessage};
 
     /// A value that decodes must encode to bytes that decode to the same encoding.
     fn check_round_trip<T: Serialize + DeserializeOwned>(mut input: &[u8]) {

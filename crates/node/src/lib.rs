@@ -18,7 +18,6 @@
 //! | `durability` | Log records, snapshots and recovery |
 //! | `version` | The cluster version, and the version that each message and record needs |
 
-mod admin;
 mod api;
 mod background_budget;
 mod batch;
@@ -28,19 +27,21 @@ mod configuration;
 mod context;
 mod durability;
 mod encoding;
-mod epoch_messages;
-mod inbound;
+mod events;
+mod execution;
+mod format;
+mod job;
+mod log_buffer;
 mod memory;
 mod network;
 mod node;
+mod outbox;
 mod range;
 mod range_copy;
 mod requests;
+mod state_machine;
 mod status;
-mod tick;
 mod transfer;
-mod transitions;
-mod version;
 mod wall_clock;
 
 pub use api::*;
@@ -48,12 +49,14 @@ pub use batch::{Batch, Outputs, SyncedBatch};
 pub use cluster_choice::{check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
 pub use durability::{
-    Job, JobResult, OpenError, SalvageDescription, SalvagedDirectory, SalvagedRange,
-    SnapshotWorker, Storage, open_node, salvage_directory,
+    OpenError, SalvageDescription, SalvagedDirectory, SalvagedRange, SnapshotWorker, Storage,
+    salvage_directory,
 };
 pub use epochkv_control::ClusterVersion;
+pub use format::FrameError;
+pub use job::{Job, JobResult};
 pub use memory::SMALL_PAYLOAD_BYTES;
-pub use network::{FrameError, SIMULATED_HOST_PREFIX};
-pub use node::Node;
+pub use network::SIMULATED_HOST_PREFIX;
+pub use node::{Node, open_node};
 pub use range_copy::RangeCopy;
 pub use status::*;

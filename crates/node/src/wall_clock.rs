@@ -3,8 +3,9 @@
 //! A minority of wrong clocks has no effect. A jump of a majority is followed at once if it goes back, and if it goes
 //! forward only after the clocks have run steadily for the settling time.
 
-use crate::context::NodeContext;
+use crate::Time;
 use crate::memory::Fullness;
+use crate::network::Links;
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 const MAX_DRIFT_MS: i64 = 15_000;
@@ -28,6 +29,27 @@ pub(crate) struct WallClock {
 }
 
 impl WallClock {
+    /// Runs at each tick, with the node's own clocks at `now`.
+    pub fn handle_tick(&mut self, links: &Links, now: Time, settling_ms: u64, fullness: Fullness) {
+        let now_ms = now.monotonic_us / 1000;
+        let offsets_ms = links.iter_range_peers().filter_map(|(_, peer)| {
+            let (offset_ms, received_at_ms) = peer.find_wall_offset()?;
+            (now_ms as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
+        });
+        let own_offset_ms = (now.wall_ms as i64).wrapping_sub(now_ms as i64);
+        let offsets_ms = offsets_ms.chain([own_offset_ms]).collect();
+        let max_settling_ms =
+            if fullness >= Fullness::Full { MAX_FULL_SETTLING_MS } else { u64::MAX };
+        let clock_count = links.iter_range_peers().count() + 1;
+        self.record_offsets(offsets_ms, clock_count, now_ms, settling_ms.min(max_settling_ms));
+    }
+
+    /// Returns the Unix second that a new command carries, or 0 if too few clocks have reported. This node's `wall_ms`
+    /// limits it, because the peers' readings show a correction up to a second late.
+    pub fn get_command_time_s(&self, wall_ms: u64, now_us: u64) -> u32 {
+        self.get_trusted_s(now_us).unwrap_or(0).min(convert_to_unix_s(wall_ms, 0))
+    }
+
     /// Takes the offsets of the clocks that have reported, out of `clock_count`.
     fn record_offsets(
         &mut self,
@@ -74,34 +96,4 @@ impl WallClock {
 /// The highest result is below the expiry of permanent request IDs.
 fn convert_to_unix_s(monotonic_ms: u64, offset_ms: i64) -> u32 {
     (monotonic_ms.saturating_add_signed(offset_ms) / 1000).min(u64::from(u32::MAX - 1)) as u32
-}
-
-impl NodeContext {
-    /// Runs at each tick.
-    pub fn update_wall_clock(&mut self) {
-        let now_ms = self.now_us / 1000;
-        let peers =
-            || self.links.iter_peers().map(|(_, peer)| peer).filter(|peer| peer.shares_range);
-        let offsets_ms = peers().filter_map(|peer| {
-            let offset_ms = peer.wall_offset_ms?;
-            let received_at_ms = (peer.gossip.wall_ms as i64).wrapping_sub(offset_ms);
-            (now_ms as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
-        });
-        let own_offset_ms = (self.wall_ms as i64).wrapping_sub(now_ms as i64);
-        let offsets_ms = offsets_ms.chain([own_offset_ms]).collect();
-        let max_settling_ms = if self.capacity.get_fullness() >= Fullness::Full {
-            MAX_FULL_SETTLING_MS
-        } else {
-            u64::MAX
-        };
-        let settling_ms = self.config.settings.clock_settling_ms.min(max_settling_ms);
-        self.wall_clock.record_offsets(offsets_ms, peers().count() + 1, now_ms, settling_ms);
-    }
-
-    /// Returns the Unix second that a new command carries, or 0 if too few clocks have reported. This node's clock
-    /// limits it, because the peers' readings show a correction up to a second late.
-    pub fn get_command_time_s(&self) -> u32 {
-        let trusted_s = self.wall_clock.get_trusted_s(self.now_us).unwrap_or(0);
-        trusted_s.min(convert_to_unix_s(self.wall_ms, 0))
-    }
 }

@@ -38,28 +38,29 @@ fn is_settled(
     context: &NodeContext,
 ) -> bool {
     is_held(*id, ranges)
-        || !(context.directory.iter_overlapping_routes(keys))
+        || !(context.get_directory().iter_overlapping_routes(keys))
             .any(|route| route.range == *id && route.nodes.contains(&context.get_own_id()))
 }
 
 impl Assignments {
-    /// Merges `delta` into the node's directory.
+    /// Merges `delta` into the node's directory. Returns whether the node list or the configuration log's route has changed.
     pub fn apply_delta(
         &mut self,
         delta: DirectoryDelta,
         ranges: &RangeTable,
         context: &mut NodeContext,
-    ) {
+    ) -> bool {
         let missing = delta.iter_routes().filter(|route| {
             route.range != RangeId::CONFIGURATION
                 && route.nodes.contains(&context.get_own_id())
                 && !is_held(route.range, ranges)
         });
         self.unsettled.extend(missing.map(|route| (route.range, route.interval.clone())));
-        context.directory.apply_delta(delta);
+        let has_changed = context.apply_directory_delta(delta);
         self.first_unrouted_key = (self.first_unrouted_key.take()).and_then(|start| {
-            context.directory.find_unrouted_key(&KeyInterval { start, end: None })
+            context.get_directory().find_unrouted_key(&KeyInterval { start, end: None })
         });
+        has_changed
     }
 
     /// Runs at each tick.
@@ -71,7 +72,7 @@ impl Assignments {
 
     /// Returns whether the directory is complete, and the node has or has deleted every replica that it assigns to it.
     pub fn are_held(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
-        let is_configuration_assigned = (context.directory.get_configuration_route())
+        let is_configuration_assigned = (context.get_directory().get_configuration_route())
             .is_some_and(|route| route.nodes.contains(&context.get_own_id()));
         self.first_unrouted_key.is_none()
             && (!is_configuration_assigned || is_held(RangeId::CONFIGURATION, ranges))

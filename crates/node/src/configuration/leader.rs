@@ -1,128 +1,146 @@
-//! What the leader of the configuration log does: it batches commands into entries, and pushes the approved changes.
+//! What the leader of the configuration log does: it paces the entries, pushes the approved changes, and raises the
+//! cluster version.
 
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::ConfigCommand;
+use epochkv_control::{ClusterVersion, ConfigCommand, NodeState};
 use rustc_hash::FxHashMap;
 
-use crate::encoding::get_encoded_size;
-use crate::network::PeerMessage;
-use crate::range::encode_configuration_entry;
-use crate::requests::Requests;
-use crate::version::VersionSurvey;
-use crate::{Node, Request};
+use super::version_survey::{SurveyStep, VersionSurvey};
+use super::{DueEntry, find_local_state};
+use crate::context::NodeContext;
+use crate::format::{PeerMessage, VersionMessage};
+use crate::range::RangeTable;
 
 /// The shortest time between two entries: the global limit on the configuration log's load.
 const ENTRY_INTERVAL_US: u64 = 500_000;
-/// An entry executes within one cycle of each member, and must fit in a frame of cluster version 1.
-const ENTRY_TARGET_BYTES: usize = 2 << 20;
 const RESEND_INTERVAL_US: u64 = 2_000_000;
 /// The most planned changes that one tick examines.
 const MAX_CHANGES_PER_TICK: usize = 1_024;
 
 #[derive(Debug, Default)]
-pub(crate) struct ConfigurationLeader {
+pub(super) struct ConfigurationLeader {
     next_entry_us: u64,
     /// When each planned change is sent again, by its ID: from the previous pass over them, and from the current one.
     previous_resend_at_us: FxHashMap<u64, u64>,
     resend_at_us: FxHashMap<u64, u64>,
     /// The range at which the current pass continues.
     next_range: u64,
-    pub version_survey: VersionSurvey,
+    version_survey: VersionSurvey,
 }
 
-/// Removes the oldest waiting commands, up to the one that takes them to [`ENTRY_TARGET_BYTES`].
-fn take_entry_request_numbers(requests: &mut Requests) -> Vec<u64> {
-    let mut size = 0;
-    let fitting = requests.configuration_batch.iter().take_while(|&&request_number| {
-        let has_room = size < ENTRY_TARGET_BYTES;
-        size += requests.find_request(request_number).map_or(0, |request| match request {
-            Request::Configure(command) => get_encoded_size(command),
-            _ => 0,
-        });
-        has_room
-    });
-    let count = fitting.count();
-    requests.configuration_batch.drain(..count).collect()
-}
+impl ConfigurationLeader {
+    /// Returns the next entry, if there is work for one and the interval has passed.
+    pub fn find_due_entry(
+        &mut self,
+        has_waiting_commands: bool,
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) -> Option<DueEntry> {
+        let (state, version) = (find_local_state(ranges)?, context.get_cluster_version());
+        let rise = (state.get_cluster_version() < version)
+            .then_some(ConfigCommand::RaiseClusterVersion(version));
+        let has_work = has_waiting_commands || rise.is_some() || state.has_plannable_work();
+        if !has_work || context.get_time_us() < self.next_entry_us {
+            return None;
+        }
+        self.next_entry_us = context.get_time_us() + ENTRY_INTERVAL_US;
+        Some(DueEntry { own_command: rise })
+    }
 
-impl Node {
-    /// Runs at each tick.
-    pub(crate) fn lead_configuration(&mut self) {
-        if self
-            .ranges
-            .find(RangeId::CONFIGURATION)
-            .is_some_and(|range| range.is_leader() && range.is_serving())
-        {
-            self.push_planned_changes();
-            self.context.survey_versions(&mut self.configuration_leader.version_survey);
-            self.propose_configuration_entry();
+    /// Raises the version once every node supports a higher one. Safety does not rest on the survey: a node that is
+    /// downgraded after its answer is only cut off.
+    ///
+    /// The leader adopts it before it proposes the command, which a release of version 1 cannot decode either.
+    pub fn survey_versions(&mut self, context: &mut NodeContext) {
+        if !context.awaits_version_rise() {
+            return;
+        }
+        let entries =
+            context.get_directory().iter_nodes().filter(|entry| entry.state != NodeState::Removed);
+        let others: Vec<_> = (entries.map(|entry| entry.info.id))
+            .filter(|&node| node != context.get_own_id() && !context.is_lost(node))
+            .collect();
+        let own_version = context.get_config().supported_version;
+        let (round, nodes) = match self.version_survey.advance_round(
+            others.iter().copied(),
+            own_version,
+            context.get_time_us(),
+        ) {
+            SurveyStep::Query { round, nodes } => (round, nodes),
+            SurveyStep::Complete(version) if version > context.get_cluster_version() => {
+                context.adopt_cluster_version(version);
+                // Any frame spreads the version. A node that misses this one gets it when it polls the directory.
+                (0, others)
+            }
+            SurveyStep::Complete(_) => return,
+        };
+        for node in nodes {
+            send_version_message(node, &VersionMessage::Query { round }, context);
         }
     }
 
-    fn propose_configuration_entry(&mut self) {
-        let (context, leader) = (&mut self.context, &mut self.configuration_leader);
-        let state = self
-            .ranges
-            .find(RangeId::CONFIGURATION)
-            .and_then(|range| range.data.durable.state.find_configuration());
-        let version = context.get_cluster_version();
-        let rise = (state.filter(|state| state.get_cluster_version() < version))
-            .map(|_| ConfigCommand::RaiseClusterVersion(version));
-        let has_work = !context.requests.configuration_batch.is_empty()
-            || rise.is_some()
-            || state.is_some_and(|state| state.has_plannable_work());
-        if !has_work || context.now_us < leader.next_entry_us {
-            return;
-        }
-        leader.next_entry_us = context.now_us + ENTRY_INTERVAL_US;
-        let batch = take_entry_request_numbers(&mut context.requests);
-        let find_command = |request_number| match context.requests.find_request(request_number)? {
-            Request::Configure(command) => Some((request_number, command)),
-            _ => None,
-        };
-        let (request_numbers, mut commands): (Vec<_>, Vec<_>) =
-            batch.into_iter().filter_map(find_command).unzip();
-        // It comes last, because it has no request number and the results are matched to the request numbers in order.
-        commands.extend(&rise);
-        let payload = encode_configuration_entry(&commands, context.wall_ms);
-        let entry_request_number = context.requests.take_request_number();
-        context.requests.configuration_entries.insert(entry_request_number, request_numbers);
-        if let Some(range) = self.ranges.schedule(RangeId::CONFIGURATION) {
-            range.submit_payload(entry_request_number, 0, payload, context);
+    /// Answers a leader's query, which every node does, or takes an answer to this node's.
+    pub fn handle_version_message(
+        &mut self,
+        sender: NodeId,
+        message: VersionMessage,
+        context: &mut NodeContext,
+    ) {
+        let (supported_version, own_directory_version) =
+            (context.get_config().supported_version, context.get_directory().get_version());
+        match message {
+            VersionMessage::Query { round } if supported_version > ClusterVersion::V1 => {
+                let directory_version = own_directory_version;
+                let answer = VersionMessage::Answer { round, supported_version, directory_version };
+                send_version_message(sender, &answer, context);
+            }
+            // A deposed leader may lack nodes that were added since, and must not decide without them.
+            VersionMessage::Answer { round, supported_version, directory_version }
+                if directory_version <= own_directory_version =>
+            {
+                self.version_survey.record_answer(
+                    sender,
+                    round,
+                    supported_version,
+                    context.get_time_us(),
+                );
+            }
+            VersionMessage::Query { .. } | VersionMessage::Answer { .. } => {}
         }
     }
 
     /// Sends each approved change to its range's members, again and again until its successor is recorded.
-    fn push_planned_changes(&mut self) {
-        let now_us = self.context.now_us;
-        let state = self
-            .ranges
-            .find(RangeId::CONFIGURATION)
-            .and_then(|range| range.data.durable.state.find_configuration());
-        let leader = &mut self.configuration_leader;
-        let first = RangeId(leader.next_range);
+    pub fn push_planned_changes(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
+        let now_us = context.get_time_us();
+        let state = find_local_state(ranges);
+
+        let first = RangeId(self.next_range);
         let mut changes =
             state.into_iter().flat_map(|state| state.iter_planned_changes_from(first));
-        let mut messages: Vec<(NodeId, PeerMessage)> = Vec::new();
+        let mut due = Vec::new();
         for (planned, epoch) in changes.by_ref().take(MAX_CHANGES_PER_TICK) {
-            let previous = leader.previous_resend_at_us.get(&planned.id).copied();
+            let previous = self.previous_resend_at_us.get(&planned.id).copied();
             let resend_at_us = previous.filter(|&at_us| now_us < at_us).unwrap_or_else(|| {
-                let message = || PeerMessage::Plan(Box::new(planned.clone()));
-                messages.extend(epoch.members.iter().map(|member| (member.node, message())));
+                due.extend(epoch.members.iter().map(|member| (member.node, planned.clone())));
                 now_us + RESEND_INTERVAL_US
             });
-            leader.resend_at_us.insert(planned.id, resend_at_us);
+            self.resend_at_us.insert(planned.id, resend_at_us);
         }
-        leader.next_range = changes.map(|(planned, _)| planned.range.0).next().unwrap_or(0);
-        if leader.next_range == 0 {
-            leader.previous_resend_at_us = std::mem::take(&mut leader.resend_at_us);
+        self.next_range = changes.map(|(planned, _)| planned.range.0).next().unwrap_or(0);
+        if self.next_range == 0 {
+            self.previous_resend_at_us = std::mem::take(&mut self.resend_at_us);
         }
-        for (node, message) in messages {
-            if node == self.context.get_own_id() {
-                self.handle_message(node, message);
-            } else if !self.context.links.is_suspected(node) {
-                self.context.links.send_message(node, &message);
+        for (node, planned) in due {
+            if node == context.get_own_id() {
+                ranges.accept_planned_change(planned);
+            } else if !context.links.is_suspected(node) {
+                context.links.send_message(node, &PeerMessage::Plan(Box::new(planned)));
             }
         }
     }
+}
+
+fn send_version_message(node: NodeId, message: &VersionMessage, context: &mut NodeContext) {
+    let frame = context.links.build_version_frame(context.get_metadata().cluster_id, node, message);
+    context.outbox.push_frame(frame);
 }

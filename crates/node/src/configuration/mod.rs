@@ -4,7 +4,128 @@ mod assignments;
 mod directory;
 mod leader;
 mod recording;
+mod version_survey;
 
-pub(crate) use directory::DirectorySync;
-pub(crate) use leader::ConfigurationLeader;
-pub(crate) use recording::Recorder;
+use epochkv_consensus::{NodeId, RangeId};
+use epochkv_control::{ConfigCommand, ConfigState, Directory, DirectoryDelta};
+
+use self::directory::{DirectorySync, send_directory_page};
+use self::leader::ConfigurationLeader;
+use self::recording::Recorder;
+use crate::context::NodeContext;
+use crate::format::VersionMessage;
+use crate::range::{Range, RangeTable};
+
+/// Spreads the directory, reports to the configuration log, and leads that log when this node's replica does.
+///
+/// It submits nothing itself: it returns the commands, and is told how they have ended.
+#[derive(Debug, Default)]
+pub(crate) struct ConfigurationClient {
+    directory_sync: DirectorySync,
+    recorder: Recorder,
+    leader: ConfigurationLeader,
+}
+
+/// The leader must propose the waiting commands now.
+#[derive(Debug)]
+pub(crate) struct DueEntry {
+    /// A command of the leader's own, which follows them.
+    pub own_command: Option<ConfigCommand>,
+}
+
+impl ConfigurationClient {
+    /// Runs at each tick: takes the next changes from the local replica of the log, or asks a node such as `known_leader`.
+    pub fn synchronize_directory(
+        &mut self,
+        known_leader: Option<NodeId>,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        self.directory_sync.handle_tick(known_leader, ranges, context);
+    }
+
+    /// Applies the first directory of a new cluster, whose genesis has reported this boot.
+    pub fn apply_genesis(
+        &mut self,
+        directory: &Directory,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        self.recorder.set_start_reported(true);
+        self.directory_sync.apply_delta(directory.get_delta(0), ranges, context);
+    }
+
+    /// Answers a peer's `FetchDirectory`.
+    pub fn handle_directory_fetch(
+        &self,
+        sender: NodeId,
+        since_version: u64,
+        context: &mut NodeContext,
+    ) {
+        send_directory_page(sender, since_version, context);
+    }
+
+    pub fn handle_directory_page(
+        &mut self,
+        sender: NodeId,
+        page: DirectoryDelta,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        self.directory_sync.handle_page(sender, page, ranges, context);
+    }
+
+    /// Returns whether this node has, or has deleted, a replica of every range that the directory assigns to it.
+    pub fn holds_assigned_ranges(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
+        self.directory_sync.holds_assigned_ranges(ranges, context)
+    }
+
+    /// Considers the unrecorded epochs of `range` for the next command.
+    pub fn offer_range(&mut self, range: &Range) {
+        self.recorder.offer_range(range);
+    }
+
+    /// Makes the next tick tell the configuration log that this boot is running.
+    pub fn request_start_report(&mut self) {
+        self.recorder.set_start_reported(false);
+    }
+
+    /// Runs at each tick. Takes the `finished` commands with whether each has executed, and returns those to submit.
+    pub fn take_commands(
+        &mut self,
+        finished: Vec<(ConfigCommand, bool)>,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) -> Vec<ConfigCommand> {
+        self.recorder.take_commands(finished, ranges, context)
+    }
+
+    /// Runs at each tick: does the leader's work, if this node leads the configuration log.
+    pub fn lead_log(
+        &mut self,
+        has_waiting_commands: bool,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) -> Option<DueEntry> {
+        ranges
+            .find(RangeId::CONFIGURATION)
+            .filter(|range| range.is_leader() && range.is_serving())?;
+        self.leader.push_planned_changes(ranges, context);
+        self.leader.survey_versions(context);
+        self.leader.find_due_entry(has_waiting_commands, ranges, context)
+    }
+
+    pub fn handle_version_message(
+        &mut self,
+        sender: NodeId,
+        message: VersionMessage,
+        context: &mut NodeContext,
+    ) {
+        self.leader.handle_version_message(sender, message, context);
+    }
+}
+
+/// Returns the state of the local replica of the configuration log.
+fn find_local_state(ranges: &RangeTable) -> Option<&ConfigState> {
+    ranges.find(RangeId::CONFIGURATION)?.data.durable.state.find_configuration()
+}

@@ -1,14 +1,13 @@
-//! Submits the node's own commands to the configuration log, above all the records of opened epochs.
+//! Collects the node's own commands for the configuration log, above all the records of opened epochs.
 
 use std::collections::BTreeSet;
 
 use epochkv_consensus::{EpochNumber, RangeId};
 use epochkv_control::{ConfigCommand, NodeState};
 
-use crate::network::PeerMessage;
-use crate::range::Range;
-use crate::requests::Caller;
-use crate::{Node, Request};
+use crate::context::NodeContext;
+use crate::format::PeerMessage;
+use crate::range::{Range, RangeTable};
 
 /// The most epochs in one command.
 const MAX_RECORD_COUNT: usize = 2_000;
@@ -16,24 +15,15 @@ const MAX_RECORD_COUNT: usize = 2_000;
 const MAX_CANDIDATE_COUNT: usize = 4 * MAX_RECORD_COUNT;
 
 #[derive(Debug, Default)]
-pub(crate) struct Recorder {
+pub(super) struct Recorder {
     /// The ranges that this node coordinates and that had unrecorded epochs at their last visit or their opening.
     candidates: BTreeSet<RangeId>,
     /// The ranges in the command that is in flight, with their last epoch in it.
     in_flight: Option<Vec<(RangeId, EpochNumber)>>,
     /// Whether the configuration log has yet to hear that this boot is running.
-    pub must_report_start: bool,
+    must_report_start: bool,
     /// When a node that had no replica repeats that report.
     next_start_report_us: Option<u64>,
-}
-
-impl Recorder {
-    /// Considers `range` for the next command.
-    pub fn offer_range(&mut self, range: &Range) {
-        if range.must_record_epochs() {
-            self.candidates.insert(range.data.id);
-        }
-    }
 }
 
 impl Range {
@@ -47,82 +37,95 @@ impl Range {
         self.must_record_epochs()
             && self.replica.get_connected_members().len() >= self.get_epoch().get_quorum_size()
     }
-
-    pub fn forget_recorded_epochs(&mut self, epoch_number: EpochNumber) {
-        self.data.durable.unrecorded.retain(|record| record.epoch.number > epoch_number);
-    }
 }
 
-impl Node {
+impl Recorder {
+    pub fn set_start_reported(&mut self, is_reported: bool) {
+        self.must_report_start = !is_reported;
+    }
+
+    /// Considers `range` for the next command.
+    pub fn offer_range(&mut self, range: &Range) {
+        if range.must_record_epochs() {
+            self.candidates.insert(range.data.id);
+        }
+    }
+
     /// Runs at each tick.
-    pub(crate) fn submit_internal_commands(&mut self) {
-        for (command, has_executed) in std::mem::take(&mut self.context.requests.finished_commands)
-        {
+    pub fn take_commands(
+        &mut self,
+        finished: Vec<(ConfigCommand, bool)>,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) -> Vec<ConfigCommand> {
+        for (command, has_executed) in finished {
             match command {
-                ConfigCommand::RecordEpochs(_) => self.finish_recording(has_executed),
-                ConfigCommand::ReportStarted(_) => self.recorder.must_report_start = !has_executed,
+                ConfigCommand::RecordEpochs(_) => {
+                    self.finish_recording(has_executed, ranges, context)
+                }
+                ConfigCommand::ReportStarted(_) => self.must_report_start = !has_executed,
                 _ => {}
             }
         }
-        let mut commands = std::mem::take(&mut self.context.requests.internal_commands);
-        commands.extend(self.start_recording());
-        self.schedule_start_report();
-        if self.recorder.must_report_start
-            && self.context.directory.get_node(self.context.get_own_id()).is_some()
+        let mut commands = context.events.take_commands();
+        commands.extend(self.start_recording(ranges));
+        self.schedule_start_report(ranges, context);
+        if self.must_report_start
+            && context.get_directory().get_node(context.get_own_id()).is_some()
         {
-            self.recorder.must_report_start = false;
-            commands.push(ConfigCommand::ReportStarted(self.context.config.info.clone()));
+            self.must_report_start = false;
+            commands.push(ConfigCommand::ReportStarted(context.get_config().info.clone()));
         }
-        for command in commands {
-            self.start_request(Request::Configure(command), Caller::Internal);
-        }
+        commands
     }
 
     /// Makes an active node without replicas report its start once per replacement timeout. It may have been reported
     /// unreachable as the target of a move, and has no replica whose removal would reveal that.
-    fn schedule_start_report(&mut self) {
-        let (context, recorder) = (&self.context, &mut self.recorder);
-        recorder.must_report_start |=
-            recorder.next_start_report_us.take_if(|at_us| *at_us <= context.now_us).is_some();
-        let entry = context.directory.get_node(context.get_own_id());
-        if self.ranges.iter().next().is_none()
+    fn schedule_start_report(&mut self, ranges: &RangeTable, context: &NodeContext) {
+        self.must_report_start |=
+            self.next_start_report_us.take_if(|at_us| *at_us <= context.get_time_us()).is_some();
+        let entry = context.get_directory().get_node(context.get_own_id());
+        if ranges.iter().next().is_none()
             && entry.is_some_and(|entry| entry.state == NodeState::Active)
         {
-            let timeout_us = context.config.settings.replacement_timeout_ms * 1000;
-            recorder.next_start_report_us.get_or_insert(context.now_us + timeout_us);
+            let timeout_us = context.get_settings().replacement_timeout_ms * 1000;
+            self.next_start_report_us.get_or_insert(context.get_time_us() + timeout_us);
         }
     }
 
-    fn start_recording(&mut self) -> Option<ConfigCommand> {
-        if self.recorder.in_flight.is_some() {
+    fn start_recording(&mut self, ranges: &RangeTable) -> Option<ConfigCommand> {
+        if self.in_flight.is_some() {
             return None;
         }
-        let (mut records, mut ranges) = (Vec::new(), Vec::new());
+        let (mut records, mut last_epochs) = (Vec::new(), Vec::new());
         // A candidate that is passed over is not idle, so its next visit offers it again.
         for _ in 0..MAX_CANDIDATE_COUNT {
-            let Some(id) = self.recorder.candidates.pop_first() else { break };
-            if let Some(range) = self.ranges.find(id).filter(|range| range.may_record_epochs()) {
+            let Some(id) = self.candidates.pop_first() else { break };
+            if let Some(range) = ranges.find(id).filter(|range| range.may_record_epochs()) {
                 records.extend_from_slice(&range.data.durable.unrecorded);
-                ranges.push((id, range.data.epoch_number));
+                last_epochs.push((id, range.data.epoch_number));
             }
             if records.len() >= MAX_RECORD_COUNT {
                 break;
             }
         }
-        self.recorder.in_flight = (!ranges.is_empty()).then_some(ranges);
+        self.in_flight = (!last_epochs.is_empty()).then_some(last_epochs);
         (!records.is_empty()).then_some(ConfigCommand::RecordEpochs(records))
     }
 
-    fn finish_recording(&mut self, has_executed: bool) {
+    fn finish_recording(
+        &mut self,
+        has_executed: bool,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
         for (id, epoch_number) in
-            self.recorder.in_flight.take().into_iter().flatten().filter(|_| has_executed)
+            self.in_flight.take().into_iter().flatten().filter(|_| has_executed)
         {
-            if let Some(range) = self.ranges.find_mut(id) {
+            if let Some(range) = ranges.find_mut(id) {
                 range.forget_recorded_epochs(epoch_number);
-                range.broadcast_message(
-                    &PeerMessage::Recorded { range: id, epoch_number },
-                    &mut self.context,
-                );
+                range
+                    .broadcast_message(&PeerMessage::Recorded { range: id, epoch_number }, context);
             }
         }
     }

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{EpochNumber, LogPosition, RangeId};
 use epochkv_storage::{SnapshotHeader, StorageError};
 
-use super::disk::{FileContent, Job, JobKind, VerifiedFiles};
 use super::verification::VerificationCursor;
-use super::{LogRecord, LostReplicas};
+use crate::Job;
 use crate::context::NodeContext;
+use crate::format::LogRecord;
+use crate::job::{FileContent, JobKind, VerifiedFiles};
 use crate::range::RangeTable;
-use crate::transfer::CatchUps;
 
 /// A smaller log is not worth a checkpoint, however little data the node holds.
 const MIN_LOG_BYTES: u64 = 32 << 20;
@@ -119,8 +119,8 @@ pub(super) fn create_header(position: LogPosition, context: &NodeContext) -> Sna
     SnapshotHeader {
         position: position.0,
         node: context.get_own_id().0,
-        boot: context.boot.0,
-        cluster_id: context.metadata.cluster_id.unwrap_or(0),
+        boot: context.get_boot().0,
+        cluster_id: context.get_metadata().cluster_id.unwrap_or(0),
         cluster_version: context.get_cluster_version().0,
     }
 }
@@ -134,11 +134,11 @@ impl Checkpointer {
     /// and otherwise continues the verification.
     pub fn handle_tick(&mut self, data_bytes: u64, context: &mut NodeContext) {
         let limit_bytes =
-            (2 * data_bytes).max(MIN_LOG_BYTES).min(context.config.settings.max_log_bytes);
+            (2 * data_bytes).max(MIN_LOG_BYTES).min(context.get_settings().max_log_bytes);
         // Nodes that share a disk fill their logs at the same rate, so each takes a different limit.
         let limit_bytes =
             (limit_bytes - limit_bytes / 32 * u64::from(context.get_own_id().0 % 16)).max(1);
-        let (now_us, total_bytes) = (context.now_us, context.log.get_total_bytes());
+        let (now_us, total_bytes) = (context.get_time_us(), context.log.get_total_bytes());
         let (sampled_at_us, sampled_bytes) = self.rate_sample;
         if now_us >= sampled_at_us + 1_000_000 {
             let log_bytes_per_s =
@@ -159,34 +159,32 @@ impl Checkpointer {
     }
 
     /// Runs before a batch ends. Finds the checkpoint's next files, or ends it if nothing needs the batches before
-    /// its target.
+    /// its target. `find_incoming_position` gives the oldest logged part of a snapshot that a donor is still sending.
     pub fn advance_checkpoint(
         &mut self,
-        ranges: &RangeTable,
-        catch_ups: &CatchUps,
+        ranges: &mut RangeTable,
+        find_incoming_position: impl FnOnce() -> Option<LogPosition>,
         context: &mut NodeContext,
     ) {
         let Some(checkpoint) = self.checkpoint.as_mut().filter(|checkpoint| {
             !self.has_job
                 && checkpoint.pending_files.is_empty()
-                && context.now_us >= checkpoint.next_search_us
+                && context.get_time_us() >= checkpoint.next_search_us
         }) else {
             return;
         };
-        checkpoint.next_search_us = context.now_us + SEARCH_INTERVAL_US;
+        checkpoint.next_search_us = context.get_time_us() + SEARCH_INTERVAL_US;
         checkpoint.search_files(ranges);
-        if !checkpoint.pending_files.is_empty()
-            || checkpoint.is_needed(catch_ups.find_oldest_snapshot_position())
-        {
+        if !checkpoint.pending_files.is_empty() || checkpoint.is_needed(find_incoming_position()) {
             return;
         }
         let target = checkpoint.target;
         self.checkpoint = None;
         context.log_metadata();
-        LostReplicas::log_for_checkpoint(ranges, context);
+        ranges.log_losses_for_checkpoint(context);
         self.log_files(context);
         context.log.record_truncation(target);
-        context.batch.truncate_before = Some(target);
+        context.outbox.truncate_log(target);
         context.count_event("checkpoint");
     }
 
@@ -201,7 +199,7 @@ impl Checkpointer {
     pub fn start_snapshots(
         &mut self,
         ranges: &mut RangeTable,
-        catch_ups: &CatchUps,
+        is_installing: impl Fn(RangeId) -> bool,
         context: &mut NodeContext,
     ) {
         let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.has_job) else { return };
@@ -210,7 +208,7 @@ impl Checkpointer {
             let Some(file) = checkpoint.pending_files.pop() else { break };
             let (PendingFile::Replica(id) | PendingFile::RemovedRange { id, .. }) = file;
             // A file written in the middle of a snapshot would make replay skip the snapshot's first parts.
-            if !catch_ups.is_installing(id)
+            if !is_installing(id)
                 && let Some((content, byte_count)) = checkpoint.take_content(file, ranges)
             {
                 files.push((id, content));
@@ -221,7 +219,7 @@ impl Checkpointer {
             return;
         }
         checkpoint.next_search_us = 0;
-        let max_duration_s = (context.config.settings.max_log_bytes as f64 / BURST_LOG_BYTES_PER_S)
+        let max_duration_s = (context.get_settings().max_log_bytes as f64 / BURST_LOG_BYTES_PER_S)
             .min(MAX_JOB_DURATION_S);
         let bytes_per_s = ((total_bytes as f64 / max_duration_s) as u64)
             .max(self.snapshot_bytes_per_s)
@@ -232,11 +230,11 @@ impl Checkpointer {
 
     fn submit_job(&mut self, kind: JobKind, context: &mut NodeContext) {
         self.has_job = true;
-        context.batch.jobs.push(Job(kind));
+        context.outbox.push_job(Job(kind));
     }
 
     /// Takes the `result` of writing the files of `ids`.
-    pub(super) fn handle_written_files(
+    pub fn handle_written_files(
         &mut self,
         ids: Vec<RangeId>,
         result: Result<SnapshotHeader, StorageError>,
@@ -252,7 +250,7 @@ impl Checkpointer {
                 // Each of the files is now the previous or the new one, so neither header can be verified.
                 self.files.retain(|id, _| !ids.contains(id));
                 self.checkpoint = None;
-                self.next_attempt_us = context.now_us + RETRY_INTERVAL_US;
+                self.next_attempt_us = context.get_time_us() + RETRY_INTERVAL_US;
                 // A range may have been split since the job started, so any replica may depend on a missing file.
                 ranges.iter_mut().for_each(|range| range.data.dirty_since = Some(LogPosition(0)));
                 ranges
@@ -264,14 +262,18 @@ impl Checkpointer {
     }
 
     /// Takes the result of a verification, and starts a checkpoint that rewrites the damaged files from memory.
-    pub(super) fn handle_verified_files(
+    pub fn handle_verified_files(
         &mut self,
         verified: VerifiedFiles,
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) {
         self.has_job = false;
-        self.verification.record_progress(verified.last_range, verified.byte_count, context.now_us);
+        self.verification.record_progress(
+            verified.last_range,
+            verified.byte_count,
+            context.get_time_us(),
+        );
         for (id, error) in verified.failures {
             tracing::error!(range = id.0, %error, "a snapshot fails its verification and is rewritten");
             context.count_event("damaged_snapshot_found");

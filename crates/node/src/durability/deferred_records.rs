@@ -6,7 +6,8 @@ use epochkv_consensus::{EpochLog, LogPosition, RangeId, Record};
 use epochkv_kv::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
 
 use super::parallel::map_in_parallel;
-use crate::range::{Range, RangeTable, find_command};
+use crate::range::{Range, RangeTable};
+use crate::state_machine::find_command;
 
 /// Fewer records are not worth a thread, or a walk over all replicas.
 const MIN_RECORDS_PER_THREAD: usize = 2_048;

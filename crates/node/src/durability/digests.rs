@@ -5,8 +5,9 @@ use std::collections::btree_map::Entry;
 
 use epochkv_consensus::RangeId;
 
-use super::disk::{Job, JobKind};
+use crate::Job;
 use crate::context::NodeContext;
+use crate::job::JobKind;
 use crate::range::Range;
 
 /// Keeps at most one digest job per range at the worker, and the latest one behind it.
@@ -31,7 +32,7 @@ impl DigestJobs {
         match self.next_jobs.entry(range) {
             Entry::Vacant(entry) => {
                 entry.insert(None);
-                context.batch.jobs.push(job);
+                context.outbox.push_job(job);
             }
             Entry::Occupied(mut entry) => {
                 if entry.insert(Some(job)).is_some() {

@@ -3,15 +3,14 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use epochkv_consensus::{EpochNumber, RangeId};
+use epochkv_consensus::RangeId;
 use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 
-use super::record::SnapshotChunk;
 use super::trust::LogMarker;
 use super::verification;
-use crate::encoding::encode_value;
-use crate::range::{Range, SnapshotParts, SnapshotTarget, StateMachine};
-use crate::{Batch, StateDigest, SyncedBatch};
+use crate::job::{FileContent, JobKind, JobOutcome, VerifiedFiles};
+use crate::range::{Range, SnapshotTarget};
+use crate::{Batch, Job, JobResult, StateDigest, SyncedBatch};
 
 /// The pause after fewer bytes would be shorter than a timer's resolution.
 const MIN_PAUSE_BYTES: usize = 64 << 10;
@@ -35,72 +34,11 @@ impl<F: FileSystem> Storage<F> {
     }
 }
 
-/// A copy of what one snapshot file will hold.
-pub(super) enum FileContent {
-    Replica(SnapshotParts),
-    RemovedRange { epoch_number: EpochNumber },
-}
-
 impl FileContent {
-    pub fn from_replica(range: &Range) -> Self {
+    pub(super) fn from_replica(range: &Range) -> Self {
         Self::Replica(range.export_snapshot(SnapshotTarget::Disk))
     }
-
-    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> {
-        let (parts, removal) = match self {
-            Self::Replica(parts) => (Some(parts), None),
-            Self::RemovedRange { epoch_number } => {
-                (None, Some(SnapshotChunk::RemovedRange { epoch_number }))
-            }
-        };
-        let chunks = parts.into_iter().flatten().map(SnapshotChunk::Replica).chain(removal);
-        chunks.map(|chunk| encode_value(&chunk))
-    }
 }
-
-pub(super) enum JobKind {
-    Write {
-        header: SnapshotHeader,
-        files: Vec<(RangeId, FileContent)>,
-        bytes_per_s: u64,
-    },
-    /// Verifies at least the first of these files.
-    Verify(Vec<(RangeId, SnapshotHeader)>),
-    RemoveSetAsideFiles,
-    Digest {
-        range: RangeId,
-        epoch_number: EpochNumber,
-        state: Box<StateMachine>,
-    },
-}
-
-/// Work on files or on copies of replicas, for [`SnapshotWorker::run`].
-pub struct Job(pub(super) JobKind);
-
-impl std::fmt::Debug for Job {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Job").finish_non_exhaustive()
-    }
-}
-
-#[derive(Debug)]
-pub(super) struct VerifiedFiles {
-    pub last_range: RangeId,
-    pub byte_count: u64,
-    pub failures: Vec<(RangeId, StorageError)>,
-}
-
-#[derive(Debug)]
-pub(super) enum JobOutcome {
-    Written(Vec<RangeId>, Result<SnapshotHeader, StorageError>),
-    Verified(VerifiedFiles),
-    SetAsideFilesRemoved(Result<(), StorageError>),
-    Digest(RangeId, StateDigest),
-}
-
-/// The end of a [`Job`], for [`crate::Node::handle_job_result`].
-#[derive(Debug)]
-pub struct JobResult(pub(super) JobOutcome);
 
 /// Writes and verifies snapshots and computes digests, away from the core's thread.
 pub struct SnapshotWorker<F: FileSystem> {

@@ -6,8 +6,9 @@ use epochkv_consensus::{LogPosition, NodeId, RangeId};
 use epochkv_control::ClusterVersion;
 use epochkv_storage::{FileSystem, SnapshotHeader};
 
+use super::OpenError;
 use super::parallel::{DecodedBatch, LogWindows};
-use super::{LogRecord, OpenError};
+use crate::format::LogRecord;
 
 /// What the sound batches of a log say about its data directory.
 #[derive(Debug, Default)]

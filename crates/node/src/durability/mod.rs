@@ -7,11 +7,9 @@ mod checkpoint;
 mod deferred_records;
 mod digests;
 mod disk;
-mod jobs;
+
 mod log_summary;
-mod lost;
 mod parallel;
-mod record;
 mod recovery;
 mod replay;
 mod salvage;
@@ -22,12 +20,11 @@ mod verification;
 
 pub(crate) use checkpoint::Checkpointer;
 pub(crate) use digests::DigestJobs;
-pub use disk::{Job, JobResult, SnapshotWorker, Storage};
-pub(crate) use lost::LostReplicas;
-#[cfg(test)]
-pub(crate) use record::SnapshotChunk;
-pub(crate) use record::{LogBuffer, LogRecord, Metadata};
-pub use recovery::{OpenError, open_node};
+pub use disk::{SnapshotWorker, Storage};
+
+pub use recovery::OpenError;
+pub(crate) use recovery::recover_node;
+pub(crate) use replay::RecoveredNode;
 pub use salvage::{SalvageDescription, SalvagedDirectory, SalvagedRange, salvage_directory};
 pub(crate) use set_aside::SetAsideFiles;
 pub(crate) use trust::TrustAssessor;

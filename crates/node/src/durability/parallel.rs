@@ -5,8 +5,9 @@ use std::sync::Mutex;
 use epochkv_consensus::LogPosition;
 use epochkv_storage::{FileSystem, RecoveredBatches, StorageError, read_log};
 
-use super::{LogRecord, OpenError};
+use super::OpenError;
 use crate::encoding::decode_next;
+use crate::format::LogRecord;
 
 /// The size of the batches that are decoded together, which bounds the memory of a recovery beyond its result.
 const WINDOW_BYTES: usize = 8 << 20;

@@ -6,15 +6,14 @@ use epochkv_consensus::{BootId, DiskTrust, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 
 use super::checkpoint::{MAX_JOB_FILE_COUNT, create_header};
-use super::disk::FileContent;
 use super::log_summary::LogSummary;
-use super::replay::{Replayed, replay_directory};
+use super::replay::{RecoveredNode, Replayed, replay_directory};
 use super::salvage::find_snapshot_writer;
 use super::trust::assess_boot;
-use super::{Checkpointer, LostReplicas, SetAsideFiles, SnapshotWorker, Storage};
-use crate::network::ClockSource;
+use super::{Checkpointer, SetAsideFiles, SnapshotWorker, Storage};
+use crate::job::FileContent;
 use crate::range::SnapshotError;
-use crate::{Node, NodeConfig, Time};
+use crate::{NodeConfig, Time};
 
 /// Why a node cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -49,16 +48,14 @@ impl From<SnapshotError> for OpenError {
     }
 }
 
-/// Recovers a node from `data`. Replicas whose files are damaged are unusable until peers have rebuilt them.
-///
-/// `marker` is a file system outside the data directory, the marker's name in it, and the kernel's boot ID.
-pub fn open_node<F: FileSystem>(
+/// Does the work of [`crate::open_node`].
+pub(crate) fn recover_node<F: FileSystem>(
     config: NodeConfig,
     boot: BootId,
     data: F,
     marker: (F, &str, &str),
     now: Time,
-) -> Result<(Node, Storage<F>, SnapshotWorker<F>), OpenError> {
+) -> Result<(RecoveredNode, Storage<F>, SnapshotWorker<F>), OpenError> {
     let summary = LogSummary::read(&data, config.supported_version)?;
     let owner = summary.node.map_or_else(|| find_snapshot_writer(&data), |node| Ok(Some(node)))?;
     if let Some(actual) = owner.filter(|&owner| owner != config.info.id) {
@@ -85,8 +82,8 @@ pub fn open_node<F: FileSystem>(
         }
     }
     let (log, _) = Log::open(data.clone())?;
-    node.context.links.second_clock.own_source =
-        ClockSource::new(&node.context.config.info.host, marker.2);
+    let host = node.context.get_config().info.host.clone();
+    node.context.links.set_clock_source(&host, marker.2);
     let marker = assess_boot(&mut node, marker, log_damage.is_some())?;
     node.checkpointer = Checkpointer::new(files);
     if let Some(position) = salvage_position {
@@ -98,31 +95,31 @@ pub fn open_node<F: FileSystem>(
         node.context.count_event("replica_lost");
     }
     if !lost.is_empty() {
-        LostReplicas::log_losses(lost.into_keys().collect(), &mut node.context);
+        node.ranges.log_losses(lost.into_keys().collect(), &mut node.context);
     }
     let has_set_aside_files = !epochkv_storage::list_set_aside_files(&data)?.is_empty();
-    node.set_aside_files = SetAsideFiles::new(has_set_aside_files, node.context.now_us);
-    node.finish_recovery();
+    node.set_aside_files = SetAsideFiles::new(has_set_aside_files, node.context.get_time_us());
+    node.context.restore_directory();
     Ok((node, Storage { log, marker }, SnapshotWorker { data }))
 }
 
 fn set_aside_snapshots<F: FileSystem>(
     reasons: &BTreeMap<RangeId, String>,
     data: &F,
-    node: &mut Node,
+    node: &mut RecoveredNode,
 ) -> Result<(), StorageError> {
     for (id, reason) in reasons {
         tracing::error!(range = id.0, reason, "the snapshot is set aside");
         node.context.count_event("damaged_snapshot_found");
     }
     let ids: Vec<_> = reasons.keys().map(|id| id.0).collect();
-    epochkv_storage::set_aside_snapshots(data, &ids, node.context.boot.0)
+    epochkv_storage::set_aside_snapshots(data, &ids, node.context.get_boot().0)
 }
 
 /// Makes the replicas independent of a damaged log, by writing each that has changed since its file. Returns the new
 /// files' position. It is beyond the end of the log, so a start after a crash finds the damage again.
 fn save_replicas<F: FileSystem>(
-    node: &mut Node,
+    node: &mut RecoveredNode,
     files: &mut BTreeMap<RangeId, SnapshotHeader>,
     data: &F,
 ) -> Result<u64, StorageError> {

@@ -7,19 +7,41 @@ use epochkv_consensus::{BootId, Closing, DiskTrust, LogPosition, RangeId};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots};
 use rustc_hash::FxHashMap;
 
+use super::OpenError;
+use super::checkpoint::Checkpointer;
 use super::deferred_records::DeferredRecords;
 use super::log_summary::LogSummary;
 use super::parallel::{LogWindows, map_in_parallel};
 use super::salvage::{Defect, SalvagedRange};
+use super::set_aside::SetAsideFiles;
 use super::snapshot_reader::{LoadedFile, SnapshotContent, load_file};
-use super::{LogBuffer, LogRecord, LostReplicas, Metadata, OpenError};
-use crate::range::{RemovedRange, SnapshotBuilder, SnapshotError, SnapshotPart};
-use crate::{ClusterVersion, Node, NodeConfig, Time};
+use crate::context::NodeContext;
+use crate::format::{LogRecord, Metadata, SnapshotPart};
+use crate::log_buffer::LogBuffer;
+use crate::range::{RangeTable, RemovedRange, SnapshotBuilder, SnapshotError};
+use crate::{ClusterVersion, NodeConfig, Time};
+
+/// The parts of a node that its disk determines.
+pub(crate) struct RecoveredNode {
+    pub context: NodeContext,
+    pub ranges: RangeTable,
+    pub checkpointer: Checkpointer,
+    pub set_aside_files: SetAsideFiles,
+    /// The last log position that this boot found on its disk.
+    pub recovered_position: LogPosition,
+}
+
+impl RecoveredNode {
+    fn new(context: NodeContext) -> Self {
+        let (ranges, checkpointer, set_aside_files, recovered_position) = Default::default();
+        Self { context, ranges, checkpointer, set_aside_files, recovered_position }
+    }
+}
 
 /// The result of a replay.
 pub(super) struct Replayed {
     /// It holds no replica of the `lost` ranges.
-    pub node: Node,
+    pub node: RecoveredNode,
     /// The files that the replicas are based on.
     pub files: BTreeMap<RangeId, SnapshotHeader>,
     /// The other snapshot files, with the reason.
@@ -33,7 +55,7 @@ pub(super) struct Replayed {
 }
 
 struct Replay {
-    node: Node,
+    node: RecoveredNode,
     files: BTreeMap<RangeId, SnapshotHeader>,
     rejected_files: BTreeMap<RangeId, String>,
     remnants: Vec<SalvagedRange>,
@@ -69,7 +91,13 @@ pub(super) fn replay_directory<F: FileSystem>(
         extension: Default::default(),
     };
     let mut replay = Replay {
-        node: Node::new(config, boot, now, metadata, LogBuffer::new(F::SECTOR_SIZE)),
+        node: RecoveredNode::new(NodeContext::new(
+            config,
+            boot,
+            now,
+            metadata,
+            LogBuffer::new(F::SECTOR_SIZE),
+        )),
         files: BTreeMap::new(),
         rejected_files: BTreeMap::new(),
         remnants: Vec::new(),
@@ -108,7 +136,7 @@ impl Replay {
             }
             result => result?,
         };
-        let supported_version = self.node.context.config.supported_version;
+        let supported_version = self.node.context.get_config().supported_version;
         if header.cluster_version > supported_version.0 {
             return Err(OpenError::Format(format!(
                 "the snapshot of range {id} has cluster_version {}, above the supported version {supported_version}",
@@ -118,7 +146,7 @@ impl Replay {
         let mismatch = summary.find_mismatch(self.node.context.get_own_id(), id, header);
         let is_continued = mismatch.is_none();
         let defect = damage.or(mismatch.map(Defect::new));
-        let Node { ranges, context, .. } = &mut self.node;
+        let RecoveredNode { ranges, context, .. } = &mut self.node;
         match (content, &defect) {
             (Some(SnapshotContent::Replica(snapshot)), _) => {
                 let trust = snapshot.header.trust;
@@ -232,7 +260,7 @@ impl Replay {
     fn replay_record(&mut self, position: LogPosition, record: LogRecord) -> Result<(), OpenError> {
         let id = match record {
             LogRecord::Metadata(metadata) => {
-                self.node.context.metadata = *metadata;
+                self.node.context.replay_metadata(*metadata);
                 return Ok(());
             }
             LogRecord::LostReplicas { discarded, boots } => {
@@ -255,7 +283,7 @@ impl Replay {
             }
             return Ok(());
         }
-        let Node { ranges, context, .. } = &mut self.node;
+        let RecoveredNode { ranges, context, .. } = &mut self.node;
         let mut range = ranges.find_mut(id);
         if let Some(range) = &mut range {
             range.data.dirty_since.get_or_insert(position);
@@ -295,12 +323,7 @@ impl Replay {
                 });
                 if is_held {
                     self.inherit_defect(id, &closing, position);
-                    drop(self.node.ranges.apply_closing(
-                        id,
-                        &closing,
-                        trust,
-                        &mut self.node.context,
-                    ));
+                    drop(self.node.ranges.apply_closing(id, &closing, trust, &self.node.context));
                 } else {
                     self.reject_record(id, position);
                     self.require_parts(id, &closing, position);
@@ -375,16 +398,10 @@ impl Replay {
                 self.rejected_files.insert(id, defect.reason);
             }
         }
-        let ids: Vec<_> =
-            boots.iter().map(|&(id, _)| id).filter(|&id| !self.is_covered(id, position)).collect();
-        let Node { ranges, context, .. } = &mut self.node;
-        context.lost_replicas = LostReplicas::from_record(boots);
-        // The record that first listed a range may be truncated, while the installation of its next replica is not.
-        for id in ids {
-            if let Some(range) = ranges.find_mut(id) {
-                context.lost_replicas.restrict_trust(range, context);
-            }
-        }
+        let covered_positions = &self.covered_positions;
+        let is_covered =
+            |id| covered_positions.get(&id).is_some_and(|&covered| position <= covered);
+        self.node.ranges.replay_losses(boots, is_covered, &self.node.context);
     }
 
     fn add_snapshot_part(
@@ -419,12 +436,13 @@ impl Replay {
         }
         let Self { mut node, files, rejected_files, remnants, .. } = self;
         // Without these, a node that has lost its log would join any cluster, and its epochs would supersede that cluster's.
-        let metadata = &mut node.context.metadata;
+        let mut metadata = node.context.get_metadata().clone();
         for header in files.values().filter(|header| header.cluster_id != 0) {
             metadata.cluster_id.get_or_insert(header.cluster_id);
             metadata.format_version =
                 metadata.format_version.max(ClusterVersion(header.cluster_version));
         }
+        node.context.replay_metadata(metadata);
         let is_unknown =
             |id| node.ranges.find(id).is_none() && !node.ranges.removed.contains_key(&id);
         for (&id, reason) in rejected_files.iter().filter(|(id, _)| is_unknown(**id)) {

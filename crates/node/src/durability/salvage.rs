@@ -187,7 +187,11 @@ pub fn salvage_directory<F: FileSystem>(data: &F) -> Result<SalvagedDirectory, O
             Err(error) => return Err(error),
         }
     }
-    Ok(SalvagedDirectory { cluster_id: replayed.node.context.metadata.cluster_id, ranges, damages })
+    Ok(SalvagedDirectory {
+        cluster_id: replayed.node.context.get_metadata().cluster_id,
+        ranges,
+        damages,
+    })
 }
 
 /// Returns the node that the first intact snapshot header names.

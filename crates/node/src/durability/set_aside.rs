@@ -2,8 +2,9 @@
 
 use epochkv_storage::StorageError;
 
-use super::disk::{Job, JobKind};
+use crate::Job;
 use crate::context::NodeContext;
+use crate::job::JobKind;
 
 /// The interval between two checks, each of which visits every route.
 const CHECK_INTERVAL_US: u64 = 5_000_000;
@@ -24,24 +25,20 @@ impl SetAsideFiles {
         self.next_check_us.is_some()
     }
 
-    pub(super) fn is_check_due(&self, now_us: u64) -> bool {
+    pub fn is_check_due(&self, now_us: u64) -> bool {
         self.next_check_us.is_some_and(|check_us| now_us >= check_us)
     }
 
     /// Removes the files if their data `is_replaced`.
-    pub(super) fn handle_check(&mut self, is_replaced: bool, context: &mut NodeContext) {
-        *self = Self::new(!is_replaced, context.now_us);
+    pub fn handle_check(&mut self, is_replaced: bool, context: &mut NodeContext) {
+        *self = Self::new(!is_replaced, context.get_time_us());
         if is_replaced {
-            context.batch.jobs.push(Job(JobKind::RemoveSetAsideFiles));
+            context.outbox.push_job(Job(JobKind::RemoveSetAsideFiles));
         }
     }
 
-    pub(super) fn handle_removal(
-        &mut self,
-        result: Result<(), StorageError>,
-        context: &mut NodeContext,
-    ) {
-        *self = Self::new(result.is_err(), context.now_us);
+    pub fn handle_removal(&mut self, result: Result<(), StorageError>, context: &mut NodeContext) {
+        *self = Self::new(result.is_err(), context.get_time_us());
         match result {
             Ok(()) => context.count_event("set_aside_files_removed"),
             Err(error) => tracing::warn!(%error, "cannot remove the files that were set aside"),

@@ -6,9 +6,9 @@ use epochkv_kv::{RestoredRecord, Store};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
 
 use super::OpenError;
-use super::record::SnapshotChunk;
 use super::salvage::Defect;
-use crate::range::{SnapshotBuilder, SnapshotError, SnapshotPart};
+use crate::format::{SnapshotChunk, SnapshotPart};
+use crate::range::{SnapshotBuilder, SnapshotError};
 
 /// The content of a snapshot file.
 pub(super) enum SnapshotContent {

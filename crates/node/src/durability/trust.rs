@@ -11,9 +11,9 @@
 use epochkv_consensus::{BootId, DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, MarkedPosition, Marker, StorageError};
 
-use super::Metadata;
-use crate::Node;
+use super::replay::RecoveredNode;
 use crate::context::NodeContext;
+use crate::format::Metadata;
 use crate::range::{Range, RangeTable};
 
 /// The count of earlier boots whose trust levels are kept.
@@ -65,13 +65,13 @@ fn judge_log(
 ///
 /// Release 1 kept the marker of every log under `previous_name`, which other nodes may have written too.
 pub(super) fn assess_boot<F: FileSystem>(
-    node: &mut Node,
+    node: &mut RecoveredNode,
     (directory, previous_name, kernel_boot_id): (F, &str, &str),
     is_log_damaged: bool,
 ) -> Result<LogMarker<F>, StorageError> {
-    let (own_id, boot) = (node.context.get_own_id(), node.context.boot);
+    let (own_id, boot) = (node.context.get_own_id(), node.context.get_boot());
     let recovered = MarkedPosition {
-        log_id: node.context.metadata.log_id,
+        log_id: node.context.get_metadata().log_id,
         position: node.context.log.get_last_position().0,
     };
     let read_marker = |name: &str| {
@@ -105,10 +105,9 @@ pub(super) fn assess_boot<F: FileSystem>(
     if previous.is_some() && trust != DiskTrust::Unusable {
         directory.remove_file(previous_name)?;
     }
-    (node.recovered_position, node.context.metadata.log_id) =
-        (LogPosition(recovered.position), log_id);
+    node.recovered_position = LogPosition(recovered.position);
     // The trust levels are in the first batch, so they are durable before the marker says that the log is current.
-    TrustAssessor::new(&mut node.ranges, &mut node.context).lower_trust(trust);
+    TrustAssessor::new(&mut node.ranges, &mut node.context).lower_trust(trust, log_id);
     Ok(marker)
 }
 
@@ -148,10 +147,13 @@ impl<'a> TrustAssessor<'a> {
         Self { ranges, context }
     }
 
-    /// Applies `trust` to the node, and to every replica whose epoch does not name the running boot.
-    pub fn lower_trust(&mut self, trust: DiskTrust) {
-        self.context.metadata.lower_trust(self.context.boot, trust);
-        self.context.log_metadata();
+    /// Applies `trust` to the node's log `log_id`, and to every replica whose epoch does not name the running boot.
+    fn lower_trust(&mut self, trust: DiskTrust, log_id: u64) {
+        let boot = self.context.get_boot();
+        self.context.update_metadata(|metadata| {
+            metadata.log_id = log_id;
+            metadata.lower_trust(boot, trust);
+        });
         for range in self.ranges.iter_mut().filter(|range| range.data.named_index.is_none()) {
             range.lower_trust(trust, self.context);
         }
@@ -160,10 +162,10 @@ impl<'a> TrustAssessor<'a> {
     /// Stops trusting the marker, after a sign that it may have been rolled back together with the directory.
     pub fn distrust_marker(&mut self) {
         // The trust levels of the boots never worsen along the list, whose last one is the running boot.
-        if let [.., (_, DiskTrust::Trusted), _] = self.context.metadata.boots[..] {
+        if let [.., (_, DiskTrust::Trusted), _] = self.context.get_metadata().boots[..] {
             tracing::warn!("this node has run on other data than its data directory holds");
             self.context.count_event("marker_distrusted");
-            self.lower_trust(DiskTrust::Unverified);
+            self.lower_trust(DiskTrust::Unverified, self.context.get_metadata().log_id);
         }
     }
 
@@ -175,7 +177,7 @@ impl<'a> TrustAssessor<'a> {
     /// Returns the trust level for a later epoch of range `id` than the local one. `named_boot` is the latest boot of this
     /// node that it or a predecessor names, as far as the caller knows.
     pub fn derive_trust(&mut self, id: RangeId, named_boot: Option<BootId>) -> DiskTrust {
-        let metadata = &self.context.metadata;
+        let metadata = self.context.get_metadata();
         let trust = self.ranges.find(id).map_or(metadata.trust, |range| range.replica.get_trust());
         let (Some(named_boot), held_boot) = (named_boot, self.find_named_boot(id)) else {
             return trust;
@@ -201,7 +203,10 @@ impl<'a> TrustAssessor<'a> {
         let is_usable = |range: &Range| range.replica.get_trust() != DiskTrust::Unusable;
         if let Some(named_boot) = named_boot
             && self.ranges.find(epoch.range).is_some_and(is_usable)
-            && self.context.metadata.is_foreign_boot(named_boot, self.find_named_boot(epoch.range))
+            && self
+                .context
+                .get_metadata()
+                .is_foreign_boot(named_boot, self.find_named_boot(epoch.range))
         {
             self.distrust_marker();
         }
@@ -216,12 +221,12 @@ impl<'a> TrustAssessor<'a> {
         log_position: LogPosition,
         recovered_position: LogPosition,
     ) {
-        if boot == self.context.boot
+        if boot == self.context.get_boot()
             || !(LogPosition(1)..log_position).contains(&recovered_position)
         {
             return;
         }
-        match self.context.metadata.find_trust(boot) {
+        match self.context.get_metadata().find_trust(boot) {
             // The boot may have continued this log, or run on a directory that was emptied long ago.
             None => self.distrust_marker(),
             Some(DiskTrust::Unusable) => {}
@@ -239,31 +244,8 @@ impl<'a> TrustAssessor<'a> {
         }
     }
 
-    /// Makes everything unusable that no boot after `last_boot` vouches for, since the directory lacks that boot's end.
-    fn reject_boots_until(&mut self, last_boot: BootId) {
-        let (own_id, metadata) = (self.context.get_own_id(), &mut self.context.metadata);
-        let boots = metadata.boots.iter_mut().rev().skip_while(|(boot, _)| *boot != last_boot);
-        boots.for_each(|(_, trust)| *trust = DiskTrust::Unusable);
-        metadata.trust = DiskTrust::Unusable;
-        self.context.log_metadata();
-        for range in self.ranges.iter_mut() {
-            let named_boot = range.data.durable.named_boots.get(&own_id);
-            let trust = named_boot.and_then(|&boot| self.context.metadata.find_trust(boot));
-            range.lower_trust(trust.unwrap_or(DiskTrust::Unusable), self.context);
-        }
-    }
-}
-
-impl Node {
-    /// Takes an operator's word on the directory that `boot` found: it `is_restored` from an older copy, or it is not.
-    /// The unverified replicas become unusable or trusted.
-    ///
-    /// Trust is not logged, so a restart may withdraw it.
-    pub fn confirm_directory(&mut self, boot: BootId, is_restored: bool) -> Result<(), String> {
-        if boot != self.context.boot {
-            let (own_id, own_boot) = (self.context.get_own_id(), self.context.boot);
-            return Err(format!("node {own_id} has restarted: it has boot {own_boot}, not {boot}"));
-        }
+    /// Makes the unverified replicas unusable if the directory `is_restored` from an older copy, and otherwise trusted.
+    pub fn confirm_directory(&mut self, is_restored: bool) {
         let mut replica_count = 0;
         for range in self
             .ranges
@@ -272,21 +254,34 @@ impl Node {
         {
             replica_count += 1;
             match is_restored {
-                true => range.lower_trust(DiskTrust::Unusable, &mut self.context),
+                true => range.lower_trust(DiskTrust::Unusable, self.context),
                 false => range.replica.confirm_trust(),
             }
         }
         if is_restored {
-            let metadata = &mut self.context.metadata;
-            let trust_levels = metadata.boots.iter_mut().map(|(_, trust)| trust);
-            let trust_levels = trust_levels.chain([&mut metadata.trust]);
-            trust_levels
-                .filter(|trust| **trust == DiskTrust::Unverified)
-                .for_each(|trust| *trust = DiskTrust::Unusable);
-            self.context.log_metadata();
+            self.context.update_metadata(|metadata| {
+                let trust_levels = metadata.boots.iter_mut().map(|(_, trust)| trust);
+                let trust_levels = trust_levels.chain([&mut metadata.trust]);
+                trust_levels
+                    .filter(|trust| **trust == DiskTrust::Unverified)
+                    .for_each(|trust| *trust = DiskTrust::Unusable);
+            });
         }
         tracing::warn!(is_restored, replica_count, "an operator has confirmed the data directory");
-        self.wake_ranges();
-        Ok(())
+    }
+
+    /// Makes everything unusable that no boot after `last_boot` vouches for, since the directory lacks that boot's end.
+    fn reject_boots_until(&mut self, last_boot: BootId) {
+        let own_id = self.context.get_own_id();
+        self.context.update_metadata(|metadata| {
+            let boots = metadata.boots.iter_mut().rev().skip_while(|(boot, _)| *boot != last_boot);
+            boots.for_each(|(_, trust)| *trust = DiskTrust::Unusable);
+            metadata.trust = DiskTrust::Unusable;
+        });
+        for range in self.ranges.iter_mut() {
+            let named_boot = range.data.durable.named_boots.get(&own_id);
+            let trust = named_boot.and_then(|&boot| self.context.get_metadata().find_trust(boot));
+            range.lower_trust(trust.unwrap_or(DiskTrust::Unusable), self.context);
+        }
     }
 }

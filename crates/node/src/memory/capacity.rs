@@ -6,9 +6,12 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::NodeId;
+use epochkv_control::ClusterVersion;
 use epochkv_kv::MemoryUse;
 
 use crate::Settings;
+use crate::format::PeerMessage;
+use crate::network::Links;
 
 /// How long a peer's report of an exhausted reserve counts. The peer repeats it at each tick.
 const REPORT_DURATION_US: u64 = 1_000_000;
@@ -71,8 +74,20 @@ impl Capacity {
         std::mem::replace(&mut self.fullness, fullness) != fullness
     }
 
+    /// Reads the peers' conditions, and reports an exhausted reserve to them.
+    pub fn exchange_fullness(&mut self, links: &mut Links, version: ClusterVersion, now_us: u64) {
+        let peers = || links.iter_range_peers().filter(|(_, peer)| peer.is_reachable());
+        let full_peers = peers().filter(|(_, peer)| peer.get_condition().is_full);
+        self.record_full_peers(full_peers.map(|(node, _)| node).collect(), now_us);
+        if self.fullness == Fullness::Exhausted && version >= ClusterVersion::V2 {
+            for node in peers().map(|(node, _)| node).collect::<Vec<_>>() {
+                links.send_message(node, &PeerMessage::ReserveExhausted);
+            }
+        }
+    }
+
     /// Takes the reachable peers that are full, and forgets old reports.
-    pub fn record_full_peers(&mut self, nodes: Vec<NodeId>, now_us: u64) {
+    fn record_full_peers(&mut self, nodes: Vec<NodeId>, now_us: u64) {
         self.full_peers = nodes;
         self.exhausted_until_us.retain(|_, until_us| now_us < *until_us);
     }

@@ -2,35 +2,38 @@
 //! liveness, leases and clock promises for all of them.
 
 mod clock;
-mod frame;
+mod clock_frames;
+mod gossip;
 mod held_messages;
 mod peer;
 mod reliable_channel;
 mod second_clock;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, LogPosition, NodeId};
+use epochkv_consensus::{BootId, LinkState, LogPosition, Message, NodeId, Timestamp};
+use epochkv_control::Directory;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::clock::ProtocolClock;
-pub use self::frame::FrameError;
-pub(crate) use self::frame::*;
+use self::clock::ProtocolClock;
+use self::gossip::GossipSchedule;
 pub(crate) use self::held_messages::AwaitedSync;
 use self::peer::Handshake;
 pub(crate) use self::peer::Peer;
 use self::reliable_channel::{BODY_TARGET_BYTES, ReliableChannel};
+pub(crate) use self::second_clock::GRANT_DURATION_US;
 pub use self::second_clock::SIMULATED_HOST_PREFIX;
-pub(crate) use self::second_clock::{ClockSource, GRANT_DURATION_US, SecondClock};
+use self::second_clock::SecondClock;
 use crate::encoding::{encode_into, encode_value};
-use crate::version::VersionedContent;
+use crate::format::{
+    Endpoint, FrameHeader, FrameKind, LinkHeader, PeerMessage, VERSION_MESSAGE_KIND,
+    VersionMessage, VersionedContent,
+};
 use crate::{Channel, ClusterVersion, MAX_FRAME_SIZE, OutgoingFrame, Settings};
 
 /// The time between frames to a peer that waits for promises and gets no other frames.
 const PROMISE_INTERVAL_US: u64 = 4_000;
 /// How long a node that shares no range is monitored after its last use.
 const MONITOR_DURATION_US: u64 = 3_000_000;
-/// How long after a clock probe another one is expected.
-const PROBING_DURATION_US: u64 = 50_000;
 /// How long messages are kept for a node that does not answer.
 const MAX_SILENCE_US: u64 = 30_000_000;
 
@@ -53,6 +56,7 @@ pub(crate) struct LinkEvents {
     pub changed_reachability: Vec<NodeId>,
 }
 
+/// The links to all peers. Other parts read a [`Peer`], and change it only through these methods.
 #[derive(Debug)]
 pub(crate) struct Links {
     own_id: NodeId,
@@ -63,15 +67,20 @@ pub(crate) struct Links {
     /// The size at which a body is closed. It is small beside the limit of a link's buffers.
     body_target_bytes: usize,
     failure_timeout_us: u64,
+    heartbeat_interval_us: u64,
+    max_buffer_bytes: usize,
     peers: FxHashMap<NodeId, Peer>,
-    pub clock: ProtocolClock,
-    pub second_clock: SecondClock,
+    clock: ProtocolClock,
+    second_clock: SecondClock,
     clock_replies: Vec<(NodeId, FrameKind)>,
     probing_until_us: u64,
     /// The earliest time at which a promise is due.
-    pub next_promise_us: u64,
+    next_promise_us: u64,
     /// This node's own, for its heartbeats.
-    pub processing_delay_ms: u16,
+    processing_delay_ms: u16,
+    gossip: GossipSchedule,
+    /// A buffer for a message that goes to several peers.
+    scratch: Vec<u8>,
 }
 
 impl Links {
@@ -85,6 +94,8 @@ impl Links {
             is_pipelined: false,
             body_target_bytes: (settings.max_link_buffer_bytes / 256).clamp(1, BODY_TARGET_BYTES),
             failure_timeout_us,
+            heartbeat_interval_us: settings.heartbeat_interval_ms * 1000,
+            max_buffer_bytes: settings.max_link_buffer_bytes,
             peers,
             clock,
             second_clock,
@@ -92,6 +103,8 @@ impl Links {
             probing_until_us: 0,
             next_promise_us: u64::MAX,
             processing_delay_ms: 0,
+            gossip: GossipSchedule::default(),
+            scratch: Vec::new(),
         }
     }
 
@@ -104,13 +117,48 @@ impl Links {
         self.peers.get(&node)
     }
 
-    pub fn get_peer_mut(&mut self, node: NodeId) -> &mut Peer {
+    fn get_peer_mut(&mut self, node: NodeId) -> &mut Peer {
         debug_assert_ne!(node, self.own_id, "a node is not its own peer");
         self.peers.entry(node).or_default()
     }
 
     pub fn iter_peers(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
         self.peers.iter().map(|(&node, peer)| (node, peer))
+    }
+
+    /// Iterates over the peers that are members of a range that this node holds.
+    pub fn iter_range_peers(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.iter_peers().filter(|(_, peer)| peer.shares_range)
+    }
+
+    pub fn get_link_state(&self, node: NodeId) -> LinkState {
+        self.find_peer(node).map(|peer| peer.link_state).unwrap_or_default()
+    }
+
+    /// Returns a timestamp that is at least every promise given so far, and below every later one that is taken.
+    pub fn get_promise(&self, now_us: u64) -> Timestamp {
+        self.clock.get_promise(now_us)
+    }
+
+    /// Returns the timestamp for a new command.
+    pub fn take_timestamp(&mut self, now_us: u64) -> Timestamp {
+        self.clock.take_timestamp(now_us)
+    }
+
+    /// Makes the next heartbeat to `node` ask for an echo at once, for frequent promises, or for both.
+    pub fn request_heartbeats(&mut self, node: NodeId, needs_echo: bool, needs_promises: bool) {
+        let peer = self.get_peer_mut(node);
+        peer.needs_echo |= needs_echo;
+        peer.needs_promises |= needs_promises;
+    }
+
+    /// Returns the earliest time at which a promise is due.
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.next_promise_us
+    }
+
+    pub fn set_processing_delay(&mut self, delay_ms: u16) {
+        self.processing_delay_ms = delay_ms;
     }
 
     pub fn is_suspected(&self, node: NodeId) -> bool {
@@ -145,6 +193,24 @@ impl Links {
         }
     }
 
+    /// Returns a sort key that puts nearer nodes first. A node that was never contacted is as far as its region.
+    pub fn get_distance(
+        &self,
+        node: NodeId,
+        own_region: &str,
+        directory: &Directory,
+    ) -> (bool, u32) {
+        let get_region = |node| directory.get_node(node).map_or("", |entry| &entry.info.region);
+        let region = get_region(node);
+        let round_trip_us = self.find_round_trip_us(self.own_id, node).or_else(|| {
+            let mut in_region = self.iter_peers().filter(|&(peer, _)| get_region(peer) == region);
+            in_region
+                .find_map(|(_, peer)| peer.get_round_trip_us())
+                .map(|round_trip_us| round_trip_us as u32)
+        });
+        (region != own_region, round_trip_us.unwrap_or(u32::MAX))
+    }
+
     /// Sends `message` once the open batch is synced.
     pub fn send_message(&mut self, node: NodeId, message: &PeerMessage) {
         message.assert_supported(self.cluster_version);
@@ -166,6 +232,23 @@ impl Links {
     pub fn send_early_message(&mut self, node: NodeId, message: &PeerMessage) {
         message.assert_supported(self.cluster_version);
         encode_into(message, self.get_body(node, Channel::Control, None));
+    }
+
+    /// Encodes `message` once, and sends it to each of `nodes` after `sync`.
+    pub fn multicast_message(
+        &mut self,
+        nodes: impl Iterator<Item = NodeId>,
+        message: &PeerMessage<&Message>,
+        sync: Option<AwaitedSync>,
+    ) {
+        message.assert_supported(self.cluster_version);
+        let mut encoded = std::mem::take(&mut self.scratch);
+        encoded.clear();
+        encode_into(message, &mut encoded);
+        for node in nodes {
+            self.get_body(node, Channel::Control, sync).extend_from_slice(&encoded);
+        }
+        self.scratch = encoded;
     }
 
     /// Returns the buffer to append whole encoded messages to, which leave after `sync`.
@@ -198,16 +281,16 @@ impl Links {
 
     /// Notes that the sync of the open batch has started.
     pub fn start_sync(&mut self) {
-        self.iter_links_mut().for_each(|link| link.held.start_sync());
+        self.iter_channels_mut().for_each(|link| link.held.start_sync());
     }
 
     /// Releases the messages that waited for the sync that has ended.
     pub fn finish_sync(&mut self) {
         let target_bytes = self.body_target_bytes;
-        self.iter_links_mut().for_each(|channel| channel.release_held_messages(target_bytes));
+        self.iter_channels_mut().for_each(|channel| channel.release_held_messages(target_bytes));
     }
 
-    fn iter_links_mut(&mut self) -> impl Iterator<Item = &mut ReliableChannel> {
+    fn iter_channels_mut(&mut self) -> impl Iterator<Item = &mut ReliableChannel> {
         self.peers.values_mut().flat_map(|peer| &mut peer.channels)
     }
 
@@ -229,7 +312,7 @@ impl Links {
 
     /// Drops the messages to and from `node`. The caller handles the reset.
     pub fn reset_peer(&mut self, node: NodeId) {
-        self.get_peer_mut(node).reset_links();
+        self.get_peer_mut(node).reset_channels();
     }
 
     /// Handles the header of a link frame. The caller handles a reset before the body, and both before its next poll.
@@ -268,35 +351,13 @@ impl Links {
         Arrival { has_reset: handshake != Handshake::Unchanged, is_in_order }
     }
 
-    /// Queues the answer to a clock probe. The reading is taken now, which is after the probe was sent.
-    pub fn answer_probe(
-        &mut self,
-        sender: NodeId,
-        prober_boot: BootId,
-        probed_at_us: u64,
-        now_us: u64,
-    ) {
-        let (boot, reading_us, source) = (self.boot, now_us, self.second_clock.own_source);
-        let reading = match self.cluster_version >= ClusterVersion::V2 {
-            true => FrameKind::SourcedClockReading {
-                prober_boot,
-                probed_at_us,
-                boot,
-                reading_us,
-                source,
-            },
-            false => FrameKind::ClockReading { prober_boot, probed_at_us, boot, reading_us },
-        };
-        self.clock_replies.push((sender, reading));
-    }
-
     /// Discounts the time for which this node itself did not run, so that it does not suspect its peers for it.
     pub fn discount_own_pause(&mut self, duration_us: u64) {
         self.peers.values_mut().for_each(|peer| peer.discount_own_pause(duration_us));
     }
 
     /// Detects failures, bounds the buffers and schedules heartbeats.
-    pub fn handle_tick(&mut self, now_us: u64, tick_us: u64, settings: &Settings) -> LinkEvents {
+    pub fn handle_tick(&mut self, now_us: u64, tick_us: u64) -> LinkEvents {
         let mut events = LinkEvents::default();
         for (&node, peer) in &mut self.peers {
             if peer.detect_failure(now_us, self.failure_timeout_us) {
@@ -314,11 +375,8 @@ impl Links {
                     "dropped a message above {MAX_FRAME_SIZE} bytes, which needs cluster version 2"
                 );
             }
-            if peer.detect_overflow(now_us, settings.max_link_buffer_bytes)
-                || is_abandoned
-                || is_blocked
-            {
-                peer.reset_links();
+            if peer.detect_overflow(now_us, self.max_buffer_bytes) || is_abandoned || is_blocked {
+                peer.reset_channels();
                 events.reset.push(node);
             } else if buffered_bytes > 0 && !peer.is_monitored(now_us) {
                 peer.start_monitoring(now_us, self.failure_timeout_us);
@@ -328,8 +386,7 @@ impl Links {
             }
             let needs_heartbeat = peer.is_monitored(now_us) || now_us < peer.echoes_until_us;
             for (link, needs_heartbeat) in peer.channels.iter_mut().zip([needs_heartbeat, false]) {
-                let is_due = now_us + tick_us / 2
-                    >= link.last_sent_us + settings.heartbeat_interval_ms * 1000;
+                let is_due = now_us + tick_us / 2 >= link.last_sent_us + self.heartbeat_interval_us;
                 link.must_send |= is_due
                     && (needs_heartbeat
                         || link.owes_acknowledgement
@@ -337,35 +394,6 @@ impl Links {
             }
         }
         events
-    }
-
-    /// Returns whether this node has recently probed a second clock, or served as one.
-    pub fn has_recent_probes(&self, now_us: u64) -> bool {
-        now_us < self.probing_until_us
-    }
-
-    /// Adds the clock probe and the clock readings that are due to `frames`.
-    pub fn build_clock_frames(
-        &mut self,
-        cluster_id: Option<u64>,
-        now_us: u64,
-        frames: &mut Vec<OutgoingFrame>,
-    ) {
-        let probe = self
-            .second_clock
-            .take_probe(now_us)
-            .map(|node| (node, FrameKind::ClockProbe { boot: self.boot, sent_at_us: now_us }));
-        for (node, kind) in self.clock_replies.drain(..).chain(probe) {
-            let header = FrameHeader { cluster_id, sender: self.own_id, kind };
-            frames.push(build_frame(
-                self.cluster_version,
-                node,
-                Channel::Control,
-                &header,
-                Bytes::new(),
-            ));
-            self.probing_until_us = now_us + PROBING_DURATION_US;
-        }
     }
 
     /// Returns the frame that carries `message` to `node`, outside the link.
@@ -442,7 +470,7 @@ mod tests {
         let mut links = Links::new(NodeId(1), BootId(1), &settings);
         links.get_body(peer, Channel::Control, None).resize(MAX_FRAME_SIZE, 0);
         links.send_message(peer, &PeerMessage::FetchDirectory { since_version: 0 });
-        assert_eq!(links.handle_tick(1, 1, &settings).reset, [peer]);
+        assert_eq!(links.handle_tick(1, 1).reset, [peer]);
         assert_eq!(links.get_peer_mut(peer).get_buffered_bytes(Channel::Control), 0);
     }
 }

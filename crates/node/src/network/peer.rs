@@ -5,10 +5,10 @@ use epochkv_consensus::{BootId, LinkState, LogPosition, Timestamp};
 
 use super::SNAPSHOT_WINDOW_BYTES;
 use super::clock::PathEstimate;
-use super::frame::{Endpoint, Gossip, Heartbeat, LinkHeader};
 use super::reliable_channel::ReliableChannel;
 use super::second_clock::GRANT_DURATION_US;
 use crate::Channel;
+use crate::format::{Endpoint, Gossip, Heartbeat, LinkHeader, NodeCondition};
 
 /// A peer that echoes, but this much later than the failure timeout, is too far behind to vote.
 const MAX_EXTRA_ECHO_AGE_US: u64 = 1_500_000;
@@ -49,17 +49,17 @@ pub(crate) struct Peer {
     pub(super) monitored_until_us: u64,
     pub(super) echoes_until_us: u64,
     pub(super) promises_until_us: u64,
-    pub link_state: LinkState,
+    pub(super) link_state: LinkState,
     /// Whether the peer is a member of a range that this node holds.
-    pub shares_range: bool,
-    pub is_suspected: bool,
+    pub(super) shares_range: bool,
+    pub(super) is_suspected: bool,
     /// Whether the peer's current boot has answered recently. A new peer is neither this nor suspected.
     is_reachable: bool,
-    pub needs_echo: bool,
-    pub needs_promises: bool,
-    pub gossip: Gossip,
+    pub(super) needs_echo: bool,
+    pub(super) needs_promises: bool,
+    pub(super) gossip: Gossip,
     /// The peer's wall clock minus the local monotonic clock.
-    pub wall_offset_ms: Option<i64>,
+    pub(super) wall_offset_ms: Option<i64>,
 }
 
 /// What a frame's endpoints mean for the link.
@@ -81,6 +81,21 @@ impl Peer {
 
     pub fn get_round_trip_us(&self) -> Option<u64> {
         self.path.round_trip_us
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        self.is_suspected
+    }
+
+    /// Returns what the peer last said about itself.
+    pub fn get_condition(&self) -> &NodeCondition {
+        &self.gossip.condition
+    }
+
+    /// Returns the peer's wall clock minus the local monotonic clock, and the local time of that reading, in milliseconds.
+    pub fn find_wall_offset(&self) -> Option<(i64, i64)> {
+        let offset_ms = self.wall_offset_ms?;
+        Some((offset_ms, (self.gossip.wall_ms as i64).wrapping_sub(offset_ms)))
     }
 
     pub fn is_reachable(&self) -> bool {
@@ -164,7 +179,7 @@ impl Peer {
     }
 
     /// Drops everything that is buffered, and makes the peer do the same.
-    pub(super) fn reset_links(&mut self) {
+    pub(super) fn reset_channels(&mut self) {
         self.generation += 1;
         self.overflow = None;
         self.channels = Default::default();
@@ -186,7 +201,7 @@ impl Peer {
         }
         // Boots are unordered, so a late frame can bring back a dead one. The new generation ensures that the live boot
         // then starts a new link too, rather than repeat messages that were already delivered.
-        self.reset_links();
+        self.reset_channels();
         let previous = Some((remote.boot, std::mem::take(&mut self.log_position)));
         (self.path, self.received, self.gossip, self.is_reachable, self.latest_echo_us) =
             Default::default();
@@ -284,7 +299,7 @@ impl Peer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::network::ChannelPosition;
+    use crate::format::ChannelPosition;
 
     const BODY_BYTES: usize = 1_000;
 

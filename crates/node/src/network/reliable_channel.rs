@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::frame::{ChannelPosition, PeerMessage};
 use super::held_messages::HeldMessages;
 use crate::MAX_FRAME_SIZE;
 use crate::encoding::encode_value;
+use crate::format::{ChannelPosition, PeerMessage};
 
 /// A body is closed once it reaches this size, so that a backlog travels in several frames.
 pub(super) const BODY_TARGET_BYTES: usize = 512 << 10;

@@ -10,8 +10,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use epochkv_consensus::{BootId, Lease, NodeId};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::format::ClockSource;
 
 /// How long a member withholds its seal report after an echo.
 pub(crate) const GRANT_DURATION_US: u64 = 900_000;
@@ -26,13 +27,6 @@ const EXCLUSION_DURATION_US: u64 = 60_000_000;
 
 /// A `host` label with this prefix counts as a kernel of its own, for clusters that simulate machines on one kernel.
 pub const SIMULATED_HOST_PREFIX: &str = "simulated:";
-
-/// What a monotonic clock stops together with.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ClockSource {
-    host_hash: u64,
-    kernel_hash: u64,
-}
 
 impl ClockSource {
     pub fn new(host: &str, kernel_boot_id: &str) -> Self {

@@ -44,12 +44,12 @@ impl Range {
         let is_reminder_due = restart_timer(
             &mut self.data.volatile.coordination.next_reminder_us,
             REMINDER_INTERVAL_US,
-            context.now_us,
+            context.get_time_us(),
         );
         let intent = (self.take_planned_change(is_reminder_due, context))
             .or_else(|| self.run_policy(context))
             .or_else(|| self.find_maintenance_switch(context))
-            .or_else(|| self.find_retention_switch(context.now_us))
+            .or_else(|| self.find_retention_switch(context.get_time_us()))
             .or_else(|| self.find_purge_switch(context));
         if let Some(intent) = intent {
             self.start_switch(intent, context);
@@ -70,7 +70,7 @@ impl Range {
 
     fn has_recent_requests(&self, context: &NodeContext) -> bool {
         let last_request_us = self.data.volatile.last_request_us;
-        last_request_us > 0 && context.now_us < last_request_us + POLICY_DURATION_US
+        last_request_us > 0 && context.get_time_us() < last_request_us + POLICY_DURATION_US
     }
 
     fn run_policy(&mut self, context: &mut NodeContext) -> Option<Intent> {
@@ -86,17 +86,17 @@ impl Range {
         let regions: Vec<_> =
             self.data.nodes.iter().map(|&node| context.get_region(node)).collect();
         let observation = Observation {
-            now_us: context.now_us,
-            wall_ms: context.wall_ms,
+            now_us: context.get_time_us(),
+            wall_ms: context.get_wall_ms(),
             epoch,
             regions: &regions,
             round_trips: &round_trips,
-            has_lease_reads: context.config.settings.reads == ReadMode::Lease,
+            has_lease_reads: context.get_settings().reads == ReadMode::Lease,
             backlog_count: log.get_unexecuted_count(),
-            backlog_age_us: self.get_backlog_age_us(context.now_us),
+            backlog_age_us: self.get_backlog_age_us(context.get_time_us()),
         };
         let decision =
-            self.data.volatile.policy.evaluate(&context.config.settings.policy, &observation)?;
+            self.data.volatile.policy.evaluate(&context.get_settings().policy, &observation)?;
         if decision.is_escape {
             context.count_event("switch_escape");
             return Some(Intent {
@@ -106,7 +106,7 @@ impl Range {
         }
         let (range, epoch_number, protocol, reason) =
             (epoch.range, epoch.number, decision.protocol, decision.reason);
-        context.requests.queue_internal(ConfigCommand::RequestProtocol {
+        context.events.queue_command(ConfigCommand::RequestProtocol {
             range,
             epoch_number,
             protocol,
@@ -117,7 +117,7 @@ impl Range {
 
     /// Returns the periodic switch that is due. A closing is the only point that all replicas pass in the same state.
     fn find_maintenance_switch(&mut self, context: &NodeContext) -> Option<Intent> {
-        let (now_us, settings) = (context.now_us, &context.config.settings);
+        let (now_us, settings) = (context.get_time_us(), context.get_settings());
         let stats = self.data.durable.state.get_stats();
         // The first wait differs by range, so that the ranges do not all switch at once.
         let phase = xxhash_rust::xxh3::xxh3_64(&self.data.id.0.to_le_bytes());
@@ -150,13 +150,13 @@ impl Range {
 
     fn request_split(&mut self, context: &mut NodeContext) {
         let awaits_purge = self.is_oversized_by_tombstones(context);
-        let (volatile, settings) = (&mut self.data.volatile, &context.config.settings);
+        let (volatile, settings) = (&mut self.data.volatile, context.get_settings());
         let Some(store) = self
             .data
             .durable
             .state
             .find_store()
-            .filter(|_| context.now_us >= volatile.coordination.next_split_us)
+            .filter(|_| context.get_time_us() >= volatile.coordination.next_split_us)
         else {
             return;
         };
@@ -166,7 +166,8 @@ impl Range {
                 format!("{stored_bytes} bytes exceed max_range_bytes {}", settings.max_range_bytes);
             (Vec::from_iter(store.find_median_key()), reason)
         } else {
-            let mut keys = volatile.sampler.find_split_keys(&settings.policy, context.now_us);
+            let mut keys =
+                volatile.sampler.find_split_keys(&settings.policy, context.get_time_us());
             keys.retain(|key| self.data.interval.contains(key));
             if keys.is_empty() {
                 return;
@@ -175,18 +176,18 @@ impl Range {
                 keys,
                 format!(
                     "split by load at {:.0} writes/s",
-                    volatile.policy.get_writes_per_s(context.now_us)
+                    volatile.policy.get_writes_per_s(context.get_time_us())
                 ),
             )
         };
-        volatile.coordination.next_split_us = context.now_us + SPLIT_INTERVAL_US;
+        volatile.coordination.next_split_us = context.get_time_us() + SPLIT_INTERVAL_US;
         if !keys.is_empty() {
-            context.requests.queue_internal(ConfigCommand::Split { keys, reason });
+            context.events.queue_command(ConfigCommand::Split { keys, reason });
         }
     }
 
     fn report_unreachable_members(&self, context: &mut NodeContext) {
-        let timeout_us = context.config.settings.replacement_timeout_ms * 1000;
+        let timeout_us = context.get_settings().replacement_timeout_ms * 1000;
         let epoch = self.get_epoch();
         for node in
             self.iter_other_nodes(epoch.get_all_members().subtract(epoch.get_named_members()))
@@ -194,9 +195,9 @@ impl Range {
             if context
                 .links
                 .find_peer(node)
-                .is_some_and(|peer| peer.get_silence_us(context.now_us) > timeout_us)
+                .is_some_and(|peer| peer.get_silence_us(context.get_time_us()) > timeout_us)
             {
-                context.requests.report_unreachable(self.data.id, node, context.now_us);
+                context.events.report_unreachable(self.data.id, node, context.get_time_us());
             }
         }
     }

@@ -7,11 +7,12 @@
 use epochkv_consensus::Cause;
 use epochkv_kv::{ExpiryChange, Store};
 
+use super::Range;
 use super::coordinator::restart_timer;
 use super::successors::Intent;
-use super::{HORIZON_REQUEST_NUMBER, Range, encode_horizon};
 use crate::ClusterVersion;
 use crate::context::NodeContext;
+use crate::state_machine::{HORIZON_REQUEST_NUMBER, encode_horizon};
 
 /// The expiry time needs no realignment if it is this near to a time that the settled clocks have shown. It is below
 /// the lifetime of generated request IDs.
@@ -47,15 +48,15 @@ impl HorizonState {
         horizon_s: u32,
         context: &NodeContext,
     ) -> Option<(u32, Option<ExpiryChange>)> {
-        let now_s = context.wall_clock.get_trusted_s(context.now_us)?;
+        let now_s = context.get_wall_clock().get_trusted_s(context.get_time_us())?;
         let can_change = context.get_cluster_version() >= ClusterVersion::V2;
         if can_change && store.must_reopen(now_s, horizon_s) {
             return Some((horizon_s, Some(ExpiryChange::Reopen { now_s })));
         }
         let expiry_time_s = store.get_expiry_time_s(horizon_s);
         let wall_limit_s = horizon_s.saturating_add(now_s.saturating_sub(expiry_time_s));
-        let elapsed_limit_s = self.observe_horizon(horizon_s, context.now_us);
-        let Some(steady_since_s) = context.wall_clock.find_settled_since_s() else {
+        let elapsed_limit_s = self.observe_horizon(horizon_s, context.get_time_us());
+        let Some(steady_since_s) = context.get_wall_clock().find_settled_since_s() else {
             // The clocks may be a year ahead until they are corrected in a few seconds.
             return Some((wall_limit_s.min(elapsed_limit_s), None));
         };
@@ -66,7 +67,7 @@ impl HorizonState {
             && (expiry_time_s.saturating_add(MAX_MISALIGNMENT_S) >= steady_since_s
                 || elapsed_expiry_time_s.saturating_add(MAX_MISALIGNMENT_S) >= now_s);
         let next_s = if is_aligned { wall_limit_s } else { wall_limit_s.min(elapsed_limit_s) };
-        self.observe_horizon(next_s, context.now_us);
+        self.observe_horizon(next_s, context.get_time_us());
         let unreached_s =
             store.find_unreached_expiry_s(if is_aligned { now_s } else { steady_since_s }, next_s);
         let change = (can_change && (!is_aligned || unreached_s.is_some())).then(|| {
@@ -95,9 +96,9 @@ impl Range {
         if !has_work && !horizon.has_new_writes {
             return false;
         }
-        let interval_us = context.config.settings.horizon_interval_ms * 1000;
-        if context.wall_clock.get_trusted_s(context.now_us).is_none()
-            || !restart_timer(&mut horizon.next_proposal_us, interval_us, context.now_us)
+        let interval_us = context.get_settings().horizon_interval_ms * 1000;
+        if context.get_wall_clock().get_trusted_s(context.get_time_us()).is_none()
+            || !restart_timer(&mut horizon.next_proposal_us, interval_us, context.get_time_us())
         {
             return true;
         }

@@ -6,14 +6,12 @@ use epochkv_consensus::{
 };
 use epochkv_kv::prefetch_value;
 
-use super::execution::{Execution, Work};
-use super::{HORIZON_REQUEST_NUMBER, RangeData, find_command};
-use crate::Channel;
+use super::RangeData;
 use crate::context::NodeContext;
-use crate::durability::LogRecord;
-use crate::encoding::encode_into;
-use crate::network::{AwaitedSync, PeerMessage, StreamItem};
-use crate::version::VersionedContent;
+use crate::events::{Execution, Work};
+use crate::format::{LogRecord, PeerMessage, StreamItem};
+use crate::network::AwaitedSync;
+use crate::state_machine::{HORIZON_REQUEST_NUMBER, find_command};
 
 pub(crate) struct RangeHost<'a> {
     pub data: &'a mut RangeData,
@@ -30,28 +28,19 @@ impl RangeHost<'_> {
         if receivers.is_empty() {
             return;
         }
-        message.assert_supported(self.context.get_cluster_version());
-        let NodeContext { scratch, links, .. } = self.context;
-        scratch.clear();
-        encode_into(
-            &PeerMessage::Consensus {
-                range: self.data.id,
-                epoch_number: self.data.epoch_number,
-                message,
-            },
-            scratch,
+        let (range, epoch_number) = (self.data.id, self.data.epoch_number);
+        let nodes = receivers.iter().map(|member| self.data.nodes[usize::from(member)]);
+        self.context.links.multicast_message(
+            nodes,
+            &PeerMessage::Consensus { range, epoch_number, message },
+            sync,
         );
-        for member in receivers.iter() {
-            links
-                .get_body(self.data.nodes[usize::from(member)], Channel::Control, sync)
-                .extend_from_slice(scratch);
-        }
     }
 
     /// Tells the policy of a command on which this replica votes.
     fn observe_vote(&mut self, instance: &Instance) {
         if find_command(instance).is_some() {
-            let (volatile, now_us) = (&mut self.data.volatile, self.context.now_us);
+            let (volatile, now_us) = (&mut self.data.volatile, self.context.get_time_us());
             volatile.last_request_us = now_us;
             volatile.coordination.horizon.has_new_writes = true;
             volatile.policy.record_write(
@@ -65,27 +54,23 @@ impl RangeHost<'_> {
 
 impl Environment for RangeHost<'_> {
     fn get_time_us(&self) -> u64 {
-        self.context.now_us
+        self.context.get_time_us()
     }
 
     fn get_clock(&self) -> Timestamp {
-        self.context.links.clock.get_promise(self.context.now_us)
+        self.context.links.get_promise(self.context.get_time_us())
     }
 
     fn take_timestamp(&mut self) -> Timestamp {
-        self.context.links.clock.take_timestamp(self.context.now_us)
+        self.context.links.take_timestamp(self.context.get_time_us())
     }
 
     fn get_link(&self, member: MemberIndex) -> LinkState {
-        self.context
-            .links
-            .find_peer(self.data.nodes[usize::from(member)])
-            .map(|peer| peer.link_state)
-            .unwrap_or_default()
+        self.context.links.get_link_state(self.data.nodes[usize::from(member)])
     }
 
     fn get_lease(&self) -> Option<Lease> {
-        self.context.links.second_clock.get_lease()
+        self.context.links.get_lease()
     }
 
     fn get_lost_members(&self) -> MemberSet {
@@ -165,22 +150,21 @@ impl Application for RangeHost<'_> {
     fn execute_instance(&mut self, instance: &Instance, release: Release) {
         // The replica reads the horizon in the same poll, and nothing else of the state.
         if instance.proposal.request_number == HORIZON_REQUEST_NUMBER {
-            return self.data.execute_instance(instance, release, self.context);
+            self.data.execute_instance(instance, self.context.get_time_us());
+            return;
         }
         prefetch_value(&instance.proposal.payload[..]);
-        if self.data.named_index == Some(instance.proposal.origin) {
-            self.context.requests.prefetch_request(instance.proposal.request_number);
-        }
-        self.context.executions.push(Execution {
+        let is_origin = self.data.named_index == Some(instance.proposal.origin);
+
+        self.context.events.queue_execution(Execution {
             range: self.data.id,
-            work: Work::Command(instance.clone()),
+            work: Work::Command { instance: instance.clone(), is_origin },
             release,
         });
     }
 
     fn finish_read(&mut self, request_number: u64, release: Release) {
-        self.context.requests.prefetch_request(request_number);
-        self.context.executions.push(Execution {
+        self.context.events.queue_execution(Execution {
             range: self.data.id,
             work: Work::Read { request_number },
             release,
@@ -193,8 +177,8 @@ impl Application for RangeHost<'_> {
 
     fn observe_reads(&mut self, member: MemberIndex, read_count: u32) {
         if read_count > 0 {
-            self.data.volatile.last_request_us = self.context.now_us;
-            self.data.volatile.policy.record_reads(self.context.now_us, member, read_count);
+            self.data.volatile.last_request_us = self.context.get_time_us();
+            self.data.volatile.policy.record_reads(self.context.get_time_us(), member, read_count);
         }
     }
 }

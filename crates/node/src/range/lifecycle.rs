@@ -3,34 +3,33 @@
 //! The running node and the replay of its log make them through the same functions.
 
 use epochkv_consensus::{
-    Cause, Closing, DiskTrust, Epoch, EpochLog, EpochNumber, LogPosition, RangeId, Record, Release,
+    Cause, Closing, DiskTrust, Epoch, EpochLog, EpochNumber, LogPosition, RangeId, Record,
 };
 use epochkv_control::EpochRecord;
 
 use super::table::RemovedRange;
-use super::{
-    Contents, DurableState, Range, RangeTable, SnapshotBuilder, SnapshotError, StateMachine,
-    VolatileState,
-};
+use super::{DurableState, Range, RangeTable, SnapshotBuilder, SnapshotError, VolatileState};
 use crate::context::NodeContext;
+use crate::state_machine::{Contents, Outcome, StateMachine};
 
 /// A compaction keeps younger tombstones, so that a replica that was away for less time can catch up from a delta.
 const TOMBSTONE_RETENTION_S: u32 = 600;
 
 impl RangeTable {
     /// Executes the chosen `closing` of range `id`, and replaces the replica by its successors, which do not vote yet.
-    /// They get `trust`. Returns the closed log.
+    /// They get `trust`. Returns the closed log, and the outcomes of this boot's commands by request number.
     pub fn apply_closing(
         &mut self,
         id: RangeId,
         closing: &Closing,
         trust: DiskTrust,
-        context: &mut NodeContext,
-    ) -> EpochLog {
+        context: &NodeContext,
+    ) -> (EpochLog, Vec<(u64, Outcome)>) {
         let Range { replica, mut data, .. } = self.take(id).expect("the range to close exists");
-        let mut log = replica.into_log();
+        let (mut log, mut outcomes) = (replica.into_log(), Vec::new());
         log.execute_closing(closing, |instance| {
-            data.execute_instance(instance, Release::AfterSync, context)
+            let outcome = data.execute_instance(instance, context.get_time_us());
+            outcomes.extend(outcome.map(|outcome| (instance.proposal.request_number, outcome)));
         });
 
         let DurableState { mut state, unrecorded, named_boots, .. } = data.durable;
@@ -55,7 +54,8 @@ impl RangeTable {
             let unrecorded = unrecorded.iter().cloned().chain([record]).collect();
             let log = EpochLog::new(epoch.clone(), state.horizon_s);
 
-            let volatile = volatile.take().unwrap_or_else(|| VolatileState::new(context.now_us));
+            let volatile =
+                volatile.take().unwrap_or_else(|| VolatileState::new(context.get_time_us()));
             let mut range = Range::new(
                 log,
                 DurableState {
@@ -69,10 +69,10 @@ impl RangeTable {
                 context,
             );
             range.data.dirty_since = data.dirty_since;
-            context.lost_replicas.restrict_trust(&mut range, context);
+            self.lost_replicas.restrict_trust(&mut range, context);
             self.insert(range);
         }
-        log
+        (log, outcomes)
     }
 
     /// Replaces the replica by a complete snapshot, whose first part was logged at `dirty_since`.
@@ -94,9 +94,9 @@ impl RangeTable {
             None => self.removed.get(&id).and_then(|removed| removed.dirty_since),
         };
         let mut range =
-            Range::new(log, durable, trust, VolatileState::new(context.now_us), context);
+            Range::new(log, durable, trust, VolatileState::new(context.get_time_us()), context);
         range.data.dirty_since = dirty_since.into_iter().chain(previous_dirty_since).min();
-        context.lost_replicas.restrict_trust(&mut range, context);
+        self.lost_replicas.restrict_trust(&mut range, context);
         self.insert(range);
         Ok(())
     }

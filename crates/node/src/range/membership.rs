@@ -19,12 +19,12 @@ impl RangeData {
     /// Returns the boot of `node` that a successor could name.
     pub fn find_boot(node: NodeId, context: &NodeContext) -> Option<BootId> {
         if node == context.get_own_id() {
-            return (!context.is_leaving).then_some(context.boot);
+            return (!context.is_leaving()).then_some(context.get_boot());
         }
         let peer = context
             .links
             .find_peer(node)
-            .filter(|peer| !peer.is_suspected && !peer.gossip.condition.is_leaving)?;
+            .filter(|peer| !peer.is_suspected() && !peer.get_condition().is_leaving)?;
         peer.get_boot().filter(|_| !context.is_lost(node))
     }
 
@@ -44,7 +44,7 @@ impl RangeData {
                 && context
                     .links
                     .find_peer(member.node)
-                    .is_none_or(|peer| peer.get_boot().is_none() && !peer.is_suspected);
+                    .is_none_or(|peer| peer.get_boot().is_none() && !peer.is_suspected());
             is_unheard || Self::find_boot(member.node, context) == member.boot
         };
         epoch.get_named_members().iter().filter(is_running).collect()
@@ -61,7 +61,7 @@ impl RangeData {
         context: &NodeContext,
     ) -> MemberSet {
         let running = self.get_running_members(epoch, context);
-        let is_opening = context.now_us < self.supervision.opened_at_us + OPENING_GRACE_US;
+        let is_opening = context.get_time_us() < self.supervision.opened_at_us + OPENING_GRACE_US;
         let mut candidates = if is_opening { running } else { MemberSet::default() };
         let mut silent = MemberSet::default();
         let mut suspects = [MemberSet::default(); MAX_MEMBERS];
@@ -74,13 +74,12 @@ impl RangeData {
             }
             if let Some(peer) = context.links.find_peer(node) {
                 suspects[usize::from(index)] = peer
-                    .gossip
-                    .condition
+                    .get_condition()
                     .suspected
                     .iter()
                     .filter_map(|&node| epoch.find_member(node))
                     .collect();
-                if peer.get_silence_us(context.now_us) > SILENCE_HINT_US {
+                if peer.get_silence_us(context.get_time_us()) > SILENCE_HINT_US {
                     silent.insert(index);
                 }
             }

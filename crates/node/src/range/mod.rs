@@ -1,16 +1,19 @@
 //! One replica on this node: the consensus replica, its state machine, and the decisions about its next epoch.
 
+mod adjacent_epochs;
+mod commands;
 mod coordinator;
-mod execution;
+mod followers;
 mod horizon;
 mod host;
 mod lifecycle;
+mod lost_replicas;
 mod membership;
 mod peer_events;
 mod planned_changes;
 mod purge;
 mod snapshot;
-mod state_machine;
+
 mod successors;
 mod supervisor;
 mod table;
@@ -26,20 +29,21 @@ use epochkv_consensus::{
 use epochkv_control::{EpochRecord, LoadSampler, RangePolicy};
 use smallvec::SmallVec;
 
+pub(crate) use self::adjacent_epochs::AdjacentEpochs;
 use self::coordinator::CoordinatorState;
-pub(crate) use self::execution::Execution;
+pub(crate) use self::followers::{OutgoingStream, send_item};
 pub(crate) use self::host::RangeHost;
 pub(crate) use self::snapshot::*;
-pub(crate) use self::state_machine::*;
-pub(crate) use self::supervisor::Supervision;
 use self::table::TableMarks;
-pub(crate) use self::table::{RangeTable, RemovedRange, Visit};
-pub(crate) use self::totals::RangeTotals;
 use crate::StateDigest;
 use crate::context::NodeContext;
-use crate::durability::LogRecord;
-use crate::network::{GRANT_DURATION_US, PeerMessage};
-use crate::transfer::OutgoingStream;
+use crate::format::{LogRecord, PeerMessage};
+use crate::network::GRANT_DURATION_US;
+use crate::state_machine::StateMachine;
+
+pub(crate) use self::supervisor::Supervision;
+pub(crate) use self::table::{RangeTable, RemovedRange, Visit};
+pub(crate) use self::totals::RangeTotals;
 
 /// A command that is still unexecuted at this age waits for a failed member, not for a promise.
 const RECENT_REQUEST_AGE_US: u64 = 1_000_000;
@@ -121,8 +125,11 @@ impl Range {
     ) -> Self {
         let epoch = log.get_epoch();
         let own_index = epoch.find_member(context.get_own_id());
-        volatile.policy.record_epoch(context.now_us, epoch);
-        volatile.coordination.horizon.observe_horizon(durable.state.horizon_s, context.now_us);
+        volatile.policy.record_epoch(context.get_time_us(), epoch);
+        volatile
+            .coordination
+            .horizon
+            .observe_horizon(durable.state.horizon_s, context.get_time_us());
         durable.named_boots.retain(|&node, _| epoch.find_member(node).is_some());
         durable
             .named_boots
@@ -134,13 +141,14 @@ impl Range {
             nodes: epoch.members.iter().map(|member| member.node).collect(),
             named_members: epoch.get_named_members(),
             named_index: own_index
-                .filter(|&index| epoch.get_member(index).boot == Some(context.boot)),
+                .filter(|&index| epoch.get_member(index).boot == Some(context.get_boot())),
             durable,
             volatile,
-            supervision: Supervision::new(context.now_us),
+            supervision: Supervision::new(context.get_time_us()),
             dirty_since: None,
         };
-        let replica = Replica::new(log, own_index, trust, context.booted_at_us + GRANT_DURATION_US);
+        let replica =
+            Replica::new(log, own_index, trust, context.get_boot_time_us() + GRANT_DURATION_US);
         Self {
             replica,
             data,
@@ -223,6 +231,10 @@ impl Range {
             self.data.durable.state.apply(self.data.id, instance);
         }
         self.remove_expired_requests();
+    }
+
+    pub fn forget_recorded_epochs(&mut self, epoch_number: EpochNumber) {
+        self.data.durable.unrecorded.retain(|record| record.epoch.number > epoch_number);
     }
 
     pub fn remove_expired_requests(&mut self) {

@@ -5,8 +5,9 @@ use epochkv_control::{Change, ClusterVersion, ConfigCommand, NodeState, PlannedC
 
 use super::Range;
 use super::successors::Intent;
+use super::table::RangeTable;
 use crate::context::NodeContext;
-use crate::network::PeerMessage;
+use crate::format::PeerMessage;
 
 /// Whether a planned change can start.
 enum Readiness {
@@ -15,15 +16,18 @@ enum Readiness {
     Impossible,
 }
 
-impl Range {
+impl RangeTable {
     /// Stores a change that the configuration leader has sent. The coordinator starts it at its next tick.
     pub fn accept_planned_change(&mut self, planned: PlannedChange) {
-        let coordination = &mut self.data.volatile.coordination;
+        let Some(range) = self.schedule(planned.range) else { return };
+        let coordination = &mut range.data.volatile.coordination;
         if coordination.planned.as_ref().is_none_or(|current| current.id < planned.id) {
             (coordination.planned, coordination.next_reminder_us) = (Some(planned), 0);
         }
     }
+}
 
+impl Range {
     /// Returns the intent of the planned change once it can start, and abandons a change that cannot.
     pub(super) fn take_planned_change(
         &mut self,
@@ -83,15 +87,16 @@ impl Range {
         let learners: Vec<_> =
             nodes.iter().copied().filter(|&node| epoch.find_member(node).is_none()).collect();
         // Without its directory entry a learner has no address, and would be suspected at every attempt.
-        context.is_directory_stale |=
-            learners.iter().any(|&node| context.directory.get_node(node).is_none());
+        if learners.iter().any(|&node| context.get_directory().get_node(node).is_none()) {
+            context.events.report_stale_directory();
+        }
         report_lost_learners(&learners, context);
         report_unreachable_learners(epoch.range, &learners, context);
         if learners.iter().any(|&node| context.links.is_suspected(node) || context.is_lost(node)) {
             return Readiness::Impossible;
         }
         for &node in &learners {
-            context.links.monitor_peer(node, context.now_us);
+            context.links.monitor_peer(node, context.get_time_us());
             if is_reminder_due {
                 let epoch = Box::new(epoch.clone());
                 let range_bytes = self.data.durable.state.get_memory_use().stored_bytes;
@@ -115,7 +120,7 @@ impl Range {
 
 fn abandon_change(planned: &PlannedChange, context: &mut NodeContext) {
     context.count_event("change_abandoned");
-    context.requests.queue_internal(ConfigCommand::AbandonChange {
+    context.events.queue_command(ConfigCommand::AbandonChange {
         range: planned.range,
         change_id: planned.id,
     });
@@ -124,10 +129,12 @@ fn abandon_change(planned: &PlannedChange, context: &mut NodeContext) {
 /// Repeats the loss of the `learners` that an operator has declared lost at this node. The configuration log may have
 /// missed it, or rejected it before the node's addition, and would then plan the same move for ever.
 fn report_lost_learners(learners: &[NodeId], context: &mut NodeContext) {
-    for &node in learners.iter().filter(|node| context.metadata.lost_nodes.contains(node)) {
-        context
-            .requests
-            .queue_internal(ConfigCommand::SetNodeState { node, state: NodeState::Lost });
+    for &node in learners {
+        if context.get_metadata().lost_nodes.contains(&node) {
+            context
+                .events
+                .queue_command(ConfigCommand::SetNodeState { node, state: NodeState::Lost });
+        }
     }
 }
 
@@ -135,13 +142,13 @@ fn report_lost_learners(learners: &[NodeId], context: &mut NodeContext) {
 /// such a node as a member, so the configuration log would plan the same move for ever.
 fn report_unreachable_learners(range: RangeId, learners: &[NodeId], context: &mut NodeContext) {
     let (now_us, timeout_us) =
-        (context.now_us, context.config.settings.replacement_timeout_ms * 1000);
+        (context.get_time_us(), context.get_settings().replacement_timeout_ms * 1000);
     for &node in learners {
         let peer = context.links.find_peer(node);
-        if peer.is_some_and(|peer| peer.is_suspected && peer.get_outage_us(now_us) > timeout_us)
+        if peer.is_some_and(|peer| peer.is_suspected() && peer.get_outage_us(now_us) > timeout_us)
             && context.iter_assigned_routes(node).next().is_none()
         {
-            context.requests.report_unreachable(range, node, now_us);
+            context.events.report_unreachable(range, node, now_us);
         }
     }
 }

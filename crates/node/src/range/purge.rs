@@ -3,13 +3,14 @@
 //! An ordinary compaction keeps recent tombstones for deltas, and waits for its interval. After a purge, a replica that
 //! is behind needs a full copy instead.
 
-use epochkv_consensus::Cause;
+use epochkv_consensus::{Cause, NodeId};
 use epochkv_control::ClusterVersion;
 
 use super::Range;
 use super::coordinator::restart_timer;
 use super::successors::Intent;
 use crate::context::NodeContext;
+use crate::memory::Fullness;
 
 /// The shortest time between two purges of a range, in intervals of the horizon.
 const HORIZON_INTERVALS_PER_PURGE: u64 = 3;
@@ -17,10 +18,15 @@ const HORIZON_INTERVALS_PER_PURGE: u64 = 3;
 const MIN_TOMBSTONE_PERCENT: u64 = 2;
 
 impl Range {
+    /// Returns the member with the least room for data, unless all have room.
+    pub fn find_fullest_member(&self, context: &NodeContext) -> Option<(Fullness, NodeId)> {
+        context.get_capacity().find_fullest(context.get_own_id(), &self.data.nodes)
+    }
+
     /// Returns whether the range is too large, and a purge would do more about that than a split.
     pub(super) fn is_oversized_by_tombstones(&self, context: &NodeContext) -> bool {
         self.data.durable.state.get_memory_use().stored_bytes
-            > context.config.settings.max_range_bytes
+            > context.get_settings().max_range_bytes
             && self.has_purgeable_share(50, context)
     }
 
@@ -39,9 +45,9 @@ impl Range {
                 || (self.find_fullest_member(context).is_some()
                     && self.has_purgeable_share(MIN_TOMBSTONE_PERCENT, context)));
         let interval_us =
-            HORIZON_INTERVALS_PER_PURGE * context.config.settings.horizon_interval_ms * 1000;
+            HORIZON_INTERVALS_PER_PURGE * context.get_settings().horizon_interval_ms * 1000;
         let next_purge_us = &mut self.data.volatile.coordination.next_purge_us;
-        (is_needed && restart_timer(next_purge_us, interval_us, context.now_us)).then(|| {
+        (is_needed && restart_timer(next_purge_us, interval_us, context.get_time_us())).then(|| {
             let tombstone_bytes = state.get_stats().tombstone_bytes;
             Intent::new(
                 Cause::Purge,

@@ -1,47 +1,14 @@
-//! A replica as a sequence of bounded parts. Snapshot files, transfers and their log records all use it.
+//! Turns a replica into the parts of a snapshot, and those into a replica.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
-use epochkv_consensus::{BootId, DiskTrust, EpochLog, LogHeader, NodeId, RangeId, Record};
-use epochkv_control::{ConfigDecoder, EpochRecord, Extension};
+use epochkv_consensus::{EpochLog, RangeId, Record};
+use epochkv_control::{ConfigDecoder, Extension};
 use epochkv_kv::Store;
-use serde::{Deserialize, Serialize};
 
-use super::{Contents, DurableState, Range, StateMachine};
+use super::{DurableState, Range};
+use crate::format::{ReplicaHeader, ReplicaHeaderExtension, SnapshotPart, SnapshotParts};
+use crate::state_machine::{Contents, StateMachine};
 
 const PART_TARGET_BYTES: usize = 128 << 10;
-
-/// The parts are computed on demand, from a copy-on-write clone.
-pub(crate) type SnapshotParts = Box<dyn Iterator<Item = SnapshotPart> + Send>;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ReplicaHeader {
-    pub log: LogHeader,
-    pub trust: DiskTrust,
-    pub horizon_s: u32,
-    pub unrecorded: Vec<EpochRecord>,
-    pub is_copy: bool,
-    pub named_boots: BTreeMap<NodeId, BootId>,
-    /// The state parts hold only what changed since the receiver's horizon floor.
-    pub is_delta: bool,
-    /// It follows the header as a part of its own, unless it is empty.
-    #[serde(skip)]
-    pub extension: Extension<ReplicaHeaderExtension>,
-}
-
-/// The fields of [`ReplicaHeader`] that cluster version 1 lacks. Append new ones, and leave them at their defaults
-/// before their cluster version.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ReplicaHeaderExtension {}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum SnapshotPart {
-    Header(Box<ReplicaHeader>),
-    Entries(Vec<Record>),
-    State(Bytes),
-    HeaderExtension(Extension<ReplicaHeaderExtension>),
-}
 
 /// For whom a snapshot is made.
 #[derive(Clone, Copy, Debug)]

@@ -50,12 +50,12 @@ impl RangeData {
             pin: epoch
                 .pin
                 .clone()
-                .filter(|pin| pin.expires_at_ms.is_none_or(|at_ms| context.wall_ms < at_ms)),
+                .filter(|pin| pin.expires_at_ms.is_none_or(|at_ms| context.get_wall_ms() < at_ms)),
             last_change_id: intent
                 .planned
                 .as_ref()
                 .map_or(epoch.last_change_id, |planned| planned.id),
-            opened_at_ms: context.wall_ms,
+            opened_at_ms: context.get_wall_ms(),
             cause: intent.cause,
             reason: intent.reason,
             ..epoch.clone()
@@ -87,10 +87,16 @@ impl RangeData {
         let (round_trips, _) = self.get_round_trips(MemberSet::default(), context);
         let regions: Vec<_> =
             successor.members.iter().map(|member| context.get_region(member.node)).collect();
-        let (policy, settings) = (&self.volatile.policy, &context.config.settings.policy);
+        let (policy, settings) = (&self.volatile.policy, &context.get_settings().policy);
         let has_same_members = successor.get_named_members() == epoch.get_named_members();
         successor.protocol = requested.filter(|_| has_same_members).unwrap_or_else(|| {
-            policy.choose_protocol(settings, successor, &regions, &round_trips, context.now_us)
+            policy.choose_protocol(
+                settings,
+                successor,
+                &regions,
+                &round_trips,
+                context.get_time_us(),
+            )
         });
         successor.coordinator = choose_coordinator(successor, &round_trips);
     }
@@ -130,7 +136,7 @@ impl RangeData {
         }
         let name_member = |(index, member): (u8, &Member)| {
             let running_boot = match context.links.find_peer(member.node) {
-                _ if member.node == context.get_own_id() => Some(context.boot),
+                _ if member.node == context.get_own_id() => Some(context.get_boot()),
                 peer => peer.and_then(|peer| peer.get_boot()),
             };
             Member {

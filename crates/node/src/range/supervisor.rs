@@ -10,7 +10,7 @@ use super::Range;
 use super::membership::OPENING_GRACE_US;
 use super::successors::Intent;
 use crate::context::NodeContext;
-use crate::network::PeerMessage;
+use crate::format::PeerMessage;
 
 /// The wait of each rank after the previous one. It exceeds a one-way delay, so that the first seal arrives in time.
 const RANK_DELAY_US: u64 = 400_000;
@@ -132,12 +132,12 @@ impl Range {
         let supervision = &mut self.data.supervision;
         let since_us = supervision
             .triggered_at_us
-            .unwrap_or(context.now_us)
+            .unwrap_or(context.get_time_us())
             .max(supervision.last_switch_message_us);
         let min_delay_us = if supervision.is_superseded { SUPERSEDED_DELAY_US } else { 0 };
         let delay_us = (trigger.delay_us.max(min_delay_us) + RANK_DELAY_US * rank)
             << supervision.attempt_count.min(2);
-        if context.now_us < since_us + delay_us {
+        if context.get_time_us() < since_us + delay_us {
             return;
         }
         let is_takeover = self.replica.is_switching();
@@ -152,7 +152,7 @@ impl Range {
     /// Compares epochs with the members outside `selected`. What they sent before this replica opened may have been
     /// dropped, and they do not repeat it.
     fn query_holders(&mut self, selected: MemberSet, context: &mut NodeContext) {
-        if !self.restart_query_timer(context.now_us) {
+        if !self.restart_query_timer(context.get_time_us()) {
             return;
         }
         let mut query_count = 0;
@@ -168,7 +168,8 @@ impl Range {
 
     /// Makes a replica that is no member, such as one that was moved away, tell the members that it holds their state.
     pub fn remind_members_if_due(&mut self, context: &mut NodeContext) {
-        if self.replica.get_own_index().is_none() && self.restart_query_timer(context.now_us) {
+        if self.replica.get_own_index().is_none() && self.restart_query_timer(context.get_time_us())
+        {
             self.broadcast_message(&self.describe_holding(), context);
         }
     }
@@ -193,9 +194,10 @@ impl Range {
         );
         let supervision = &mut self.data.supervision;
         supervision.attempt_count += u32::from(supervision.last_switch_message_us > 0);
-        (supervision.intent, supervision.last_switch_message_us) = (Some(intent), context.now_us);
-        supervision.sealed_at_us = context.now_us;
-        self.run(context, |replica, host| replica.start_switch(host.context.boot, host));
+        (supervision.intent, supervision.last_switch_message_us) =
+            (Some(intent), context.get_time_us());
+        supervision.sealed_at_us = context.get_time_us();
+        self.run(context, |replica, host| replica.start_switch(host.context.get_boot(), host));
     }
 
     /// Returns the reason, if any, to replace the epoch by one that names the `selected` members.
@@ -208,7 +210,7 @@ impl Range {
         let named = epoch.get_named_members();
         let mut working = self.data.get_running_members(epoch, context).intersect(selected);
         if self.replica.is_voting()
-            && context.now_us >= self.data.supervision.opened_at_us + OPENING_GRACE_US
+            && context.get_time_us() >= self.data.supervision.opened_at_us + OPENING_GRACE_US
         {
             working = working.intersect(self.replica.get_connected_members());
         }
@@ -230,7 +232,7 @@ impl Range {
         if !failed.is_empty() {
             let is_stalled = !working.contains_all(self.get_proposers())
                 || working.len() < epoch.get_quorum_size();
-            let is_urgent = is_stalled || context.is_leaving;
+            let is_urgent = is_stalled || context.is_leaving();
             return Some(RecoveryTrigger {
                 delay_us: if is_urgent { 0 } else { DEBOUNCE_DELAY_US },
                 reason: self.describe_failure(failed),
@@ -273,7 +275,7 @@ impl Range {
 
     /// Returns a trigger if the log exceeds [`MAX_BACKLOG_AGE_US`] or [`MAX_LANE_INDEX`].
     fn check_log_limits(&self, context: &NodeContext) -> Option<RecoveryTrigger> {
-        let backlog_age_us = self.get_backlog_age_us(context.now_us);
+        let backlog_age_us = self.get_backlog_age_us(context.get_time_us());
         if backlog_age_us > MAX_BACKLOG_AGE_US {
             return Some(RecoveryTrigger {
                 delay_us: 0,
@@ -292,7 +294,7 @@ impl Range {
     /// members that reach a majority soonest.
     fn get_rank(&self, own_index: MemberIndex, selected: MemberSet, context: &NodeContext) -> u64 {
         let epoch = self.get_epoch();
-        if context.is_leaving && own_index == epoch.coordinator {
+        if context.is_leaving() && own_index == epoch.coordinator {
             return 0;
         }
         let (round_trips, _) = self.data.get_round_trips(selected, context);

@@ -9,6 +9,7 @@ use epochkv_consensus::{Epoch, EpochNumber, KeyInterval, LogPosition, NodeId, Ra
 use epochkv_control::IntervalMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::lost_replicas::LostReplicas;
 use super::peer_events::PeerEvents;
 use super::visits::{VisitMarks, VisitSchedule};
 use super::{Range, RangeTotals};
@@ -52,6 +53,7 @@ pub(crate) struct RangeTable {
     /// A replica that missed a split overlaps its successors until they are recorded. The later epoch wins.
     by_key: IntervalMap<RangeId>,
     pub removed: BTreeMap<RangeId, RemovedRange>,
+    pub(super) lost_replicas: LostReplicas,
     /// The ranges to poll in the next flush.
     scheduled: Vec<RangeId>,
     visits: VisitSchedule,

@@ -7,12 +7,14 @@ use epochkv_consensus::{NodeId, ProtocolKind, RangeId, Release};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::{Caller, Location, PendingRequest};
+use super::configuration_entries::ConfigurationEntries;
+use super::responses::reply_to_boot;
+use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::context::NodeContext;
+use crate::format::PeerMessage;
 use crate::memory::WriteCharge;
-use crate::network::PeerMessage;
-use crate::range::Range;
-use crate::{Node, Refusal, Request, Response};
+use crate::range::{Range, RangeTable};
+use crate::{Refusal, Request, Response};
 
 /// How long a request waits for the local replica's switch, or for a silent node, before it tries another replica.
 const ATTEMPT_TIMEOUT_US: u64 = 1_300_000;
@@ -31,6 +33,13 @@ fn find_routing_key(request: &Request) -> Option<&[u8]> {
     }
 }
 
+fn find_local_range(request: &Request, ranges: &RangeTable) -> Option<RangeId> {
+    if let Request::Copy(id) = *request {
+        return Some(id);
+    }
+    find_routing_key(request).map_or(Some(RangeId::CONFIGURATION), |key| ranges.find_id_by_key(key))
+}
+
 fn find_leader_node(range: &Range) -> Option<NodeId> {
     match range.get_epoch().protocol {
         ProtocolKind::MultiPaxos { leader } => Some(range.data.nodes[usize::from(leader)]),
@@ -39,20 +48,6 @@ fn find_leader_node(range: &Range) -> Option<NodeId> {
 }
 
 impl PendingRequest {
-    /// Sets the charge of a write that `range` is about to propose. Returns whether the budget has room for it.
-    fn charge_write(&mut self, range: &Range, context: &NodeContext) -> bool {
-        let Request::Write(command) = &self.request else { return true };
-        self.charge = range.compute_write_charge(command, context);
-        let log_bytes = range.replica.get_log().get_payload_bytes();
-        // A write that a switch restarts had room before, and a refusal would leave its outcome unknown.
-        self.open_attempt_count > 0
-            || context.requests.get_write_budget().has_room(
-                self.charge,
-                log_bytes,
-                &context.config.settings,
-            )
-    }
-
     /// Notes that a forwarded attempt, the latest or an earlier one, has ended without effect.
     ///
     /// No attempt is closed twice: a link delivers each `Forward` at most once, its receiver consumes the request with
@@ -63,20 +58,16 @@ impl PendingRequest {
     }
 }
 
-impl Node {
-    /// Takes a request. Exactly one response with `call_id` follows, within the request timeout.
-    pub fn handle_request(&mut self, call_id: u64, request: Request) {
-        self.handle_client_request(0, call_id, request);
-    }
-
-    /// Like [`Self::handle_request`]. Each `client` gets its own share of the memory for responses.
-    pub fn handle_client_request(&mut self, client: u32, call_id: u64, request: Request) {
-        self.start_request(request, Caller::Client { client, call_id });
-    }
-
-    pub(crate) fn start_request(&mut self, request: Request, caller: Caller) {
+impl RequestRouter {
+    pub fn start_request(
+        &mut self,
+        request: Request,
+        caller: Caller,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
         let (now_us, admission) =
-            (self.context.now_us, self.context.check_admission(&request, caller));
+            (context.get_time_us(), self.check_admission(&request, caller, context));
         let pending = PendingRequest {
             charge: WriteCharge::from_size(if request.has_effect() {
                 request.get_size()
@@ -94,35 +85,38 @@ impl Node {
         };
         match admission {
             Ok(()) => {
-                let request_number = self.context.requests.take_request_number();
-                self.route_request(request_number, pending);
+                let request_number = self.pending.take_request_number();
+                self.route_request(request_number, pending, ranges, context);
             }
-            Err(refusal) => self.refuse_request(pending, refusal),
+            Err(refusal) => self.refuse_request(pending, refusal, context),
         }
     }
 
-    fn refuse_request(&mut self, pending: PendingRequest, refusal: Refusal) {
-        self.context.answer_request(pending, Response::Refused(refusal), Release::Immediately);
+    fn refuse_request(
+        &mut self,
+        pending: PendingRequest,
+        refusal: Refusal,
+        context: &mut NodeContext,
+    ) {
+        self.answer_request(pending, Response::Refused(refusal), Release::Immediately, context);
     }
 
-    fn find_local_range(&self, request: &Request) -> Option<RangeId> {
-        if let Request::Copy(id) = *request {
-            return Some(id);
-        }
-        find_routing_key(request)
-            .map_or(Some(RangeId::CONFIGURATION), |key| self.ranges.find_id_by_key(key))
-    }
-
-    fn route_request(&mut self, request_number: u64, mut pending: PendingRequest) {
-        let now_us = self.context.now_us;
+    fn route_request(
+        &mut self,
+        request_number: u64,
+        mut pending: PendingRequest,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        let now_us = context.get_time_us();
         pending.moved_at_us = now_us;
         let range =
-            self.find_local_range(&pending.request).and_then(|id| self.ranges.schedule_request(id));
-        if self.context.must_shed_request(&pending, range.as_deref()) {
-            return self.refuse_request(pending, Refusal::Overloaded);
+            find_local_range(&pending.request, ranges).and_then(|id| ranges.schedule_request(id));
+        if self.must_shed_request(&pending, range.as_deref(), now_us) {
+            return self.refuse_request(pending, Refusal::Overloaded, context);
         }
         let Some(range) = range else {
-            return self.forward_request(request_number, pending);
+            return self.forward_request(request_number, pending, ranges, context);
         };
         let supervision = &range.data.supervision;
         let is_about_to_serve = range.replica.is_switching()
@@ -132,26 +126,28 @@ impl Node {
         if range.is_serving()
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))
         {
-            if !pending.charge_write(range, &self.context) {
-                return self.refuse_request(pending, Refusal::Overloaded);
-            }
-            if let Err(refusal) =
-                range.submit_request(request_number, &mut pending, &mut self.context)
+            if let Err(refusal) = self.submit_request(range, request_number, &mut pending, context)
             {
-                return self.refuse_request(pending, refusal);
+                return self.refuse_request(pending, refusal, context);
             }
         } else if !is_about_to_serve {
-            return self.forward_request(request_number, pending);
+            return self.forward_request(request_number, pending, ranges, context);
         }
         pending.location = Location::Local(range.data.id);
         self.store_request(request_number, pending);
     }
 
-    fn forward_request(&mut self, request_number: u64, mut pending: PendingRequest) {
+    fn forward_request(
+        &mut self,
+        request_number: u64,
+        mut pending: PendingRequest,
+        ranges: &RangeTable,
+        context: &mut NodeContext,
+    ) {
         if matches!(pending.request, Request::Copy(_)) {
-            return self.refuse_request(pending, Refusal::Unavailable);
+            return self.refuse_request(pending, Refusal::Unavailable, context);
         }
-        let local = self.find_local_range(&pending.request).and_then(|id| self.ranges.find(id));
+        let local = find_local_range(&pending.request, ranges).and_then(|id| ranges.find(id));
         if let Caller::Peer { node, boot, request_number: peer_request_number } = pending.caller {
             let hint = local
                 .filter(|range| range.data.id == RangeId::CONFIGURATION)
@@ -161,33 +157,38 @@ impl Node {
                 may_have_effect: pending.open_attempt_count > 0,
                 hint,
             };
-            return self.context.reply_to_boot(node, boot, &redirect, Release::Immediately);
+            return reply_to_boot(node, boot, &redirect, Release::Immediately, &mut context.links);
         }
         pending.location = Location::Queued;
-        if let Some(node) = self.select_target(&pending, local) {
-            self.context.links.monitor_peer(node, self.context.now_us);
+        if let Some(node) = self.select_target(&pending, local, context) {
+            context.links.monitor_peer(node, context.get_time_us());
             let forward =
                 PeerMessage::Forward { request_number, request: Box::new(pending.request.clone()) };
             match pending.caller {
                 // The node's own command can report an epoch whose closing it has not synced.
-                Caller::Internal => self.context.links.send_message(node, &forward),
-                _ => self.context.links.send_early_message(node, &forward),
+                Caller::Internal => context.links.send_message(node, &forward),
+                _ => context.links.send_early_message(node, &forward),
             }
             pending.location = Location::Forwarded(node);
             pending.open_attempt_count += 1;
             pending.tried.push(node);
         } else {
-            self.context.is_directory_stale = true;
+            context.events.report_stale_directory();
         }
         self.store_request(request_number, pending);
     }
 
     /// Returns the nearest of the least often tried members that are not suspected.
-    fn select_target(&self, pending: &PendingRequest, local: Option<&Range>) -> Option<NodeId> {
-        let (context, key) = (&self.context, find_routing_key(&pending.request));
+    fn select_target(
+        &self,
+        pending: &PendingRequest,
+        local: Option<&Range>,
+        context: &NodeContext,
+    ) -> Option<NodeId> {
+        let key = find_routing_key(&pending.request);
         let route = key.map_or_else(
-            || context.directory.get_configuration_route(),
-            |key| context.directory.find_route(key),
+            || context.get_directory().get_configuration_route(),
+            |key| context.get_directory().find_route(key),
         );
         let local = local.filter(|range| {
             route.is_none_or(|route| route.number <= range.get_epoch().route_number)
@@ -198,7 +199,7 @@ impl Node {
         let leader = local
             .filter(|range| range.is_serving())
             .and_then(find_leader_node)
-            .or(context.requests.configuration_leader);
+            .or(self.configuration_leader);
         let leader = leader.filter(|_| matches!(pending.request, Request::Configure(_)));
         let is_unnamed = |node| {
             local.is_some_and(|range| {
@@ -213,88 +214,112 @@ impl Node {
             let attempt_count = pending.tried.iter().filter(|&&tried| tried == node).count();
             (attempt_count, leader != Some(node), is_unnamed(node), context.get_distance(node))
         };
-        let is_usable = |&node: &NodeId| {
-            node != context.get_own_id()
-                && !context.links.is_suspected(node)
-                && !context.is_lost(node)
-        };
-        nodes.iter().copied().filter(is_usable).min_by_key(get_cost)
+
+        nodes.iter().copied().filter(|&node| context.is_usable_peer(node)).min_by_key(get_cost)
     }
 
     fn store_request(&mut self, request_number: u64, pending: PendingRequest) {
         if pending.location == Location::Queued {
-            self.context.requests.queued.push_back(request_number);
+            self.queued.push_back(request_number);
         }
-        self.context.requests.pending.insert(request_number, pending);
+        self.pending.insert(request_number, pending);
     }
 
-    fn reroute_requests(&mut self, request_numbers: Vec<u64>) {
+    fn reroute_requests(
+        &mut self,
+        request_numbers: Vec<u64>,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
         for request_number in request_numbers {
-            if let Some(pending) = self.context.requests.pending.remove(request_number) {
-                self.route_request(request_number, pending);
+            if let Some(pending) = self.pending.remove(request_number) {
+                self.route_request(request_number, pending, ranges, context);
             }
         }
     }
 
-    fn reroute_requests_at(&mut self, is_selected: impl Fn(Location) -> bool) {
-        let selected = self
-            .context
-            .requests
-            .pending
-            .iter()
-            .filter(|(_, pending)| is_selected(pending.location));
-        self.reroute_requests(selected.map(|(request_number, _)| request_number).collect());
+    fn reroute_requests_at(
+        &mut self,
+        is_selected: impl Fn(Location) -> bool,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        let selected = self.pending.iter().filter(|(_, pending)| is_selected(pending.location));
+        self.reroute_requests(
+            selected.map(|(request_number, _)| request_number).collect(),
+            ranges,
+            context,
+        );
     }
 
     /// Starts again the requests that waited at replicas whose epochs have ended.
-    pub(crate) fn restart_requests(&mut self, ended_ranges: &FxHashSet<RangeId>) {
+    pub fn restart_requests(
+        &mut self,
+        ended_ranges: &FxHashSet<RangeId>,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
         if ended_ranges.contains(&RangeId::CONFIGURATION) {
-            self.context.requests.configuration_batch.clear();
-            self.context.requests.configuration_entries.clear();
+            self.configuration_entries = ConfigurationEntries::default();
         }
         self.reroute_requests_at(
             |location| matches!(location, Location::Local(id) if ended_ranges.contains(&id)),
+            ranges,
+            context,
         );
     }
 
     /// Starts again the requests that were forwarded to `node`, whose answers are lost.
-    pub(crate) fn restart_forwarded_requests(&mut self, node: NodeId) {
-        self.reroute_requests_at(|location| location == Location::Forwarded(node));
+    pub fn restart_forwarded_requests(
+        &mut self,
+        node: NodeId,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        self.reroute_requests_at(|location| location == Location::Forwarded(node), ranges, context);
     }
 
-    pub(crate) fn handle_reply(&mut self, sender: NodeId, request_number: u64, response: Response) {
-        let Some(pending) = self.context.requests.pending.find_mut(request_number) else { return };
+    pub fn handle_reply(
+        &mut self,
+        sender: NodeId,
+        request_number: u64,
+        response: Response,
+        context: &mut NodeContext,
+    ) {
+        let Some(pending) = self.pending.find_mut(request_number) else { return };
         if matches!(response, Response::Refused(_)) {
             pending.close_refused_attempt();
         }
         let is_result = !matches!(response, Response::Refused(_) | Response::Unknown);
         if is_result || pending.location == Location::Forwarded(sender) {
-            self.context.finish_request(request_number, response, Release::Immediately);
+            self.finish_request(request_number, response, Release::Immediately, context);
         }
     }
 
-    pub(crate) fn handle_redirect(
+    pub fn handle_redirect(
         &mut self,
         sender: NodeId,
         request_number: u64,
         may_have_effect: bool,
         hint: Option<NodeId>,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
     ) {
-        self.context.count_event("redirect");
-        let Some(mut pending) = self.context.requests.pending.remove(request_number) else {
+        context.count_event("redirect");
+        let Some(mut pending) = self.pending.remove(request_number) else {
             return;
         };
-        let route = self.context.directory.get_configuration_route();
-        self.context.is_directory_stale |=
-            !hint.zip(route).is_some_and(|(leader, route)| route.nodes.contains(&leader));
-        self.context.requests.configuration_leader =
-            hint.or(self.context.requests.configuration_leader);
+        let route = context.get_directory().get_configuration_route();
+        if !hint.zip(route).is_some_and(|(leader, route)| route.nodes.contains(&leader)) {
+            context.events.report_stale_directory();
+        }
+        self.configuration_leader = hint.or(self.configuration_leader);
         if !may_have_effect {
             pending.close_refused_attempt();
         }
         if pending.location == Location::Forwarded(sender) {
             if pending.tried.len() < MAX_IMMEDIATE_ATTEMPTS {
-                return self.route_request(request_number, pending);
+                return self.route_request(request_number, pending, ranges, context);
             }
             pending.location = Location::Queued;
         }
@@ -302,31 +327,37 @@ impl Node {
     }
 
     /// Answers the requests that would pass their deadline before the next tick, and retries the stalled ones.
-    pub(crate) fn expire_requests(&mut self, tick_us: u64) {
-        self.context.detect_congestion();
+    pub fn expire_requests(
+        &mut self,
+        tick_us: u64,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        self.detect_congestion(context);
         let (now_us, timeout_us) =
-            (self.context.now_us, self.context.config.settings.request_timeout_ms * 1000);
-        let requests = self.context.requests.pending.iter();
+            (context.get_time_us(), context.get_settings().request_timeout_ms * 1000);
+        let requests = self.pending.iter();
         let expired = requests
             .take_while(|(_, pending)| now_us + tick_us > pending.arrived_at_us + timeout_us);
         for request_number in expired.map(|(request_number, _)| request_number).collect::<Vec<_>>()
         {
-            self.context.count_event("request_timeout");
-            self.context.finish_request(
+            context.count_event("request_timeout");
+            self.finish_request(
                 request_number,
                 Response::Refused(Refusal::Unavailable),
                 Release::Immediately,
+                context,
             );
         }
         let is_stalled = |pending: &PendingRequest| match pending.location {
             _ if now_us <= pending.moved_at_us + ATTEMPT_TIMEOUT_US => false,
             Location::Queued => false,
-            Location::Local(id) => self.ranges.find(id).is_none_or(|range| !range.is_serving()),
+            Location::Local(id) => ranges.find(id).is_none_or(|range| !range.is_serving()),
             Location::Forwarded(_) => true,
         };
-        let requests = &mut self.context.requests;
-        requests.pending.release_slots();
-        let old = requests
+
+        self.pending.release_slots();
+        let old = self
             .pending
             .iter()
             .take_while(|(_, pending)| now_us > pending.arrived_at_us + ATTEMPT_TIMEOUT_US);
@@ -334,9 +365,8 @@ impl Node {
             .filter(|(_, pending)| is_stalled(pending))
             .map(|(request_number, _)| request_number);
         let mut request_numbers: Vec<_> = stalled.take(MAX_RETRIES_PER_TICK).collect();
-        requests.queued.retain(|&request_number| requests.pending.find(request_number).is_some());
-        request_numbers
-            .extend(requests.queued.drain(..requests.queued.len().min(MAX_RETRIES_PER_TICK)));
-        self.reroute_requests(request_numbers);
+        self.queued.retain(|&request_number| self.pending.find(request_number).is_some());
+        request_numbers.extend(self.queued.drain(..self.queued.len().min(MAX_RETRIES_PER_TICK)));
+        self.reroute_requests(request_numbers, ranges, context);
     }
 }

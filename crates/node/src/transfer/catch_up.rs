@@ -4,7 +4,7 @@ use epochkv_consensus::{DiskTrust, Epoch, EpochNumber, NodeId};
 
 use super::incoming_stream::IncomingStream;
 use crate::context::NodeContext;
-use crate::network::{HeldState, PeerMessage};
+use crate::format::{HeldState, PeerMessage};
 use crate::range::{Range, RangeTable};
 
 /// The wait before asking for a snapshot of a later epoch, in which the closing usually arrives by itself.
@@ -76,13 +76,13 @@ impl CatchUp {
         let (own_id, epoch) = (context.get_own_id(), &self.epoch);
         let is_required = match epoch.find_member(own_id) {
             Some(_) => !context.is_recorded_elsewhere(epoch),
-            None => context.now_us < self.learner_until_us,
+            None => context.get_time_us() < self.learner_until_us,
         };
         let is_possible = match ranges.find(epoch.range) {
             Some(range) => range.data.epoch_number < epoch.number || range.needs_donor(),
             None => ranges.is_after_removal(epoch, own_id),
         };
-        is_required && is_possible && !context.is_leaving
+        is_required && is_possible && !context.is_leaving()
     }
 
     /// Returns whether the stream's donor has failed, or has left the replica `range` behind.
@@ -100,7 +100,7 @@ impl CatchUp {
         range: Option<&Range>,
         context: &mut NodeContext,
     ) -> Option<NodeId> {
-        if context.now_us < self.next_attempt_us {
+        if context.get_time_us() < self.next_attempt_us {
             return None;
         }
         let donors = self.list_donors(context);
@@ -127,7 +127,7 @@ impl CatchUp {
     pub fn stop_stream(&mut self, context: &mut NodeContext) -> bool {
         let Some(stream) = self.stream.take() else { return false };
         self.attempt_count += 1;
-        self.next_attempt_us = context.now_us + RETRY_INTERVAL_US;
+        self.next_attempt_us = context.get_time_us() + RETRY_INTERVAL_US;
         let message = PeerMessage::Unfollow { range: self.epoch.range, stream: stream.id };
         context.links.send_message(stream.donor, &message);
         true
@@ -141,7 +141,9 @@ impl CatchUp {
             .chain(other_holder.map(|node| (true, node)))
             .filter(|&(_, node)| node != context.get_own_id())
             .collect();
-        donors.iter().for_each(|&(_, node)| context.links.monitor_peer(node, context.now_us));
+        donors
+            .iter()
+            .for_each(|&(_, node)| context.links.monitor_peer(node, context.get_time_us()));
         donors.retain(|&(_, node)| !context.links.is_suspected(node));
         donors.sort_by_cached_key(|&(is_unnamed, node)| (is_unnamed, context.get_distance(node)));
         donors.into_iter().map(|(_, node)| node).collect()

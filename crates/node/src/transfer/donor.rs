@@ -7,10 +7,9 @@ use rustc_hash::FxHashMap;
 
 use crate::Channel;
 use crate::context::NodeContext;
-use crate::encoding::encode_into;
-use crate::network::{AwaitedSync, HeldState, PeerMessage, SNAPSHOT_WINDOW_BYTES, StreamItem};
-use crate::range::{Range, RangeData, RangeTable, SnapshotParts, SnapshotTarget};
-use crate::version::VersionedContent;
+use crate::format::{HeldState, SnapshotParts, StreamItem};
+use crate::network::{AwaitedSync, SNAPSHOT_WINDOW_BYTES};
+use crate::range::{OutgoingStream, Range, RangeTable, SnapshotTarget, send_item};
 
 /// The most snapshot bytes per flush, which bounds the delay that a transfer adds to votes.
 const MAX_BURST_BYTES: i64 = 256 << 10;
@@ -20,19 +19,6 @@ const MIN_PART_COST_BYTES: i64 = 2 << 10;
 const MIN_DELTA_PART_COST_BYTES: i64 = 8 << 10;
 /// The time between flushes that only continue a snapshot.
 const PUMP_INTERVAL_US: u64 = 4_000;
-
-/// A follower that receives this replica's records.
-#[derive(Debug)]
-pub(crate) struct OutgoingStream {
-    pub node: NodeId,
-    id: u64,
-    /// The encoded records that wait for the end of the snapshot.
-    backlog: Option<Vec<Vec<u8>>>,
-    backlog_bytes: usize,
-    /// The snapshot bytes sent so far. `backlog_bytes` may exceed `max_link_buffer_bytes` by as much, so that a snapshot of
-    /// any size completes while it is sent faster than new records arrive.
-    snapshot_bytes: usize,
-}
 
 /// A follower's request for a stream.
 #[derive(Clone, Copy, Debug)]
@@ -80,56 +66,6 @@ pub(crate) struct Donor {
     request_count: u64,
     budget_bytes: i64,
     refilled_at_us: u64,
-}
-
-/// Sends `item` and returns its size.
-fn send_item(
-    node: NodeId,
-    range: RangeId,
-    stream: u64,
-    item: StreamItem,
-    context: &mut NodeContext,
-) -> usize {
-    item.assert_supported(context.get_cluster_version());
-    let body = context.links.get_body(node, Channel::Bulk, Some(AwaitedSync::Next));
-    let start = body.len();
-    encode_into(&PeerMessage::<()>::Stream { range, stream, item: Box::new(item) }, body);
-    body.len() - start
-}
-
-impl RangeData {
-    pub fn send_to_followers(
-        &mut self,
-        build_item: impl Fn() -> StreamItem,
-        context: &mut NodeContext,
-    ) {
-        let (range, max_bytes) = (self.id, context.config.settings.max_link_buffer_bytes);
-        self.volatile.streams.retain_mut(|stream| {
-            let Some(backlog) = &mut stream.backlog else {
-                send_item(stream.node, range, stream.id, build_item(), context);
-                return true;
-            };
-            let mut message = Vec::new();
-            encode_into(
-                &PeerMessage::<()>::Stream {
-                    range,
-                    stream: stream.id,
-                    item: Box::new(build_item()),
-                },
-                &mut message,
-            );
-            stream.backlog_bytes += message.len();
-            backlog.push(message);
-            stream.backlog_bytes <= max_bytes.saturating_add(stream.snapshot_bytes)
-        });
-    }
-
-    /// Tells the followers to find another donor.
-    pub fn end_streams(&mut self, context: &mut NodeContext) {
-        for stream in self.volatile.streams.drain(..) {
-            send_item(stream.node, self.id, stream.id, StreamItem::End, context);
-        }
-    }
 }
 
 impl Range {
@@ -222,11 +158,11 @@ impl Donor {
 
     /// Continues the queued snapshots, oldest first, as far as the rate limit and the links permit.
     pub fn send_snapshots(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
-        let now_us = context.now_us;
+        let now_us = context.get_time_us();
         let elapsed_us =
             (now_us - std::mem::replace(&mut self.refilled_at_us, now_us)).min(1_000_000);
         let refill_bytes =
-            context.config.settings.transfer_bytes_per_s.saturating_mul(elapsed_us) / 1_000_000;
+            context.get_settings().transfer_bytes_per_s.saturating_mul(elapsed_us) / 1_000_000;
         self.budget_bytes = (self.budget_bytes + refill_bytes as i64).min(MAX_BURST_BYTES);
         while self.budget_bytes > 0 {
             let has_capacity = |node| {

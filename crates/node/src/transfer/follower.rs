@@ -7,10 +7,10 @@ use rustc_hash::FxHashMap;
 
 use super::catch_up::CatchUp;
 use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent};
+use super::move_budget::MoveBudget;
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
-use crate::memory::MoveBudget;
-use crate::network::StreamItem;
+use crate::format::StreamItem;
 use crate::range::RangeTable;
 
 /// The most snapshots that are requested and not installed, besides those of urgent ranges.
@@ -108,7 +108,7 @@ impl CatchUps {
             return TrustAssessor::new(ranges, context).distrust_marker();
         }
         if range.needs_donor() && !self.contains(id) {
-            self.get_or_insert(range.get_epoch(), false, context.now_us);
+            self.get_or_insert(range.get_epoch(), false, context.get_time_us());
         }
     }
 

@@ -7,9 +7,9 @@ use epochkv_consensus::{
 };
 
 use crate::context::NodeContext;
-use crate::durability::{LogRecord, TrustAssessor};
-use crate::network::StreamItem;
-use crate::range::{RangeTable, SnapshotBuilder, SnapshotError, SnapshotPart};
+use crate::durability::TrustAssessor;
+use crate::format::{LogRecord, SnapshotPart, StreamItem};
+use crate::range::{RangeTable, SnapshotBuilder, SnapshotError};
 
 /// A donor whose stream leaves the follower behind for this long is replaced.
 const STALL_TIMEOUT_US: u64 = 3_000_000;
@@ -81,7 +81,7 @@ impl IncomingStream {
 
     /// Returns whether the donor is suspected, or the replica `is_behind` for longer than [`STALL_TIMEOUT_US`].
     pub fn detect_stall(&mut self, is_behind: bool, context: &mut NodeContext) -> bool {
-        let now_us = context.now_us;
+        let now_us = context.get_time_us();
         context.links.monitor_peer(self.donor, now_us);
         if let Phase::Following { behind_since_us } = &mut self.phase {
             *behind_since_us = behind_since_us.or(Some(now_us)).filter(|_| is_behind);

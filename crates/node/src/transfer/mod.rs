@@ -11,7 +11,8 @@ mod catch_up;
 mod donor;
 mod follower;
 mod incoming_stream;
+mod move_budget;
 
-pub(crate) use donor::{Donor, FollowRequest, OutgoingStream};
+pub(crate) use donor::{Donor, FollowRequest};
 pub(crate) use follower::CatchUps;
 pub(crate) use incoming_stream::StreamEvent;

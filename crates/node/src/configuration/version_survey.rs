@@ -12,7 +12,7 @@ const MAX_OPEN_QUERY_COUNT: usize = 64;
 
 /// What the caller of [`VersionSurvey::advance_round`] must do.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum SurveyStep {
+pub(super) enum SurveyStep {
     /// Send a query of `round` to each of `nodes`.
     Query { round: u64, nodes: Vec<NodeId> },
     /// Every node supports this version.
@@ -24,7 +24,7 @@ pub(crate) enum SurveyStep {
 /// Only the answers of one round count. Otherwise a node that was upgraded and then downgraded would still count as
 /// upgraded when the last node answers, and the rise would exclude it.
 #[derive(Debug, Default)]
-pub(crate) struct VersionSurvey {
+pub(super) struct VersionSurvey {
     /// The round's start time, which identifies it.
     round: u64,
     deadline_us: u64,

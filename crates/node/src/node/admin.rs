@@ -1,11 +1,13 @@
 //! What operators and the runtime ask of one node.
 
-use epochkv_consensus::{DiskTrust, Epoch, EpochLog, NodeId, RangeId};
-use epochkv_control::{ConfigState, Directory, Genesis};
+use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochLog, NodeId, RangeId};
+use epochkv_control::{ClusterVersion, ConfigState, Directory, Genesis};
 use epochkv_kv::Store;
 
-use crate::durability::LogRecord;
-use crate::range::{Contents, DurableState, Range, SnapshotTarget, StateMachine, VolatileState};
+use crate::durability::TrustAssessor;
+use crate::format::LogRecord;
+use crate::range::{DurableState, Range, SnapshotTarget, VolatileState};
+use crate::state_machine::{Contents, StateMachine};
 use crate::{Node, NodeStatus, PeerStatus, ReplicaState, ReplicaStatus};
 
 /// How far the time of a genesis may be ahead of a node's clock. It becomes the first horizon.
@@ -14,9 +16,12 @@ const MAX_GENESIS_LEAD_MS: u64 = 20_000;
 impl Node {
     /// Creates this node's replicas of a new cluster. Every node must get the same `genesis`; repeating it is harmless.
     pub fn initialize(&mut self, genesis: &Genesis) -> Result<(), String> {
-        let (own_id, boot) = (self.context.get_own_id(), self.context.boot);
-        if let Some(cluster_id) =
-            self.context.metadata.cluster_id.filter(|&cluster_id| cluster_id != genesis.cluster_id)
+        let (own_id, boot) = (self.context.get_own_id(), self.context.get_boot());
+        if let Some(cluster_id) = self
+            .context
+            .get_metadata()
+            .cluster_id
+            .filter(|&cluster_id| cluster_id != genesis.cluster_id)
         {
             return Err(format!("node {own_id} already belongs to cluster {cluster_id:x}"));
         }
@@ -31,28 +36,32 @@ impl Node {
         {
             return Err(format!("node {own_id} with boot {boot} is not among the initial nodes"));
         }
-        let (created_at_ms, wall_ms) = (genesis.created_at_ms, self.context.wall_ms);
+        let (created_at_ms, wall_ms) = (genesis.created_at_ms, self.context.get_wall_ms());
         if created_at_ms > wall_ms + MAX_GENESIS_LEAD_MS {
             return Err(format!(
                 "created_at_ms {created_at_ms} is ahead of node {own_id}'s clock {wall_ms}; synchronize the clocks"
             ));
         }
         let (version, supported_version) =
-            (genesis.cluster_version, self.context.config.supported_version);
+            (genesis.cluster_version, self.context.get_config().supported_version);
         if version > supported_version {
             return Err(format!(
                 "cluster_version {version} is above node {own_id}'s supported version {supported_version}"
             ));
         }
-        crate::check_genesis_seeds(genesis, own_id, &self.context.config.seeds)?;
+        crate::check_genesis_seeds(genesis, own_id, &self.context.get_config().seeds)?;
         genesis.validate().map_err(|error| error.to_string())?;
-        (self.context.metadata.cluster_id, self.context.metadata.trust) =
-            (Some(genesis.cluster_id), DiskTrust::Trusted);
-        self.context.log_metadata();
+        self.context.update_metadata(|metadata| {
+            (metadata.cluster_id, metadata.trust) = (Some(genesis.cluster_id), DiskTrust::Trusted)
+        });
         self.context.adopt_cluster_version(version);
-        self.recorder.must_report_start = false;
+
         let (configuration, epochs) = ConfigState::from_genesis(genesis);
-        self.apply_directory_delta(configuration.get_directory().get_delta(0));
+        self.configuration.apply_genesis(
+            configuration.get_directory(),
+            &mut self.ranges,
+            &mut self.context,
+        );
         for epoch in epochs.into_iter().filter(|epoch| epoch.find_member(own_id).is_some()) {
             let horizon_s = (created_at_ms / 1000) as u32;
             let contents = match epoch.range {
@@ -72,7 +81,7 @@ impl Node {
     }
 
     fn has_orphaned_data(&self) -> bool {
-        self.context.metadata.cluster_id.is_none()
+        self.context.get_metadata().cluster_id.is_none()
             && (self.has_held_replicas() || self.set_aside_files.has_files())
     }
 
@@ -86,7 +95,7 @@ impl Node {
             named_boots: Default::default(),
         };
         let mut range =
-            Range::new(log, durable, trust, VolatileState::new(context.now_us), context);
+            Range::new(log, durable, trust, VolatileState::new(context.get_time_us()), context);
         range.export_snapshot(SnapshotTarget::Disk).for_each(|part| {
             context.log.append_record(&LogRecord::SnapshotPart { range: id, part })
         });
@@ -97,15 +106,29 @@ impl Node {
 
     /// Fences `node` permanently, and counts that as its answer in every switch. It needs no configuration log.
     pub fn declare_lost(&mut self, node: NodeId) {
-        if self.context.metadata.lost_nodes.insert(node) {
-            self.context.log_metadata();
+        if !self.context.get_metadata().lost_nodes.contains(&node) {
+            self.context.update_metadata(|metadata| metadata.lost_nodes.extend([node]));
             self.wake_ranges();
         }
     }
 
+    /// Takes an operator's word on the directory that `boot` found: it `is_restored` from an older copy, or it is not.
+    /// The unverified replicas become unusable or trusted.
+    ///
+    /// Trust is not logged, so a restart may withdraw it.
+    pub fn confirm_directory(&mut self, boot: BootId, is_restored: bool) -> Result<(), String> {
+        if boot != self.context.get_boot() {
+            let (own_id, own_boot) = (self.context.get_own_id(), self.context.get_boot());
+            return Err(format!("node {own_id} has restarted: it has boot {own_boot}, not {boot}"));
+        }
+        TrustAssessor::new(&mut self.ranges, &mut self.context).confirm_directory(is_restored);
+        self.wake_ranges();
+        Ok(())
+    }
+
     /// Starts to leave every epoch, so that the process can stop without stalling a request.
     pub fn begin_handover(&mut self) {
-        self.context.is_leaving = true;
+        self.context.begin_leaving();
         self.wake_ranges();
     }
 
@@ -117,7 +140,7 @@ impl Node {
                 |&node: &NodeId| crate::range::RangeData::find_boot(node, &self.context).is_some();
             others.filter(is_staying).count() >= range.get_epoch().get_quorum_size()
         };
-        self.context.requests.get_count() == 0
+        self.requests.get_count() == 0
             && !self.ranges.iter().any(|range| range.data.named_index.is_some() && can_leave(range))
     }
 
@@ -128,23 +151,28 @@ impl Node {
 
     /// Sets whether writes that could grow the data are refused for lack of disk space.
     pub fn set_disk_full(&mut self, is_full: bool) {
-        self.context.capacity.set_disk_full(is_full);
+        self.context.set_disk_full(is_full);
     }
 
     /// Returns the cluster's identity, which never changes once the node has one.
     pub fn get_cluster_id(&self) -> Option<u64> {
-        self.context.metadata.cluster_id
+        self.context.get_metadata().cluster_id
+    }
+
+    /// Returns the cluster version as far as this node knows it.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.context.get_cluster_version()
     }
 
     /// Returns this node's copy of the node list and the routes. It may be stale.
     pub fn get_directory(&self) -> &Directory {
-        &self.context.directory
+        self.context.get_directory()
     }
 
     /// Returns the state of the node.
     pub fn get_status(&self) -> NodeStatus {
         let context = &self.context;
-        let peers = context.links.iter_peers().filter(|(_, peer)| peer.shares_range);
+        let peers = context.links.iter_range_peers();
         let mut peers: Vec<_> = peers
             .map(|(node, peer)| PeerStatus {
                 node,
@@ -155,24 +183,24 @@ impl Node {
         peers.sort_by_key(|peer| peer.node);
         let totals = self.ranges.get_totals();
         NodeStatus {
-            info: context.config.info.clone(),
-            boot: context.boot,
-            cluster_id: context.metadata.cluster_id,
+            info: context.get_config().info.clone(),
+            boot: context.get_boot(),
+            cluster_id: context.get_metadata().cluster_id,
             has_orphaned_data: self.has_orphaned_data(),
-            seeds: context.config.seeds.clone(),
+            seeds: context.get_config().seeds.clone(),
             cluster_version: context.get_cluster_version(),
-            supported_version: context.config.supported_version,
+            supported_version: context.get_config().supported_version,
             is_ready: self.is_ready(),
             replica_count: totals.replica_count as u32,
             voting_replica_count: totals.voting_count as u32,
             data_bytes: totals.data_bytes,
-            in_flight_bytes: totals.log_bytes + context.requests.get_bytes() as u64,
+            in_flight_bytes: totals.log_bytes + self.requests.get_bytes() as u64,
             log_bytes: context.log.get_retained_bytes(),
-            pending_request_count: context.requests.get_count() as u64,
+            pending_request_count: self.requests.get_count() as u64,
             peers,
             duplicate_processes: self.duplicate_processes.clone(),
             counters: context
-                .counters
+                .get_counters()
                 .iter()
                 .map(|(&name, &count)| (name.to_owned(), count))
                 .collect(),
@@ -181,10 +209,10 @@ impl Node {
 
     fn is_ready(&self) -> bool {
         // A route that is not yet recorded does not make a node unready.
-        self.context.directory.get_version() > 0
-            && !self.context.is_leaving
+        self.context.get_directory().get_version() > 0
+            && !self.context.is_leaving()
             && self.ranges.get_totals().unready_count == 0
-            && self.holds_assigned_ranges()
+            && self.configuration.holds_assigned_ranges(&self.ranges, &self.context)
     }
 
     /// Returns the state of every replica, by range ID.
@@ -207,7 +235,7 @@ impl Node {
 
     fn describe_replica(&self, range: &Range) -> ReplicaStatus {
         let (now_us, epoch, volatile) =
-            (self.context.now_us, range.get_epoch(), &range.data.volatile);
+            (self.context.get_time_us(), range.get_epoch(), &range.data.volatile);
         let state = match range.replica.get_own_index() {
             _ if range.replica.is_voting() => ReplicaState::Voting,
             _ if self.catch_ups.contains(epoch.range) && !range.replica.is_switching() => {

@@ -1,19 +1,58 @@
-//! Handles the frames of other nodes.
+//! Hands each request, each message of a peer and each result of a job to the part that handles it.
 
 use epochkv_consensus::{Epoch, NodeId, RangeId};
 
 use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
-use crate::network::{FrameHeader, FrameKind, LinkHeader, PeerMessage, StreamItem};
+use crate::format::{FrameHeader, FrameKind, LinkHeader, PeerMessage, StreamItem};
+use crate::job::JobOutcome;
+use crate::network::Peer;
 use crate::requests::Caller;
 use crate::transfer::{FollowRequest, StreamEvent};
-use crate::{Channel, ClusterVersion, FrameError, Node, Request, StateDigest};
+use crate::{Channel, ClusterVersion, FrameError, JobResult, Node, Request, StateDigest};
 
 impl Node {
+    /// Takes a request. Exactly one response with `call_id` follows, within the request timeout.
+    pub fn handle_request(&mut self, call_id: u64, request: Request) {
+        self.handle_client_request(0, call_id, request);
+    }
+
+    /// Like [`Self::handle_request`]. Each `client` gets its own share of the memory for responses.
+    pub fn handle_client_request(&mut self, client: u32, call_id: u64, request: Request) {
+        self.start_request(request, Caller::Client { client, call_id });
+    }
+
+    pub(super) fn start_request(&mut self, request: Request, caller: Caller) {
+        self.requests.start_request(request, caller, &mut self.ranges, &mut self.context);
+    }
+
+    /// Takes the result of a job of an earlier batch.
+    pub fn handle_job_result(&mut self, JobResult(outcome): JobResult) {
+        let Self { checkpointer, ranges, context, .. } = self;
+        match outcome {
+            JobOutcome::Written(ids, result) => {
+                checkpointer.handle_written_files(ids, result, ranges, context)
+            }
+            JobOutcome::Verified(verified) => {
+                checkpointer.handle_verified_files(verified, ranges, context)
+            }
+            JobOutcome::SetAsideFilesRemoved(result) => {
+                self.set_aside_files.handle_removal(result, context)
+            }
+            JobOutcome::Digest(id, digest) => {
+                self.digest_jobs.finish_job(id, context);
+                if let Some(range) = ranges.find_mut(id) {
+                    range.data.volatile.digest = Some(digest);
+                    range.broadcast_message(&PeerMessage::Digest { range: id, digest }, context);
+                }
+            }
+        }
+    }
+
     /// Handles a frame from another node. After an error the transport should close the connection.
     pub fn handle_frame(&mut self, mut frame: &[u8]) -> Result<(), FrameError> {
         let (version, supported) =
-            (decode_next(&mut frame)?, self.context.config.supported_version);
+            (decode_next(&mut frame)?, self.context.get_config().supported_version);
         if !(ClusterVersion::V1..=supported).contains(&version) {
             return Err(FrameError::Version { actual: version, supported });
         }
@@ -22,30 +61,12 @@ impl Node {
             return Ok(());
         }
         self.context.adopt_cluster_version(version);
-        let (links, now_us) = (&mut self.context.links, self.context.now_us);
         match kind {
             FrameKind::Link(header) => return self.handle_link_frame(sender, &header, frame),
-            FrameKind::ClockProbe { boot, sent_at_us } => {
-                links.answer_probe(sender, boot, sent_at_us, now_us)
-            }
-            FrameKind::ClockReading { .. } if !frame.is_empty() => {
-                self.handle_version_message(sender, decode_next(&mut frame)?)
-            }
-            // It may be from this node's own kernel, so reads take a majority round trip until the upgrade is complete.
-            FrameKind::ClockReading { .. } => {}
-            FrameKind::SourcedClockReading {
-                prober_boot,
-                probed_at_us,
-                boot,
-                reading_us,
-                source,
-            } => {
-                if prober_boot == self.context.boot
-                    && links.second_clock.admit_reading(sender, source, now_us)
-                {
-                    links.second_clock.record_reading(now_us, probed_at_us, boot, reading_us);
-                }
-            }
+            FrameKind::ClockReading { .. } if !frame.is_empty() => self
+                .configuration
+                .handle_version_message(sender, decode_next(&mut frame)?, &mut self.context),
+            kind => self.context.links.handle_clock_frame(sender, kind, self.context.get_time_us()),
         }
         Ok(())
     }
@@ -60,21 +81,20 @@ impl Node {
         if sender == self.context.get_own_id() || self.context.is_lost(sender) {
             return Err(FrameError::Fenced(sender));
         }
-        match (self.context.metadata.cluster_id, cluster_id) {
+        match (self.context.get_metadata().cluster_id, cluster_id) {
             (Some(expected), Some(actual)) if actual != expected => {
                 return Err(FrameError::ForeignCluster { sender, actual, expected });
             }
             (None, Some(_)) => {
                 let context = &mut self.context;
-                let is_answer = matches!(kind, FrameKind::Link(header) if header.destination.is_some_and(|end| end.boot == context.boot));
-                let (seeds, now_us) = (&context.config.seeds, context.now_us);
-                if !self.cluster_choice.accepts_offer(seeds, sender, is_answer, now_us) {
+                let is_answer = matches!(kind, FrameKind::Link(header) if header.destination.is_some_and(|end| end.boot == context.get_boot()));
+                let (seeds, now_us) = (context.get_config().seeds.clone(), context.get_time_us());
+                if !self.cluster_choice.accepts_offer(&seeds, sender, is_answer, now_us) {
                     seeds.iter().for_each(|&seed| context.links.monitor_peer(seed, now_us));
                     return Ok(false);
                 }
                 tracing::info!(cluster_id, peer = sender.0, "joining the cluster");
-                context.metadata.cluster_id = cluster_id;
-                context.log_metadata();
+                context.update_metadata(|metadata| metadata.cluster_id = cluster_id);
             }
             _ => {}
         }
@@ -89,12 +109,18 @@ impl Node {
     ) -> Result<(), FrameError> {
         // Such an echo would confirm every read at once, and the body may acknowledge commands that this process forgot.
         let (now_us, echo_us) =
-            (self.context.now_us, header.heartbeat.map_or(0, |heartbeat| heartbeat.echo_us));
-        if echo_us > now_us && header.destination.is_some_and(|end| end.boot == self.context.boot) {
+            (self.context.get_time_us(), header.heartbeat.map_or(0, |heartbeat| heartbeat.echo_us));
+        if echo_us > now_us
+            && header.destination.is_some_and(|end| end.boot == self.context.get_boot())
+        {
             return Err(FrameError::ResumedImage { sender, echo_us, now_us });
         }
-        let arrival =
-            self.context.links.receive_frame(sender, header, !body.is_empty(), self.context.now_us);
+        let arrival = self.context.links.receive_frame(
+            sender,
+            header,
+            !body.is_empty(),
+            self.context.get_time_us(),
+        );
         if arrival.has_reset {
             self.handle_link_reset(sender);
         }
@@ -137,26 +163,30 @@ impl Node {
     }
 
     /// Handles the loss of messages from and to `node`.
-    pub(crate) fn handle_link_reset(&mut self, node: NodeId) {
+    pub(super) fn handle_link_reset(&mut self, node: NodeId) {
         self.context.count_event("link_reset");
         self.ranges.record_link_reset(node);
         self.adjacent_epochs.remove_sender(node);
         self.donor.record_link_reset(node);
         self.catch_ups.record_link_reset(node);
-        self.restart_forwarded_requests(node);
+        self.requests.restart_forwarded_requests(node, &mut self.ranges, &mut self.context);
         self.handle_reachability_change(node);
     }
 
     /// Compares epochs with `node` if it is back, for idle ranges too.
-    pub(crate) fn handle_reachability_change(&mut self, node: NodeId) {
+    pub(super) fn handle_reachability_change(&mut self, node: NodeId) {
         self.wake_ranges();
         if self.context.links.is_suspected(node) {
-            return self.restart_forwarded_requests(node);
+            return self.requests.restart_forwarded_requests(
+                node,
+                &mut self.ranges,
+                &mut self.context,
+            );
         }
         self.ranges.record_peer_return(node);
     }
 
-    pub(crate) fn handle_message(&mut self, sender: NodeId, message: PeerMessage) {
+    fn handle_message(&mut self, sender: NodeId, message: PeerMessage) {
         match message {
             PeerMessage::Consensus { range, epoch_number, message } => {
                 self.handle_consensus_message(sender, range, epoch_number, message, 0)
@@ -172,11 +202,7 @@ impl Node {
                     range.forget_recorded_epochs(epoch_number);
                 }
             }
-            PeerMessage::Plan(planned) => {
-                if let Some(range) = self.ranges.schedule(planned.range) {
-                    range.accept_planned_change(*planned);
-                }
-            }
+            PeerMessage::Plan(planned) => self.ranges.accept_planned_change(*planned),
             PeerMessage::Learn(epoch) => self.handle_learn(sender, &epoch),
             PeerMessage::OfferReplica { epoch, range_bytes } => {
                 match self.catch_ups.admit_replica(
@@ -202,10 +228,17 @@ impl Node {
                 self.handle_forward(sender, request_number, *request)
             }
             PeerMessage::Reply { request_number, response } => {
-                self.handle_reply(sender, request_number, *response)
+                self.requests.handle_reply(sender, request_number, *response, &mut self.context)
             }
             PeerMessage::Redirect { request_number, may_have_effect, hint } => {
-                self.handle_redirect(sender, request_number, may_have_effect, hint)
+                self.requests.handle_redirect(
+                    sender,
+                    request_number,
+                    may_have_effect,
+                    hint,
+                    &mut self.ranges,
+                    &mut self.context,
+                )
             }
             PeerMessage::Follow { range, stream, epoch_number, held } => {
                 let request = FollowRequest { node: sender, range, stream, epoch_number, held };
@@ -223,15 +256,22 @@ impl Node {
             PeerMessage::Stream { range, stream, item } => {
                 self.handle_stream_item(sender, range, stream, *item)
             }
-            PeerMessage::Gossip(gossip) => self.handle_gossip(sender, *gossip),
-            PeerMessage::ReserveExhausted => {
-                self.context.capacity.record_exhausted_peer(sender, self.context.now_us)
+            PeerMessage::Gossip(gossip) => {
+                if self.context.links.handle_gossip(sender, *gossip, self.context.get_time_us()) {
+                    self.wake_ranges();
+                }
             }
+            PeerMessage::ReserveExhausted => self.context.record_exhausted_peer(sender),
             PeerMessage::FetchDirectory { since_version } => {
-                self.context.send_directory_page(sender, since_version)
+                self.configuration.handle_directory_fetch(sender, since_version, &mut self.context)
             }
             PeerMessage::Fragment { .. } => unreachable!("handle_body assembles the fragments"),
-            PeerMessage::Directory(delta) => self.handle_directory_page(sender, *delta),
+            PeerMessage::Directory(delta) => self.configuration.handle_directory_page(
+                sender,
+                *delta,
+                &mut self.ranges,
+                &mut self.context,
+            ),
             PeerMessage::PreviousPosition { boot, log_position } => TrustAssessor::new(
                 &mut self.ranges,
                 &mut self.context,
@@ -241,8 +281,8 @@ impl Node {
     }
 
     fn handle_forward(&mut self, sender: NodeId, request_number: u64, request: Request) {
-        let peer = self.context.links.get_peer_mut(sender);
-        let boot = peer.get_boot().expect("the link is established");
+        let peer = self.context.links.find_peer(sender);
+        let boot = peer.and_then(Peer::get_boot).expect("the link is established");
         self.start_request(request, Caller::Peer { node: sender, boot, request_number });
     }
 
@@ -257,7 +297,7 @@ impl Node {
     }
 
     fn handle_learn(&mut self, coordinator: NodeId, epoch: &Epoch) {
-        self.catch_ups.start_as_learner(epoch, coordinator, self.context.now_us);
+        self.catch_ups.start_as_learner(epoch, coordinator, self.context.get_time_us());
         if let Some(range) =
             self.ranges.find(epoch.range).filter(|_| self.catch_ups.is_following(epoch.range))
         {

@@ -26,9 +26,9 @@ pub(crate) struct MoveBudget {
 ///
 /// An operator can replace a full node by an empty one, so a move off a draining or lost node may use the reserve.
 fn compute_limit_bytes(epoch: &Epoch, context: &NodeContext) -> u64 {
-    let settings = &context.config.settings;
+    let settings = context.get_settings();
     let mut entries =
-        epoch.members.iter().filter_map(|member| context.directory.get_node(member.node));
+        epoch.members.iter().filter_map(|member| context.get_directory().get_node(member.node));
     match entries.any(|entry| entry.state != NodeState::Active) {
         true => settings.max_data_bytes.saturating_add(settings.get_reserve_bytes()),
         false => settings.max_data_bytes / 100 * MAX_AUTOMATIC_PERCENT,
@@ -58,8 +58,8 @@ impl MoveBudget {
             return true;
         }
         context.count_event("move_refused");
-        if context.now_us >= self.next_warning_us {
-            self.next_warning_us = context.now_us + WARNING_INTERVAL_US;
+        if context.get_time_us() >= self.next_warning_us {
+            self.next_warning_us = context.get_time_us() + WARNING_INTERVAL_US;
             tracing::warn!(
                 range = epoch.range.0,
                 range_bytes,

@@ -1,5 +1,9 @@
 //! The lowest cluster version at which each variant may leave the node or reach its disk.
 //!
+//! A node marks each frame and its own metadata with its cluster version, and adopts a higher one from a frame before it
+//! handles that frame. So whatever holds content of a version is marked with it, and a release that does not support
+//! the version refuses the frame or the data directory before it uses any of the content.
+//!
 //! No match here has a wildcard, so a new variant does not compile until it names its version.
 
 use epochkv_consensus::{
@@ -9,9 +13,9 @@ use epochkv_consensus::{
 use epochkv_control::{Change, ClusterVersion, ConfigAnswer, ConfigCommand, ConfigQuery};
 use epochkv_kv::{Condition, Operation, RestoredRecord, WriteStatus};
 
-use crate::durability::LogRecord;
-use crate::network::{FrameKind, PeerMessage, StreamItem};
-use crate::range::SnapshotPart;
+use super::frame::{FrameKind, PeerMessage, StreamItem};
+use super::record::LogRecord;
+use super::snapshot::SnapshotPart;
 use crate::{Refusal, Request, Response};
 
 const V1: ClusterVersion = ClusterVersion::V1;

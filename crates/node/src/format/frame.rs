@@ -10,8 +10,7 @@ use epochkv_consensus::{
 use epochkv_control::{ClusterVersion, DirectoryDelta, PlannedChange};
 use serde::{Deserialize, Serialize};
 
-use super::ClockSource;
-use crate::range::SnapshotPart;
+use super::snapshot::SnapshotPart;
 use crate::{Channel, Request, Response, StateDigest};
 
 /// Why a frame was rejected.
@@ -87,6 +86,13 @@ pub(crate) enum FrameKind {
         reading_us: u64,
         source: ClockSource,
     },
+}
+
+/// What a monotonic clock stops together with.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ClockSource {
+    pub host_hash: u64,
+    pub kernel_hash: u64,
 }
 
 /// The `ClockReading` that precedes a [`VersionMessage`] in its frame. A node of version 1 ignores it, because no boot

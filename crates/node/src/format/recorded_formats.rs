@@ -8,11 +8,9 @@ use epochkv_kv::{BackupItem, Command, Store};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::VersionedContent;
-use crate::durability::{LogRecord, SnapshotChunk};
+use super::{FrameHeader, LogRecord, PeerMessage, SnapshotChunk, VersionedContent};
 use crate::encoding::{decode_exact, encode_value};
-use crate::network::{FrameHeader, PeerMessage};
-use crate::range::{
+use crate::state_machine::{
     Contents, Outcome, StateMachine, encode_configuration_entry, encode_horizon, encode_write,
 };
 

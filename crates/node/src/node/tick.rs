@@ -2,12 +2,13 @@
 
 use epochkv_consensus::RangeId;
 
-use crate::Node;
 use crate::background_budget::{COMMAND_COST, QUERY_COST, VISIT_COST};
 use crate::range::Visit;
+use crate::requests::Caller;
+use crate::{Node, Request};
 
 /// The period of the one timer that all ranges and peers share.
-pub(crate) const TICK_US: u64 = 100_000;
+pub(super) const TICK_US: u64 = 100_000;
 /// The interval at which idle ranges get a tick too, for their maintenance timers.
 const TICKS_PER_SWEEP: u64 = 600;
 /// The age from which a request makes its range urgent at every tick, and not only at its arrival.
@@ -15,12 +16,12 @@ const URGENT_REQUEST_AGE_US: u64 = 300_000;
 
 impl Node {
     /// Makes the next tick start a round of visits to all ranges.
-    pub(crate) fn wake_ranges(&mut self) {
+    pub(super) fn wake_ranges(&mut self) {
         self.ranges.request_full_round();
     }
 
-    pub(crate) fn run_tick(&mut self) {
-        let now_us = self.context.now_us;
+    pub(super) fn run_tick(&mut self) {
+        let now_us = self.context.get_time_us();
         self.next_tick_us = now_us + TICK_US;
         self.tick_count += 1;
         if self.tick_count.is_multiple_of(TICKS_PER_SWEEP) {
@@ -30,33 +31,75 @@ impl Node {
         if let Some(members) = self.ranges.take_changed_members() {
             self.context.links.set_range_peers(members, now_us);
         }
-        let events = self.context.links.handle_tick(now_us, TICK_US, &self.context.config.settings);
+        let events = self.context.links.handle_tick(now_us, TICK_US);
         events.reset.into_iter().for_each(|node| self.handle_link_reset(node));
         events
             .changed_reachability
             .into_iter()
             .for_each(|node| self.handle_reachability_change(node));
-        self.adjacent_epochs.remove_old(now_us, self.context.config.settings.max_link_buffer_bytes);
+        self.adjacent_epochs.remove_old(now_us, self.context.get_settings().max_link_buffer_bytes);
 
         self.context.update_wall_clock();
-        self.synchronize_directory();
+        let known_leader = self.requests.find_configuration_leader();
+        self.configuration.synchronize_directory(known_leader, &mut self.ranges, &mut self.context);
         self.lead_configuration();
         let urgent = self.visit_urgent_ranges();
         self.visit_background_ranges();
         self.catch_ups.handle_tick(&urgent, &self.ranges, &mut self.context);
         self.submit_internal_commands();
-        self.expire_requests(TICK_US);
+        self.requests.expire_requests(TICK_US, &mut self.ranges, &mut self.context);
         self.context.exchange_fullness();
         self.maintain_files(self.ranges.get_totals().data_bytes);
-        self.select_second_clock();
-        self.send_gossip();
+        self.context.select_second_clock();
+        self.context.send_gossip();
+    }
+
+    fn lead_configuration(&mut self) {
+        let Self { configuration, requests, ranges, context, .. } = self;
+        let has_waiting_commands = requests.has_waiting_configuration_commands();
+        if let Some(entry) = configuration.lead_log(has_waiting_commands, ranges, context) {
+            requests.propose_configuration_entry(entry.own_command, ranges, context);
+        }
+    }
+
+    fn submit_internal_commands(&mut self) {
+        let finished = self.requests.take_finished_commands();
+        for command in
+            self.configuration.take_commands(finished, &mut self.ranges, &mut self.context)
+        {
+            self.start_request(Request::Configure(command), Caller::Internal);
+        }
+    }
+
+    /// Runs at each tick. The replicas hold `data_bytes`.
+    fn maintain_files(&mut self, data_bytes: u64) {
+        self.checkpointer.handle_tick(data_bytes, &mut self.context);
+        if self.set_aside_files.is_check_due(self.context.get_time_us()) {
+            let is_replaced = self.votes_in_assigned_ranges();
+            self.set_aside_files.handle_check(is_replaced, &mut self.context);
+        }
+    }
+
+    /// Returns whether the node votes in every range that the latest directory of its peers assigns to it. A removed
+    /// replica does not count: its parts may be lost, and their split not yet recorded.
+    fn votes_in_assigned_ranges(&self) -> bool {
+        let (context, version) = (&self.context, self.context.get_directory().get_version());
+        let is_voting = |id| self.ranges.find(id).is_some_and(|range| range.is_serving());
+        self.get_status().is_ready
+            && context
+                .links
+                .iter_peers()
+                .all(|(_, peer)| peer.get_condition().directory_version <= version)
+            && context
+                .iter_assigned_routes(context.get_own_id())
+                .all(|route| is_voting(route.range))
     }
 
     /// Visits the ranges that requests wait for, whatever the budget, and returns them.
     fn visit_urgent_ranges(&mut self) -> Vec<RangeId> {
-        let now_us = self.context.now_us;
+        let now_us = self.context.get_time_us();
         let arrived_before_us = now_us.saturating_sub(URGENT_REQUEST_AGE_US);
-        for id in self.context.requests.iter_waiting_ranges(arrived_before_us) {
+        for id in self.requests.iter_waiting_ranges(arrived_before_us) {
             self.ranges.request_urgent_visit(id);
         }
         let urgent = self.ranges.advance_visits(now_us);
@@ -65,9 +108,9 @@ impl Node {
     }
 
     /// Continues the round of visits for one slice.
-    pub(crate) fn visit_background_ranges(&mut self) {
+    pub(super) fn visit_background_ranges(&mut self) {
         let delay_ms = self.get_max_processing_delay_ms();
-        self.background_budget.begin_slice(&self.ranges, delay_ms, self.context.now_us);
+        self.background_budget.begin_slice(&self.ranges, delay_ms, self.context.get_time_us());
         while self.background_budget.has_capacity()
             && let Some(id) = self.ranges.draw_from_round(self.context.get_own_id())
         {
@@ -76,7 +119,7 @@ impl Node {
     }
 
     fn visit_range(&mut self, id: RangeId, is_urgent: bool) {
-        let (now_us, context) = (self.context.now_us, &mut self.context);
+        let (now_us, context) = (self.context.get_time_us(), &mut self.context);
         let Some(Visit { range, due_at_us, mut returned_nodes }) =
             self.ranges.begin_visit(id, is_urgent, now_us)
         else {
@@ -90,7 +133,7 @@ impl Node {
         let previous_count = range.replica.get_log().get_unexecuted_count();
         let is_settled = range.supervise_epoch(due_at_us, context);
         let unexecuted_count = range.replica.get_log().get_unexecuted_count();
-        self.recorder.offer_range(range);
+        self.configuration.offer_range(range);
 
         let query_count = range.data.supervision.take_query_count() + returned_nodes.len();
         if !is_urgent {

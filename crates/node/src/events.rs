@@ -1,0 +1,78 @@
+//! What a replica or another part reports to the parts above it. The node hands each kind to its consumer later in the
+//! same flush, or at the next tick.
+
+use std::collections::BTreeMap;
+
+use epochkv_consensus::{Instance, NodeId, RangeId, Release};
+use epochkv_control::ConfigCommand;
+
+/// The time between two reports of the same unreachable node.
+const UNREACHABLE_REPORT_INTERVAL_US: u64 = 30_000_000;
+/// The most commands of the node's own that wait to be submitted. Their sources repeat the ones that are dropped.
+const MAX_INTERNAL_COMMANDS: usize = 10_000;
+
+#[derive(Debug)]
+pub(crate) enum Work {
+    Command { instance: Instance, is_origin: bool },
+    Read { request_number: u64 },
+}
+
+/// A command or a read that its replica has released.
+#[derive(Debug)]
+pub(crate) struct Execution {
+    pub range: RangeId,
+    pub work: Work,
+    pub release: Release,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Events {
+    /// What the polls of the current flush have released.
+    executions: Vec<Execution>,
+    /// The node's own commands for the configuration log.
+    commands: Vec<ConfigCommand>,
+    unreachable_reported_at_us: BTreeMap<NodeId, u64>,
+    is_directory_stale: bool,
+}
+
+impl Events {
+    pub fn queue_execution(&mut self, execution: Execution) {
+        self.executions.push(execution);
+    }
+
+    /// Exchanges the queued executions for the empty `buffer`.
+    pub fn take_executions(&mut self, buffer: Vec<Execution>) -> Vec<Execution> {
+        std::mem::replace(&mut self.executions, buffer)
+    }
+
+    /// Submits `command` to the configuration log at the next tick.
+    pub fn queue_command(&mut self, command: ConfigCommand) {
+        if self.commands.len() < MAX_INTERNAL_COMMANDS {
+            self.commands.push(command);
+        }
+    }
+
+    pub fn report_unreachable(&mut self, range: RangeId, node: NodeId, now_us: u64) {
+        if self
+            .unreachable_reported_at_us
+            .get(&node)
+            .is_none_or(|&at_us| now_us > at_us + UNREACHABLE_REPORT_INTERVAL_US)
+        {
+            self.unreachable_reported_at_us.insert(node, now_us);
+            self.queue_command(ConfigCommand::ReportUnreachable { range, node });
+        }
+    }
+
+    pub fn take_commands(&mut self) -> Vec<ConfigCommand> {
+        std::mem::take(&mut self.commands)
+    }
+
+    /// Notes that something contradicts the directory, so that the next tick polls another node for a newer one.
+    pub fn report_stale_directory(&mut self) {
+        self.is_directory_stale = true;
+    }
+
+    pub fn take_stale_directory_report(&mut self) -> bool {
+        std::mem::take(&mut self.is_directory_stale)
+    }
+}

@@ -1,0 +1,17 @@
+//! Everything that a node sends to its peers or writes to its disk. It is data only, and uses no part of the node.
+//!
+//! The encoding is not self-describing, so a released struct or variant never changes. `versions` names the cluster
+//! version from which each variant may be produced.
+
+mod frame;
+mod record;
+#[cfg(test)]
+mod recorded_formats;
+mod snapshot;
+mod versions;
+
+pub use self::frame::FrameError;
+pub(crate) use self::frame::*;
+pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};
+pub(crate) use self::snapshot::*;
+pub(crate) use self::versions::VersionedContent;

@@ -1,0 +1,72 @@
+//! The work that the runtime does away from the core's thread, and its results.
+
+use epochkv_consensus::{EpochNumber, RangeId};
+use epochkv_storage::{SnapshotHeader, StorageError};
+
+use crate::StateDigest;
+use crate::encoding::encode_value;
+use crate::format::{SnapshotChunk, SnapshotParts};
+use crate::state_machine::StateMachine;
+
+/// A copy of what one snapshot file will hold.
+pub(crate) enum FileContent {
+    Replica(SnapshotParts),
+    RemovedRange { epoch_number: EpochNumber },
+}
+
+impl FileContent {
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> {
+        let (parts, removal) = match self {
+            Self::Replica(parts) => (Some(parts), None),
+            Self::RemovedRange { epoch_number } => {
+                (None, Some(SnapshotChunk::RemovedRange { epoch_number }))
+            }
+        };
+        let chunks = parts.into_iter().flatten().map(SnapshotChunk::Replica).chain(removal);
+        chunks.map(|chunk| encode_value(&chunk))
+    }
+}
+
+pub(crate) enum JobKind {
+    Write {
+        header: SnapshotHeader,
+        files: Vec<(RangeId, FileContent)>,
+        bytes_per_s: u64,
+    },
+    /// Verifies at least the first of these files.
+    Verify(Vec<(RangeId, SnapshotHeader)>),
+    RemoveSetAsideFiles,
+    Digest {
+        range: RangeId,
+        epoch_number: EpochNumber,
+        state: Box<StateMachine>,
+    },
+}
+
+/// Work on files or on copies of replicas, for [`crate::SnapshotWorker::run`].
+pub struct Job(pub(crate) JobKind);
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Job").finish_non_exhaustive()
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct VerifiedFiles {
+    pub last_range: RangeId,
+    pub byte_count: u64,
+    pub failures: Vec<(RangeId, StorageError)>,
+}
+
+#[derive(Debug)]
+pub(crate) enum JobOutcome {
+    Written(Vec<RangeId>, Result<SnapshotHeader, StorageError>),
+    Verified(VerifiedFiles),
+    SetAsideFilesRemoved(Result<(), StorageError>),
+    Digest(RangeId, StateDigest),
+}
+
+/// The end of a [`Job`], for [`crate::Node::handle_job_result`].
+#[derive(Debug)]
+pub struct JobResult(pub(crate) JobOutcome);

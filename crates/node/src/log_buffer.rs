@@ -1,0 +1,115 @@
+//! The records of the next batch of the write-ahead log, and the positions of the earlier batches.
+
+use std::collections::VecDeque;
+
+use epochkv_consensus::{LogPosition, Record};
+use epochkv_control::ClusterVersion;
+
+use crate::encoding::encode_into;
+use crate::format::{LogRecord, VersionedContent};
+
+/// Collects the next batch of the write-ahead log.
+#[derive(Debug)]
+pub(crate) struct LogBuffer {
+    /// Each batch takes whole sectors, which at a low write rate is most of the log's size.
+    sector_size: usize,
+    cluster_version: ClusterVersion,
+    buffer: Vec<u8>,
+    last_position: LogPosition,
+    /// While the last batch is in its sync: the position before it.
+    synced_position: Option<LogPosition>,
+    total_bytes: u64,
+    /// Positions, about one per MiB, with the `total_bytes` before them. The first is at or before the truncation.
+    offsets: VecDeque<(LogPosition, u64)>,
+}
+
+impl LogBuffer {
+    pub fn new(sector_size: usize) -> Self {
+        Self {
+            sector_size,
+            cluster_version: ClusterVersion::V1,
+            buffer: Vec::new(),
+            last_position: LogPosition(0),
+            synced_position: None,
+            total_bytes: 0,
+            offsets: VecDeque::new(),
+        }
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        self.last_position
+    }
+
+    /// Returns a lower bound of the position of the records appended now, above that of every earlier batch.
+    pub fn get_next_position(&self) -> LogPosition {
+        self.last_position + 1
+    }
+
+    /// Returns a position that is durable only once every record appended so far is.
+    pub fn get_appended_position(&self) -> LogPosition {
+        self.last_position + u64::from(!self.buffer.is_empty())
+    }
+
+    pub fn get_synced_position(&self) -> LogPosition {
+        self.synced_position.unwrap_or(self.last_position)
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        self.synced_position.is_some()
+    }
+
+    /// Returns the size of the records that no batch has taken.
+    pub fn get_open_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Notes that the last batch is durable.
+    pub fn finish_sync(&mut self) {
+        self.synced_position = None;
+    }
+
+    /// Returns the size of all batches that this boot has replayed or written.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    /// Returns the size of the log that a restart would replay.
+    pub fn get_retained_bytes(&self) -> u64 {
+        self.offsets.front().map_or(0, |&(_, offset)| self.total_bytes - offset)
+    }
+
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = version;
+    }
+
+    pub fn append_record(&mut self, record: &LogRecord<&Record>) {
+        record.assert_supported(self.cluster_version);
+        encode_into(record, &mut self.buffer);
+    }
+
+    /// Ends the batch. If it has records, it takes the next position, and is in its sync until [`Self::finish_sync`].
+    pub fn take_batch(&mut self) -> Vec<u8> {
+        // The marker trusts a log that is at most one batch ahead of it.
+        assert!(!self.is_syncing(), "batch {} is still in its sync", self.last_position);
+        if self.buffer.is_empty() {
+            return Vec::new();
+        }
+        self.synced_position = Some(self.last_position);
+        self.record_batch(self.get_next_position(), self.buffer.len());
+        let capacity = (2 * self.buffer.len()).min(256 << 10);
+        std::mem::replace(&mut self.buffer, Vec::with_capacity(capacity))
+    }
+
+    /// Accounts for a batch that is in the log.
+    pub fn record_batch(&mut self, position: LogPosition, size: usize) {
+        if self.offsets.back().is_none_or(|&(_, offset)| self.total_bytes - offset >= 1 << 20) {
+            self.offsets.push_back((position, self.total_bytes));
+        }
+        self.last_position = position;
+        self.total_bytes += size.next_multiple_of(self.sector_size) as u64;
+    }
+
+    pub fn record_truncation(&mut self, before_position: LogPosition) {
+        self.offsets.retain(|&(position, _)| position >= before_position);
+    }
+}

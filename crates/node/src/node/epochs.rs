@@ -1,0 +1,263 @@
+//! The node's part in the life of an epoch: it delivers each consensus message to its epoch, answers senders that are in an
+//! earlier or a later one, logs the closing, opens the successors and tells its peers.
+//!
+//! The part that a replay of the log repeats is in `range/lifecycle.rs`.
+
+use std::sync::Arc;
+
+use epochkv_consensus::{
+    Cause, Closing, Epoch, EpochNumber, Message, NodeId, RangeId, Release, SwitchMessage,
+};
+
+use crate::Node;
+use crate::durability::TrustAssessor;
+use crate::format::{LogRecord, PeerMessage, StreamItem};
+
+impl Node {
+    pub(super) fn handle_consensus_message(
+        &mut self,
+        sender: NodeId,
+        id: RangeId,
+        epoch_number: EpochNumber,
+        message: Message,
+        size: usize,
+    ) {
+        let range = match self.ranges.schedule(id) {
+            Some(range) if range.data.epoch_number == epoch_number => range,
+            range => {
+                let held_number = range.map(|range| range.data.epoch_number);
+                let removed_number =
+                    self.ranges.removed.get(&id).map(|removed| removed.epoch_number);
+                return match held_number.or(removed_number) >= Some(epoch_number) {
+                    true => self.handle_late_message(sender, id, epoch_number, &message),
+                    false => self.adjacent_epochs.insert_early(
+                        (id, epoch_number),
+                        (sender, message),
+                        size,
+                        self.context.get_time_us(),
+                    ),
+                };
+            }
+        };
+        let Some(member) = range.data.find_member(sender) else { return };
+        match message {
+            Message::Opened => range.data.supervision.holders.insert(member),
+            Message::Switch(_) => {
+                range.data.supervision.last_switch_message_us = self.context.get_time_us()
+            }
+            _ => {}
+        }
+        range.run(&mut self.context, |replica, host| replica.handle_message(member, message, host));
+    }
+
+    /// Delivers the messages that arrived for the range's current epoch before it opened here.
+    pub(super) fn replay_early_messages(&mut self, id: RangeId) {
+        let Some(epoch_number) = self.ranges.find(id).map(|range| range.data.epoch_number) else {
+            return;
+        };
+        for (sender, message) in self.adjacent_epochs.take_early((id, epoch_number)) {
+            self.handle_consensus_message(sender, id, epoch_number, message, 0);
+        }
+    }
+
+    /// Answers a member that is still in an epoch that has closed here.
+    fn handle_late_message(
+        &mut self,
+        sender: NodeId,
+        id: RangeId,
+        epoch_number: EpochNumber,
+        message: &Message,
+    ) {
+        match message {
+            Message::Switch(SwitchMessage::Seal(_)) => {
+                self.announce_closed(sender, id, epoch_number)
+            }
+            &Message::Switch(SwitchMessage::Fetch { start, end }) => {
+                let log =
+                    self.adjacent_epochs.find_closed((id, epoch_number)).map(|closed| &closed.1);
+                for supply in log
+                    .into_iter()
+                    .flat_map(|log| log.iter_supplies(start, end))
+                    .collect::<Vec<_>>()
+                {
+                    self.send_switch_message(sender, id, epoch_number, supply);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Tells `node` that an epoch is closed: with the closing if it is still at hand, and with the latest epoch.
+    fn announce_closed(&mut self, node: NodeId, id: RangeId, epoch_number: EpochNumber) {
+        if let Some((closing, _)) = self.adjacent_epochs.find_closed((id, epoch_number)) {
+            self.send_switch_message(
+                node,
+                id,
+                epoch_number,
+                SwitchMessage::Closed(closing.clone()),
+            );
+        }
+        if let Some(range) = self.ranges.find(id) {
+            self.context.links.send_message(node, &range.describe_holding());
+        }
+    }
+
+    fn send_switch_message(
+        &mut self,
+        node: NodeId,
+        range: RangeId,
+        epoch_number: EpochNumber,
+        message: SwitchMessage,
+    ) {
+        self.context.links.send_message(
+            node,
+            &PeerMessage::Consensus { range, epoch_number, message: Message::Switch(message) },
+        );
+    }
+
+    pub(super) fn handle_holding(&mut self, sender: NodeId, epoch: &Epoch, is_ready: bool) {
+        match self.ranges.schedule(epoch.range) {
+            Some(range) if range.data.epoch_number == epoch.number => {
+                let supervision = &mut range.data.supervision;
+                match epoch.find_member(sender) {
+                    Some(member) if is_ready => supervision.holders.insert(member),
+                    None if is_ready && !supervision.ready_learners.contains(&sender) => {
+                        supervision.ready_learners.push(sender)
+                    }
+                    _ => {}
+                }
+            }
+            Some(range) if range.data.epoch_number > epoch.number => {
+                self.announce_closed(sender, epoch.range, epoch.number)
+            }
+            range => {
+                // The answer to this may be the closing, which is cheaper than a snapshot.
+                if let Some(range) = range.filter(|range| !range.data.supervision.is_superseded) {
+                    range.data.supervision.is_superseded = true;
+                    self.context.links.send_message(sender, &range.describe_holding());
+                }
+                if epoch.find_member(self.context.get_own_id()).is_some() {
+                    TrustAssessor::new(&mut self.ranges, &mut self.context).check_named_boot(epoch);
+                    let now_us = self.context.get_time_us();
+                    self.catch_ups.start_as_member(epoch, Some(sender), &self.ranges, now_us);
+                }
+            }
+        }
+    }
+
+    /// Polls the replicas that do not vote, opens their successors, and restarts the requests that waited for that.
+    pub(super) fn advance_switches(&mut self) {
+        loop {
+            let mut has_closed = false;
+            for id in self.ranges.take_scheduled(|range| !range.replica.is_voting()) {
+                let Some(range) =
+                    self.ranges.find_mut(id).filter(|range| !range.replica.is_voting())
+                else {
+                    continue;
+                };
+                let wakeup = range.run(&mut self.context, |replica, host| replica.poll(host));
+                if let Some(closing) = range.replica.get_executable_closing().cloned() {
+                    self.log_and_apply_closing(id, closing);
+                    has_closed = true;
+                } else if wakeup.at_us.is_some() {
+                    // The sealer waits for a report that a lease withholds.
+                    self.ranges.request_urgent_visit(id);
+                }
+            }
+            if !has_closed {
+                break;
+            }
+        }
+        if !self.ended_ranges.is_empty() {
+            let ended_ranges = self.ended_ranges.drain(..).collect();
+            self.requests.restart_requests(&ended_ranges, &mut self.ranges, &mut self.context);
+        }
+    }
+
+    /// Logs and executes the chosen `closing` of range `id`, and opens its successors.
+    pub(super) fn log_and_apply_closing(&mut self, id: RangeId, closing: Arc<Closing>) {
+        let own_id = self.context.get_own_id();
+        let own_member = closing.successors[0].members.iter().find(|member| member.node == own_id);
+        let named_boot = own_member.and_then(|member| member.boot);
+        let trust =
+            TrustAssessor::new(&mut self.ranges, &mut self.context).derive_trust(id, named_boot);
+        let (context, was_following) = (&mut self.context, self.catch_ups.contains(id));
+        let range = self.ranges.find_mut(id).expect("the range to close exists");
+        let (epoch_number, boot) = (range.data.epoch_number, context.get_boot());
+        let was_caught_up = was_following && range.data.supervision.is_caught_up;
+        range.data.log_record(
+            &LogRecord::Close { range: id, epoch_number, closing: closing.clone(), trust },
+            context,
+        );
+        range.data.send_to_followers(|| StreamItem::Close(epoch_number, closing.clone()), context);
+        self.ended_ranges.extend(range.has_routed_requests().then_some(id));
+        let successor = &closing.successors[0];
+        if successor.range != id
+            || !successor.members.iter().any(|member| member.boot == Some(boot))
+        {
+            range.data.end_streams(context);
+        }
+        let is_new = |epoch: &&Epoch| epoch.range == id || self.ranges.find(epoch.range).is_none();
+        let opened: Vec<_> =
+            closing.successors.iter().filter(is_new).map(|epoch| epoch.range).collect();
+        let (log, outcomes) = self.ranges.apply_closing(id, &closing, trust, context);
+        for (request_number, outcome) in outcomes {
+            if let Some(latency_us) =
+                self.requests.finish_command(request_number, outcome, Release::AfterSync, context)
+                && let Some(range) = self.ranges.find_mut(id)
+            {
+                range.data.record_write_latency(latency_us);
+            }
+        }
+        self.adjacent_epochs.insert_closed(log, closing, context.get_time_us());
+        context.count_event("epoch_closed");
+        opened.into_iter().for_each(|id| self.open_range(id, was_caught_up));
+    }
+
+    /// Starts a replica that holds exactly the state before its epoch.
+    pub(super) fn open_range(&mut self, id: RangeId, is_caught_up: bool) {
+        let (context, Some(range)) = (&mut self.context, self.ranges.find_mut(id)) else { return };
+        let epoch = range.get_epoch();
+        tracing::debug!(
+            range = id.0,
+            epoch = epoch.number.0,
+            protocol = epoch.protocol.get_name(),
+            reason = epoch.reason,
+            "opened"
+        );
+        let unnamed = epoch.get_all_members().subtract(epoch.get_named_members());
+        if epoch.cause == Cause::Verification {
+            self.digest_jobs.request_digest(range, context);
+        }
+        if range.data.named_index.is_some() {
+            range.run(context, |replica, host| replica.start_voting(host));
+            for node in range
+                .iter_other_nodes(unnamed)
+                .filter(|&node| !context.links.is_suspected(node))
+                .collect::<Vec<_>>()
+            {
+                context.links.send_message(node, &range.describe_holding());
+            }
+            self.configuration.offer_range(range);
+            self.catch_ups.stop_stream(id, context);
+        } else {
+            range.data.supervision.is_caught_up = is_caught_up;
+            range.broadcast_message(&range.describe_holding(), context);
+        }
+        self.replay_early_messages(id);
+    }
+
+    pub(super) fn remove_range(&mut self, id: RangeId) {
+        let range = self.ranges.find_mut(id).expect("the range to remove exists");
+        range.data.end_streams(&mut self.context);
+        self.ended_ranges.extend(range.has_routed_requests().then_some(id));
+        // A member that learns of its removal from the directory was probably replaced as unreachable.
+        if range.replica.get_own_index().is_some() {
+            self.configuration.request_start_report();
+        }
+        let epoch_number = range.data.epoch_number;
+        self.context.log.append_record(&LogRecord::Remove { range: id, epoch_number });
+        self.context.count_event("replica_removed");
+        self.ranges.remove_replica(id, epoch_number, self.context.log.get_next_position());
+    }
+}

@@ -1,0 +1,64 @@
+//! Collects the outputs of the node's parts until the end of the flush, or until the sync that they depend on.
+
+use epochkv_consensus::{LogPosition, NodeId, Release};
+
+use crate::{Batch, Job, OutgoingFrame, Outputs, Response, SyncedBatch};
+
+#[derive(Debug, Default)]
+pub(crate) struct Outbox {
+    /// The outputs that wait for the sync of the open batch.
+    batch: Batch,
+    /// The outputs that wait for no sync.
+    outputs: Outputs,
+}
+
+impl Outbox {
+    pub fn push_response(&mut self, call_id: u64, response: Response, release: Release) {
+        match release {
+            Release::Immediately => self.outputs.responses.push((call_id, response)),
+            Release::AfterSync => self.batch.responses.push((call_id, response)),
+        }
+    }
+
+    /// Sends `frame` after the sync of the open batch.
+    pub fn push_frame(&mut self, frame: OutgoingFrame) {
+        self.batch.frames.push(frame);
+    }
+
+    /// Starts `job` after the sync of the open batch.
+    pub fn push_job(&mut self, job: Job) {
+        self.batch.jobs.push(job);
+    }
+
+    pub fn push_addresses(&mut self, addresses: impl IntoIterator<Item = (NodeId, String)>) {
+        self.outputs.addresses.extend(addresses);
+    }
+
+    /// Drops the batches below `position` after the sync of the open batch.
+    pub fn truncate_log(&mut self, position: LogPosition) {
+        self.batch.truncate_before = Some(position);
+    }
+
+    /// Ends the open batch, whose records are `log`.
+    pub fn close_batch(&mut self, log: Vec<u8>, log_position: LogPosition) -> Batch {
+        Batch { log, log_position, ..std::mem::take(&mut self.batch) }
+    }
+
+    /// Gives `batch` to the runtime, which syncs it.
+    pub fn push_batch(&mut self, batch: Batch) {
+        self.outputs.batch = Some(batch);
+    }
+
+    /// Lets the outputs of `batch` leave.
+    pub fn release_batch(&mut self, batch: SyncedBatch) {
+        self.outputs.release_batch(batch);
+    }
+
+    pub fn has_outputs(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
+    pub fn take_outputs(&mut self) -> Outputs {
+        std::mem::take(&mut self.outputs)
+    }
+}

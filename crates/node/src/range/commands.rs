@@ -1,0 +1,75 @@
+//! Where a command or a read enters a replica, and where a command takes effect.
+
+use bytes::Bytes;
+use epochkv_consensus::{Instance, MemberIndex, Proposal};
+
+use super::{Range, RangeData};
+use crate::ReadMode;
+use crate::context::NodeContext;
+use crate::state_machine::{Outcome, find_command};
+
+impl Range {
+    /// Orders a payload of the range's state machine. The replica must be voting.
+    pub fn submit_payload(
+        &mut self,
+        request_number: u64,
+        key_hash: u64,
+        payload: Bytes,
+        context: &mut NodeContext,
+    ) {
+        let origin = self.data.named_index.expect("a voter is named");
+        let proposer = self
+            .data
+            .supervision
+            .proposer
+            .unwrap_or_else(|| self.find_nearest_proposer(origin, context));
+        self.data.supervision.proposer = Some(proposer);
+        self.run(context, |replica, host| {
+            replica.submit_command(
+                Proposal { key_hash, origin, request_number, payload },
+                proposer,
+                host,
+            )
+        });
+    }
+
+    fn find_nearest_proposer(&self, origin: MemberIndex, context: &NodeContext) -> MemberIndex {
+        let get_distance = |&member: &MemberIndex| {
+            (member != origin, context.get_distance(self.data.nodes[usize::from(member)]))
+        };
+        self.get_proposers().iter().min_by_key(get_distance).expect("an epoch has a proposer")
+    }
+
+    /// Starts a read of the key with `key_hash`, or of all keys. The replica must be voting.
+    pub fn start_read(
+        &mut self,
+        request_number: u64,
+        key_hash: Option<u64>,
+        context: &mut NodeContext,
+    ) {
+        if context.get_settings().reads == ReadMode::Lease && self.is_leader() {
+            context.links.request_probe(context.get_time_us());
+        }
+        self.has_new_reads = true;
+        self.run(context, |replica, host| replica.start_read(request_number, key_hash, host));
+    }
+}
+
+impl RangeData {
+    /// Applies `instance` to the state machine. Returns the outcome if a request of this boot may wait for it.
+    ///
+    /// The request numbers of an earlier boot repeat in this one, whose request would get another command's result.
+    pub fn execute_instance(&mut self, instance: &Instance, now_us: u64) -> Option<Outcome> {
+        let outcome = self.durable.state.apply(self.id, instance);
+        if let Outcome::Write(_) = outcome {
+            let key = find_command(instance).map_or(&[][..], epochkv_kv::get_encoded_key);
+            self.volatile.sampler.record(now_us, key);
+        }
+        (self.named_index == Some(instance.proposal.origin)).then_some(outcome)
+    }
+
+    /// Notes the latency of a write that this replica has answered.
+    pub fn record_write_latency(&mut self, latency_us: u64) {
+        self.volatile.write_latency_us = (15 * self.volatile.write_latency_us + latency_us) / 16;
+    }
+}

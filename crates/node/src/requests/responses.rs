@@ -1,0 +1,156 @@
+//! Gives each request its one answer, within the memory for responses.
+
+use epochkv_consensus::{BootId, NodeId, Release};
+
+use super::{Caller, PendingRequest, RequestRouter};
+use crate::context::NodeContext;
+use crate::format::PeerMessage;
+use crate::memory::Recipient;
+use crate::network::Links;
+use crate::state_machine::Outcome;
+use crate::{Channel, Request, Response, SMALL_PAYLOAD_BYTES};
+
+impl RequestRouter {
+    /// Answers the request `request_number` and returns its latency, unless it has been answered.
+    pub fn finish_request(
+        &mut self,
+        request_number: u64,
+        response: Response,
+        release: Release,
+        context: &mut NodeContext,
+    ) -> Option<u64> {
+        let pending = self.pending.remove(request_number)?;
+        let latency_us = context.get_time_us() - pending.arrived_at_us;
+        self.answer_request(pending, response, release, context);
+        Some(latency_us)
+    }
+
+    /// Answers the requests of a command that this boot submitted. Returns the latency of a write that was still waiting.
+    pub fn finish_command(
+        &mut self,
+        request_number: u64,
+        outcome: Outcome,
+        release: Release,
+        context: &mut NodeContext,
+    ) -> Option<u64> {
+        match outcome {
+            Outcome::Write(result) => {
+                return self.finish_request(
+                    request_number,
+                    Response::Write(result),
+                    release,
+                    context,
+                );
+            }
+            Outcome::Configuration(results) => {
+                self.finish_configuration_entry(request_number, results, context)
+            }
+            Outcome::Horizon => {}
+        }
+        None
+    }
+
+    /// Gives `response` to the caller. A refusal becomes "unknown" if an earlier attempt may have taken effect.
+    pub(super) fn answer_request(
+        &mut self,
+        pending: PendingRequest,
+        response: Response,
+        release: Release,
+        context: &mut NodeContext,
+    ) {
+        let is_uncertain = pending.open_attempt_count > 0 && pending.request.has_effect();
+        let response = if is_uncertain && matches!(response, Response::Refused(_)) {
+            Response::Unknown
+        } else {
+            response
+        };
+        let response = self.limit_response(pending.caller, response, context);
+        match pending.caller {
+            Caller::Client { call_id, .. } => {
+                context.outbox.push_response(call_id, response, release)
+            }
+            Caller::Peer { node, boot, request_number } => {
+                reply_to_boot(
+                    node,
+                    boot,
+                    &PeerMessage::Reply { request_number, response: Box::new(response) },
+                    release,
+                    &mut context.links,
+                );
+            }
+            Caller::Internal => {
+                if let Request::Configure(command) = pending.request {
+                    self.finished_commands
+                        .push((command, matches!(response, Response::Configure(_))));
+                }
+            }
+        }
+    }
+
+    /// Returns whether the caller of the request `request_number` may get a large response now.
+    pub fn has_response_room(&self, request_number: u64, context: &NodeContext) -> bool {
+        let recipient =
+            self.pending.find(request_number).and_then(|pending| pending.caller.get_recipient());
+        recipient.is_none_or(|recipient| self.has_room_for(recipient, context))
+    }
+
+    /// A reply stays in its link until the peer acknowledges it, so a peer's room also depends on the links.
+    fn has_room_for(&self, recipient: Recipient, context: &NodeContext) -> bool {
+        let has_link_room = |node| {
+            let peers = context
+                .links
+                .iter_peers()
+                .filter(|&(other, peer)| other == node || !peer.is_suspected());
+            let weighted_sizes = peers.map(|(other, peer)| {
+                peer.get_buffered_bytes(Channel::Control) * (1 + usize::from(other == node))
+            });
+            weighted_sizes.sum::<usize>() <= context.get_settings().get_buffer_budget_bytes()
+        };
+        match recipient {
+            Recipient::Peer(node) if !has_link_room(node) => false,
+            _ => self.response_budget.has_room(recipient, context.get_settings()),
+        }
+    }
+
+    /// Returns `response`, or its replacement if it is large and its caller has no room.
+    fn limit_response(
+        &mut self,
+        caller: Caller,
+        response: Response,
+        context: &mut NodeContext,
+    ) -> Response {
+        let size = response.get_size();
+        let is_copy = match (&response, caller) {
+            (Response::Get(_), Caller::Client { .. }) => size <= epochkv_kv::MAX_COPIED_VALUE_SIZE,
+            _ => true,
+        };
+        let Some(recipient) =
+            caller.get_recipient().filter(|_| is_copy && size > SMALL_PAYLOAD_BYTES)
+        else {
+            return response;
+        };
+        if !self.has_room_for(recipient, context) {
+            context.count_event("response_discarded");
+            return response.into_discarded();
+        }
+        self.response_budget.record_response(recipient, size);
+        response
+    }
+}
+
+/// Sends `message` unless `node` has restarted since `boot`. Its new boot reuses the request numbers, and would take the
+/// answer for that of another request.
+pub(super) fn reply_to_boot(
+    node: NodeId,
+    boot: BootId,
+    message: &PeerMessage,
+    release: Release,
+    links: &mut Links,
+) {
+    if links.find_peer(node).is_some_and(|peer| peer.get_boot() == Some(boot)) {
+        match release {
+            Release::Immediately => links.send_early_message(node, message),
+            Release::AfterSync => links.send_message(node, message),
+        }
+    }
+}
