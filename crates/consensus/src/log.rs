@@ -70,6 +70,8 @@ pub struct EpochLog {
     lanes: [VecDeque<Entry>; MAX_MEMBERS],
     end: Frontier,
     executed: Frontier,
+    /// For each lane, the count of executed entries above `executed`. Without any, an execution reads no further entry.
+    executed_ahead_counts: [u32; MAX_MEMBERS],
     unexecuted_count: usize,
     payload_bytes: usize,
 }
@@ -95,6 +97,7 @@ impl EpochLog {
             lanes: Default::default(),
             end,
             executed,
+            executed_ahead_counts: Default::default(),
             unexecuted_count: 0,
             payload_bytes: 0,
         }
@@ -261,19 +264,33 @@ impl EpochLog {
         self.end[id.lane] = id.index;
         self.payload_bytes += entry.instance.proposal.payload.len();
         self.unexecuted_count += usize::from(!entry.is_executed);
-        if entry.is_executed && self.executed[id.lane] + 1 == id.index {
-            self.executed[id.lane] = id.index;
-        }
+        let is_executed = entry.is_executed;
         self.lanes[usize::from(id.lane)].push_back(entry);
+        if is_executed {
+            self.advance_executed(id);
+        }
+    }
+
+    /// Extends the executed prefix, now that the entry `id` has executed.
+    fn advance_executed(&mut self, InstanceId { lane, index }: InstanceId) {
+        if index != self.executed[lane] + 1 {
+            self.executed_ahead_counts[usize::from(lane)] += 1;
+            return;
+        }
+        self.executed[lane] = index;
+        while self.executed_ahead_counts[usize::from(lane)] > 0
+            && self.is_executed(InstanceId { lane, index: self.executed[lane] + 1 })
+        {
+            self.executed[lane] += 1;
+            self.executed_ahead_counts[usize::from(lane)] -= 1;
+        }
     }
 
     fn mark_executed(&mut self, id: InstanceId) -> &Instance {
         let was_executed = std::mem::replace(&mut self.get_entry_mut(id).is_executed, true);
         assert!(!was_executed, "{id:?} executes twice");
         self.unexecuted_count -= 1;
-        while self.is_executed(InstanceId { lane: id.lane, index: self.executed[id.lane] + 1 }) {
-            self.executed[id.lane] += 1;
-        }
+        self.advance_executed(id);
         &self.get_entry(id).instance
     }
 

@@ -40,7 +40,7 @@ impl Protocol for MultiPaxos {
 
     fn take_ready(&mut self, ready: &mut Vec<InstanceId>, context: &mut Context) {
         let lane = self.leader;
-        let committed = context.votes.get_committed_index(lane).min(context.log.get_end()[lane]);
+        let committed = context.votes.get_committed()[lane].min(context.log.get_end()[lane]);
         for index in context.log.get_executed()[lane] + 1..=committed {
             let id = InstanceId { lane, index };
             let key_hash = context.log.get_entry(id).instance.proposal.key_hash;

@@ -4,6 +4,7 @@
 //! hold all of its predecessors. It executes when it is stable, a majority holds it, and the earlier commands on its key
 //! have executed. Clocks affect only how long that takes.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
 
 use rustc_hash::FxHashMap;
@@ -28,6 +29,9 @@ pub(crate) struct TimestampOrder {
     stable: Frontier,
     /// The timestamp of each lane's first instance above `stable`. Most polls find none due, and read no entry.
     next_timestamps: [Option<Timestamp>; MAX_MEMBERS],
+    /// The timestamp and key hash of each lane's instances that are not both stable and committed. Four of these share a
+    /// cache line, whereas an entry of the log takes two.
+    pending: [VecDeque<(Timestamp, u64)>; MAX_MEMBERS],
     /// The instances that a majority holds.
     committed: Frontier,
     /// The stable, unexecuted instances of each key, in order. The first one is not committed.
@@ -36,28 +40,28 @@ pub(crate) struct TimestampOrder {
 
 impl TimestampOrder {
     pub fn new(proposers: MemberSet, own_index: MemberIndex) -> Self {
-        let (stable, next_timestamps, committed) = Default::default();
+        let (stable, next_timestamps, pending, committed) = Default::default();
         Self {
             proposers,
             own_index,
             stable_timestamp: Timestamp(0),
             stable,
             next_timestamps,
+            pending,
             committed,
             blocked: FxHashMap::default(),
         }
     }
 
     fn advance_committed(&mut self, ready: &mut Vec<InstanceId>, context: &Context) {
-        let previous = self.committed;
-        for lane in self.proposers.iter() {
-            self.committed[lane] = context.votes.get_committed_index(lane);
-        }
-        if self.blocked.is_empty() {
+        let previous = std::mem::replace(&mut self.committed, context.votes.get_committed());
+        if previous == self.committed {
             return;
         }
         for id in previous.iter_until(self.committed.meet(self.stable)) {
-            let key_hash = context.log.get_entry(id).instance.proposal.key_hash;
+            let (_, key_hash) = self.pending[usize::from(id.lane)]
+                .pop_front()
+                .expect("an uncommitted instance is pending");
             let MapEntry::Occupied(mut queue) = self.blocked.entry(key_hash) else { continue };
             let committed_count =
                 queue.get().iter().take_while(|&&(_, id)| self.committed.covers(id)).count();
@@ -78,12 +82,14 @@ impl TimestampOrder {
             self.stable_timestamp = self.stable_timestamp.max(promises.min().unwrap_or_default());
         }
         while let Some((timestamp, lane)) = self.find_next_stable() {
+            let offset = self.stable[lane].saturating_sub(self.committed[lane]) as usize;
             self.stable[lane] += 1;
             let id = InstanceId { lane, index: self.stable[lane] };
-            let key_hash = context.log.get_entry(id).instance.proposal.key_hash;
-            let next = context.log.find_entry(InstanceId { lane, index: id.index + 1 });
+            let pending = &mut self.pending[usize::from(lane)];
+            let (_, key_hash) = pending[offset];
             self.next_timestamps[usize::from(lane)] =
-                next.map(|entry| entry.instance.get_timestamp());
+                pending.get(offset + 1).map(|&(timestamp, _)| timestamp);
+            pending.pop_front_if(|_| self.committed.covers(id));
             if self.committed.covers(id) && !self.blocked.contains_key(&key_hash) {
                 ready.push(id);
             } else {
@@ -134,12 +140,21 @@ impl Protocol for TimestampOrder {
             self.stable_timestamp
         );
         self.next_timestamps[usize::from(id.lane)].get_or_insert(timestamp);
+        self.pending[usize::from(id.lane)].push_back((timestamp, instance.proposal.key_hash));
         Status::Agreed
     }
 
     fn take_ready(&mut self, ready: &mut Vec<InstanceId>, context: &mut Context) {
         self.advance_committed(ready, context);
         self.advance_stable(ready, context);
+    }
+
+    fn forget_instances(&mut self, _prefix: Frontier) {
+        for pending in
+            self.pending.iter_mut().filter(|pending| pending.capacity() > 8 * pending.len() + 64)
+        {
+            pending.shrink_to(2 * pending.len());
+        }
     }
 
     fn awaits_links(&self, log: &EpochLog) -> bool {

@@ -13,6 +13,8 @@ pub(crate) struct Votes {
     pub connected: MemberSet,
     /// Each member's synced votes.
     frontiers: [Frontier; MAX_MEMBERS],
+    /// What a majority has voted on.
+    committed: Frontier,
 }
 
 impl Votes {
@@ -25,13 +27,20 @@ impl Votes {
             peers,
             connected,
             frontiers: Default::default(),
+            committed: Frontier::default(),
         }
     }
 
     /// Records that `member` has voted up to `id`, and returns its previous index in that lane.
     pub fn record_vote(&mut self, member: MemberIndex, id: InstanceId) -> u32 {
         let index = &mut self.frontiers[usize::from(member)][id.lane];
-        std::mem::replace(index, id.index.max(*index))
+        let previous_index = std::mem::replace(index, id.index.max(*index));
+        if !self.committed.covers(id) {
+            let lane = id.lane;
+            self.committed[lane] =
+                get_quorum_value(self.frontiers.map(|frontier| frontier[lane]), self.quorum_size);
+        }
+        previous_index
     }
 
     pub fn get_frontier(&self, member: MemberIndex) -> Frontier {
@@ -42,9 +51,9 @@ impl Votes {
         iter_lanes().filter(|&member| self.get_frontier(member).covers(id)).collect()
     }
 
-    /// Returns the highest index of `lane` on which a majority has voted.
-    pub fn get_committed_index(&self, lane: MemberIndex) -> u32 {
-        get_quorum_value(self.frontiers.map(|frontier| frontier[lane]), self.quorum_size)
+    /// Returns the instances on which a majority has voted.
+    pub fn get_committed(&self) -> Frontier {
+        self.committed
     }
 }
 

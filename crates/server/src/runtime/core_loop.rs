@@ -25,9 +25,6 @@ use crate::ServerError;
 
 const MAX_EVENTS_PER_POLL: usize = 1_024;
 
-/// After a cycle of this duration, the input that arrived meanwhile is worth handling before the pause.
-const LONG_CYCLE_US: u64 = 1_000;
-
 /// What the core thread holds between taking an input and answering it.
 #[derive(Default)]
 struct Cycle {
@@ -88,17 +85,16 @@ impl CoreLoop {
             let has_input = pause_us > 0
                 && !has_backlog
                 && self
-                    .run_pause(end_us - start_us, end_us + pause_us, &mut cycle, &mut waiter)
+                    .run_pause(end_us + pause_us, &mut cycle, &mut waiter)
                     .map_err(convert_error)?;
             let deadline_us = if has_input { 0 } else { self.node.get_next_deadline_us() };
             self.wait_for_work(deadline_us, &mut waiter).map_err(convert_error)?;
         }
     }
 
-    /// Passes the time from a cycle of `cycle_us` until `end_us`. Returns whether the node has got input meanwhile.
+    /// Passes the time until `end_us`. Returns whether the node has got input meanwhile.
     fn run_pause(
         &mut self,
-        cycle_us: u64,
         end_us: u64,
         cycle: &mut Cycle,
         waiter: &mut Waiter,
@@ -106,17 +102,9 @@ impl CoreLoop {
         if self.node.serves_lease_reads() {
             return self.serve_lease_reads(end_us, cycle, waiter);
         }
-        let is_long_cycle = cycle_us >= LONG_CYCLE_US;
-        if is_long_cycle {
-            // Requests stay queued: a write that is stamped long before it is sent delays every later
-            // write to its key.
-            self.wait_for_work(0, waiter)?;
-            self.deliver_frames();
-            self.answer_early(cycle);
-        }
         // Unlike the poll, this wait is not ended by frames and requests.
         std::thread::sleep(Duration::from_micros(end_us.saturating_sub(get_monotonic_us())));
-        Ok(is_long_cycle)
+        Ok(false)
     }
 
     /// Handles input until `end_us` without a sync, so that a lease read waits for no pause, here or at its second
