@@ -1,5 +1,6 @@
 //! The `epochkv` command line: the server, the local cluster, the client and the benchmark.
 
+mod allocator;
 mod byte_arguments;
 mod commands;
 mod connection;
@@ -16,9 +17,6 @@ use crate::commands::Command;
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A geo-replicated, linearizable key-value store that switches consensus protocols per range.
 #[derive(Debug, Parser)]
 #[command(name = "epochkv", version, after_help = exit_status::HELP)]
@@ -30,6 +28,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    allocator::extend_purge_delay();
     let arguments = Arguments::parse();
     let status = commands::run_command(arguments.command, &arguments.connection)
         .unwrap_or_else(|error| ExitStatus::report_error(&error));
