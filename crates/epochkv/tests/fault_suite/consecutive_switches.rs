@@ -1,6 +1,5 @@
 //! A long chain of epochs. It is the slowest test, and its name makes it start first.
 
-use epochkv_consensus::Timestamp;
 use epochkv_local_cluster::{ClusterOptions, Topology};
 
 use crate::common;

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use epochkv_client::WriteStatus;
-use epochkv_consensus::Timestamp;
 
 use crate::common;
 use crate::large_switch::{Plan, run_large_switch};
