@@ -29,7 +29,7 @@ pub(super) struct Recorder {
 impl Range {
     fn must_record_epochs(&self) -> bool {
         !self.data.durable.unrecorded.is_empty()
-            && self.data.named_index == Some(self.get_epoch().coordinator)
+            && self.get_role().find_named_index() == Some(self.get_epoch().coordinator)
     }
     /// Returns whether this replica should record its epochs now. Removed members delete their data once the successor is
     /// recorded, so that waits until a majority of the successor holds it.

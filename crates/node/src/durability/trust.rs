@@ -154,7 +154,9 @@ impl<'a> TrustAssessor<'a> {
             metadata.log_id = log_id;
             metadata.lower_trust(boot, trust);
         });
-        for range in self.ranges.iter_mut().filter(|range| range.data.named_index.is_none()) {
+        for range in
+            self.ranges.iter_mut().filter(|range| range.get_role().find_named_index().is_none())
+        {
             range.lower_trust(trust, self.context);
         }
     }

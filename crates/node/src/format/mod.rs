@@ -8,10 +8,12 @@ mod record;
 #[cfg(test)]
 mod recorded_formats;
 mod snapshot;
+mod transition;
 mod versions;
 
 pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
 pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};
 pub(crate) use self::snapshot::*;
+pub(crate) use self::transition::Transition;
 pub(crate) use self::versions::VersionedContent;

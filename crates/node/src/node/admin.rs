@@ -6,7 +6,7 @@ use epochkv_kv::Store;
 
 use crate::durability::TrustAssessor;
 use crate::format::LogRecord;
-use crate::range::{DurableState, Range, SnapshotTarget, VolatileState};
+use crate::range::{DurableState, Range, Role, SnapshotTarget, VolatileState};
 use crate::state_machine::{Contents, StateMachine};
 use crate::{Node, NodeStatus, PeerStatus, ReplicaState, ReplicaStatus};
 
@@ -141,7 +141,10 @@ impl Node {
             others.filter(is_staying).count() >= range.get_epoch().get_quorum_size()
         };
         self.requests.get_count() == 0
-            && !self.ranges.iter().any(|range| range.data.named_index.is_some() && can_leave(range))
+            && !self
+                .ranges
+                .iter()
+                .any(|range| range.get_role().find_named_index().is_some() && can_leave(range))
     }
 
     /// Sets the processes that the transport rejects for their node ID. Only the status uses them.
@@ -236,13 +239,13 @@ impl Node {
     fn describe_replica(&self, range: &Range) -> ReplicaStatus {
         let (now_us, epoch, volatile) =
             (self.context.get_time_us(), range.get_epoch(), &range.data.volatile);
-        let state = match range.replica.get_own_index() {
-            _ if range.replica.is_voting() => ReplicaState::Voting,
+        let state = match range.get_role() {
+            Role::Voter(_) => ReplicaState::Voting,
             _ if self.catch_ups.contains(epoch.range) && !range.replica.is_switching() => {
                 ReplicaState::CatchingUp
             }
-            Some(_) => ReplicaState::Sealed,
-            None => ReplicaState::Retiring,
+            Role::Learner => ReplicaState::Retiring,
+            _ => ReplicaState::Sealed,
         };
         let answered =
             range.replica.get_answered_members().unwrap_or(range.data.supervision.holders);

@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use epochkv_consensus::{
-    Cause, Closing, Epoch, EpochNumber, Message, NodeId, RangeId, Release, SwitchMessage,
+    Closing, Epoch, EpochNumber, Message, NodeId, RangeId, Release, SwitchMessage,
 };
 
 use crate::Node;
 use crate::durability::TrustAssessor;
-use crate::format::{LogRecord, PeerMessage, StreamItem};
+use crate::format::{LogRecord, PeerMessage, StreamItem, Transition};
+use crate::range::Role;
 
 impl Node {
     pub(super) fn handle_consensus_message(
@@ -149,9 +150,9 @@ impl Node {
     pub(super) fn advance_switches(&mut self) {
         loop {
             let mut has_closed = false;
-            for id in self.ranges.take_scheduled(|range| !range.replica.is_voting()) {
+            for id in self.ranges.take_scheduled(|range| !range.get_role().is_voter()) {
                 let Some(range) =
-                    self.ranges.find_mut(id).filter(|range| !range.replica.is_voting())
+                    self.ranges.find_mut(id).filter(|range| !range.get_role().is_voter())
                 else {
                     continue;
                 };
@@ -226,11 +227,11 @@ impl Node {
             "opened"
         );
         let unnamed = epoch.get_all_members().subtract(epoch.get_named_members());
-        if epoch.cause == Cause::Verification {
+        if Transition::from_successor(epoch) == Some(Transition::Verification) {
             self.digest_jobs.request_digest(range, context);
         }
-        if range.data.named_index.is_some() {
-            range.run(context, |replica, host| replica.start_voting(host));
+        if let Role::Opening(_) = range.get_role() {
+            range.start_voting(context);
             for node in range
                 .iter_other_nodes(unnamed)
                 .filter(|&node| !context.links.is_suspected(node))
@@ -252,7 +253,7 @@ impl Node {
         range.data.end_streams(&mut self.context);
         self.ended_ranges.extend(range.has_routed_requests().then_some(id));
         // A member that learns of its removal from the directory was probably replaced as unreachable.
-        if range.replica.get_own_index().is_some() {
+        if range.get_role().is_member() {
             self.configuration.request_start_report();
         }
         let epoch_number = range.data.epoch_number;

@@ -280,7 +280,7 @@ impl Node {
 
     /// Polls each scheduled voter.
     fn poll_voters(&mut self) {
-        for id in self.ranges.take_scheduled(|range| range.replica.is_voting()) {
+        for id in self.ranges.take_scheduled(|range| range.get_role().is_voter()) {
             let range = self.ranges.find_mut(id).expect("the ID was just listed");
             let wakeup = range.run(&mut self.context, |replica, host| replica.poll(host));
 

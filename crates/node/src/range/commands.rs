@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use epochkv_consensus::{Instance, MemberIndex, Proposal};
 
+use super::role::Role;
 use super::{Range, RangeData};
 use crate::ReadMode;
 use crate::context::NodeContext;
@@ -17,7 +18,9 @@ impl Range {
         payload: Bytes,
         context: &mut NodeContext,
     ) {
-        let origin = self.data.named_index.expect("a voter is named");
+        let Role::Voter(origin) = self.data.role else {
+            panic!("range {} takes a command in role {:?}", self.data.id, self.data.role)
+        };
         let proposer = self
             .data
             .supervision
@@ -65,7 +68,7 @@ impl RangeData {
             let key = find_command(instance).map_or(&[][..], epochkv_kv::get_encoded_key);
             self.volatile.sampler.record(now_us, key);
         }
-        (self.named_index == Some(instance.proposal.origin)).then_some(outcome)
+        (self.role.find_named_index() == Some(instance.proposal.origin)).then_some(outcome)
     }
 
     /// Notes the latency of a write that this replica has answered.

@@ -8,6 +8,7 @@ use super::horizon::HorizonState;
 use super::successors::Intent;
 use crate::ReadMode;
 use crate::context::NodeContext;
+use crate::format::Transition;
 
 /// How long after its last request a range keeps running the policy.
 const POLICY_DURATION_US: u64 = 30_000_000;
@@ -131,8 +132,8 @@ impl Range {
         let coordination = &mut self.data.volatile.coordination;
         if is_due(&mut coordination.next_verification_us, settings.verification_interval_ms * 1000)
         {
-            return Some(Intent::new(
-                Cause::Verification,
+            return Some(Intent::from_transition(
+                Transition::Verification,
                 "periodic comparison of the replicas".to_owned(),
             ));
         }
@@ -144,7 +145,7 @@ impl Range {
         .then(|| {
             let reason =
                 format!("tombstones take {} of {} bytes", stats.tombstone_bytes, stats.data_bytes);
-            Intent::new(Cause::Compaction, reason)
+            Intent::from_transition(Transition::Compaction, reason)
         })
     }
 

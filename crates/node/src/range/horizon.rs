@@ -4,7 +4,6 @@
 //! time, before which it deletes request records, moves with the horizon and stays behind the wall clocks. When the
 //! clocks have settled far from it, after a jump or a downtime, a switch realigns it and leaves the horizon as it is.
 
-use epochkv_consensus::Cause;
 use epochkv_kv::{ExpiryChange, Store};
 
 use super::Range;
@@ -12,6 +11,7 @@ use super::coordinator::restart_timer;
 use super::successors::Intent;
 use crate::ClusterVersion;
 use crate::context::NodeContext;
+use crate::format::Transition;
 use crate::state_machine::{HORIZON_REQUEST_NUMBER, encode_horizon};
 
 /// The expiry time needs no realignment if it is this near to a time that the settled clocks have shown. It is below
@@ -122,6 +122,6 @@ impl Range {
         };
         let next_us = &mut self.data.volatile.coordination.horizon.next_switch_us;
         restart_timer(next_us, RETENTION_SWITCH_INTERVAL_US, now_us)
-            .then(|| Intent::new(Cause::Compaction, reason.to_owned()))
+            .then(|| Intent::from_transition(Transition::Compaction, reason.to_owned()))
     }
 }

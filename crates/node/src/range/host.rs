@@ -154,7 +154,7 @@ impl Application for RangeHost<'_> {
             return;
         }
         prefetch_value(&instance.proposal.payload[..]);
-        let is_origin = self.data.named_index == Some(instance.proposal.origin);
+        let is_origin = self.data.role.find_named_index() == Some(instance.proposal.origin);
 
         self.context.events.queue_execution(Execution {
             range: self.data.id,

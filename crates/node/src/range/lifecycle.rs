@@ -3,13 +3,15 @@
 //! The running node and the replay of its log make them through the same functions.
 
 use epochkv_consensus::{
-    Cause, Closing, DiskTrust, Epoch, EpochLog, EpochNumber, LogPosition, RangeId, Record,
+    Closing, DiskTrust, Epoch, EpochLog, EpochNumber, LogPosition, RangeId, Record,
 };
 use epochkv_control::EpochRecord;
+use epochkv_kv::Store;
 
 use super::table::RemovedRange;
 use super::{DurableState, Range, RangeTable, SnapshotBuilder, SnapshotError, VolatileState};
 use crate::context::NodeContext;
+use crate::format::Transition;
 use crate::state_machine::{Contents, Outcome, StateMachine};
 
 /// A compaction keeps younger tombstones, so that a replica that was away for less time can catch up from a delta.
@@ -119,21 +121,27 @@ impl RangeTable {
     }
 }
 
+/// Makes the changes that a closing with `transition` makes to `store`. They depend on nothing but the replicated state.
+fn apply_transition(store: &mut Store, transition: Option<Transition>, horizon_s: u32) {
+    store.activate_expiry_changes(horizon_s);
+    match transition {
+        Some(Transition::Verification) => store.activate_version_floor(),
+        Some(Transition::Compaction) => {
+            store.advance_request_removal(horizon_s);
+            store.purge_tombstones(horizon_s.saturating_sub(TOMBSTONE_RETENTION_S));
+        }
+        Some(Transition::Purge) => {
+            store.purge_tombstones(horizon_s);
+        }
+        None => {}
+    }
+}
+
 /// Returns each successor with the state at its start.
 fn divide_state(mut state: StateMachine, successors: &[Epoch]) -> Vec<(&Epoch, StateMachine)> {
     let horizon_s = state.horizon_s;
     if let Some(store) = state.find_store_mut() {
-        store.activate_expiry_changes(horizon_s);
-        if successors[0].cause == Cause::Compaction {
-            store.advance_request_removal(horizon_s);
-            store.purge_tombstones(horizon_s.saturating_sub(TOMBSTONE_RETENTION_S));
-        }
-        if successors[0].cause == Cause::Purge {
-            store.purge_tombstones(horizon_s);
-        }
-        if successors[0].cause == Cause::Verification {
-            store.activate_version_floor();
-        }
+        apply_transition(store, Transition::from_successor(&successors[0]), horizon_s);
         if successors.len() > 1 {
             let keys: Vec<_> =
                 successors[1..].iter().map(|epoch| epoch.interval.start.clone()).collect();

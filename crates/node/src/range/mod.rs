@@ -12,6 +12,7 @@ mod membership;
 mod peer_events;
 mod planned_changes;
 mod purge;
+mod role;
 mod snapshot;
 
 mod successors;
@@ -33,6 +34,7 @@ pub(crate) use self::adjacent_epochs::AdjacentEpochs;
 use self::coordinator::CoordinatorState;
 pub(crate) use self::followers::{OutgoingStream, send_item};
 pub(crate) use self::host::RangeHost;
+pub(crate) use self::role::Role;
 pub(crate) use self::snapshot::*;
 use self::table::TableMarks;
 use crate::StateDigest;
@@ -54,7 +56,7 @@ pub(crate) struct DurableState {
     pub state: StateMachine,
     /// The opened epochs that the configuration log may lack, oldest first.
     pub unrecorded: Vec<EpochRecord>,
-    /// The log came from a donor, so it holds no vote of this node.
+    /// The log came from a donor. [`Role`] is derived from it.
     pub is_copy: bool,
     /// For each member, the boot that the latest epoch with one named. It outlasts the epochs that leave it unnamed.
     pub named_boots: BTreeMap<NodeId, BootId>,
@@ -80,8 +82,7 @@ pub(crate) struct RangeData {
     pub interval: KeyInterval,
     pub nodes: SmallVec<[NodeId; MAX_MEMBERS]>,
     pub named_members: MemberSet,
-    /// This replica's index, if the epoch names the running boot. Only then are the request numbers of that origin this boot's.
-    pub named_index: Option<MemberIndex>,
+    role: Role,
     pub durable: DurableState,
     pub volatile: VolatileState,
     pub supervision: Supervision,
@@ -140,8 +141,7 @@ impl Range {
             interval: epoch.interval.clone(),
             nodes: epoch.members.iter().map(|member| member.node).collect(),
             named_members: epoch.get_named_members(),
-            named_index: own_index
-                .filter(|&index| epoch.get_member(index).boot == Some(context.get_boot())),
+            role: Role::new(epoch, context.get_own_id(), context.get_boot(), durable.is_copy),
             durable,
             volatile,
             supervision: Supervision::new(context.get_time_us()),
@@ -158,6 +158,10 @@ impl Range {
         }
     }
 
+    pub fn get_role(&self) -> Role {
+        self.data.role
+    }
+
     pub fn get_epoch(&self) -> &Epoch {
         self.replica.get_log().get_epoch()
     }
@@ -168,25 +172,9 @@ impl Range {
         context: &mut NodeContext,
         call: impl FnOnce(&mut Replica, &mut RangeHost) -> R,
     ) -> R {
-        call(&mut self.replica, &mut RangeHost { data: &mut self.data, context })
-    }
-
-    /// Returns whether requests may be submitted here: the replica votes and can reach a majority.
-    pub fn is_serving(&self) -> bool {
-        self.replica.is_voting() && !self.data.supervision.is_cut_off
-    }
-
-    /// Returns whether the range may have been split or moved without this replica. The members of a split range answer
-    /// nothing about it, so the only sign is that no majority votes with this replica.
-    pub fn may_be_obsolete(&self) -> bool {
-        !self.is_serving()
-            || self.replica.get_connected_members().len() < self.get_epoch().get_quorum_size()
-    }
-
-    /// Returns whether this replica is the voting leader of a Multi-Paxos epoch.
-    pub fn is_leader(&self) -> bool {
-        let own_protocol = self.data.named_index.map(|leader| ProtocolKind::MultiPaxos { leader });
-        self.replica.is_voting() && own_protocol == Some(self.get_epoch().protocol)
+        let result = call(&mut self.replica, &mut RangeHost { data: &mut self.data, context });
+        self.data.role.follow_replica(self.replica.is_voting());
+        result
     }
 
     /// Returns whether a client may be waiting for promises. For an advance of the horizon, those in the votes and the
@@ -262,12 +250,8 @@ impl Range {
 
     /// Returns the message that tells a peer what this replica holds.
     pub fn describe_holding(&self) -> PeerMessage {
-        let is_named = self
-            .replica
-            .get_own_index()
-            .is_some_and(|index| self.get_epoch().get_member(index).boot.is_some());
         // A replica that has accepted a closing holds all of it.
-        let is_ready = (is_named && !self.data.durable.is_copy)
+        let is_ready = self.data.role.may_hold_votes()
             || self.data.supervision.is_caught_up
             || self.replica.get_log().get_header().accepted.is_some();
         PeerMessage::Holds { epoch: Box::new(self.get_epoch().clone()), is_ready }

@@ -3,13 +3,14 @@
 //! An ordinary compaction keeps recent tombstones for deltas, and waits for its interval. After a purge, a replica that
 //! is behind needs a full copy instead.
 
-use epochkv_consensus::{Cause, NodeId};
+use epochkv_consensus::NodeId;
 use epochkv_control::ClusterVersion;
 
 use super::Range;
 use super::coordinator::restart_timer;
 use super::successors::Intent;
 use crate::context::NodeContext;
+use crate::format::Transition;
 use crate::memory::Fullness;
 
 /// The shortest time between two purges of a range, in intervals of the horizon.
@@ -49,8 +50,8 @@ impl Range {
         let next_purge_us = &mut self.data.volatile.coordination.next_purge_us;
         (is_needed && restart_timer(next_purge_us, interval_us, context.get_time_us())).then(|| {
             let tombstone_bytes = state.get_stats().tombstone_bytes;
-            Intent::new(
-                Cause::Purge,
+            Intent::from_transition(
+                Transition::Purge,
                 format!("memory is short, and tombstones take {tombstone_bytes} bytes"),
             )
         })

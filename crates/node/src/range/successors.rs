@@ -7,6 +7,7 @@ use epochkv_control::{Change, PlannedChange, choose_coordinator};
 
 use super::RangeData;
 use crate::context::NodeContext;
+use crate::format::Transition;
 
 /// Why this replica starts a switch.
 #[derive(Clone, Debug)]
@@ -19,8 +20,14 @@ pub(crate) struct Intent {
 }
 
 impl Intent {
+    /// Returns the intent of a switch that leaves the state as it is.
     pub fn new(cause: Cause, reason: String) -> Self {
         Self { cause, reason, protocol: None, planned: None }
+    }
+
+    /// Returns the intent of a switch whose closing makes `transition`.
+    pub fn from_transition(transition: Transition, reason: String) -> Self {
+        Self::new(transition.into_cause(), reason)
     }
 
     pub fn from_planned(planned: PlannedChange) -> Self {
@@ -29,7 +36,7 @@ impl Intent {
             Change::Pin(_) => (Cause::Pin, None),
             Change::Split { .. } => (Cause::Split, None),
             Change::Move { .. } => (Cause::Move, None),
-            Change::Verify => (Cause::Verification, None),
+            Change::Verify => (Transition::Verification.into_cause(), None),
         };
         Self { cause, reason: planned.reason.clone(), protocol, planned: Some(planned) }
     }

@@ -25,14 +25,12 @@ pub(crate) struct RangeTotals {
 impl RangeTotals {
     /// Returns the terms of one replica.
     pub(super) fn from_range(range: &Range) -> Self {
-        let (data, memory) = (&range.data, range.data.durable.state.get_memory_use());
-        // A planned switch does not make a replica unready.
-        let is_ready =
-            data.named_index.is_some() && !data.durable.is_copy && !data.supervision.is_cut_off;
+        let memory = range.data.durable.state.get_memory_use();
+
         Self {
             replica_count: 1,
             voting_count: range.replica.is_voting().into(),
-            unready_count: (range.replica.get_own_index().is_some() && !is_ready).into(),
+            unready_count: range.is_unready().into(),
             possibly_obsolete_count: range.may_be_obsolete().into(),
             unexecuted_count: range.replica.get_log().get_unexecuted_count() as u64,
             data_bytes: memory.stored_bytes,

@@ -118,11 +118,9 @@ impl RequestRouter {
         let Some(range) = range else {
             return self.forward_request(request_number, pending, ranges, context);
         };
-        let supervision = &range.data.supervision;
-        let is_about_to_serve = range.replica.is_switching()
-            && range.data.named_index.is_some()
-            && !supervision.is_cut_off
-            && now_us < pending.arrived_at_us + ATTEMPT_TIMEOUT_US;
+
+        let is_about_to_serve =
+            range.is_about_to_serve() && now_us < pending.arrived_at_us + ATTEMPT_TIMEOUT_US;
         if range.is_serving()
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))
         {

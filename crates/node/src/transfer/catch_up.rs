@@ -1,6 +1,6 @@
 //! The catch-up of one range: whether it is still needed, and which donor to ask.
 
-use epochkv_consensus::{DiskTrust, Epoch, EpochNumber, NodeId};
+use epochkv_consensus::{Epoch, EpochNumber, NodeId};
 
 use super::incoming_stream::IncomingStream;
 use crate::context::NodeContext;
@@ -24,23 +24,6 @@ pub(super) struct CatchUp {
     next_attempt_us: u64,
     attempt_count: usize,
     pub stream: Option<IncomingStream>,
-}
-
-impl Range {
-    /// Returns whether a copy of the same epoch may replace this log: it holds no vote that must survive.
-    pub(super) fn is_replaceable(&self) -> bool {
-        let is_named = self
-            .replica
-            .get_own_index()
-            .is_some_and(|index| self.get_epoch().get_member(index).boot.is_some());
-        let may_hold_votes = is_named && !self.data.durable.is_copy;
-        !may_hold_votes || self.replica.get_trust() == DiskTrust::Unusable
-    }
-
-    /// Returns whether the replica depends on a donor for its own epoch.
-    pub(super) fn needs_donor(&self) -> bool {
-        !self.replica.is_voting() && self.is_replaceable()
-    }
 }
 
 impl CatchUp {

@@ -96,9 +96,7 @@ impl CatchUps {
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) {
-        let Some(range) =
-            ranges.find_mut(id).filter(|range| range.replica.get_own_index().is_some())
-        else {
+        let Some(range) = ranges.find_mut(id).filter(|range| range.get_role().is_member()) else {
             return;
         };
         // Every named member has executed a closing's base, so this disk was rolled back.

@@ -213,7 +213,7 @@ fn follow_record(
     context: &mut NodeContext,
 ) -> Result<(), StreamEnd> {
     let range = (ranges.schedule(id))
-        .filter(|range| !range.replica.is_voting() && range.data.epoch_number >= epoch_number)
+        .filter(|range| !range.get_role().is_voter() && range.data.epoch_number >= epoch_number)
         .ok_or(StreamEnd::Obsolete)?;
     // The replica may have learned the closing before the donor, and executed the rest by itself.
     if range.data.epoch_number == epoch_number {
