@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use epochkv_consensus::Pin;
+use epochkv_api::Pin;
 use tokio_util::sync::CancellationToken;
 
 /// How to run a workload.

@@ -4,9 +4,8 @@
 use std::io::{self, Seek, Write};
 
 use bytes::Bytes;
+use epochkv_api::{Directory, KeyInterval};
 use epochkv_client::{AdminClient, Client, Scan};
-use epochkv_consensus::KeyInterval;
-use epochkv_control::Directory;
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::SpooledTempFile;
 

@@ -6,9 +6,8 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use epochkv_consensus::Epoch;
-use epochkv_control::{
-    ClusterSummary, ConfigAnswer, ConfigCommand, ConfigQuery, Directory, HistoryEntry,
+use epochkv_api::{
+    ClusterSummary, ConfigAnswer, ConfigQuery, Directory, Epoch, HistoryEntry, OperatorCommand,
 };
 
 use crate::{
@@ -56,7 +55,7 @@ impl AdminClient {
     }
 
     /// Executes `command`. One that the configuration log rejects is refused as invalid.
-    pub async fn configure(&self, command: &ConfigCommand) -> Result<(), Error> {
+    pub async fn configure(&self, command: &OperatorCommand) -> Result<(), Error> {
         self.call(|node| node.configure(command)).await
     }
 
@@ -104,7 +103,7 @@ impl AdminClient {
     /// Returns the cluster's identity. It needs no majority.
     pub async fn get_cluster_id(&self) -> Result<u64, Error> {
         let cluster_id = self.get_directory_delta(u64::MAX).await?.cluster_id;
-        Ok(cluster_id.ok_or_else(|| Refusal::from(epochkv_node::Refusal::Uninitialized))?)
+        Ok(cluster_id.ok_or_else(|| Refusal::from(epochkv_api::Refusal::Uninitialized))?)
     }
 
     pub(crate) async fn get_directory_delta(

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use epochkv_consensus::KeyInterval;
+use epochkv_api::KeyInterval;
 use epochkv_kv::{
     Command, Condition, Operation, ReadResult, Scan, ScanEntry, ScanPage, WriteResult, WriteStatus,
 };

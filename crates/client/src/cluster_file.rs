@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use epochkv_consensus::NodeId;
+use epochkv_api::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// The processes and addresses of a local cluster.
@@ -63,12 +63,6 @@ impl ClusterFile {
         })
     }
 
-    /// Replaces the file at `path` atomically. An error names `path`.
-    pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
-        let text = serde_json::to_string_pretty(self)? + "\n";
-        epochkv_storage::replace_file(path.as_ref(), text.as_bytes())
-    }
-
     /// Returns the names of the regions, in the order of their first nodes.
     pub fn list_regions(&self) -> Vec<&str> {
         let mut regions = Vec::new();
@@ -93,7 +87,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn saves_and_loads_the_documented_format() {
+    fn loads_the_documented_format() {
         let text = r#"{"nodes": [
             {"id": 1, "region": "virginia", "pid": 4711, "data_dir": "a", "grpc": "127.0.0.1:7000",
              "resp": "127.0.0.1:7001", "http": "127.0.0.1:7002"},
@@ -101,7 +95,7 @@ mod tests {
         let file: ClusterFile = serde_json::from_str(text).unwrap();
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(ClusterFile::FILE_NAME);
-        file.save(&path).unwrap();
+        std::fs::write(&path, serde_json::to_string(&file).unwrap()).unwrap();
         assert_eq!(ClusterFile::load(&path).unwrap(), file);
         assert_eq!(file.list_endpoints(Some("sydney")), ["127.0.0.1:7010", "127.0.0.1:7000"]);
     }

@@ -116,14 +116,14 @@ impl Refusal {
     }
 }
 
-impl From<epochkv_node::Refusal> for Refusal {
-    fn from(refusal: epochkv_node::Refusal) -> Self {
+impl From<epochkv_api::Refusal> for Refusal {
+    fn from(refusal: epochkv_api::Refusal) -> Self {
         let reason = match refusal {
-            epochkv_node::Refusal::Invalid(_) => RefusalReason::Invalid,
-            epochkv_node::Refusal::Overloaded => RefusalReason::Overloaded,
-            epochkv_node::Refusal::Full(_) => RefusalReason::Full,
-            epochkv_node::Refusal::Unavailable => RefusalReason::Unavailable,
-            epochkv_node::Refusal::Uninitialized => RefusalReason::Uninitialized,
+            epochkv_api::Refusal::Invalid(_) => RefusalReason::Invalid,
+            epochkv_api::Refusal::Overloaded => RefusalReason::Overloaded,
+            epochkv_api::Refusal::Full(_) => RefusalReason::Full,
+            epochkv_api::Refusal::Unavailable => RefusalReason::Unavailable,
+            epochkv_api::Refusal::Uninitialized => RefusalReason::Uninitialized,
         };
         Self::new(reason, refusal.to_string())
     }

@@ -26,7 +26,6 @@ mod node_client;
 mod options;
 mod procedures;
 pub mod proto;
-mod recent_latency;
 mod request;
 mod scan;
 mod transport;
@@ -34,6 +33,7 @@ mod transport;
 pub use admin::AdminClient;
 pub use client::{Client, WriteBuilder};
 pub use cluster_file::{ClusterFile, ClusterNode};
+pub use epochkv_api::RecentLatency;
 pub use epochkv_kv::{
     Command, Condition, Operation, ReadResult, Scan, ScanEntry, ScanPage, WriteResult, WriteStatus,
 };
@@ -44,7 +44,6 @@ pub use procedures::{
     NodeReport, RangeReport, Survey, Verification, VerificationFailure, WaitOptions,
 };
 pub use proto::{FaultRules, ProcessUsage};
-pub use recent_latency::RecentLatency;
 pub use request::{
     Completion, CompletionReceiver, CompletionSink, Reply, Request, Submission,
     create_completion_channel, create_request_id, get_unix_ms,

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use epochkv_consensus::{BootId, Epoch, NodeId, RangeId};
-use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, Directory, Genesis};
+use epochkv_api::{
+    BootId, ConfigAnswer, ConfigQuery, Directory, Epoch, Genesis, NodeId, NodeStatus,
+    OperatorCommand, RangeId, ReplicaStatus,
+};
 use epochkv_kv::BackupItem;
-use epochkv_node::{NodeStatus, ReplicaStatus};
 use tokio::{sync::OnceCell, time::Duration};
 use tonic::{Status, Streaming};
 
 use crate::{
     ClientOptions, Error, FaultRules, ProcessUsage, RecentLatency, Refusal,
     cluster_identity::AnyCluster,
-    proto::{self, Empty, admin_client::AdminClient as Stub, decode_json, encode_json},
+    proto::{self, Document, Empty, admin_client::AdminClient as Stub, decode_json},
     transport::{Connection, Connector, MAX_RESPONSE_SIZE},
 };
 
@@ -49,7 +50,7 @@ impl NodeClient {
         let mut request = tonic::Request::new(Empty {});
         request.extensions_mut().insert(AnyCluster);
         let json = self.read(|mut stub| async move { stub.get_node_status(request).await });
-        let status: NodeStatus = decode_json(&json.await?.text)?;
+        let status = json.await?.parse_value()?;
         self.connector.get_identity().check_answer(status.cluster_id)?;
         Ok(status)
     }
@@ -57,11 +58,11 @@ impl NodeClient {
     /// Returns the status of each of the node's replicas.
     pub async fn get_replica_statuses(&self) -> Result<Vec<ReplicaStatus>, Error> {
         let json = self.read(|mut stub| async move { stub.get_replica_statuses(Empty {}).await });
-        let text = json.await?.text;
-        if text.len() <= MAX_INLINE_JSON_BYTES {
-            return Ok(decode_json(&text)?);
+        let document = json.await?;
+        if document.text.len() <= MAX_INLINE_JSON_BYTES {
+            return Ok(document.parse_value()?);
         }
-        let task = tokio::task::spawn_blocking(move || decode_json(&text));
+        let task = tokio::task::spawn_blocking(move || document.parse_value());
         Ok(task.await.expect("the decoding does not panic")?)
     }
 
@@ -86,7 +87,7 @@ impl NodeClient {
     /// Returns the latency of the requests that the node answered in the last few seconds.
     pub async fn get_recent_latency(&self) -> Result<RecentLatency, Error> {
         let json = self.read(|mut stub| async move { stub.get_recent_latency(Empty {}).await });
-        Ok(decode_json(&json.await?.text)?)
+        Ok(json.await?.parse_value()?)
     }
 
     /// Returns the CPU time and the resident memory of the node's process.
@@ -111,20 +112,20 @@ impl NodeClient {
 
     /// Reads the configuration through this node.
     pub async fn query(&self, query: &ConfigQuery) -> Result<ConfigAnswer, Error> {
-        let request = encode_json(query);
+        let request = Document::from_value(query);
         let json = self.read(|mut stub| async move { stub.query(request).await });
-        Ok(decode_json(&json.await?.text)?)
+        Ok(json.await?.parse_value()?)
     }
 
     /// Changes the configuration through this node. A rejected command is refused as invalid.
-    pub async fn configure(&self, command: &ConfigCommand) -> Result<(), Error> {
-        let request = encode_json(command);
+    pub async fn configure(&self, command: &OperatorCommand) -> Result<(), Error> {
+        let request = Document::from_value(command);
         self.call(|mut stub| async move { stub.configure(request).await }).await.map(drop)
     }
 
     /// Makes the node part of a new cluster. Every node needs the same `genesis`.
     pub async fn initialize(&self, genesis: &Genesis) -> Result<(), Error> {
-        let request = encode_json(genesis);
+        let request = Document::from_value(genesis);
         self.call(|mut stub| async move { stub.initialize(request).await }).await.map(drop)
     }
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use epochkv_consensus::KeyInterval;
+use epochkv_api::KeyInterval;
 use epochkv_kv::{Scan, ScanEntry, ScanPage};
 use futures::{Stream, TryStreamExt, stream};
 use tokio::task::JoinHandle;

@@ -7,27 +7,26 @@
 //!
 //! Commands are opaque. Two of them conflict when their key hashes are equal, so a hash collision only adds ordering.
 
-mod descriptor;
 mod epoch;
 mod host;
 mod instance;
 mod leaderless;
 mod log;
-mod members;
 mod message;
 mod multi_paxos;
-mod numbers;
 mod protocol;
 mod replica;
 mod role;
 mod voter;
 
-pub use descriptor::*;
 pub use epoch::{Ballot, Closing, Report, ReportEntry};
+pub use epochkv_types::{
+    BootId, Cause, ClosingSummary, DiskTrust, Epoch, EpochNumber, KeyInterval, LogPosition,
+    MAX_MEMBERS, Member, MemberIndex, MemberSet, NodeId, Pin, PinnedProtocol, ProtocolKind,
+    RangeId, Timestamp,
+};
 pub use host::*;
 pub use instance::*;
 pub use log::*;
-pub use members::*;
 pub use message::*;
-pub use numbers::*;
 pub use replica::*;

@@ -1,78 +1,13 @@
-//! The commands, queries and records of the configuration log.
+//! The commands and records of the configuration log.
 
 use bytes::Bytes;
+use epochkv_api::OperatorCommand;
 use epochkv_consensus::{
-    BootId, ClosingSummary, Epoch, EpochNumber, KeyInterval, NodeId, Pin, ProtocolKind, RangeId,
+    ClosingSummary, Epoch, EpochNumber, KeyInterval, NodeId, Pin, ProtocolKind, RangeId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterVersion;
-
-/// A node's location and addresses, from its configuration file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeInfo {
-    /// The node.
-    pub id: NodeId,
-    /// The region's name.
-    pub region: String,
-    /// The machine's label. Nodes with the same label never confirm each other's lease reads.
-    pub host: String,
-    /// The `host:port` of the peer listener.
-    pub peer_address: String,
-    /// The `host:port` of the gRPC listener.
-    pub grpc_address: String,
-}
-
-/// A node's role in placement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum NodeState {
-    /// Holds replicas and receives new ones.
-    Active,
-    /// Its replicas are moving to other nodes.
-    Draining,
-    /// Left the cluster. The ID is never used again.
-    Removed,
-    /// Declared lost. The ID is fenced permanently.
-    Lost,
-}
-
-/// One entry of the node list.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeEntry {
-    /// Location and addresses.
-    pub info: NodeInfo,
-    /// Role in placement.
-    pub state: NodeState,
-}
-
-/// Where a range's replicas are. It changes only when the range is split or moved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Route {
-    /// The range.
-    pub range: RangeId,
-    /// [`Epoch::route_number`]. Where routes overlap, the higher number is the newer one.
-    pub number: EpochNumber,
-    /// The keys.
-    pub interval: KeyInterval,
-    /// The members' nodes.
-    pub nodes: Vec<NodeId>,
-}
-
-/// Everything that determines a new cluster's initial state.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Genesis {
-    /// The cluster's random, non-zero identity.
-    pub cluster_id: u64,
-    /// The nodes, each with its running boot.
-    pub nodes: Vec<(NodeInfo, BootId)>,
-    /// The replicas per range: 1, 3 or 5.
-    pub replica_count: u8,
-    /// The Unix time of the initialization.
-    pub created_at_ms: u64,
-    /// The highest version that all of `nodes` support.
-    #[serde(default)]
-    pub cluster_version: ClusterVersion,
-}
+use crate::{ClusterVersion, NodeInfo, NodeState};
 
 /// A switch that the configuration log has approved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,7 +59,9 @@ pub struct EpochRecord {
     pub epoch: Epoch,
 }
 
-/// A change to the configuration. Every command is idempotent, because senders retry.
+/// A command as the configuration log and the peers' frames encode it. Each is idempotent, because senders retry.
+///
+/// Only nodes create one: from their own reports, or from an [`OperatorCommand`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ConfigCommand {
     /// From a range: records epochs, oldest first.
@@ -156,25 +93,25 @@ pub enum ConfigCommand {
     },
     /// From a node, at each start: it is reachable, at these addresses.
     ReportStarted(NodeInfo),
-    /// Makes every key the start of a range. Placement then spreads the parts.
+    /// [`OperatorCommand::Split`]. A range also sends it, for its load or size.
     Split {
         /// The keys, in any order.
         keys: Vec<Bytes>,
         /// The new epochs' `reason`.
         reason: String,
     },
-    /// Sets or removes the pin of the ranges that overlap `interval`.
+    /// [`OperatorCommand::Pin`].
     Pin {
         /// The keys.
         interval: KeyInterval,
-        /// The pin; `None` returns the ranges to the policy.
+        /// The pin.
         pin: Option<Pin>,
     },
-    /// Plans a [`Change::Verify`] for every range.
+    /// [`OperatorCommand::Verify`]: plans a [`Change::Verify`] for every range.
     Verify,
-    /// Adds a running, empty node.
+    /// [`OperatorCommand::AddNode`].
     AddNode(NodeInfo),
-    /// Drains, removes or fences a node, or makes a draining node active again.
+    /// [`OperatorCommand::SetNodeState`]. A range also sends it, for a member that was declared lost.
     SetNodeState {
         /// The node.
         node: NodeId,
@@ -185,62 +122,17 @@ pub enum ConfigCommand {
     RaiseClusterVersion(ClusterVersion),
 }
 
+impl From<OperatorCommand> for ConfigCommand {
+    fn from(command: OperatorCommand) -> Self {
+        match command {
+            OperatorCommand::Split { keys, reason } => Self::Split { keys, reason },
+            OperatorCommand::Pin { interval, pin } => Self::Pin { interval, pin },
+            OperatorCommand::Verify => Self::Verify,
+            OperatorCommand::AddNode(info) => Self::AddNode(info),
+            OperatorCommand::SetNodeState { node, state } => Self::SetNodeState { node, state },
+        }
+    }
+}
+
 /// The outcome of a [`ConfigCommand`]. The error names the cause for the operator.
 pub type ConfigResult = Result<(), String>;
-
-/// A linearizable question about the configuration.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ConfigQuery {
-    /// Gives [`ConfigAnswer::Summary`].
-    Summary,
-    /// Gives [`ConfigAnswer::Ranges`].
-    Ranges,
-    /// Gives [`ConfigAnswer::Epochs`]: the chain of the range that holds the key, ancestors included, oldest first.
-    History(Bytes),
-    /// Gives [`ConfigAnswer::Epochs`]: at most this many of the latest epochs of all ranges, oldest first.
-    Events(u32),
-    /// Gives [`ConfigAnswer::Ranges`]: a bounded count of ranges, from the one that holds the key on.
-    RangePage(Bytes),
-}
-
-/// The answer to a [`ConfigQuery`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "answers are rare and never stored in bulk")]
-pub enum ConfigAnswer {
-    /// Nodes and counters.
-    Summary(ClusterSummary),
-    /// The latest recorded epoch of every key range, in key order.
-    Ranges(Vec<Epoch>),
-    /// Recorded epochs.
-    Epochs(Vec<HistoryEntry>),
-}
-
-/// A recorded epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HistoryEntry {
-    /// The epoch.
-    pub epoch: Epoch,
-    /// Its end, once recorded.
-    pub closing: Option<ClosingSummary>,
-}
-
-/// The cluster as the configuration log knows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterSummary {
-    /// [`Genesis::cluster_id`].
-    pub cluster_id: u64,
-    /// The replicas per range.
-    pub replica_count: u8,
-    /// Every node, with the count of its replicas.
-    pub nodes: Vec<(NodeEntry, u32)>,
-    /// The latest recorded epoch of the configuration log's own range.
-    pub configuration_epoch: Epoch,
-    /// The count of key ranges.
-    pub range_count: u64,
-    /// The count of executed log entries.
-    pub entry_count: u64,
-    /// The count of recorded closings of key ranges.
-    pub switch_count: u64,
-    /// The count of splits, pins, verifications and moves that are queued or running. 0 means that placement is settled.
-    pub unfinished_change_count: u64,
-}

@@ -7,24 +7,21 @@
 //! Everything is deterministic: time is an input, and there is no I/O and no randomness.
 
 mod commands;
-mod directory;
 mod encoded_parts;
 mod extension;
-mod interval_map;
-mod lazy_index;
 mod load;
 mod placement;
 mod policy;
 mod state;
-mod version;
 
 pub use commands::*;
-pub use directory::{Directory, DirectoryDelta};
+pub use epochkv_api::{ClusterSummary, ConfigAnswer, ConfigQuery, Genesis, HistoryEntry};
+pub use epochkv_types::{
+    ClusterVersion, Directory, DirectoryDelta, IntervalMap, NodeEntry, NodeInfo, NodeState, Route,
+};
 pub use extension::Extension;
-pub use interval_map::IntervalMap;
 pub use load::LoadSampler;
 pub use policy::{
     Decision, Observation, PolicySettings, RangePolicy, RoundTrips, choose_coordinator,
 };
-pub use state::{ConfigDecoder, ConfigState, InvalidGenesis};
-pub use version::ClusterVersion;
+pub use state::{ConfigDecoder, ConfigState};

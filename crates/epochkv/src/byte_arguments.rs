@@ -4,8 +4,8 @@ use std::ffi::{OsStr, OsString};
 
 use anyhow::Result;
 use bytes::Bytes;
+use epochkv_api::KeyInterval;
 use epochkv_bulk_data::format::FieldEncoding;
-use epochkv_consensus::KeyInterval;
 
 use crate::exit_status::ExitStatus;
 

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use epochkv_consensus::NodeId;
+use epochkv_api::NodeId;
 use epochkv_server::config::ListenAddresses;
 use epochkv_server::machine;
 use epochkv_server::security::{CertificateAuthority, create_token_files};

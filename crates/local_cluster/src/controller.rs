@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use epochkv_api::NodeId;
 use epochkv_client::{AdminClient, ClientOptions, ClusterFile, NodeClient, TlsOptions};
-use epochkv_consensus::NodeId;
 use epochkv_server::FaultRules;
 use fs_err::{self as fs, File};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -293,7 +293,7 @@ impl ClusterController {
 
     pub(crate) fn save_processes(&self, state: &ClusterState) -> Result<()> {
         state.save(&self.layout)?;
-        Ok(state.create_cluster_file(&self.layout).save(self.layout.get_cluster_path())?)
+        state.save_cluster_file(&self.layout)
     }
 
     /// Waits until each of `nodes` answers a call. It fails as soon as one exits.

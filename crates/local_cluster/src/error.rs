@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use epochkv_consensus::NodeId;
+use epochkv_api::NodeId;
 
 /// The result of an operation on a local cluster.
 pub type Result<T, E = Error> = std::result::Result<T, E>;

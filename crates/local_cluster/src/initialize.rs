@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use epochkv_api::Genesis;
 use epochkv_client::{AdminClient, Error as ClientError, NodeClient, Refusal, RefusalReason};
-use epochkv_control::Genesis;
 use epochkv_node::{check_genesis_seeds, describe_orphaned_data};
 use futures::{StreamExt, stream};
 

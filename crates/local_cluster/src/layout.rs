@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use epochkv_api::NodeId;
 use epochkv_client::ClusterFile;
-use epochkv_consensus::NodeId;
 
 use crate::error::Result;
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochkv_consensus::NodeId;
+use epochkv_api::NodeId;
 use epochkv_server::FaultRules;
 use serde::{Deserialize, Serialize};
 

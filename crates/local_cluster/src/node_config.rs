@@ -1,6 +1,6 @@
 //! Generates the configuration file of a local node.
 
-use epochkv_consensus::NodeId;
+use epochkv_api::NodeId;
 use epochkv_node::SIMULATED_HOST_PREFIX;
 use epochkv_server::config::{Seed, ServerConfig};
 use epochkv_server::machine;

@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use epochkv_consensus::NodeId;
+use epochkv_api::NodeId;
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 

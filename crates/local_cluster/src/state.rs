@@ -6,8 +6,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use epochkv_api::NodeId;
 use epochkv_client::{ClusterFile, ClusterNode};
-use epochkv_consensus::NodeId;
 use epochkv_server::config::ListenAddresses;
 use epochkv_server::security::{CA_FILE_NAME, get_token_path};
 use epochkv_server::{FaultRules, Role};
@@ -50,6 +50,13 @@ impl ClusterState {
         let path = layout.get_state_path();
         serde_json::from_slice(&fs::read(&path)?)
             .map_err(|error| Error::Precondition(format!("{} is invalid: {error}", path.display())))
+    }
+
+    /// Replaces `cluster.json` atomically and durably.
+    pub fn save_cluster_file(&self, layout: &Layout) -> Result<()> {
+        let file = self.create_cluster_file(layout);
+        let text = serde_json::to_string_pretty(&file).map_err(io::Error::from)? + "\n";
+        Ok(epochkv_storage::replace_file(&layout.get_cluster_path(), text.as_bytes())?)
     }
 
     /// Replaces the file atomically and durably.

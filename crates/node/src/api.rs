@@ -1,6 +1,7 @@
 //! The inputs and outputs of a node.
 
 use bytes::Bytes;
+use epochkv_api::Refusal;
 use epochkv_consensus::{NodeId, RangeId};
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, ConfigResult};
 use epochkv_kv::{Command, Operation, ReadResult, Scan, ScanPage, WriteResult};
@@ -112,26 +113,6 @@ impl Response {
             _ => Self::Refused(Refusal::Overloaded),
         }
     }
-}
-
-/// Why an attempt had no effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
-    /// The request violates a limit of the data model. A retry gives the same answer.
-    #[error("{0}")]
-    Invalid(String),
-    /// The node or the range has too many requests in flight.
-    #[error("too many requests are in flight")]
-    Overloaded,
-    /// A replica is at its memory or disk limit, and the write could grow the data.
-    #[error("{0}")]
-    Full(String),
-    /// No majority of the range's replicas answered within the request timeout.
-    #[error("no majority of the range's replicas answered within the request timeout")]
-    Unavailable,
-    /// The node is not part of an initialized cluster.
-    #[error("the node is not part of an initialized cluster")]
-    Uninitialized,
 }
 
 /// One of the two independent connections to a peer.

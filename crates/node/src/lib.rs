@@ -40,7 +40,6 @@ mod range;
 mod range_copy;
 mod requests;
 mod state_machine;
-mod status;
 mod transfer;
 mod wall_clock;
 
@@ -52,6 +51,9 @@ pub use durability::{
     OpenError, SalvageDescription, SalvagedDirectory, SalvagedRange, SnapshotWorker, Storage,
     salvage_directory,
 };
+pub use epochkv_api::{
+    DuplicateProcess, NodeStatus, PeerStatus, Refusal, ReplicaState, ReplicaStatus, StateDigest,
+};
 pub use epochkv_control::ClusterVersion;
 pub use format::FrameError;
 pub use job::{Job, JobResult};
@@ -59,4 +61,3 @@ pub use memory::SMALL_PAYLOAD_BYTES;
 pub use network::SIMULATED_HOST_PREFIX;
 pub use node::{Node, open_node};
 pub use range_copy::RangeCopy;
-pub use status::*;

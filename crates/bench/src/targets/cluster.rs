@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use epochkv_api::{Epoch, KeyInterval, NodeId, NodeState, Pin, ProtocolKind};
 use epochkv_client::{
     AdminClient, Client, ClientOptions, CompletionSink, NodeClient, ProcessUsage, Submission,
 };
-use epochkv_consensus::{Epoch, KeyInterval, NodeId, Pin, ProtocolKind};
-use epochkv_control::NodeState;
 use epochkv_local_cluster::ClusterController;
 use futures::FutureExt;
 use futures::future::BoxFuture;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 pub use cluster::ClusterTarget;
+use epochkv_api::Pin;
 use epochkv_client::{CompletionSink, ProcessUsage, Submission};
-use epochkv_consensus::Pin;
 pub use etcd::EtcdTarget;
 use futures::future::BoxFuture;
 

@@ -5,9 +5,9 @@ use std::time::{Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use epochkv_api::Pin;
 use epochkv_bench::{ClusterSample, Driver, FaultAction, FaultState, Target};
 use epochkv_client::{Completion, CompletionSink, Error, ProcessUsage, Reply, Request, Submission};
-use epochkv_consensus::Pin;
 use epochkv_kv::{Command, Operation, Store, encode_command};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};

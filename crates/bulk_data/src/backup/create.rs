@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use epochkv_api::KeyInterval;
 use epochkv_client::{AdminClient, BackupStream, get_unix_ms};
-use epochkv_consensus::KeyInterval;
 
 use super::BackupSummary;
 use super::manifest::{Manifest, RangeEntry};

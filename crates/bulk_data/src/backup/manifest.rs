@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use epochkv_consensus::EpochNumber;
+use epochkv_api::EpochNumber;
 use fs_err::File;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;

@@ -8,9 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use epochkv_api::{KeyInterval, NodeEntry, NodeId, Route};
 use epochkv_client::{AdminClient, BackupStream, NodeClient, Refusal, RefusalReason};
-use epochkv_consensus::{KeyInterval, NodeId};
-use epochkv_control::{NodeEntry, Route};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
+use epochkv_api::{IntervalMap, KeyInterval};
 use epochkv_client::get_unix_ms;
-use epochkv_consensus::KeyInterval;
-use epochkv_control::IntervalMap;
 use epochkv_node::{SalvageDescription, SalvagedDirectory, SalvagedRange, salvage_directory};
 use epochkv_storage::OsFileSystem;
 

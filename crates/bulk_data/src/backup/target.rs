@@ -8,8 +8,8 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use epochkv_api::OperatorCommand;
 use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus, get_unix_ms};
-use epochkv_control::ConfigCommand;
 use epochkv_kv::{BackupItem, RestoredRecord};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -97,7 +97,7 @@ impl<'a> Target<'a> {
                 return Err(create_target_error(cause));
             }
             write_every_range(self.admin, &self.client, &operation, "restore".into()).await?;
-            self.admin.configure(&ConfigCommand::Verify).await?;
+            self.admin.configure(&OperatorCommand::Verify).await?;
             self.admin.wait_until_settled(TIMEOUT).await?;
             self.contents = read_contents(self.admin, self.progress).await?;
         }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochkv_api::{Directory, NodeState, OperatorCommand};
 use epochkv_client::{AdminClient, WaitOptions};
-use epochkv_control::{ConfigCommand, Directory, NodeState};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ProgressReporter;
@@ -73,7 +73,7 @@ pub(crate) async fn split_ranges(
         }
         let part_count = keys.len() as u64 + 1;
         let reason = "split before a bulk load".into();
-        admin.configure(&ConfigCommand::Split { keys, reason }).await?;
+        admin.configure(&OperatorCommand::Split { keys, reason }).await?;
         let on_progress = |remaining_count| {
             let done_count = part_count.saturating_sub(remaining_count);
             progress.report_progress("placing ranges", done_count, part_count);

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use epochkv_control::{Directory, DirectoryDelta, NodeEntry, NodeState};
+use epochkv_api::{Directory, DirectoryDelta, NodeEntry, NodeState};
 use tokio::sync::mpsc;
 
 use super::Event;

@@ -22,8 +22,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use epochkv_consensus::KeyInterval;
-use epochkv_control::{Directory, DirectoryDelta};
+use epochkv_api::{Directory, DirectoryDelta, KeyInterval};
 use prost::Message;
 use tokio::sync::{mpsc, oneshot};
 

@@ -3,8 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochkv_consensus::NodeId;
-use epochkv_control::Directory;
+use epochkv_api::{Directory, NodeId};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -152,8 +151,8 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
-    use epochkv_consensus::{EpochNumber, RangeId};
-    use epochkv_control::{NodeEntry, NodeInfo, NodeState, Route};
+    use epochkv_api::{EpochNumber, RangeId};
+    use epochkv_api::{NodeEntry, NodeInfo, NodeState, Route};
 
     use super::*;
 

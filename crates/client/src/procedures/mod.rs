@@ -6,8 +6,7 @@ mod verification;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochkv_consensus::{Epoch, KeyInterval, NodeId, Pin};
-use epochkv_control::ConfigCommand;
+use epochkv_api::{Epoch, KeyInterval, NodeId, OperatorCommand, Pin};
 use tokio::time::{Instant, sleep};
 
 pub use self::survey::{NodeReport, RangeReport, Survey};
@@ -83,7 +82,8 @@ impl AdminClient {
         reason: &str,
         wait: impl Into<WaitOptions<'_>>,
     ) -> Result<(), Error> {
-        self.configure(&ConfigCommand::Split { keys: keys.into(), reason: reason.into() }).await?;
+        self.configure(&OperatorCommand::Split { keys: keys.into(), reason: reason.into() })
+            .await?;
         let count_missing = || async {
             let ranges = self.list_ranges().await?;
             let is_missing = |key: &&Bytes| {
@@ -114,7 +114,7 @@ impl AdminClient {
             let is_active = crate::request::get_unix_ms() < expiry_ms;
             Ok(ranges.iter().filter(|epoch| is_active && epoch.pin != pin).count() as u64)
         };
-        self.configure(&ConfigCommand::Pin { interval: interval.clone(), pin: pin.clone() })
+        self.configure(&OperatorCommand::Pin { interval: interval.clone(), pin: pin.clone() })
             .await?;
         wait_for_zero(wait.into(), count_unswitched).await?;
         list_ranges().await

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochkv_consensus::{Epoch, KeyInterval, NodeId, RangeId};
-use epochkv_control::{Directory, DirectoryDelta, IntervalMap, NodeEntry, NodeState, Route};
-use epochkv_node::{NodeStatus, ReplicaState, ReplicaStatus};
+use epochkv_api::{
+    Directory, DirectoryDelta, Epoch, IntervalMap, KeyInterval, NodeEntry, NodeId, NodeState,
+    NodeStatus, RangeId, ReplicaState, ReplicaStatus, Route,
+};
 use futures::{StreamExt, stream};
 
 use crate::proto::decode_json;
@@ -106,7 +107,7 @@ impl AdminClient {
     pub async fn survey_cluster(&self) -> Result<Survey, Error> {
         let mut directory = self.get_directory().await?;
         if directory.iter_nodes().next().is_none() {
-            return Err(Refusal::from(epochkv_node::Refusal::Uninitialized).into());
+            return Err(Refusal::from(epochkv_api::Refusal::Uninitialized).into());
         }
         let (nodes, replicas): (Vec<_>, Vec<_>) = loop {
             let entries = list_entries(&directory);

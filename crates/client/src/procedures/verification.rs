@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochkv_consensus::{EpochNumber, NodeId, RangeId};
-use epochkv_control::ConfigCommand;
-use epochkv_node::StateDigest;
+use epochkv_api::{EpochNumber, NodeId, OperatorCommand, RangeId, StateDigest};
 use tokio::time::{Instant, sleep};
 
 use super::{POLL_INTERVAL, ProgressTracker, RangeReport, WaitOptions};
@@ -62,7 +60,7 @@ impl AdminClient {
         wait: impl Into<WaitOptions<'_>>,
     ) -> Result<Verification, Error> {
         let mut comparison = Comparison::new(&self.survey_cluster().await?.ranges);
-        self.configure(&ConfigCommand::Verify).await?;
+        self.configure(&OperatorCommand::Verify).await?;
         let mut tracker = ProgressTracker::new(wait.into());
         let (mut requested_at, mut retry_delay) = (Instant::now(), FIRST_RETRY_DELAY);
         loop {
@@ -79,7 +77,7 @@ impl AdminClient {
             if requested_at.max(tracker.changed_at).elapsed() >= retry_delay
                 && ranges.iter().any(|range| comparison.can_retry(range))
             {
-                self.configure(&ConfigCommand::Verify).await?;
+                self.configure(&OperatorCommand::Verify).await?;
                 (requested_at, retry_delay) = (Instant::now(), 2 * retry_delay);
             }
         }

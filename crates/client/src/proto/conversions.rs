@@ -1,23 +1,10 @@
 //! Conversions between the protobuf messages and the data model, for the client and the server.
 
-use epochkv_consensus::KeyInterval;
+use epochkv_api::KeyInterval;
 use epochkv_kv::{self as kv, Command, Operation};
-use serde::{Serialize, de::DeserializeOwned};
 
 use super::{DEFAULT_SCAN_LIMIT, MAX_SCAN_LIMIT, condition::Kind, request, response};
 use crate::{Error, Refusal, Reply, Request, proto};
-
-/// Serializes a document of the admin service.
-pub fn encode_json(value: &impl Serialize) -> proto::Json {
-    proto::Json { text: serde_json::to_string(value).expect("admin types have string map keys") }
-}
-
-/// Parses a document of the admin service.
-pub fn decode_json<T: DeserializeOwned>(text: &str) -> Result<T, Refusal> {
-    serde_json::from_str(text).map_err(|error| {
-        Refusal::invalid(format!("JSON is not a valid {}: {error}", std::any::type_name::<T>()))
-    })
-}
 
 fn encode_condition(condition: kv::Condition) -> Option<proto::Condition> {
     let kind = match condition {

@@ -2,6 +2,7 @@
 
 mod batch;
 mod conversions;
+mod document;
 
 #[allow(missing_docs, clippy::all)]
 mod generated {
@@ -9,7 +10,7 @@ mod generated {
 }
 
 pub use batch::RequestBatch;
-pub use conversions::{decode_json, encode_json};
+pub use document::{Document, decode_json, encode_json};
 pub use generated::*;
 
 /// The encoded `FileDescriptorSet`, for the reflection service.

@@ -1,9 +1,9 @@
 //! The initial state of a cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochkv_consensus::{Epoch, Member, NodeId, ProtocolKind, RangeId};
+use epochkv_consensus::{Epoch, Member, ProtocolKind, RangeId};
 
 use super::ConfigState;
 use crate::placement::Placement;
@@ -11,43 +11,6 @@ use crate::{Genesis, NodeEntry, NodeState};
 
 /// The range that holds every key in a new cluster.
 const FIRST_KEY_RANGE: RangeId = RangeId(1);
-
-/// Why a [`Genesis`] cannot start a cluster.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum InvalidGenesis {
-    /// The replica count is not supported.
-    #[error("replica_count {0} is not 1, 3 or 5")]
-    ReplicaCount(u8),
-    /// A range would need two replicas on one node.
-    #[error("node count {node_count} is below replica_count {replica_count}")]
-    TooFewNodes {
-        /// The length of [`Genesis::nodes`].
-        node_count: usize,
-        /// [`Genesis::replica_count`].
-        replica_count: u8,
-    },
-    /// Two nodes have the same ID.
-    #[error("node ID {0} occurs more than once")]
-    DuplicateNode(NodeId),
-}
-
-impl Genesis {
-    /// Checks the preconditions of [`ConfigState::from_genesis`].
-    pub fn validate(&self) -> Result<(), InvalidGenesis> {
-        let (node_count, replica_count) = (self.nodes.len(), self.replica_count);
-        if ![1, 3, 5].contains(&replica_count) {
-            return Err(InvalidGenesis::ReplicaCount(replica_count));
-        }
-        if node_count < usize::from(replica_count) {
-            return Err(InvalidGenesis::TooFewNodes { node_count, replica_count });
-        }
-        let mut ids = BTreeSet::new();
-        match self.nodes.iter().find(|(info, _)| !ids.insert(info.id)) {
-            Some((info, _)) => Err(InvalidGenesis::DuplicateNode(info.id)),
-            None => Ok(()),
-        }
-    }
-}
 
 impl ConfigState {
     /// Returns the initial state, and epoch 1 of the configuration log's range and of the first key range.

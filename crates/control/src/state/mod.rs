@@ -16,15 +16,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
+use epochkv_types::LazyIndex;
 use serde::{Deserialize, Serialize};
 
 pub use self::decoder::ConfigDecoder;
-pub use self::genesis::InvalidGenesis;
 use self::history::History;
 use self::planner::RateLimiter;
 use self::queue::QueuedChanges;
 use crate::encoded_parts::{encode_map, encode_whole};
-use crate::lazy_index::LazyIndex;
 use crate::placement::Placement;
 use crate::{
     ClusterVersion, ConfigCommand, ConfigResult, Directory, Extension, NodeState, PlannedChange,
@@ -174,7 +173,8 @@ impl ConfigState {
         ];
         let extension = Some(self.extension).filter(|extension| !extension.is_empty());
         encode_whole(counters)
-            .chain(self.directory.into_encoded_parts())
+            .chain(encode_whole(self.directory.copy_head()))
+            .chain(encode_map(self.directory.into_stored_routes()))
             .chain(encode_whole(self.placement))
             .chain(encode_whole((self.history, self.limiter)))
             .chain(encode_map(self.epochs.into_iter()))

@@ -1,5 +1,6 @@
 //! Planning, recording and the history.
 
+use epochkv_api::InvalidGenesis;
 use epochkv_consensus::*;
 use epochkv_control::*;
 use rand::prelude::*;

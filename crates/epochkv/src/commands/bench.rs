@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
+use epochkv_api::Pin;
 use epochkv_bench::{
     CheckStatus, ClusterTarget, EtcdTarget, GeneratorShare, Progress, Run, RunOptions, Scaling,
     Target, Workload, WorkloadError, format_count, run_workload,
 };
 use epochkv_bulk_data::ProgressReporter;
-use epochkv_consensus::Pin;
 use epochkv_local_cluster::{ClusterController, Topology};
 
 use super::range::pin::Protocol;

@@ -1,8 +1,8 @@
 //! `epochkv fault`: injects faults into a local cluster.
 
 use anyhow::Result;
+use epochkv_api::NodeId;
 use epochkv_client::ClusterFile;
-use epochkv_consensus::NodeId;
 use epochkv_local_cluster::{ClusterController, Error};
 
 use crate::connection::ConnectionOptions;

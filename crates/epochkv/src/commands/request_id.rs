@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
+use epochkv_api::{KeyInterval, RangeId};
 use epochkv_client::{Operation, RangeReport, Survey};
-use epochkv_consensus::{KeyInterval, RangeId};
 use epochkv_node::ReplicaStatus;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use epochkv_api::KeyInterval;
 use epochkv_bulk_data::{SalvageReport, SalvagedInterval, salvage_backup};
-use epochkv_consensus::KeyInterval;
 use serde_json::{Value, json, to_value};
 
 use super::bulk::{convert_error, describe_backup};

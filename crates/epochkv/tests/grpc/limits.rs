@@ -1,7 +1,9 @@
 //! Each limit gives a clear refusal, and a client that does not read holds bounded memory.
 
+use epochkv_api::{ClusterVersion, NodeId, RangeId};
 use epochkv_client::RefusalReason::{Invalid, Overloaded, Uninitialized};
 use epochkv_client::proto::{self, response::Outcome};
+use epochkv_client::proto::{Document, admin_client::AdminClient};
 use epochkv_client::{Client, ClientOptions, Operation};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{MAX_KEY_SIZE, MAX_VALUE_SIZE};
@@ -11,7 +13,7 @@ use futures::{StreamExt, future, stream};
 use crate::common::{
     connect_client, create_options, start_cluster, start_cluster_with, wait_until,
 };
-use crate::{assert_refused, connect_stub, create_read_batch};
+use crate::{assert_refused, connect_channel, connect_stub, create_read_batch};
 
 #[tokio::test]
 async fn requests_at_a_limit_succeed_and_those_above_it_are_refused() {
@@ -48,9 +50,21 @@ async fn requests_at_a_limit_succeed_and_those_above_it_are_refused() {
     assert_refused(Client::connect(unknown_region).await, Invalid, "is not one of virginia");
     let client = Client::connect(ClientOptions { max_in_flight: 0, ..options }).await.unwrap();
     assert_refused(client.get("k").await, Overloaded, "max_in_flight 0");
-    let admin = cluster.create_admin_client().unwrap();
-    let report = ConfigCommand::RecordEpochs(Vec::new());
-    assert_refused(admin.configure(&report).await, Invalid, "only nodes");
+}
+
+#[tokio::test]
+async fn admin_service_takes_operator_commands_and_no_reports() {
+    let cluster = start_cluster_with(create_options(1)).await;
+    let mut stub = AdminClient::new(connect_channel(&cluster).await);
+    let create_document = |command| Document::from_text(proto::encode_json(&command));
+    stub.configure(create_document(ConfigCommand::Verify)).await.unwrap();
+    for report in [
+        ConfigCommand::RecordEpochs(Vec::new()),
+        ConfigCommand::ReportUnreachable { range: RangeId(1), node: NodeId(1) },
+        ConfigCommand::RaiseClusterVersion(ClusterVersion::LATEST),
+    ] {
+        assert_refused(stub.configure(create_document(report)).await, Invalid, "unknown variant");
+    }
 }
 
 #[tokio::test]

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use epochkv_api::OperatorCommand;
 use epochkv_client::WriteStatus::*;
 use epochkv_client::{
     Command, Condition, Operation, Reply, Request, Scan, Submission, create_completion_channel,
     proto,
 };
-use epochkv_control::ConfigCommand;
 use futures::TryStreamExt;
 
 use crate::common::{connect_client, start_cluster, wait_until};
@@ -106,7 +106,7 @@ async fn scans_and_backups_cover_every_range() {
     }
     let split_keys = ["key/15", "key/15a", "key/15b", "key/30"].map(Bytes::from).into();
     admin
-        .configure(&ConfigCommand::Split { keys: split_keys, reason: "test".into() })
+        .configure(&OperatorCommand::Split { keys: split_keys, reason: "test".into() })
         .await
         .unwrap();
     wait_until("5 ranges exist", async || admin.list_ranges().await.unwrap().len() == 5).await;

@@ -1,9 +1,9 @@
 //! Each role is refused what it may not do, on a cluster with TLS and tokens.
 
+use epochkv_api::{Genesis, OperatorCommand};
 use epochkv_client::RefusalReason::{PermissionDenied, Unauthenticated};
 use epochkv_client::{AdminClient, Client, ClientOptions, Error, Operation, Scan, proto};
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::{ConfigCommand, Genesis};
 use epochkv_kv::RestoredRecord;
 use epochkv_local_cluster::{ClusterOptions, LocalCluster};
 use epochkv_server::security::{Role, TOKEN_FILE_NAME, get_token_path};
@@ -89,7 +89,7 @@ async fn admin_calls_need_their_role() {
         assert_access(node.open_backup(range).await, role, Role::Admin);
         assert_access(node.get_fault_rules().await, role, Role::Admin);
         assert_access(node.set_fault_rules(Default::default()).await, role, Role::Admin);
-        assert_access(admin.configure(&ConfigCommand::Verify).await, role, Role::Admin);
+        assert_access(admin.configure(&OperatorCommand::Verify).await, role, Role::Admin);
         if role < Role::Admin {
             let nodes = Vec::new();
             let genesis = Genesis {

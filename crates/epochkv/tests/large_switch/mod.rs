@@ -19,9 +19,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use epochkv_api::OperatorCommand;
 use epochkv_client::{Command, FaultRules, WriteResult};
 use epochkv_consensus::{ClosingSummary, Epoch, KeyInterval, NodeId};
-use epochkv_control::ConfigCommand;
 use epochkv_local_cluster::{ClusterOptions, Topology};
 use epochkv_node::ReplicaState;
 use futures::future::join_all;
@@ -285,7 +285,7 @@ impl Run {
     /// Requests the target protocol, and waits until the seal has reached the reporter.
     async fn seal_epoch(&self) {
         let pin = Some(self.plan.target.create_pin("frankfurt"));
-        let command = ConfigCommand::Pin { interval: KeyInterval::default(), pin };
+        let command = OperatorCommand::Pin { interval: KeyInterval::default(), pin };
         let admin = self.cluster.admin.clone();
         tokio::spawn(async move { admin.configure(&command).await.unwrap() });
         common::wait_until("the reporter has sealed", async || {

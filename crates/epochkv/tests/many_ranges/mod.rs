@@ -8,8 +8,8 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use epochkv_api::OperatorCommand;
 use epochkv_consensus::NodeId;
-use epochkv_control::ConfigCommand;
 use epochkv_local_cluster::{ClusterController, ClusterOptions};
 use futures::future::join_all;
 
@@ -83,7 +83,7 @@ impl ManyRanges {
     pub async fn split_range(&self) -> Outcome {
         let split = async {
             let keys = (1..self.range_count).map(format_key).collect();
-            let command = ConfigCommand::Split { keys, reason: "split for a test".into() };
+            let command = OperatorCommand::Split { keys, reason: "split for a test".into() };
             self.cluster.admin.configure(&command).await.unwrap();
             self.wait_until_voting().await;
             self.cluster.admin.wait_until_settled(self.timeout).await.unwrap();

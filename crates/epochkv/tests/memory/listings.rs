@@ -1,7 +1,7 @@
 //! Requests of a few bytes whose responses have an entry per range.
 
+use epochkv_api::OperatorCommand;
 use epochkv_client::{ClientOptions, NodeClient};
-use epochkv_control::ConfigCommand;
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -31,7 +31,7 @@ async fn simultaneous_requests_for_lists_of_ranges_are_answered_within_the_bound
     };
     let keys = (0..SPLIT_KEY_COUNT).map(|index| format!("key/{index:05}").into()).collect();
     let admin = create_client();
-    admin.configure(&ConfigCommand::Split { keys, reason: "a test".into() }).await.unwrap();
+    admin.configure(&OperatorCommand::Split { keys, reason: "a test".into() }).await.unwrap();
     let is_split =
         async || admin.get_directory().await.unwrap().get_route_count() > SPLIT_KEY_COUNT;
     wait_until("the range is split", is_split).await;

@@ -1,7 +1,7 @@
 //! Replicas that move to a node.
 
+use epochkv_api::{NodeState, OperatorCommand};
 use epochkv_consensus::NodeId;
-use epochkv_control::{ConfigCommand, NodeState};
 use epochkv_kv::MAX_VALUE_SIZE;
 
 use crate::common::{TIMEOUT, connect_client, wait_until};
@@ -19,7 +19,7 @@ async fn replicas_of_a_failed_node_fill_its_neighbor_only_up_to_the_limit() {
         (connect_client(&cluster, None).await, cluster.create_admin_client().unwrap());
     let keys = Vec::from_iter((0..RANGE_COUNT).map(|index| format!("key/{index:02}").into()));
     admin
-        .configure(&ConfigCommand::Split { keys: keys.clone(), reason: "a test".into() })
+        .configure(&OperatorCommand::Split { keys: keys.clone(), reason: "a test".into() })
         .await
         .unwrap();
     admin.wait_until_settled(TIMEOUT).await.unwrap();
@@ -44,7 +44,7 @@ async fn replicas_of_a_failed_node_fill_its_neighbor_only_up_to_the_limit() {
 
     // The operator's decision may use the reserve.
     admin
-        .configure(&ConfigCommand::SetNodeState { node: NodeId(6), state: NodeState::Lost })
+        .configure(&OperatorCommand::SetNodeState { node: NodeId(6), state: NodeState::Lost })
         .await
         .unwrap();
     wait_for_refusal(35 * MIB, MAX_DATA_BYTES * 9 / 8).await;

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
+use epochkv_api::Pin;
 use epochkv_client::ProcessUsage;
-use epochkv_consensus::Pin;
 use epochkv_local_cluster::Topology;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};

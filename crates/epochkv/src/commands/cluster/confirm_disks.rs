@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
+use epochkv_api::{DiskTrust, NodeId};
 use epochkv_client::{AdminClient, RangeReport, Survey};
-use epochkv_consensus::{DiskTrust, NodeId};
 use epochkv_node::{ClusterVersion, NodeStatus};
 use serde_json::json;
 

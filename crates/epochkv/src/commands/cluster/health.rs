@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use epochkv_api::{NodeState, RangeId};
 use epochkv_client::{NodeReport, RangeReport, Survey};
-use epochkv_consensus::RangeId;
-use epochkv_control::NodeState;
 
 use super::confirm_disks::UnverifiedStall;
 use crate::output::{format_count, join_items};

@@ -3,9 +3,8 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use epochkv_api::{ClusterSummary, ClusterVersion, NodeId, NodeInfo, NodeState, OperatorCommand};
 use epochkv_client::{AdminClient, NodeClient, NodeReport};
-use epochkv_consensus::NodeId;
-use epochkv_control::{ClusterSummary, ClusterVersion, ConfigCommand, NodeInfo, NodeState};
 use epochkv_local_cluster::{initialize_cluster, retry_call, wait_until_ready};
 use futures::future::{join_all, select_ok};
 use serde_json::json;
@@ -108,7 +107,7 @@ pub(super) async fn run_add(
         }
     }
     for info in &infos {
-        admin.configure(&ConfigCommand::AddNode(info.clone())).await?;
+        admin.configure(&OperatorCommand::AddNode(info.clone())).await?;
         set_state(info.id, NodeState::Active, admin).await?;
     }
     (arguments.wait)
@@ -208,7 +207,7 @@ pub(super) async fn run_declare_lost(
 }
 
 async fn set_state(node: NodeId, state: NodeState, admin: &AdminClient) -> Result<()> {
-    Ok(admin.configure(&ConfigCommand::SetNodeState { node, state }).await?)
+    Ok(admin.configure(&OperatorCommand::SetNodeState { node, state }).await?)
 }
 
 /// Finds each node in the node list, among the endpoints, or at the address that names it.

@@ -5,9 +5,8 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use epochkv_api::{ClusterSummary, ClusterVersion, NodeId, RangeId};
 use epochkv_client::{AdminClient, NodeReport, RangeReport, Survey};
-use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::{ClusterSummary, ClusterVersion};
 use epochkv_node::NodeStatus;
 use indicatif::BinaryBytes;
 use serde_json::{Value, json};

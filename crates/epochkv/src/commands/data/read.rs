@@ -4,8 +4,8 @@ use std::io::{self, IsTerminal, Write};
 use std::pin::pin;
 
 use anyhow::Result;
+use epochkv_api::KeyInterval;
 use epochkv_client::{ReadResult, Scan, ScanEntry};
-use epochkv_consensus::KeyInterval;
 use futures::{StreamExt, TryStreamExt};
 use serde_json::json;
 

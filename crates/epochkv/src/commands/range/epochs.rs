@@ -2,9 +2,8 @@
 
 use std::io;
 
+use epochkv_api::{Directory, Epoch, HistoryEntry, Pin, ProtocolKind};
 use epochkv_client::{AdminClient, Error};
-use epochkv_consensus::{Epoch, Pin, ProtocolKind};
-use epochkv_control::{Directory, HistoryEntry};
 use serde_json::{Value, json};
 
 use crate::output::{escape_bytes, format_time, insert_bytes, join_items, print_json, print_table};

@@ -7,8 +7,8 @@ mod top;
 use std::ffi::OsString;
 
 use anyhow::Result;
+use epochkv_api::HistoryEntry;
 use epochkv_client::AdminClient;
-use epochkv_control::HistoryEntry;
 
 pub(super) use self::epochs::EpochPrinter;
 use crate::byte_arguments::{EncodingArguments, IntervalArguments, KeyArguments};

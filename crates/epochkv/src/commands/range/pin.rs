@@ -4,8 +4,8 @@ use std::ffi::OsString;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use epochkv_api::{Pin, PinnedProtocol};
 use epochkv_client::AdminClient;
-use epochkv_consensus::{Pin, PinnedProtocol};
 
 use super::EpochPrinter;
 use crate::byte_arguments::EncodingArguments;

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use bytes::Bytes;
+use epochkv_api::{Epoch, RangeId};
 use epochkv_client::{AdminClient, RangeReport};
-use epochkv_consensus::{Epoch, RangeId};
 use epochkv_node::ReplicaStatus;
 use indicatif::BinaryBytes;
 use serde_json::{Value, json};

@@ -1,11 +1,13 @@
 //! The `Admin` service.
 
+use epochkv_api::{
+    BootId, ConfigAnswer, ConfigQuery, Genesis, NodeId, NodeStatus, OperatorCommand, RangeId,
+    RecentLatency, ReplicaStatus,
+};
 use epochkv_client::Refusal;
 use epochkv_client::proto::admin_server::Admin;
-use epochkv_client::proto::{self, Empty, Json, decode_json, encode_json};
-use epochkv_consensus::{BootId, NodeId, RangeId};
-use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, Genesis};
-use serde::Serialize;
+use epochkv_client::proto::{self, Document, Empty};
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::{Request, Response, Status};
 
@@ -92,9 +94,12 @@ impl Admin for AdminService {
         }))
     }
 
-    async fn query(&self, request: Request<Json>) -> CallResult<Json> {
+    async fn query(
+        &self,
+        request: Request<Document<ConfigQuery>>,
+    ) -> CallResult<Document<ConfigAnswer>> {
         let call = CallMemory::from_request(&request);
-        let query = decode_json(&self.admit_call(request, Role::Read).await?.text)?;
+        let query = self.admit_call(request, Role::Read).await?.parse_value()?;
         let permit = match query {
             ConfigQuery::Ranges => Some(self.query_budget.reserve_listing(self.get_node()).await),
             _ => None,
@@ -106,30 +111,32 @@ impl Admin for AdminService {
                     ConfigAnswer::Epochs(entries) => entries.len(),
                     ConfigAnswer::Summary(summary) => summary.nodes.len(),
                 };
-                Ok(Response::new(encode_listing(entry_count, answer, permit, call).await))
+                Ok(Response::new(encode_listing(entry_count, *answer, permit, call).await))
             }
             failure => Err(convert_failure(failure)),
         }
     }
 
-    async fn configure(&self, request: Request<Json>) -> CallResult<Empty> {
-        let command = decode_json(&self.admit_call(request, Role::Admin).await?.text)?;
-        if !is_operator_command(&command) {
-            return Err(Refusal::invalid("only nodes may send this ConfigCommand").into());
-        }
-        match self.get_node().execute(epochkv_node::Request::Configure(command)).await {
+    async fn configure(&self, request: Request<Document<OperatorCommand>>) -> CallResult<Empty> {
+        let command = self.admit_call(request, Role::Admin).await?.parse_value()?;
+        match self.get_node().execute(epochkv_node::Request::Configure(command.into())).await {
             epochkv_node::Response::Configure(result) => result.map_err(Refusal::invalid)?,
             failure => return Err(convert_failure(failure)),
         }
         Ok(Response::new(Empty {}))
     }
 
-    async fn get_node_status(&self, request: Request<Empty>) -> CallResult<Json> {
+    async fn get_node_status(&self, request: Request<Empty>) -> CallResult<Document<NodeStatus>> {
         self.admit_node_call(request, Role::Read).await?;
-        Ok(Response::new(encode_json(&self.get_node().call(|node| node.get_status()).await)))
+        Ok(Response::new(Document::from_value(
+            &self.get_node().call(|node| node.get_status()).await,
+        )))
     }
 
-    async fn get_replica_statuses(&self, request: Request<Empty>) -> CallResult<Json> {
+    async fn get_replica_statuses(
+        &self,
+        request: Request<Empty>,
+    ) -> CallResult<Document<Vec<ReplicaStatus>>> {
         let call = CallMemory::from_request(&request);
         self.admit_node_call(request, Role::Read).await?;
         let permit = self.status_budget.reserve_listing(self.get_node()).await;
@@ -137,10 +144,15 @@ impl Admin for AdminService {
         Ok(Response::new(encode_listing(statuses.len(), statuses, Some(permit), call).await))
     }
 
-    async fn get_recent_latency(&self, request: Request<Empty>) -> CallResult<Json> {
+    async fn get_recent_latency(
+        &self,
+        request: Request<Empty>,
+    ) -> CallResult<Document<RecentLatency>> {
         self.admit_node_call(request, Role::Read).await?;
         let metrics = self.get_node().get_request_metrics();
-        Ok(Response::new(encode_json(&metrics.get_recent_latency(std::time::Instant::now()))))
+        Ok(Response::new(Document::from_value(
+            &metrics.get_recent_latency(std::time::Instant::now()),
+        )))
     }
 
     async fn get_process_usage(&self, request: Request<Empty>) -> CallResult<proto::ProcessUsage> {
@@ -151,8 +163,8 @@ impl Admin for AdminService {
         }))
     }
 
-    async fn initialize(&self, request: Request<Json>) -> CallResult<Empty> {
-        let genesis: Genesis = decode_json(&self.admit_call(request, Role::Admin).await?.text)?;
+    async fn initialize(&self, request: Request<Document<Genesis>>) -> CallResult<Empty> {
+        let genesis = self.admit_call(request, Role::Admin).await?.parse_value()?;
         let result = self.get_node().call(move |node| node.initialize(&genesis)).await;
         result.map_err(Refusal::invalid)?;
         Ok(Response::new(Empty {}))
@@ -203,30 +215,16 @@ impl Admin for AdminService {
     }
 }
 
-/// The other commands are the ranges' own reports. A forged one would corrupt the epoch chains.
-fn is_operator_command(command: &ConfigCommand) -> bool {
-    use ConfigCommand::*;
-    !matches!(
-        command,
-        RecordEpochs(_)
-            | RequestProtocol { .. }
-            | AbandonChange { .. }
-            | ReportUnreachable { .. }
-            | ReportStarted(_)
-            | RaiseClusterVersion(_)
-    )
-}
-
 /// Encodes a `listing` of `entry_count` entries. A long one would delay every request of the frontends' thread.
 /// The encoding holds `permit`, because it continues when the call is cancelled. The result is charged to `call`.
-async fn encode_listing(
+async fn encode_listing<T: Serialize + DeserializeOwned + Send + 'static>(
     entry_count: usize,
-    listing: impl Serialize + Send + 'static,
+    listing: T,
     permit: Option<OwnedSemaphorePermit>,
     call: CallMemory,
-) -> Json {
+) -> Document<T> {
     const MAX_INLINE_ENTRY_COUNT: usize = 4_096;
-    let encode = move || (encode_json(&listing), permit);
+    let encode = move || (Document::from_value(&listing), permit);
     let (json, _permit) = match entry_count <= MAX_INLINE_ENTRY_COUNT {
         true => encode(),
         false => tokio::task::spawn_blocking(encode).await.expect("the encoding does not panic"),

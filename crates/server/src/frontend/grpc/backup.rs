@@ -79,7 +79,7 @@ pub async fn start_backup(
 
 fn iter_chunks(epoch: &Epoch, store: &Store) -> impl Iterator<Item = BackupChunk> {
     let header = BackupChunk {
-        epoch: encode_json(epoch).text,
+        epoch: encode_json(epoch),
         version_floor: store.get_version_floor(),
         is_confirmed: true,
         ..Default::default()

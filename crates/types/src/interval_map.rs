@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use bytes::Bytes;
-use epochkv_consensus::KeyInterval;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::KeyInterval;
 
 /// The first key of a segment. A usual one lies inside its tree node, so a search follows no pointer per comparison.
 type StartKey = SmallVec<[u8; 32]>;

@@ -4,20 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochkv_consensus::{KeyInterval, NodeId, RangeId};
 use serde::{Deserialize, Serialize};
 
-use crate::encoded_parts::{encode_map, encode_whole};
 use crate::interval_map::StoredSegment;
 use crate::lazy_index::LazyIndex;
-use crate::{IntervalMap, NodeEntry, Route};
+use crate::{IntervalMap, KeyInterval, NodeEntry, NodeId, RangeId, Route};
 
 /// An estimate of the encoded size of a route without its keys.
 const ROUTE_OVERHEAD_BYTES: usize = 48;
 
 /// A value with the directory version that last changed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Versioned<T> {
+struct Versioned<T> {
     version: u64,
     value: T,
 }
@@ -37,8 +35,14 @@ pub struct Directory {
     by_version: LazyIndex<BTreeSet<(u64, Bytes)>>,
 }
 
-/// The fields of a [`Directory`] before its key routes.
-type DirectoryHead = (u64, BTreeMap<NodeId, Versioned<NodeEntry>>, Option<Versioned<Route>>);
+/// The fields of a [`Directory`] before its key routes. With [`StoredRoute`], it lets a snapshot encode and decode a
+/// large directory in parts.
+#[derive(Serialize, Deserialize)]
+pub struct DirectoryHead(u64, BTreeMap<NodeId, Versioned<NodeEntry>>, Option<Versioned<Route>>);
+
+/// One pair of the map that holds the key routes of a [`Directory`].
+#[derive(Serialize, Deserialize)]
+pub struct StoredRoute(StoredSegment<Versioned<Route>>);
 
 /// The entries of a [`Directory`] that changed between two versions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,23 +230,28 @@ impl Directory {
         self.merge_route(Versioned { version: self.version, value: route });
     }
 
-    pub(crate) fn into_encoded_parts(self: Arc<Self>) -> impl Iterator<Item = Vec<u8>> {
-        let head: DirectoryHead =
-            (self.version, self.nodes.clone(), self.configuration_route.clone());
-        let mut previous_start = None;
-        let routes = (0..self.get_route_count()).map(move |_| {
-            self.key_routes.copy_next_segment(&mut previous_start).expect("the routes were counted")
-        });
-        encode_whole(head).chain(encode_map(routes))
+    /// Returns the fields before the key routes.
+    pub fn copy_head(&self) -> DirectoryHead {
+        DirectoryHead(self.version, self.nodes.clone(), self.configuration_route.clone())
     }
 
-    pub(crate) fn from_head((version, nodes, configuration_route): DirectoryHead) -> Self {
+    /// Yields a copy of each key route, in key order.
+    pub fn into_stored_routes(self: Arc<Self>) -> impl ExactSizeIterator<Item = StoredRoute> {
+        let mut previous_start = None;
+        (0..self.get_route_count()).map(move |_| {
+            let segment = self.key_routes.copy_next_segment(&mut previous_start);
+            StoredRoute(segment.expect("the routes were counted"))
+        })
+    }
+
+    /// Returns a directory without key routes.
+    pub fn from_head(DirectoryHead(version, nodes, configuration_route): DirectoryHead) -> Self {
         Self { version, nodes, configuration_route, ..Self::default() }
     }
 
     /// Adds a decoded key route to a directory from [`Self::from_head`].
-    pub(crate) fn load_route(&mut self, route: StoredSegment<Versioned<Route>>) {
-        self.key_routes.load_segment(route);
+    pub fn load_route(&mut self, route: StoredRoute) {
+        self.key_routes.load_segment(route.0);
     }
 
     fn merge_node(&mut self, node: Versioned<NodeEntry>) {

@@ -5,9 +5,10 @@ use std::sync::OnceLock;
 /// Is built at its first use, and kept current by its owner from then on. It is neither encoded, cloned nor compared, so
 /// it changes no format and no digest.
 #[derive(Debug, Default)]
-pub(crate) struct LazyIndex<T>(OnceLock<T>);
+pub struct LazyIndex<T>(OnceLock<T>);
 
 impl<T> LazyIndex<T> {
+    /// Returns the index, which the first call builds with `build`.
     pub fn get_or_build(&self, build: impl FnOnce() -> T) -> &T {
         self.0.get_or_init(build)
     }

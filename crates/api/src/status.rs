@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochNumber, NodeId};
-use epochkv_control::{ClusterVersion, NodeInfo};
+use epochkv_types::{BootId, ClusterVersion, DiskTrust, Epoch, EpochNumber, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 /// The state of one node.

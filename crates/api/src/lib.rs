@@ -1,0 +1,20 @@
+//! The typed messages between clients and nodes, and the plain values in them.
+//!
+//! The admin service carries each message as JSON, and a command line operates nodes of the previous release too. So
+//! fields and variants keep their names, and a new field has a default. Nodes also forward [`ConfigQuery`],
+//! [`ConfigAnswer`] and [`Refusal`] to each other in postcard, so these only gain variants, at the end.
+
+mod command;
+mod genesis;
+mod query;
+mod recent_latency;
+mod refusal;
+mod status;
+
+pub use command::OperatorCommand;
+pub use epochkv_types::*;
+pub use genesis::{Genesis, InvalidGenesis};
+pub use query::*;
+pub use recent_latency::RecentLatency;
+pub use refusal::Refusal;
+pub use status::*;
