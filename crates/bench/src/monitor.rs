@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use epochkv_client::ProcessUsage;
 use futures::future::join_all;
 use tokio::time::{sleep_until, timeout};
 
@@ -16,6 +17,7 @@ const MAX_USAGE_CALLS_PER_S: f64 = 200.0;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ServerSamples {
     pub(crate) cpu_time_us: u64,
+    pub(crate) inter_region_bytes: u64,
     pub(crate) max_resident_bytes: u64,
     /// `None` if the configuration log did not answer.
     pub(crate) at_start: Option<ClusterSample>,
@@ -52,10 +54,10 @@ async fn sample_processes(
     workload: &Workload,
     start: Instant,
 ) -> Vec<ServerSamples> {
-    let mut cpu_times_us = vec![None; target.get_node_regions().len()];
-    let interval_s = (cpu_times_us.len() as f64 / MAX_USAGE_CALLS_PER_S).max(1.0);
+    let mut previous_usages = vec![None; target.get_node_regions().len()];
+    let interval_s = (previous_usages.len() as f64 / MAX_USAGE_CALLS_PER_S).max(1.0);
     sleep_until_offset(start, 0.0).await;
-    add_usage(target, &mut cpu_times_us, &mut ServerSamples::default()).await;
+    add_usage(target, &mut previous_usages, &mut ServerSamples::default()).await;
     let mut phases = Vec::new();
     for (start_s, phase) in workload.iter_timed_phases() {
         let mut samples = ServerSamples::default();
@@ -65,28 +67,31 @@ async fn sample_processes(
                 start_s + phase.duration_s.min(f64::from(sample_number) * interval_s),
             )
             .await;
-            add_usage(target, &mut cpu_times_us, &mut samples).await;
+            add_usage(target, &mut previous_usages, &mut samples).await;
         }
         phases.push(samples);
     }
     phases
 }
 
-/// Adds each node's CPU time since its entry in `cpu_times_us`, and updates the entry.
+/// Adds each node's CPU time and received bytes since its entry in `previous_usages`, and updates the entry.
 async fn add_usage(
     target: &dyn Target,
-    cpu_times_us: &mut [Option<u64>],
+    previous_usages: &mut [Option<ProcessUsage>],
     samples: &mut ServerSamples,
 ) {
     let usages = join_all(
-        (0..cpu_times_us.len()).map(|node| timeout(USAGE_TIMEOUT, target.get_process_usage(node))),
+        (0..previous_usages.len())
+            .map(|node| timeout(USAGE_TIMEOUT, target.get_process_usage(node))),
     );
-    for (usage, previous_us) in usages.await.into_iter().zip(cpu_times_us) {
+    for (usage, previous) in usages.await.into_iter().zip(previous_usages) {
         let Ok(Ok(usage)) = usage else { continue };
-        if let Some(previous_us) = previous_us.replace(usage.cpu_time_us) {
-            // A lower time is that of a restarted process.
-            samples.cpu_time_us +=
-                usage.cpu_time_us.checked_sub(previous_us).unwrap_or(usage.cpu_time_us);
+        if let Some(previous) = previous.replace(usage) {
+            // A lower total is that of a restarted process.
+            let get_increase = |total: u64, previous| total.checked_sub(previous).unwrap_or(total);
+            samples.cpu_time_us += get_increase(usage.cpu_time_us, previous.cpu_time_us);
+            samples.inter_region_bytes +=
+                get_increase(usage.inter_region_bytes, previous.inter_region_bytes);
         }
         samples.max_resident_bytes = samples.max_resident_bytes.max(usage.resident_bytes);
     }

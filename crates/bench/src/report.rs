@@ -70,6 +70,9 @@ pub struct PhaseReport {
     pub protocols: BTreeMap<String, u64>,
     /// The user and system CPU time of all node processes over the duration.
     pub server_cpu_cores: f64,
+    /// The bytes between the nodes of different regions, with packet headers at an MTU of 1,500, over the count of
+    /// writes in this report. `None` if there is no write or the store reports no such bytes.
+    pub inter_region_bytes_per_write: Option<f64>,
     /// The highest resident memory of a node.
     pub max_node_rss_mib: f64,
     /// All requests.
@@ -213,15 +216,19 @@ impl PhaseReport {
         let lags: Vec<&Series> = workers.iter().map(|worker| &worker.1.lag).collect();
         let lag = Latency::from_series(&lags);
         let second_count = phase.duration_s.ceil() as usize;
+        let latency = ReadWrite::from_streams(workers.iter().flat_map(|worker| &worker.1.streams));
         Self {
             name: phase.name.clone(),
             duration_s: phase.duration_s,
             switches: get_increase(|sample| sample.switch_count),
             config_log_entries: get_increase(|sample| sample.entry_count),
             server_cpu_cores: servers.cpu_time_us as f64 / 1e6 / phase.duration_s,
+            inter_region_bytes_per_write: (servers.inter_region_bytes > 0
+                && latency.write.count > 0)
+                .then(|| servers.inter_region_bytes as f64 / latency.write.count as f64),
             max_node_rss_mib: servers.max_resident_bytes as f64 / f64::from(1 << 20),
             protocols: servers.at_end.map(|sample| sample.protocols).unwrap_or_default(),
-            latency: ReadWrite::from_streams(workers.iter().flat_map(|worker| &worker.1.streams)),
+            latency,
             rejected: streams.iter().map(|stream| stream.rejected).sum(),
             longest_write_stall_ms: stalls_ms.fold(0.0, f64::max),
             generator: GeneratorReport {

@@ -86,6 +86,13 @@ impl PhaseReport {
             self.generator.lag_p50_ms,
             self.generator.lag_p99_ms,
         )?;
+        if let Some(size) = self.inter_region_bytes_per_write {
+            writeln!(
+                formatter,
+                "  between regions: {} bytes per write",
+                format_count(size as u64)
+            )?;
+        }
         let protocols: Vec<_> = self
             .protocols
             .iter()

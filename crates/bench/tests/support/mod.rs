@@ -137,7 +137,7 @@ impl Target for MemoryTarget {
     }
 
     fn get_process_usage(&self, _node: usize) -> BoxFuture<'_, Result<ProcessUsage>> {
-        ready(Ok(ProcessUsage { cpu_time_us: 0, resident_bytes: 3 << 20 })).boxed()
+        ready(Ok(ProcessUsage { resident_bytes: 3 << 20, ..ProcessUsage::default() })).boxed()
     }
 
     fn sample_cluster(&self) -> BoxFuture<'_, Result<ClusterSample>> {

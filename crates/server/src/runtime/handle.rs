@@ -147,6 +147,7 @@ struct HandleState {
     waker: Arc<mio::Waker>,
     faults: Option<FaultInjector>,
     metrics: RequestMetrics,
+    transport_counters: Arc<super::TransportCounters>,
     call_permits: Arc<Semaphore>,
     cluster_id: OnceLock<u64>,
     memory_budget: MemoryBudget,
@@ -168,6 +169,7 @@ impl NodeHandle {
             waker,
             faults,
             metrics: RequestMetrics::default(),
+            transport_counters: Arc::default(),
             call_permits: Arc::new(Semaphore::new(MAX_QUEUED_CALLS)),
             cluster_id: OnceLock::new(),
             memory_budget: MemoryBudget::new(buffer_bytes),
@@ -293,6 +295,11 @@ impl NodeHandle {
     /// Returns the latency and the outcomes of all submitted requests.
     pub fn get_request_metrics(&self) -> &RequestMetrics {
         &self.0.metrics
+    }
+
+    /// Returns the counts of the bytes and datagrams between this node and its peers.
+    pub fn get_transport_counters(&self) -> &Arc<super::TransportCounters> {
+        &self.0.transport_counters
     }
 
     pub(super) fn notify_synced(&self) {

@@ -96,18 +96,20 @@ fn create_transport(
     }
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), WAKE_TOKEN)?);
+    let handle = NodeHandle::new(waker.clone(), faults.clone(), config.get_client_buffer_bytes());
     let endpoint = Endpoint {
         cluster_name: config.cluster_name.clone(),
         info: config.get_node_config().info,
         settings: config.runtime.clone(),
         tls,
         registry: poll.registry().try_clone()?,
+        counters: handle.get_transport_counters().clone(),
     };
-    let mut transport = Transport::new(endpoint, listener, waker.clone(), faults.clone())?;
+    let mut transport = Transport::new(endpoint, listener, waker, faults)?;
     for seed in &config.seeds {
         transport.set_seed_address(seed.id, seed.address.clone());
     }
-    Ok((poll, transport, NodeHandle::new(waker, faults, config.get_client_buffer_bytes())))
+    Ok((poll, transport, handle))
 }
 
 /// Returns a future that ends if `run` fails or panics.

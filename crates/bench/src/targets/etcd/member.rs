@@ -121,6 +121,7 @@ impl Member {
         Ok(ProcessUsage {
             cpu_time_us: stat.cpu_tick_count * 1_000_000 / rustix::param::clock_ticks_per_second(),
             resident_bytes: stat.resident_page_count * rustix::param::page_size() as u64,
+            ..ProcessUsage::default()
         })
     }
 }

@@ -160,6 +160,7 @@ impl Admin for AdminService {
         Ok(Response::new(proto::ProcessUsage {
             cpu_time_us: machine::get_cpu_time_us(),
             resident_bytes: machine::read_resident_bytes().unwrap_or(0),
+            inter_region_bytes: self.get_node().get_transport_counters().get_inter_region_bytes(),
         }))
     }
 

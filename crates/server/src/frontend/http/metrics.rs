@@ -15,6 +15,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
 use super::credential_metrics::CredentialMetrics;
+use super::transport_metrics::TransportMetrics;
 use super::{HttpError, read_node};
 use crate::frontend::listing_budget::ListingBudget;
 use crate::request_metrics::{FAILURE_NAMES, OPERATION_NAMES, RequestTotals};
@@ -71,6 +72,8 @@ pub async fn get_metrics(
     };
     registry.register_collector(Box::new(snapshot));
     registry.register_collector(Box::new(CredentialMetrics::new(&context)));
+    let transport_counters = context.node.get_transport_counters().clone();
+    registry.register_collector(Box::new(TransportMetrics(transport_counters)));
     let mut body = String::new();
     text::encode(&mut body, &registry)
         .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;

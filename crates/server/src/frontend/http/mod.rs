@@ -8,6 +8,7 @@ mod credential_metrics;
 mod metrics;
 mod poller;
 mod report;
+mod transport_metrics;
 mod view;
 
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! The frames that have been read and not yet handled. Injected faults take effect here.
+//! The frames and datagrams that have been read and not yet handled. Injected faults take effect here.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,14 +7,15 @@ use epochkv_consensus::NodeId;
 use epochkv_node::Channel;
 use rustc_hash::FxHashMap;
 
-use super::framing::{Frame, Hello};
+use super::datagram::{Datagram, SessionId};
+use super::framing::{Frame, FrameKind, Hello};
 use crate::runtime::{FaultInjector, FaultRules};
 
 /// The total size of the queued frames above which further delayed frames are dropped.
 const MAX_DELAYED_BYTES: usize = 512 << 20;
 
 /// The payload of a TCP segment at an MTU of 1,500 bytes.
-const SEGMENT_SIZE: usize = 1_448;
+pub const SEGMENT_SIZE: usize = 1_448;
 
 /// A sender retransmits a segment this long after sending it, in one-way delays: the round trip until a later segment
 /// is acknowledged, and the quarter of a round trip that RACK allows for reordering (RFC 8985).
@@ -26,17 +27,44 @@ const MAX_RETRANSMISSION_COUNT: usize = 15;
 /// The sender and channel of a connection.
 pub type Source = (NodeId, Channel);
 
-/// Orders frames by delivery time. The frames of one [`Source`] stay in arrival order.
+/// Something that was read from a socket.
+pub enum Arrival {
+    /// A frame of a TCP connection. That of a blocked sender is queued only so that its session keeps its order.
+    Frame {
+        frame: Frame,
+        session: Option<SessionId>,
+        is_blocked: bool,
+    },
+    Datagram(Datagram),
+}
+
+impl Arrival {
+    pub fn find_session(&self) -> Option<SessionId> {
+        match self {
+            Self::Frame { session, .. } => *session,
+            Self::Datagram(datagram) => Some(datagram.header.session),
+        }
+    }
+
+    fn get_size(&self) -> usize {
+        match self {
+            Self::Frame { frame, .. } => frame.payload.len(),
+            Self::Datagram(datagram) => datagram.payload.len(),
+        }
+    }
+}
+
+/// Orders arrivals by delivery time. The frames of one [`Source`] stay in arrival order, and so do its datagrams.
 #[derive(Default)]
 pub struct DeliveryQueue {
     faults: Option<FaultInjector>,
     rules: Arc<FaultRules>,
     /// By delivery time and arrival number.
-    frames: BTreeMap<(u64, u64), (Source, Vec<u8>)>,
+    arrivals: BTreeMap<(u64, u64), (Source, Arrival)>,
     arrival_count: u64,
     queued_bytes: usize,
-    /// Keeps a frame from overtaking an earlier one when the delay is lowered.
-    last_delivery_us: FxHashMap<Source, u64>,
+    /// By source, and by whether it is a datagram. Keeps an arrival from overtaking an earlier one when the delay is lowered.
+    last_delivery_us: FxHashMap<(Source, bool), u64>,
 }
 
 impl DeliveryQueue {
@@ -44,58 +72,88 @@ impl DeliveryQueue {
         Self { faults, ..Self::default() }
     }
 
-    /// Reads the injector's rules, for the frames that are pushed next.
+    /// Reads the injector's rules, for the arrivals that are pushed next.
     pub fn refresh_rules(&mut self) {
         if let Some(faults) = &self.faults {
             self.rules = faults.get_rules();
         }
     }
 
+    fn get_delay_us(&self, region: &str) -> u64 {
+        self.rules.delays_us.get(region).copied().unwrap_or(0)
+    }
+
     /// Returns the injected delay of a frame of `size` bytes from `region`, with the retransmissions of its segments.
     fn draw_delay_us(&self, region: &str, size: usize) -> u64 {
-        let delay_us = self.rules.delays_us.get(region).copied().unwrap_or(0);
+        let delay_us = self.get_delay_us(region);
         let Some(&loss_ppm) = self.rules.losses_ppm.get(region) else { return delay_us };
-        let draw_loss_count = |_| {
-            (0..MAX_RETRANSMISSION_COUNT)
-                .take_while(|_| rand::random_range(0..1_000_000) < loss_ppm)
-                .count()
-        };
+        let draw_loss_count =
+            |_| (0..MAX_RETRANSMISSION_COUNT).take_while(|_| draw_loss(loss_ppm)).count();
         let loss_count = (0..size.div_ceil(SEGMENT_SIZE)).map(draw_loss_count).max().unwrap_or(0);
         (delay_us as f64 * (1.0 + loss_count as f64 * RETRANSMISSION_DELAY_FACTOR)) as u64
     }
 
+    fn is_blocked(&self, sender: NodeId) -> bool {
+        self.faults.is_some()
+            && (self.rules.blocked_nodes.contains(&sender) || self.queued_bytes > MAX_DELAYED_BYTES)
+    }
+
     /// Queues a frame of the connection that `hello` opened, unless a rule drops it.
-    pub fn push(&mut self, hello: &Hello, frame: Frame, now_us: u64) {
-        let source = (hello.sender, hello.channel);
-        let mut delivery_us = 0;
+    pub fn push_frame(&mut self, hello: &Hello, frame: Frame, now_us: u64) {
+        let is_blocked = self.is_blocked(hello.sender);
+        if is_blocked && (frame.kind == FrameKind::Payload || hello.session.is_none()) {
+            return;
+        }
+        // Counting from the send time keeps this node's own scheduling out of the delay.
+        let delay_us = self.draw_delay_us(&hello.region, frame.payload.len());
+        let delivery_us = frame.send_time_us.min(now_us).saturating_add(delay_us);
+        let arrival = Arrival::Frame { frame, session: hello.session, is_blocked };
+        self.push_arrival(hello.get_source(), arrival, delivery_us);
+    }
+
+    /// Queues a datagram of `sender` in `region`, unless a rule drops it.
+    pub fn push_datagram(&mut self, sender: NodeId, region: &str, datagram: Datagram, now_us: u64) {
+        let is_lost = |&loss_ppm| (0..datagram.count_packets()).any(|_| draw_loss(loss_ppm));
+        if !self.is_blocked(sender) && !self.rules.losses_ppm.get(region).is_some_and(is_lost) {
+            let delivery_us =
+                datagram.get_send_time_us(now_us).saturating_add(self.get_delay_us(region));
+            self.push_arrival((sender, Channel::Control), Arrival::Datagram(datagram), delivery_us);
+        }
+    }
+
+    fn push_arrival(&mut self, source: Source, arrival: Arrival, delivery_us: u64) {
+        let mut key = (0, self.arrival_count);
         if self.faults.is_some() {
-            if self.rules.blocked_nodes.contains(&hello.sender)
-                || self.queued_bytes > MAX_DELAYED_BYTES
-            {
-                return;
-            }
-            // Counting from the send time keeps this node's own scheduling out of the delay.
-            let delay_us = self.draw_delay_us(&hello.region, frame.payload.len());
-            let last_us = self.last_delivery_us.entry(source).or_default();
-            delivery_us = frame.send_time_us.min(now_us).saturating_add(delay_us).max(*last_us);
-            *last_us = delivery_us;
+            let is_datagram = matches!(arrival, Arrival::Datagram(_));
+            let last_us = self.last_delivery_us.entry((source, is_datagram)).or_default();
+            *last_us = delivery_us.max(*last_us);
+            key.0 = *last_us;
         }
         self.arrival_count += 1;
-        self.queued_bytes += frame.payload.len();
-        self.frames.insert((delivery_us, self.arrival_count), (source, frame.payload));
+        self.queued_bytes += arrival.get_size();
+        self.arrivals.insert(key, (source, arrival));
     }
 
-    /// Returns the delivery time of the first frame, or `u64::MAX`.
+    /// Returns whether an arrival of `session` is queued.
+    pub fn has_arrivals(&self, session: SessionId) -> bool {
+        self.arrivals.values().any(|(_, arrival)| arrival.find_session() == Some(session))
+    }
+
+    /// Returns the delivery time of the first arrival, or `u64::MAX`.
     pub fn get_next_delivery_us(&self) -> u64 {
-        self.frames.first_key_value().map_or(u64::MAX, |(key, _)| key.0)
+        self.arrivals.first_key_value().map_or(u64::MAX, |(key, _)| key.0)
     }
 
-    /// Removes the first frame if it is due.
-    pub fn pop(&mut self, now_us: u64) -> Option<(Source, Vec<u8>)> {
-        let entry = self.frames.first_entry().filter(|entry| entry.key().0 <= now_us)?;
-        self.queued_bytes -= entry.get().1.len();
+    /// Removes the first arrival if it is due.
+    pub fn pop_arrival(&mut self, now_us: u64) -> Option<(Source, Arrival)> {
+        let entry = self.arrivals.first_entry().filter(|entry| entry.key().0 <= now_us)?;
+        self.queued_bytes -= entry.get().1.get_size();
         Some(entry.remove())
     }
+}
+
+fn draw_loss(loss_ppm: u32) -> bool {
+    rand::random_range(0..1_000_000) < loss_ppm
 }
 
 #[cfg(test)]
@@ -119,12 +177,18 @@ mod tests {
             address: String::new(),
             receiver: NodeId(0),
             channel: Channel::Control,
+            session: None,
         };
-        queue.push(&hello, Frame { send_time_us, payload: vec![payload] }, send_time_us + 30);
+        let frame = Frame { kind: FrameKind::Payload, send_time_us, payload: vec![payload] };
+        queue.push_frame(&hello, frame, send_time_us + 30);
     }
 
     fn pop_payloads(queue: &mut DeliveryQueue, now_us: u64) -> Vec<u8> {
-        std::iter::from_fn(|| queue.pop(now_us)).flat_map(|(_, payload)| payload).collect()
+        let get_payload = |(_, arrival)| match arrival {
+            Arrival::Frame { frame, .. } => frame.payload,
+            Arrival::Datagram(datagram) => datagram.payload.into(),
+        };
+        std::iter::from_fn(|| queue.pop_arrival(now_us)).flat_map(get_payload).collect()
     }
 
     #[test]

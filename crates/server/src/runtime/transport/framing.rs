@@ -1,6 +1,6 @@
 //! The bytes on a peer connection.
 //!
-//! A frame is its payload size (4 bytes), the sender's monotonic time (8), the CRC-32C of those
+//! A frame is its payload size (4 bytes), the sender's monotonic time (7), its kind (1), the CRC-32C of those
 //! and the payload (4), and the payload. Integers are little-endian. The first frame is a [`Hello`].
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -9,6 +9,8 @@ use epochkv_node::Channel;
 use serde::{Deserialize, Serialize};
 
 use super::ConnectionError;
+use super::datagram::SessionId;
+use super::delivery::Source;
 
 /// The version of the framing, of [`Hello`] and of the node's messages.
 pub const WIRE_VERSION: u16 = 1;
@@ -16,7 +18,8 @@ pub const WIRE_VERSION: u16 = 1;
 /// The largest payload before a connection's [`Hello`] is accepted.
 pub const MAX_HELLO_SIZE: usize = 4_096;
 
-const HEADER_SIZE: usize = 16;
+pub const HEADER_SIZE: usize = 16;
+const TIME_SIZE: usize = 7;
 const CHECKSUM_OFFSET: usize = 12;
 
 /// Identifies the sender of a connection's frames, and the receiver that it expects.
@@ -29,30 +32,55 @@ pub struct Hello {
     pub address: String,
     pub receiver: NodeId,
     pub channel: Channel,
+    /// The datagram session that the sender offers. It follows the other fields, where older releases ignore it.
+    #[serde(skip)]
+    pub session: Option<SessionId>,
 }
 
 impl Hello {
     /// Encodes [`WIRE_VERSION`], then the fields.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(WIRE_VERSION, self)).expect("encoding to a Vec cannot fail")
+        let mut payload =
+            postcard::to_stdvec(&(WIRE_VERSION, self)).expect("encoding to a Vec cannot fail");
+        payload.extend(self.session.into_iter().flat_map(SessionId::to_le_bytes));
+        payload
     }
 
     /// Checks the version before it interprets any other byte.
     pub fn decode(payload: &[u8]) -> Result<Self, ConnectionError> {
         match postcard::take_from_bytes(payload)? {
-            (WIRE_VERSION, fields) => Ok(postcard::from_bytes(fields)?),
+            (WIRE_VERSION, fields) => {
+                let (hello, mut suffix) = postcard::take_from_bytes(fields)?;
+                Ok(Self { session: suffix.try_get_u32_le().ok(), ..hello })
+            }
             (version, _) => Err(ConnectionError::WireVersion(version)),
         }
     }
+
+    pub fn get_source(&self) -> Source {
+        (self.sender, self.channel)
+    }
+}
+
+/// What a frame carries. A sender uses kinds other than `Payload` only after the receiver has answered a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameKind {
+    /// A [`Hello`] or a frame of the node.
+    Payload,
+    /// The next frame travels by the session's other carrier.
+    Switch,
+    /// An offset (8 bytes) in the session's datagram stream, and the bytes from there.
+    Chunk,
 }
 
 /// Appends the frame whose payload is the concatenation of `parts`.
-pub fn encode_frame(output: &mut BytesMut, send_time_us: u64, parts: &[&[u8]]) {
+pub fn encode_frame(output: &mut BytesMut, kind: FrameKind, send_time_us: u64, parts: &[&[u8]]) {
     let payload_size: usize = parts.iter().map(|part| part.len()).sum();
     output.reserve(HEADER_SIZE + payload_size);
     let start = output.len();
     output.put_u32_le(payload_size as u32);
-    output.put_u64_le(send_time_us);
+    output.put_uint_le(send_time_us, TIME_SIZE);
+    output.put_u8(kind as u8);
     let checksum = compute_checksum(&output[start..], parts);
     output.put_u32_le(checksum);
     for part in parts {
@@ -68,6 +96,7 @@ fn compute_checksum(header: &[u8], parts: &[&[u8]]) -> u32 {
 /// A frame whose checksum is correct.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Frame {
+    pub kind: FrameKind,
     pub send_time_us: u64,
     pub payload: Vec<u8>,
 }
@@ -91,7 +120,8 @@ impl FrameDecoder {
         }
         let mut header = &self.header[..];
         let size = header.get_u32_le() as usize;
-        let send_time_us = header.get_u64_le();
+        let send_time_us = header.get_uint_le(TIME_SIZE);
+        let kind = header.get_u8();
         let checksum = header.get_u32_le();
         if size > max_size {
             return Err(ConnectionError::FrameSize { size, max_size });
@@ -102,8 +132,10 @@ impl FrameDecoder {
         if compute_checksum(&self.header, &[&self.payload]) != checksum {
             return Err(ConnectionError::Checksum);
         }
+        let kinds = [FrameKind::Payload, FrameKind::Switch, FrameKind::Chunk];
+        let kind = *kinds.get(usize::from(kind)).ok_or(ConnectionError::FrameKind(kind))?;
         self.header.clear();
-        Ok(Some(Frame { send_time_us, payload: std::mem::take(&mut self.payload) }))
+        Ok(Some(Frame { kind, send_time_us, payload: std::mem::take(&mut self.payload) }))
     }
 }
 
@@ -145,8 +177,8 @@ mod tests {
             let mut expected = Vec::new();
             for (payload, send_time_us) in payloads.into_iter().zip(1..) {
                 let (header, body) = payload.split_at(payload.len() / 3);
-                encode_frame(&mut stream, send_time_us, &[header, body]);
-                expected.push(Frame { send_time_us, payload });
+                encode_frame(&mut stream, FrameKind::Payload, send_time_us, &[header, body]);
+                expected.push(Frame { kind: FrameKind::Payload, send_time_us, payload });
             }
             prop_assert_eq!(decode_stream(&stream, chunk_size).unwrap(), expected);
         }
@@ -161,7 +193,7 @@ mod tests {
     #[test]
     fn no_frame_with_a_flipped_bit_is_delivered() {
         let mut stream = BytesMut::new();
-        encode_frame(&mut stream, 7, &[b"payload"]);
+        encode_frame(&mut stream, FrameKind::Payload, 7, &[b"payload"]);
         for bit in 0..stream.len() * 8 {
             let mut damaged = stream.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
@@ -177,8 +209,13 @@ mod tests {
         assert_eq!([cluster_name, region, address], ["name", "region", "host:1"]);
         assert_eq!((sender.0, receiver.0, *channel), (200, 3, Channel::Bulk));
         let mut stream = BytesMut::new();
-        encode_frame(&mut stream, 7, &[&hello.encode()]);
+        encode_frame(&mut stream, FrameKind::Payload, 7, &[&hello.encode()]);
         assert_eq!(stream, expected[..]);
+
+        let offer = Hello { session: Some(9), ..hello.clone() };
+        assert_eq!(Hello::decode(&offer.encode()).unwrap(), offer);
+        // This is how version 1 decodes it.
+        assert_eq!(postcard::from_bytes(&offer.encode()), Ok((WIRE_VERSION, hello)));
     }
 
     #[test]

@@ -13,8 +13,9 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Token};
 use slab::Slab;
 
-use super::delivery::{DeliveryQueue, Source};
-use super::framing::{FrameDecoder, Hello, MAX_HELLO_SIZE};
+use super::datagram::IncomingSessions;
+use super::delivery::{DeliveryQueue, SEGMENT_SIZE, Source};
+use super::framing::{FrameDecoder, HEADER_SIZE, Hello, MAX_HELLO_SIZE};
 use super::senders::{Conflict, DUPLICATE_NOTICE, LastFrameTime, SenderTable};
 use super::stream::Stream;
 use super::{ConnectionError, Endpoint, FIRST_INCOMING_TOKEN, HANDSHAKE_TIMEOUT_US};
@@ -32,6 +33,12 @@ const BULK_READ_BUDGET: usize = 512 << 10;
 
 /// The shortest time between two log lines about failed connections.
 const WARNING_INTERVAL_US: u64 = 1_000_000;
+
+/// The IPv4 and TCP headers of a segment, with the timestamp option.
+const SEGMENT_HEADER_SIZE: usize = 52;
+/// The header, content type and tag of a TLS 1.3 record, and its largest content.
+const RECORD_OVERHEAD: usize = 22;
+const MAX_RECORD_SIZE: usize = 16 << 10;
 
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
@@ -164,9 +171,9 @@ impl IncomingConnections {
         &mut self,
         buffer: &mut [u8],
         queue: &mut DeliveryQueue,
+        sessions: &mut IncomingSessions,
         now_us: u64,
     ) -> Vec<(NodeId, String)> {
-        queue.refresh_rules();
         if self.is_listener_readable {
             self.accept_batch(now_us);
         }
@@ -180,8 +187,12 @@ impl IncomingConnections {
         indexes.retain(|&index| {
             let Some(connection) = self.connections.get_mut(index) else { return false };
             let had_hello = connection.hello.is_some();
-            let result =
+            let mut result =
                 connection.read_frames(&self.endpoint, &mut self.senders, buffer, queue, now_us);
+            // The frames that precede an error are delivered, so they need their session too.
+            if !had_hello && let Err(error) = connection.open_session(sessions) {
+                result = Err(error);
+            }
             if let Err(ConnectionError::Conflict(Conflict { is_confirmed: true })) = result {
                 let _ = connection.stream.write(&mut DUPLICATE_NOTICE.into());
             }
@@ -189,7 +200,7 @@ impl IncomingConnections {
                 let address = self.connections.remove(index).remote_address;
                 self.log_failure(address, error, now_us);
             } else if !had_hello && let Some(hello) = connection.hello.clone() {
-                self.close_superseded((hello.sender, hello.channel));
+                self.close_superseded(hello.get_source());
                 addresses.push((hello.sender, hello.address));
             }
             result.unwrap_or(false)
@@ -237,7 +248,12 @@ impl IncomingConnections {
 
 impl Connection {
     fn is_from(&self, source: Source) -> bool {
-        self.hello.as_ref().is_some_and(|hello| (hello.sender, hello.channel) == source)
+        self.hello.as_ref().is_some_and(|hello| hello.get_source() == source)
+    }
+
+    fn open_session(&self, sessions: &mut IncomingSessions) -> Result<(), ConnectionError> {
+        let Some(hello @ Hello { session: Some(id), .. }) = &self.hello else { return Ok(()) };
+        sessions.open_session(*id, hello, self.stream.derive_cipher()?, &self.last_frame_us)
     }
 
     /// Returns whether the socket may have more bytes.
@@ -260,7 +276,14 @@ impl Connection {
                         if self.hello.is_some() { MAX_FRAME_SIZE } else { MAX_HELLO_SIZE };
                     let Some(frame) = self.decoder.decode(&mut input, max_size)? else { break };
                     match &self.hello {
-                        Some(hello) => queue.push(hello, frame, now_us),
+                        Some(hello) => {
+                            if hello.region != endpoint.info.region {
+                                let size =
+                                    compute_wire_size(frame.payload.len(), endpoint.tls.is_some());
+                                endpoint.counters.add_inter_region_bytes(size);
+                            }
+                            queue.push_frame(hello, frame, now_us);
+                        }
                         None => {
                             let hello = check_hello(&frame.payload, endpoint)?;
                             senders
@@ -292,8 +315,16 @@ fn record_event(connections: &mut Slab<Connection>, event: &Event) -> Option<usi
     Some(index)
 }
 
+/// Returns the size of the packets that carry a frame alone, at an MTU of 1,500.
+fn compute_wire_size(payload_size: usize, has_tls: bool) -> usize {
+    let frame_size = HEADER_SIZE + payload_size;
+    let record_count = if has_tls { frame_size.div_ceil(MAX_RECORD_SIZE) } else { 0 };
+    let size = frame_size + record_count * RECORD_OVERHEAD;
+    size + size.div_ceil(SEGMENT_SIZE) * SEGMENT_HEADER_SIZE
+}
+
 fn check_hello(payload: &[u8], endpoint: &Endpoint) -> Result<Hello, ConnectionError> {
-    let hello = Hello::decode(payload)?;
+    let mut hello = Hello::decode(payload)?;
     let Hello { sender, receiver, .. } = hello;
     if hello.cluster_name != endpoint.cluster_name {
         let expected = endpoint.cluster_name.clone();
@@ -302,5 +333,7 @@ fn check_hello(payload: &[u8], endpoint: &Endpoint) -> Result<Hello, ConnectionE
     if receiver != endpoint.info.id {
         return Err(ConnectionError::Receiver { sender, receiver });
     }
+    // Within a region TCP repairs a loss sooner than a repair datagram would.
+    hello.session.take_if(|_| hello.region == endpoint.info.region);
     Ok(hello)
 }

@@ -4,7 +4,11 @@
 //! sender opens with its first frame. A frame arrives intact or not at all, and the frames of one
 //! connection arrive in order. Frames are dropped while there is no connection and when the
 //! connection's buffer is full; the node's links detect the gap and retransmit. Nothing here blocks.
+//!
+//! A busy control connection between regions sends its frames by UDP instead: see [`datagram`].
 
+mod counters;
+mod datagram;
 mod delivery;
 mod framing;
 mod incoming;
@@ -16,7 +20,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -26,7 +30,10 @@ use epochkv_node::{DuplicateProcess, OutgoingFrame};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Registry, Token, Waker};
 
-use self::delivery::{DeliveryQueue, Source};
+use self::counters::DatagramEvent;
+pub use self::counters::TransportCounters;
+use self::datagram::{DatagramSocket, ETHERNET_DATAGRAM_SIZE, IncomingSessions, SessionId};
+use self::delivery::{Arrival, DeliveryQueue, Source};
 use self::framing::WIRE_VERSION;
 use self::incoming::IncomingConnections;
 use self::outgoing::OutgoingConnections;
@@ -39,7 +46,8 @@ use crate::security::Tls;
 /// The token of events that only end the poll. The transport ignores them.
 pub const WAKE_TOKEN: Token = Token(0);
 const LISTENER_TOKEN: Token = Token(1);
-const FIRST_INCOMING_TOKEN: usize = 2;
+const DATAGRAM_TOKEN: Token = Token(2);
+const FIRST_INCOMING_TOKEN: usize = 3;
 const FIRST_OUTGOING_TOKEN: usize = 1 << 24;
 
 /// The time that a connection has for the TCP and TLS handshakes and its first frame.
@@ -49,6 +57,9 @@ const HANDSHAKE_TIMEOUT_US: u64 = 5_000_000;
 const EXPIRY_INTERVAL_US: u64 = 1_000_000;
 
 const READ_BUFFER_SIZE: usize = 256 << 10;
+
+/// The IPv4 and UDP headers of a datagram.
+const UDP_HEADER_SIZE: usize = 28;
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +74,14 @@ enum ConnectionError {
     FrameSize { size: usize, max_size: usize },
     #[error("the frame's checksum is wrong")]
     Checksum,
+    #[error("frame kind {0} is unknown")]
+    FrameKind(u8),
+    #[error("a chunk of the datagram stream has an invalid offset or size")]
+    Chunk,
+    #[error("the frames that wait for the connection's other carrier exceed {max_size} bytes")]
+    Backlog { max_size: usize },
+    #[error("datagram session {0} belongs to another connection")]
+    Session(SessionId),
     #[error("the handshake is malformed: {0}")]
     Hello(#[from] postcard::Error),
     #[error("the peer's wire version {0} differs from {WIRE_VERSION}")]
@@ -102,13 +121,22 @@ pub struct Endpoint {
     pub tls: Option<Tls>,
     /// The core thread's poll.
     pub registry: Registry,
+    /// Receives the counts of bytes and datagrams.
+    pub counters: Arc<TransportCounters>,
 }
 
 /// All peer connections of a node.
 pub struct Transport {
     incoming: IncomingConnections,
     outgoing: OutgoingConnections,
+    /// `None` if datagrams are turned off or the port is in use.
+    socket: Option<DatagramSocket>,
+    is_socket_readable: bool,
+    sessions: IncomingSessions,
     queue: DeliveryQueue,
+    /// The payloads that are due, in order.
+    payloads: VecDeque<(Source, Vec<u8>)>,
+    counters: Arc<TransportCounters>,
     read_buffer: Box<[u8]>,
     next_expiry_us: u64,
     seed_addresses: BTreeMap<NodeId, String>,
@@ -123,8 +151,14 @@ impl Transport {
         faults: Option<FaultInjector>,
     ) -> io::Result<Self> {
         endpoint.registry.register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+        let socket = bind_datagram_socket(&endpoint, listener.local_addr()?);
         let endpoint = Arc::new(endpoint);
         Ok(Self {
+            socket,
+            is_socket_readable: false,
+            sessions: IncomingSessions::new(endpoint.clone()),
+            payloads: VecDeque::new(),
+            counters: endpoint.counters.clone(),
             incoming: IncomingConnections::new(endpoint.clone(), listener)?,
             outgoing: OutgoingConnections::new(endpoint, Resolver::new(waker)),
             queue: DeliveryQueue::new(faults),
@@ -155,7 +189,7 @@ impl Transport {
 
     /// Sends `frames`, or buffers them, or drops them.
     pub fn send_frames(&mut self, frames: &[OutgoingFrame], now_us: u64) {
-        self.outgoing.send_frames(frames, now_us);
+        self.outgoing.send_frames(frames, self.socket.as_ref(), now_us);
     }
 
     /// Does the socket work that `events` allow. Call it after every poll.
@@ -163,6 +197,7 @@ impl Transport {
         for event in events {
             match event.token() {
                 WAKE_TOKEN => {}
+                DATAGRAM_TOKEN => self.is_socket_readable = true,
                 LISTENER_TOKEN => self.incoming.handle_listener_event(),
                 Token(token @ FIRST_OUTGOING_TOKEN..) => {
                     let index = token - FIRST_OUTGOING_TOKEN;
@@ -171,7 +206,15 @@ impl Transport {
                 _ => self.incoming.handle_event(event),
             }
         }
-        let addresses = self.incoming.read_frames(&mut self.read_buffer, &mut self.queue, now_us);
+        self.queue.refresh_rules();
+        // The datagrams come first: those that a process sent before it exited precede the end of its connection.
+        self.read_datagrams(now_us);
+        let addresses = self.incoming.read_frames(
+            &mut self.read_buffer,
+            &mut self.queue,
+            &mut self.sessions,
+            now_us,
+        );
         for (node, address) in addresses {
             self.outgoing.set_address(node, address);
             if let Some(address) = self.seed_addresses.get(&node) {
@@ -179,31 +222,116 @@ impl Transport {
             }
         }
         self.outgoing.handle_resolutions(now_us);
+        self.handle_arrivals(now_us);
+        if let Some(socket) = &self.socket {
+            self.outgoing.flush_sessions(socket, now_us);
+        }
         if now_us >= self.next_expiry_us {
             self.next_expiry_us = now_us + EXPIRY_INTERVAL_US;
             self.incoming.close_expired(now_us);
             self.outgoing.close_expired(now_us);
+            self.sessions.remove_closed(|session| self.queue.has_arrivals(session));
+        }
+    }
+
+    /// Authenticates the received datagrams, and queues them.
+    fn read_datagrams(&mut self, now_us: u64) {
+        let Some(socket) = self.socket.as_mut().filter(|_| self.is_socket_readable) else { return };
+        self.is_socket_readable = socket.read_datagrams(|bytes, address| {
+            let queued = match IncomingSessions::find_acknowledged_session(bytes) {
+                Some(session) => self.outgoing.open_acknowledgement(session, bytes).map(
+                    |(datagram, sender, region)| {
+                        self.queue.push_datagram(sender, &region, datagram, now_us)
+                    },
+                ),
+                None => {
+                    self.sessions.open_datagram(bytes, address, now_us).map(|(datagram, hello)| {
+                        self.queue.push_datagram(hello.sender, &hello.region, datagram, now_us)
+                    })
+                }
+            };
+            match queued {
+                Some(()) => self.counters.add_inter_region_bytes(
+                    bytes.len() + bytes.len().div_ceil(ETHERNET_DATAGRAM_SIZE) * UDP_HEADER_SIZE,
+                ),
+                None => self.counters.add_events(DatagramEvent::Rejected, 1),
+            }
+        });
+    }
+
+    /// Turns the arrivals that are due into payloads.
+    fn handle_arrivals(&mut self, now_us: u64) {
+        while let Some((source, arrival)) = self.queue.pop_arrival(now_us) {
+            let session = arrival.find_session();
+            let result = match (arrival, &self.socket) {
+                (Arrival::Frame { frame, session: None, .. }, _) => {
+                    self.payloads.push_back((source, frame.payload));
+                    continue;
+                }
+                (Arrival::Frame { frame, session: Some(session), is_blocked }, _) => {
+                    self.sessions.handle_frame(session, frame, is_blocked, &mut self.payloads)
+                }
+                (Arrival::Datagram(datagram), Some(socket)) if datagram.is_acknowledgement() => {
+                    self.outgoing.handle_acknowledgement(&datagram, socket, now_us);
+                    continue;
+                }
+                (Arrival::Datagram(datagram), Some(socket)) => {
+                    self.sessions.handle_datagram(datagram, socket, &mut self.payloads, now_us)
+                }
+                (Arrival::Datagram(_), None) => continue,
+            };
+            if let (Err(error), Some(session)) = (result, session) {
+                tracing::warn!(peer = source.0.0, %error, "closed a peer connection");
+                self.sessions.remove_session(session);
+                self.incoming.close_source(source);
+            }
         }
     }
 
     /// Returns the time by which [`Self::handle_events`] must run even without an event.
     pub fn get_next_deadline_us(&self) -> u64 {
+        if self.is_socket_readable {
+            return 0;
+        }
+        let deadline_us =
+            self.outgoing.get_next_deadline_us().min(self.queue.get_next_delivery_us());
         // The slack lets an earlier wake-up for another reason do the expiry check.
-        self.incoming.get_next_deadline_us().min(self.next_expiry_us + EXPIRY_INTERVAL_US)
+        deadline_us
+            .min(self.incoming.get_next_deadline_us())
+            .min(self.next_expiry_us + EXPIRY_INTERVAL_US)
     }
 
     /// Returns the time from which [`Self::take_frame`] gives a frame, or `u64::MAX`.
     pub fn get_next_delivery_us(&self) -> u64 {
-        self.queue.get_next_delivery_us()
+        if self.payloads.is_empty() { u64::MAX } else { 0 }
     }
 
     /// Removes the next received frame that is due.
     pub fn take_frame(&mut self, now_us: u64) -> Option<(Source, Vec<u8>)> {
-        self.queue.pop(now_us)
+        if self.payloads.is_empty() {
+            self.handle_arrivals(now_us);
+        }
+        self.payloads.pop_front()
     }
 
     /// Closes the connection of a frame that the node rejected.
     pub fn close_source(&mut self, source: Source) {
         self.incoming.close_source(source);
     }
+}
+
+/// Returns `None` if the node must do without datagrams. Its peers' probes then stay unanswered, and they use TCP.
+fn bind_datagram_socket(
+    endpoint: &Endpoint,
+    address: std::net::SocketAddr,
+) -> Option<DatagramSocket> {
+    let Endpoint { settings, registry, .. } = endpoint;
+    if !settings.use_datagrams {
+        return None;
+    }
+    DatagramSocket::bind(address, settings.socket_buffer_bytes, registry, DATAGRAM_TOKEN)
+        .inspect_err(|error| {
+            tracing::warn!(%address, %error, "cannot bind listen.peer for UDP; a lost packet will delay requests by a round trip");
+        })
+        .ok()
 }

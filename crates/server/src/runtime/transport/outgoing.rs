@@ -11,7 +11,10 @@ use mio::event::Event;
 use mio::{Interest, Token};
 use rustc_hash::FxHashMap;
 
-use super::framing::{Hello, encode_frame};
+use super::datagram::{
+    Datagram, DatagramSender, DatagramSocket, ETHERNET_DATAGRAM_SIZE, Outbox, SessionId,
+};
+use super::framing::{FrameKind, Hello, encode_frame};
 use super::resolver::Resolver;
 use super::senders::{Conflict, DUPLICATE_NOTICE};
 use super::stream::Stream;
@@ -35,6 +38,7 @@ enum State {
     Resolving,
     Open {
         stream: Stream,
+        address: SocketAddr,
         is_writable: bool,
         is_established: bool,
     },
@@ -47,6 +51,9 @@ struct OutgoingConnection {
     state: State,
     /// Whole frames, apart from the first, of which the socket may have taken a prefix.
     output: BytesMut,
+    /// The session that the connection's `Hello` offers, and its sending end once the connection is established.
+    session: Option<SessionId>,
+    datagram_sender: Option<Box<DatagramSender>>,
     opened_at_us: u64,
     last_send_us: u64,
     failure_count: u32,
@@ -61,18 +68,24 @@ pub struct OutgoingConnections {
     addresses: FxHashMap<NodeId, Vec<String>>,
     connections: Vec<OutgoingConnection>,
     connection_indexes: FxHashMap<(NodeId, Channel), usize>,
+    /// The connections whose session may have a deadline or receive an acknowledgement.
+    session_indexes: FxHashMap<SessionId, usize>,
+    outbox: Outbox,
     has_logged_conflict: bool,
 }
 
 impl OutgoingConnections {
     pub fn new(endpoint: Arc<Endpoint>, resolver: Resolver) -> Self {
-        let (addresses, connections, connection_indexes) = Default::default();
+        let (addresses, connections, connection_indexes, session_indexes, outbox) =
+            Default::default();
         Self {
             endpoint,
             resolver,
             addresses,
             connections,
             connection_indexes,
+            session_indexes,
+            outbox,
             has_logged_conflict: false,
         }
     }
@@ -105,15 +118,81 @@ impl OutgoingConnections {
     }
 
     /// Buffers `frames`, then writes each connection once.
-    pub fn send_frames(&mut self, frames: &[OutgoingFrame], now_us: u64) {
+    pub fn send_frames(
+        &mut self,
+        frames: &[OutgoingFrame],
+        socket: Option<&DatagramSocket>,
+        now_us: u64,
+    ) {
         let indexes: Vec<usize> =
             frames.iter().filter_map(|frame| self.buffer_frame(frame, now_us)).collect();
-        for index in indexes {
-            let connection = &mut self.connections[index];
-            if let Err(error) = connection.write_output() {
-                connection.handle_failure(&error, now_us);
+        indexes.into_iter().for_each(|index| self.flush_connection(index, socket, now_us));
+    }
+
+    fn flush_connection(&mut self, index: usize, socket: Option<&DatagramSocket>, now_us: u64) {
+        let connection = &mut self.connections[index];
+        if let (Some(socket), Some(session), Some(sender), State::Open { address, .. }) =
+            (socket, connection.session, &mut connection.datagram_sender, &connection.state)
+        {
+            sender.flush_datagrams(&mut connection.output, &mut self.outbox, now_us);
+            if !self.outbox.is_empty() {
+                self.session_indexes.insert(session, index);
+                socket.send_datagrams(*address, &mut self.outbox);
             }
         }
+        if let Err(error) = connection.write_output() {
+            connection.handle_failure(&error, now_us);
+        }
+    }
+
+    fn iter_session_deadlines(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.session_indexes.values().filter_map(|&index| {
+            Some((index, self.connections[index].datagram_sender.as_ref()?.get_next_deadline_us()))
+        })
+    }
+
+    /// Returns the time by which [`Self::flush_sessions`] must run, or `u64::MAX`.
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.iter_session_deadlines().map(|entry| entry.1).min().unwrap_or(u64::MAX)
+    }
+
+    /// Sends the repair datagrams and the probes that are due.
+    pub fn flush_sessions(&mut self, socket: &DatagramSocket, now_us: u64) {
+        let due: Vec<_> = self.iter_session_deadlines().filter(|entry| entry.1 <= now_us).collect();
+        due.into_iter().for_each(|(index, _)| self.flush_connection(index, Some(socket), now_us));
+    }
+
+    fn find_session_index(&self, session: SessionId) -> Option<usize> {
+        let index = *self.session_indexes.get(&session)?;
+        (self.connections[index].session == Some(session)).then_some(index)
+    }
+
+    /// Authenticates an acknowledgement of `session`, and returns it with its sender and that node's region.
+    pub fn open_acknowledgement(
+        &self,
+        session: SessionId,
+        bytes: &mut [u8],
+    ) -> Option<(Datagram, NodeId, String)> {
+        let connection = &self.connections[self.find_session_index(session)?];
+        let (datagram, region) =
+            connection.datagram_sender.as_ref()?.open_acknowledgement(bytes)?;
+        Some((datagram, connection.node, region))
+    }
+
+    pub fn handle_acknowledgement(
+        &mut self,
+        datagram: &Datagram,
+        socket: &DatagramSocket,
+        now_us: u64,
+    ) {
+        let Some(index) = self.find_session_index(datagram.header.session) else { return };
+        let OutgoingConnection { datagram_sender: Some(sender), output, .. } =
+            &mut self.connections[index]
+        else {
+            return;
+        };
+        sender.handle_acknowledgement(datagram, output, &mut self.outbox, now_us);
+        self.flush_connection(index, Some(socket), now_us);
     }
 
     /// Returns the index of the frame's connection, or `None` if the frame is dropped.
@@ -134,7 +213,11 @@ impl OutgoingConnections {
         {
             return None;
         }
-        encode_frame(&mut connection.output, now_us, &[&frame.header, &frame.body]);
+        let parts = [&frame.header[..], &frame.body];
+        match &mut connection.datagram_sender {
+            Some(sender) => sender.buffer_frame(&parts, &mut connection.output, now_us),
+            None => encode_frame(&mut connection.output, FrameKind::Payload, now_us, &parts),
+        }
         connection.last_send_us = now_us;
         Some(index)
     }
@@ -142,7 +225,9 @@ impl OutgoingConnections {
     fn open_connection(&mut self, index: usize, now_us: u64) -> Result<(), ConnectionError> {
         let connection = &mut self.connections[index];
         let Some(addresses) = self.addresses.get(&connection.node) else { return Ok(()) };
-        let Endpoint { cluster_name, info, .. } = &*self.endpoint;
+        let Endpoint { cluster_name, info, settings, .. } = &*self.endpoint;
+        connection.session =
+            (settings.use_datagrams && connection.channel == Channel::Control).then(rand::random);
         let hello = Hello {
             cluster_name: cluster_name.clone(),
             sender: info.id,
@@ -150,8 +235,9 @@ impl OutgoingConnections {
             address: info.peer_address.clone(),
             receiver: connection.node,
             channel: connection.channel,
+            session: connection.session,
         };
-        encode_frame(&mut connection.output, now_us, &[&hello.encode()]);
+        encode_frame(&mut connection.output, FrameKind::Payload, now_us, &[&hello.encode()]);
         connection.opened_at_us = now_us;
         let address = &addresses[connection.failure_count as usize % addresses.len()];
         if let Ok(socket_address) = address.parse() {
@@ -176,7 +262,8 @@ impl OutgoingConnections {
         let token = Token(FIRST_OUTGOING_TOKEN + index);
         self.endpoint.registry.register(&mut socket, token, interest)?;
         let stream = Stream::new(socket, session);
-        connection.state = State::Open { stream, is_writable: false, is_established: false };
+        connection.state =
+            State::Open { stream, address: *address, is_writable: false, is_established: false };
         Ok(())
     }
 
@@ -194,7 +281,7 @@ impl OutgoingConnections {
 
     pub fn handle_event(&mut self, index: usize, event: &Event, buffer: &mut [u8], now_us: u64) {
         let connection = &mut self.connections[index];
-        if let Err(error) = connection.handle_event(event, buffer) {
+        if let Err(error) = connection.handle_event(event, buffer, &self.endpoint) {
             if matches!(error, ConnectionError::Conflict(_)) && !self.has_logged_conflict {
                 self.has_logged_conflict = true;
                 let (id, peer) = (self.endpoint.info.id.0, connection.node.0);
@@ -210,12 +297,20 @@ impl OutgoingConnections {
             let State::Open { is_established, .. } = connection.state else { continue };
             if !is_established && now_us >= connection.opened_at_us + HANDSHAKE_TIMEOUT_US {
                 connection.handle_failure(&io::Error::from(io::ErrorKind::TimedOut).into(), now_us);
-            } else if now_us >= connection.last_send_us + IDLE_TIMEOUT_US {
+            } else if now_us >= connection.last_send_us + IDLE_TIMEOUT_US
+                || connection.datagram_sender.as_ref().is_some_and(|sender| sender.is_exhausted())
+            {
                 *connection = OutgoingConnection::new(connection.node, connection.channel);
             } else if connection.output.is_empty() {
                 connection.output = BytesMut::new();
             }
         }
+        self.session_indexes.retain(|&session, &mut index| {
+            let OutgoingConnection { session: current, datagram_sender: sender, .. } =
+                &self.connections[index];
+            *current == Some(session)
+                && sender.as_ref().is_some_and(|sender| sender.is_active(now_us))
+        });
     }
 
     #[cfg(test)]
@@ -231,14 +326,21 @@ impl OutgoingConnection {
             channel,
             state: State::Closed { retry_at_us: 0 },
             output: BytesMut::new(),
+            session: None,
+            datagram_sender: None,
             opened_at_us: 0,
             last_send_us: 0,
             failure_count: 0,
         }
     }
 
-    fn handle_event(&mut self, event: &Event, buffer: &mut [u8]) -> Result<(), ConnectionError> {
-        let State::Open { stream, is_writable, is_established } = &mut self.state else {
+    fn handle_event(
+        &mut self,
+        event: &Event,
+        buffer: &mut [u8],
+        endpoint: &Endpoint,
+    ) -> Result<(), ConnectionError> {
+        let State::Open { stream, address, is_writable, is_established } = &mut self.state else {
             return Ok(());
         };
         if event.is_readable() || event.is_error() {
@@ -247,6 +349,21 @@ impl OutgoingConnection {
         }
         *is_writable |= event.is_writable();
         *is_established |= *is_writable && !stream.is_handshaking();
+        if let (true, Some(session), None) = (*is_established, self.session, &self.datagram_sender)
+        {
+            // A local cluster stands in for a real network, whose packets are far smaller than those of loopback.
+            let segment_size = match address.ip().is_loopback() {
+                true => ETHERNET_DATAGRAM_SIZE,
+                false => stream.get_segment_size()?,
+            };
+            let sender = DatagramSender::new(
+                session,
+                stream.derive_cipher()?,
+                segment_size,
+                endpoint.counters.clone(),
+            );
+            self.datagram_sender = Some(Box::new(sender));
+        }
         self.write_output()
     }
 

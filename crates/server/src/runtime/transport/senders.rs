@@ -146,6 +146,7 @@ mod tests {
             address: address.into(),
             receiver: NodeId(1),
             channel: Channel::Control,
+            session: None,
         };
         let last_frame_us = LastFrameTime::default();
         table.admit_sender(&hello, &last_frame_us, now_us).map(|()| last_frame_us)

@@ -6,9 +6,13 @@ use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 
 use super::ConnectionError;
+use super::datagram::{Cipher, KEY_MATERIAL_SIZE};
 
 /// The most ciphertext that is prepared for one `write` call.
 const TLS_BUFFER_SIZE: usize = 256 << 10;
+
+/// The label under which the keys of the connection's datagrams are exported (RFC 5705).
+const DATAGRAM_KEY_LABEL: &[u8] = b"EXPORTER-epochkv-datagrams";
 
 /// A socket and its TLS session.
 pub struct Stream {
@@ -27,6 +31,19 @@ impl Stream {
 
     pub fn is_handshaking(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.is_handshaking())
+    }
+
+    /// Returns the payload size of the connection's TCP segments, which follows the path's MTU.
+    pub fn get_segment_size(&self) -> io::Result<usize> {
+        Ok(socket2::SockRef::from(&self.socket).tcp_mss()? as usize)
+    }
+
+    /// Derives the keys of the connection's datagrams. It fails during the TLS handshake.
+    pub fn derive_cipher(&self) -> Result<Cipher, rustls::Error> {
+        let export_keys = |session: &rustls::Connection| {
+            session.export_keying_material([0; KEY_MATERIAL_SIZE], DATAGRAM_KEY_LABEL, None)
+        };
+        self.session.as_deref().map(export_keys).transpose().map(Cipher::new)
     }
 
     /// Reads the socket once into `buffer`, and passes the plaintext to `consume`. Returns the count

@@ -27,14 +27,20 @@ impl TestNode {
         let waker = Arc::new(Waker::new(poll.registry(), WAKE_TOKEN).unwrap());
         let info = NodeInfo {
             id: NodeId(id),
-            region: "region".to_owned(),
+            region: format!("region-{id}"),
             host: "host".to_owned(),
             peer_address: address.to_string(),
             grpc_address: String::new(),
         };
         let registry = poll.registry().try_clone().unwrap();
-        let endpoint =
-            Endpoint { cluster_name: cluster_name.into(), info, settings, tls, registry };
+        let endpoint = Endpoint {
+            cluster_name: cluster_name.into(),
+            info,
+            settings,
+            tls,
+            registry,
+            counters: Arc::default(),
+        };
         let faults = FaultInjector::default();
         let transport = Transport::new(endpoint, listener, waker, Some(faults.clone())).unwrap();
         Self { poll, transport, address, faults, payloads: Vec::new() }
@@ -45,6 +51,10 @@ impl TestNode {
         let (header, body) = (header.to_vec(), body.to_vec().into());
         let frame = OutgoingFrame { node: NodeId(receiver), channel, header, body };
         self.transport.send_frames(&[frame], get_monotonic_us());
+    }
+
+    fn get_event_count(&self, event: DatagramEvent) -> u64 {
+        self.transport.counters.get_event_count(event)
     }
 
     fn poll_once(&mut self) {
@@ -99,6 +109,110 @@ fn check_rejection(mut sender: TestNode, receiver_id: u32, receiver: TestNode) {
     assert!(nodes[1].payloads.is_empty());
 }
 
+/// Sends numbered frames from node 1 to node 2 until `is_done`, and checks that exactly those arrive.
+fn stream_frames_until(nodes: &mut [TestNode], mut is_done: impl FnMut(&[TestNode]) -> bool) {
+    let mut expected = Vec::new();
+    nodes[1].payloads.clear();
+    poll_until(nodes, |nodes| {
+        for _ in 0..4 {
+            expected.push(expected.len().to_le_bytes().repeat(1 + expected.len() % 400));
+            nodes[0].send_payload(2, Channel::Control, &expected[expected.len() - 1]);
+        }
+        is_done(nodes)
+    });
+    poll_until(nodes, |nodes| nodes[1].payloads.len() >= expected.len());
+    assert!(nodes[1].payloads == expected);
+}
+
+fn stream_datagrams(nodes: &mut [TestNode]) {
+    let expected_count = nodes[0].get_event_count(DatagramEvent::SourceSent) + 100;
+    stream_frames_until(nodes, |nodes| {
+        nodes[0].get_event_count(DatagramEvent::SourceSent) > expected_count
+    });
+}
+
+#[test]
+fn injected_loss_of_datagrams_is_repaired_with_and_without_tls() {
+    let directory = tempfile::tempdir().unwrap();
+    for tls in [None, Some(create_tls(directory.path()))] {
+        let mut nodes = start_pair(tls);
+        let losses_ppm = [("region-1".to_owned(), 20_000)].into();
+        nodes[1].faults.set_rules(crate::FaultRules { losses_ppm, ..Default::default() });
+        stream_frames_until(&mut nodes, |nodes| {
+            nodes[0].get_event_count(DatagramEvent::Lost) > 0
+                && nodes[1].get_event_count(DatagramEvent::Recovered) > 10
+        });
+        let payload_bytes: usize = nodes[1].payloads.iter().map(Vec::len).sum();
+        assert!(nodes[1].transport.counters.get_inter_region_bytes() > payload_bytes as u64);
+    }
+}
+
+#[test]
+fn injected_delay_and_partition_apply_to_datagrams() {
+    let mut nodes = start_pair(None);
+    stream_datagrams(&mut nodes);
+    let delays_us = [("region-1".to_owned(), 50_000)].into();
+    nodes[1].faults.set_rules(crate::FaultRules { delays_us, ..Default::default() });
+    let sent_at_us = get_monotonic_us();
+    stream_frames_until(&mut nodes, |_| true);
+    assert!(get_monotonic_us() >= sent_at_us + 50_000);
+
+    let blocked_nodes = [NodeId(1)].into();
+    nodes[1].faults.set_rules(crate::FaultRules { blocked_nodes, ..Default::default() });
+    nodes[1].payloads.clear();
+    let fallback_count = nodes[0].get_event_count(DatagramEvent::Fallback);
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].send_payload(2, Channel::Control, b"blocked");
+        nodes[0].get_event_count(DatagramEvent::Fallback) > fallback_count
+    });
+    let mut poll_count = 0;
+    poll_until(&mut nodes, |_| {
+        poll_count += 1;
+        poll_count > 100
+    });
+    assert!(nodes[1].payloads.is_empty());
+    nodes[1].faults.set_rules(crate::FaultRules::default());
+    stream_datagrams(&mut nodes);
+}
+
+#[test]
+fn frames_use_tcp_while_udp_is_blocked() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut nodes = start_pair(Some(create_tls(directory.path())));
+    // A socket that nobody reads drops datagrams as a firewall does.
+    let socket = nodes[1].transport.socket.take();
+    stream_frames_until(&mut nodes, |nodes| nodes[1].payloads.len() > 1_000);
+    assert_eq!(nodes[0].get_event_count(DatagramEvent::SourceSent), 0);
+
+    nodes[1].transport.socket = socket;
+    stream_datagrams(&mut nodes);
+
+    let _socket = nodes[1].transport.socket.take();
+    nodes[1].transport.is_socket_readable = false;
+    stream_frames_until(&mut nodes, |nodes| nodes[1].payloads.len() > 100);
+    assert!(nodes[0].get_event_count(DatagramEvent::Fallback) > 0);
+}
+
+#[test]
+fn datagrams_defend_a_node_id_against_a_second_process() {
+    let [first, receiver] = start_pair(None);
+    let mut nodes = vec![first, receiver];
+    stream_datagrams(&mut nodes);
+    nodes.push(TestNode::start(1, "a", None));
+    let address = nodes[1].address.to_string();
+    nodes[2].transport.set_address(NodeId(2), address);
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].send_payload(2, Channel::Control, b"first");
+        nodes[1].payloads.len() > 2_000
+    });
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].send_payload(2, Channel::Control, b"first");
+        nodes[2].send_payload(2, Channel::Control, b"second");
+        nodes[1].transport.take_changed_duplicates().is_some()
+    });
+    assert!(!nodes[1].payloads.contains(&b"second".to_vec()));
+}
+
 #[test]
 fn frames_arrive_intact_and_in_order() {
     check_exchange(start_pair(None));
@@ -114,7 +228,7 @@ fn frames_arrive_intact_and_in_order_with_tls() {
 fn frames_arrive_and_are_never_early_while_the_delay_changes() {
     let mut nodes = start_pair(None);
     for (index, delay_us) in [50_000, 50_000, 0, 0, 30_000, 30_000, 1_000].into_iter().enumerate() {
-        let delays_us = [("region".to_owned(), delay_us)].into();
+        let delays_us = [("region-1".to_owned(), delay_us)].into();
         nodes[1].faults.set_rules(crate::FaultRules { delays_us, ..Default::default() });
         let sent_at_us = get_monotonic_us();
         nodes[0].send_payload(2, Channel::Control, &[index as u8]);

@@ -1,0 +1,203 @@
+//! The bytes of a datagram.
+//!
+//! A datagram is its session (4 bytes), kind (1), number (6), the sender's monotonic time (4), the window's start (6)
+//! and length (1), and a payload. Integers are little-endian. With TLS, ChaCha20-Poly1305 encrypts the payload and
+//! authenticates the header. Each direction of a session has its own key, and the number is the nonce.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
+
+use super::erasure::MAX_WINDOW_LENGTH;
+
+/// The UDP payload that fits the smallest MTU of IPv6. A link sends larger datagrams only after a probe of their size.
+pub const BASE_DATAGRAM_SIZE: usize = 1_232;
+/// The UDP payload at an MTU of 1,500 with IPv4.
+pub const ETHERNET_DATAGRAM_SIZE: usize = 1_472;
+/// Larger datagrams would save few packets, and each repair datagram is as large as the largest that it covers.
+pub const MAX_DATAGRAM_SIZE: usize = 16_000;
+const HEADER_SIZE: usize = 22;
+const TAG_SIZE: usize = 16;
+/// The size of a datagram beyond its payload.
+pub const DATAGRAM_OVERHEAD: usize = HEADER_SIZE + TAG_SIZE;
+/// The size of a number, an index or an offset. At 25 MB/s an offset lasts 130 days.
+const COUNTER_SIZE: usize = 6;
+pub const MAX_OFFSET: u64 = (1 << (8 * COUNTER_SIZE)) - 1;
+/// A source symbol is the stream offset and the size (2 bytes) of a chunk, and the chunk.
+pub const SYMBOL_HEADER_SIZE: usize = COUNTER_SIZE + 2;
+
+const KEY_SIZE: usize = 32;
+/// The keys of both directions.
+pub const KEY_MATERIAL_SIZE: usize = 2 * KEY_SIZE;
+
+/// Chosen at random by the sender.
+pub type SessionId = u32;
+
+/// What the payload is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The source symbol whose index is the window's start.
+    Source,
+    /// A repair symbol over the window, whose seed is the datagram's number.
+    Repair,
+    /// Padding. It asks for an acknowledgement.
+    Probe,
+    /// An [`Acknowledgement`], the only kind that the session's receiver sends.
+    Acknowledgement,
+}
+
+/// The part of a datagram that is not encrypted.
+#[derive(Clone, Debug)]
+pub struct Header {
+    pub session: SessionId,
+    pub kind: Kind,
+    /// Counts the datagrams of one direction, from 1.
+    pub number: u64,
+    /// The low bits of the send time.
+    pub time_us: u32,
+    pub window: Range<u64>,
+}
+
+impl Header {
+    /// Returns `None` if `bytes` is no datagram of this protocol.
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        if !(HEADER_SIZE..=MAX_DATAGRAM_SIZE).contains(&bytes.len()) {
+            return None;
+        }
+        let session = bytes.get_u32_le();
+        let kinds = [Kind::Source, Kind::Repair, Kind::Probe, Kind::Acknowledgement];
+        let kind = *kinds.get(usize::from(bytes.get_u8()))?;
+        let (number, time_us) = (bytes.get_uint_le(COUNTER_SIZE), bytes.get_u32_le());
+        let (start, length) = (bytes.get_uint_le(COUNTER_SIZE), u64::from(bytes.get_u8()));
+        let window = start..start + length;
+        (length <= MAX_WINDOW_LENGTH).then_some(Self { session, kind, number, time_us, window })
+    }
+
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.put_u32_le(self.session);
+        output.put_u8(self.kind as u8);
+        output.put_uint_le(self.number, COUNTER_SIZE);
+        output.put_u32_le(self.time_us);
+        output.put_uint_le(self.window.start, COUNTER_SIZE);
+        output.put_u8((self.window.end - self.window.start) as u8);
+    }
+}
+
+/// Returns the time with the low bits `time_us` that is nearest to `now_us`, and at most `now_us`.
+pub fn expand_time_us(time_us: u32, now_us: u64) -> u64 {
+    now_us.saturating_sub(((now_us as u32).wrapping_sub(time_us) as i32).max(0) as u64)
+}
+
+/// An authenticated datagram.
+#[derive(Debug)]
+pub struct Datagram {
+    pub header: Header,
+    pub payload: Bytes,
+}
+
+impl Datagram {
+    /// Returns the count of packets that the datagram needs at an MTU of 1,500.
+    pub fn count_packets(&self) -> usize {
+        (DATAGRAM_OVERHEAD + self.payload.len()).div_ceil(ETHERNET_DATAGRAM_SIZE)
+    }
+
+    /// Returns whether the datagram answers a session of this node.
+    pub fn is_acknowledgement(&self) -> bool {
+        self.header.kind == Kind::Acknowledgement
+    }
+
+    /// Returns the send time, if the sender shares the clock of `now_us`.
+    pub fn get_send_time_us(&self, now_us: u64) -> u64 {
+        expand_time_us(self.header.time_us, now_us)
+    }
+}
+
+/// What the receiver of a session has.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    /// The receiver's region, which selects the injected faults.
+    pub region: String,
+    /// The highest datagram number, and that datagram's time.
+    pub number: u64,
+    pub echo_us: u32,
+    pub received_count: u64,
+    /// The stream is complete up to here.
+    pub offset: u64,
+    /// The first missing ranges of the stream. The last of all ends at `u64::MAX`.
+    pub gaps: Vec<Range<u64>>,
+    /// The kernel buffer of the receiver's socket.
+    pub buffer_bytes: u32,
+}
+
+pub fn encode_symbol(offset: u64, chunk: &[u8]) -> Bytes {
+    let mut symbol = Vec::with_capacity(SYMBOL_HEADER_SIZE + chunk.len());
+    symbol.put_uint_le(offset, COUNTER_SIZE);
+    symbol.put_u16_le(chunk.len() as u16);
+    symbol.put_slice(chunk);
+    symbol.into()
+}
+
+/// Returns the offset and the chunk of a source symbol, which may have trailing zeros.
+pub fn decode_symbol(mut symbol: Bytes) -> Option<(u64, Bytes)> {
+    let offset = symbol.try_get_uint_le(COUNTER_SIZE).ok()?;
+    let size = usize::from(symbol.try_get_u16_le().ok()?);
+    (size <= symbol.len()).then(|| (offset, symbol.split_to(size)))
+}
+
+/// Encoded datagrams for one address.
+#[derive(Default)]
+pub struct Outbox {
+    pub(super) bytes: Vec<u8>,
+    pub(super) sizes: Vec<usize>,
+}
+
+impl Outbox {
+    pub fn is_empty(&self) -> bool {
+        self.sizes.is_empty()
+    }
+}
+
+/// The keys of a session, or none if peers connect without TLS.
+pub struct Cipher(Option<Box<[LessSafeKey; 2]>>);
+
+impl Cipher {
+    pub fn new(key_material: Option<[u8; KEY_MATERIAL_SIZE]>) -> Self {
+        Self(key_material.map(|material| {
+            Box::new([0, KEY_SIZE].map(|start| {
+                let key = UnboundKey::new(&CHACHA20_POLY1305, &material[start..start + KEY_SIZE]);
+                LessSafeKey::new(key.expect("KEY_SIZE is the key size of ChaCha20-Poly1305"))
+            }))
+        }))
+    }
+
+    fn find_key(&self, header: &Header) -> Option<(&LessSafeKey, Nonce)> {
+        let mut nonce = [0; NONCE_LEN];
+        nonce[..8].copy_from_slice(&header.number.to_le_bytes());
+        let key = &self.0.as_ref()?[usize::from(header.kind == Kind::Acknowledgement)];
+        Some((key, Nonce::assume_unique_for_key(nonce)))
+    }
+
+    /// Appends a datagram to `outbox`. The caller uses each number once per direction.
+    pub(super) fn seal_datagram(&self, header: &Header, payload: &[u8], outbox: &mut Outbox) {
+        let start = outbox.bytes.len();
+        header.encode(&mut outbox.bytes);
+        outbox.bytes.put_slice(payload);
+        if let Some((key, nonce)) = self.find_key(header) {
+            let (header, payload) = outbox.bytes[start..].split_at_mut(HEADER_SIZE);
+            let tag = key.seal_in_place_separate_tag(nonce, Aad::from(header), payload);
+            outbox.bytes.put_slice(tag.expect("a datagram is within the cipher's limit").as_ref());
+        }
+        outbox.sizes.push(outbox.bytes.len() - start);
+    }
+
+    /// Authenticates and decrypts `bytes`, from which `header` was decoded.
+    pub(super) fn open_datagram(&self, header: Header, bytes: &mut [u8]) -> Option<Datagram> {
+        let (header_bytes, mut payload) = bytes.split_at_mut(HEADER_SIZE);
+        if let Some((key, nonce)) = self.find_key(&header) {
+            payload = key.open_in_place(nonce, Aad::from(header_bytes), payload).ok()?;
+        }
+        Some(Datagram { header, payload: Bytes::copy_from_slice(payload) })
+    }
+}

@@ -1,0 +1,374 @@
+//! A sender and a receiver on a simulated path, in virtual time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::packet::{Header, Kind};
+use super::receiver::DatagramReceiver;
+use super::*;
+use crate::runtime::transport::counters::{DatagramEvent, TransportCounters};
+use crate::runtime::transport::framing::FrameDecoder;
+
+const DELAY_US: u64 = 140_000;
+const STEP_US: u64 = 1_000;
+const CYCLE_US: u64 = 3_000;
+const SECOND_US: u64 = 1_000_000;
+const KEY_MATERIAL: Option<[u8; KEY_MATERIAL_SIZE]> = {
+    let mut material = [1; KEY_MATERIAL_SIZE];
+    material[0] = 2;
+    Some(material)
+};
+
+/// What happens to each datagram, in both directions. TCP loses nothing.
+#[derive(Clone, Copy, Default)]
+struct PathFaults {
+    loss_rate: f64,
+    duplication_rate: f64,
+    jitter_us: u64,
+}
+
+struct Simulation {
+    now_us: u64,
+    random: StdRng,
+    faults: PathFaults,
+    /// The path drops larger datagrams.
+    max_datagram_size: usize,
+    counters: Arc<TransportCounters>,
+    sender: DatagramSender,
+    receiver: DatagramReceiver,
+    cipher: Cipher,
+    frame_decoder: FrameDecoder,
+    output: BytesMut,
+    outbox: Outbox,
+    stream: VecDeque<(u64, BytesMut)>,
+    datagrams: BTreeMap<(u64, u64), Vec<u8>>,
+    acknowledgement_count: u64,
+    /// The undelivered frames, with their send times.
+    expected: VecDeque<(u64, Vec<u8>)>,
+    /// The time beyond the path's delay that each delivered frame took.
+    extra_delays_us: Vec<u64>,
+    frame_bytes: usize,
+    stream_bytes: usize,
+    datagram_bytes: usize,
+}
+
+impl Simulation {
+    fn new(seed: u64) -> Self {
+        Self::with_segment_size(seed, ETHERNET_DATAGRAM_SIZE)
+    }
+
+    fn with_segment_size(seed: u64, segment_size: usize) -> Self {
+        let counters = Arc::<TransportCounters>::default();
+        Self {
+            now_us: SECOND_US,
+            random: StdRng::seed_from_u64(seed),
+            faults: PathFaults::default(),
+            max_datagram_size: usize::MAX,
+            sender: DatagramSender::new(
+                7,
+                Cipher::new(KEY_MATERIAL),
+                segment_size,
+                counters.clone(),
+            ),
+            counters,
+            receiver: DatagramReceiver::default(),
+            cipher: Cipher::new(KEY_MATERIAL),
+            frame_decoder: FrameDecoder::default(),
+            output: BytesMut::new(),
+            outbox: Outbox::default(),
+            stream: VecDeque::new(),
+            datagrams: BTreeMap::new(),
+            acknowledgement_count: 0,
+            expected: VecDeque::new(),
+            extra_delays_us: Vec::new(),
+            frame_bytes: 0,
+            stream_bytes: 0,
+            datagram_bytes: 0,
+        }
+    }
+
+    /// Returns a link that has moved to datagrams, with its statistics reset.
+    fn start_busy(seed: u64) -> Self {
+        let mut simulation = Self::new(seed);
+        simulation.send_frames(1_000, SECOND_US);
+        simulation.deliver_all();
+        simulation.extra_delays_us.clear();
+        (simulation.frame_bytes, simulation.stream_bytes, simulation.datagram_bytes) = (0, 0, 0);
+        simulation
+    }
+
+    fn send_frame(&mut self, size: usize) {
+        let mut payload = vec![0; size];
+        self.random.fill(&mut payload[..]);
+        self.sender.buffer_frame(&[&payload], &mut self.output, self.now_us);
+        self.sender.flush_datagrams(&mut self.output, &mut self.outbox, self.now_us);
+        self.frame_bytes += size;
+        self.expected.push_back((self.now_us, payload));
+    }
+
+    /// Sends one frame of about `mean_size` bytes per cycle.
+    fn send_frames(&mut self, mean_size: usize, duration_us: u64) {
+        for _ in 0..duration_us / CYCLE_US {
+            let size = self.random.random_range(mean_size / 2..mean_size * 3 / 2);
+            self.send_frame(size);
+            self.advance_time(CYCLE_US);
+        }
+    }
+
+    fn deliver_all(&mut self) {
+        let deadline_us = self.now_us + 10 * SECOND_US;
+        while !self.expected.is_empty() {
+            assert!(self.now_us < deadline_us, "{} frames are undelivered", self.expected.len());
+            self.advance_time(STEP_US);
+        }
+    }
+
+    fn advance_time(&mut self, duration_us: u64) {
+        for _ in 0..duration_us / STEP_US {
+            self.transmit_buffers();
+            self.now_us += STEP_US;
+            self.receive_packets();
+            while let Some(actual) = self.receiver.take_payload() {
+                let (sent_at_us, expected) =
+                    self.expected.pop_front().expect("a frame is expected");
+                assert!(actual == expected, "the frame of time {sent_at_us} differs");
+                self.extra_delays_us.push(self.now_us - sent_at_us - DELAY_US);
+            }
+            if self.now_us >= self.sender.get_next_deadline_us() {
+                self.sender.flush_datagrams(&mut self.output, &mut self.outbox, self.now_us);
+            }
+        }
+    }
+
+    fn transmit_buffers(&mut self) {
+        self.stream_bytes += self.output.len();
+        self.stream.push_back((self.now_us + DELAY_US, self.output.split()));
+        let Outbox { mut bytes, sizes } = std::mem::take(&mut self.outbox);
+        for size in sizes {
+            let datagram: Vec<_> = bytes.drain(..size).collect();
+            self.datagram_bytes += size;
+            for _ in 0..=u8::from(self.random.random_bool(self.faults.duplication_rate)) {
+                if !self.random.random_bool(self.faults.loss_rate) && size <= self.max_datagram_size
+                {
+                    let delay_us = DELAY_US + self.random.random_range(0..=self.faults.jitter_us);
+                    // The running total keeps the datagrams of one time in order.
+                    self.datagrams.insert(
+                        (self.now_us + delay_us, self.datagram_bytes as u64),
+                        datagram.clone(),
+                    );
+                }
+            }
+        }
+    }
+
+    fn receive_packets(&mut self) {
+        while let Some((_, bytes)) = self.stream.pop_front_if(|entry| entry.0 <= self.now_us) {
+            let mut input = &bytes[..];
+            while let Some(frame) = self.frame_decoder.decode(&mut input, usize::MAX).unwrap() {
+                self.receiver.handle_frame(frame, false).unwrap();
+            }
+        }
+        while let Some(entry) =
+            self.datagrams.first_entry().filter(|entry| entry.key().0 <= self.now_us)
+        {
+            let mut bytes = entry.remove();
+            let header = Header::decode(&bytes).unwrap();
+            let datagram = self.cipher.open_datagram(header, &mut bytes).unwrap();
+            if datagram.is_acknowledgement() {
+                self.sender.handle_acknowledgement(
+                    &datagram,
+                    &mut self.output,
+                    &mut self.outbox,
+                    self.now_us,
+                );
+                continue;
+            }
+            self.receiver.handle_datagram(datagram, self.now_us).unwrap();
+            if let Some(acknowledgement) = self.receiver.take_acknowledgement("region", 4 << 20) {
+                self.acknowledgement_count += 1;
+                let header = create_header(Kind::Acknowledgement, self.acknowledgement_count);
+                let payload = postcard::to_stdvec(&acknowledgement).unwrap();
+                self.cipher.seal_datagram(&header, &payload, &mut self.outbox);
+            }
+        }
+    }
+
+    fn compute_delay_quantile_us(&mut self, quantile: f64) -> u64 {
+        self.extra_delays_us.sort_unstable();
+        self.extra_delays_us[((self.extra_delays_us.len() - 1) as f64 * quantile) as usize]
+    }
+}
+
+fn create_header(kind: Kind, number: u64) -> Header {
+    Header { session: 7, kind, number, time_us: 0, window: 0..0 }
+}
+
+#[test]
+fn losses_are_repaired_within_a_few_cycles_for_less_than_half_more_bytes() {
+    for (loss_rate, mean_size) in [(0.001, 2_000), (0.02, 2_000), (0.001, 20_000), (0.02, 20_000)] {
+        let mut simulation = Simulation::start_busy(1);
+        simulation.faults.loss_rate = loss_rate;
+        simulation.send_frames(mean_size, 2 * SECOND_US);
+        simulation.extra_delays_us.clear();
+        simulation.send_frames(mean_size, 10 * SECOND_US);
+        simulation.deliver_all();
+        let case = format!("loss_rate {loss_rate}, mean_size {mean_size}");
+        assert!(simulation.counters.get_event_count(DatagramEvent::Lost) > 0, "{case}");
+        let delay_us = simulation.compute_delay_quantile_us(0.99);
+        assert!(delay_us <= 30_000, "{case}: delay_us {delay_us}");
+        assert_eq!(simulation.stream_bytes, 0, "{case}");
+        assert!(simulation.datagram_bytes < simulation.frame_bytes * 3 / 2, "{case}");
+    }
+}
+
+#[test]
+fn loss_of_the_last_datagram_of_a_burst_is_repaired_without_a_round_trip() {
+    let mut simulation = Simulation::start_busy(2);
+    simulation.faults.loss_rate = 1.0;
+    simulation.send_frame(500);
+    simulation.advance_time(STEP_US);
+    simulation.faults.loss_rate = 0.0;
+    simulation.deliver_all();
+    assert!((1..=20_000).contains(&simulation.extra_delays_us[0]));
+}
+
+#[test]
+fn outage_beyond_the_repair_window_is_retransmitted_as_datagrams() {
+    for following_us in [0, SECOND_US] {
+        let mut simulation = Simulation::start_busy(3);
+        simulation.faults.loss_rate = 1.0;
+        simulation.send_frames(5_000, 90_000);
+        simulation.faults.loss_rate = 0.0;
+        simulation.send_frames(5_000, following_us);
+        simulation.deliver_all();
+        assert!(simulation.counters.get_event_count(DatagramEvent::Retransmitted) > 0);
+        assert_eq!(simulation.stream_bytes, 0);
+        assert!(simulation.compute_delay_quantile_us(1.0) < 2 * DELAY_US + 200_000);
+    }
+}
+
+#[test]
+fn path_without_udp_gets_only_probes_and_delays_no_frame() {
+    let mut simulation = Simulation::new(4);
+    simulation.faults.loss_rate = 1.0;
+    simulation.send_frames(2_000, 10 * SECOND_US);
+    simulation.deliver_all();
+    assert_eq!(simulation.compute_delay_quantile_us(1.0), 0);
+    assert!((1..20 * ETHERNET_DATAGRAM_SIZE).contains(&simulation.datagram_bytes));
+}
+
+#[test]
+fn link_falls_back_when_udp_is_blocked_and_returns_afterwards() {
+    let mut simulation = Simulation::start_busy(5);
+    simulation.faults.loss_rate = 1.0;
+    simulation.send_frames(2_000, 3 * SECOND_US);
+    simulation.deliver_all();
+    assert!(simulation.compute_delay_quantile_us(1.0) < 750_000);
+    simulation.faults.loss_rate = 0.0;
+    simulation.send_frames(2_000, 3 * SECOND_US);
+    simulation.stream_bytes = 0;
+    simulation.send_frames(2_000, SECOND_US);
+    assert_eq!(simulation.stream_bytes, 0);
+    assert_eq!(simulation.counters.get_event_count(DatagramEvent::Fallback), 1);
+}
+
+#[test]
+fn datagrams_are_as_large_as_a_probe_has_shown_the_path_to_allow() {
+    let count_datagrams = |max_datagram_size| {
+        let mut simulation =
+            Simulation { max_datagram_size, ..Simulation::with_segment_size(9, 8_948) };
+        simulation.send_frames(20_000, 2 * SECOND_US);
+        simulation.deliver_all();
+        assert_eq!(simulation.compute_delay_quantile_us(1.0), 0);
+        simulation.counters.get_event_count(DatagramEvent::SourceSent)
+    };
+    assert!(count_datagrams(1_400) > 5 * count_datagrams(8_972).max(100));
+}
+
+#[test]
+fn congested_path_is_left_to_tcp_most_of_the_time() {
+    let mut simulation = Simulation::start_busy(6);
+    simulation.faults.loss_rate = 0.25;
+    simulation.send_frames(3_000, 60 * SECOND_US);
+    simulation.deliver_all();
+    assert!(simulation.datagram_bytes < simulation.frame_bytes / 3);
+}
+
+#[test]
+fn heartbeats_and_rates_above_the_cap_use_tcp() {
+    let mut simulation = Simulation::new(7);
+    for _ in 0..50 {
+        simulation.send_frame(100);
+        simulation.advance_time(100_000);
+    }
+    assert_eq!(simulation.datagram_bytes, 0);
+
+    let mut simulation = Simulation::start_busy(7);
+    simulation.send_frames(200_000, SECOND_US);
+    simulation.deliver_all();
+    assert!(simulation.datagram_bytes < simulation.frame_bytes / 10);
+}
+
+#[test]
+fn frames_arrive_once_and_in_order_under_any_faults() {
+    for seed in 0..30 {
+        let mut simulation = Simulation::start_busy(seed);
+        for _ in 0..12 {
+            let random = &mut simulation.random;
+            simulation.faults = PathFaults {
+                loss_rate: [0.0, 0.02, 0.1, 0.4, 1.0][random.random_range(0..5)],
+                duplication_rate: random.random_range(0.0..0.3),
+                jitter_us: [0, 5_000, 200_000][random.random_range(0..3)],
+            };
+            let (mean_size, duration_us) =
+                (random.random_range(2..4_000), random.random_range(0..SECOND_US));
+            let size = [0, 40_000, 1_100_000][random.random_range(0..3)];
+            simulation.send_frames(mean_size, duration_us);
+            simulation.send_frame(size);
+        }
+        simulation.deliver_all();
+    }
+}
+
+#[test]
+fn datagram_is_encrypted_and_any_change_or_other_key_is_rejected() {
+    let (cipher, mut outbox) = (Cipher::new(KEY_MATERIAL), Outbox::default());
+    cipher.seal_datagram(&create_header(Kind::Source, 1), b"secret", &mut outbox);
+    let open_copy = |cipher: &Cipher, mut bytes: Vec<u8>| {
+        cipher.open_datagram(Header::decode(&bytes)?, &mut bytes)
+    };
+    assert_eq!(open_copy(&cipher, outbox.bytes.clone()).unwrap().payload, &b"secret"[..]);
+    assert!(!outbox.bytes.windows(6).any(|window| window == b"secret"));
+    assert!(open_copy(&Cipher::new(Some([3; KEY_MATERIAL_SIZE])), outbox.bytes.clone()).is_none());
+    for bit in 0..outbox.bytes.len() * 8 {
+        let mut damaged = outbox.bytes.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(open_copy(&cipher, damaged).is_none(), "bit {bit}");
+        assert!(open_copy(&cipher, outbox.bytes[..bit / 8].to_vec()).is_none());
+    }
+}
+
+#[test]
+fn arbitrary_datagrams_give_no_frame_and_no_panic() {
+    let mut simulation = Simulation::start_busy(8);
+    simulation.send_frames(2_000, 100_000);
+    let (cipher, mut receiver) = (Cipher::new(None), DatagramReceiver::default());
+    for _ in 0..100_000 {
+        let random = &mut simulation.random;
+        let mut draw_byte = |_| [0, 0, 0, 0, 0, 1, 3, random.random()][random.random_range(0..8)];
+        let mut bytes: Vec<u8> = (0..50).map(&mut draw_byte).collect();
+        let Some(header) = Header::decode(&bytes) else { continue };
+        let datagram = cipher.open_datagram(header, &mut bytes).unwrap();
+        let Simulation { sender, output, outbox, now_us, .. } = &mut simulation;
+        sender.handle_acknowledgement(&datagram, output, outbox, *now_us);
+        if receiver.handle_datagram(datagram, *now_us).is_err() {
+            receiver = DatagramReceiver::default();
+        }
+        receiver.take_acknowledgement("region", 0);
+        assert_eq!(receiver.take_payload(), None);
+    }
+}
