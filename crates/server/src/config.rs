@@ -198,8 +198,6 @@ pub struct RuntimeSettings {
     pub congestion_control: String,
     /// Whether busy links between regions use UDP with forward error correction where the network allows it.
     pub use_datagrams: bool,
-    /// An experiment: control frames travel on both TCP connections. It is off because it doubles the bytes.
-    pub duplicate_frames: bool,
     /// The size of a peer connection's unsent frames from which further frames are dropped.
     pub max_send_buffer_bytes: usize,
     /// The free disk space below which writes that could grow the data are refused.
@@ -215,7 +213,6 @@ impl Default for RuntimeSettings {
             socket_buffer_bytes: 8 << 20,
             congestion_control: "cubic".to_owned(),
             use_datagrams: true,
-            duplicate_frames: false,
             max_send_buffer_bytes: 128 << 20,
             min_free_disk_bytes: 1 << 30,
             shutdown_timeout_ms: 15_000,

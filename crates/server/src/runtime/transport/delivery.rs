@@ -101,10 +101,7 @@ impl DeliveryQueue {
     /// Queues a frame of the connection that `hello` opened, unless a rule drops it.
     pub fn push_frame(&mut self, hello: &Hello, frame: Frame, now_us: u64) {
         let is_blocked = self.is_blocked(hello.sender);
-        if is_blocked
-            && (matches!(frame.kind, FrameKind::Payload | FrameKind::Copy)
-                || hello.session.is_none())
-        {
+        if is_blocked && (frame.kind == FrameKind::Payload || hello.session.is_none()) {
             return;
         }
         // Counting from the send time keeps this node's own scheduling out of the delay.

@@ -71,8 +71,6 @@ pub enum FrameKind {
     Switch,
     /// An offset (8 bytes) in the session's datagram stream, and the bytes from there.
     Chunk,
-    /// A frame of the node that travels on both connections. Its send time is unique and increases.
-    Copy,
 }
 
 /// Appends the frame whose payload is the concatenation of `parts`.
@@ -134,7 +132,7 @@ impl FrameDecoder {
         if compute_checksum(&self.header, &[&self.payload]) != checksum {
             return Err(ConnectionError::Checksum);
         }
-        let kinds = [FrameKind::Payload, FrameKind::Switch, FrameKind::Chunk, FrameKind::Copy];
+        let kinds = [FrameKind::Payload, FrameKind::Switch, FrameKind::Chunk];
         let kind = *kinds.get(usize::from(kind)).ok_or(ConnectionError::FrameKind(kind))?;
         self.header.clear();
         Ok(Some(Frame { kind, send_time_us, payload: std::mem::take(&mut self.payload) }))

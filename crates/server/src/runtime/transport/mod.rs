@@ -136,7 +136,6 @@ pub struct Transport {
     queue: DeliveryQueue,
     /// The payloads that are due, in order.
     payloads: VecDeque<(Source, Vec<u8>)>,
-    latest_copies_us: BTreeMap<NodeId, u64>,
     counters: Arc<TransportCounters>,
     read_buffer: Box<[u8]>,
     next_expiry_us: u64,
@@ -159,7 +158,6 @@ impl Transport {
             is_socket_readable: false,
             sessions: IncomingSessions::new(endpoint.clone()),
             payloads: VecDeque::new(),
-            latest_copies_us: BTreeMap::new(),
             counters: endpoint.counters.clone(),
             incoming: IncomingConnections::new(endpoint.clone(), listener)?,
             outgoing: OutgoingConnections::new(endpoint, Resolver::new(waker)),
@@ -266,14 +264,6 @@ impl Transport {
         while let Some((source, arrival)) = self.queue.pop_arrival(now_us) {
             let session = arrival.find_session();
             let result = match (arrival, &self.socket) {
-                (Arrival::Frame { frame, .. }, _) if frame.kind == framing::FrameKind::Copy => {
-                    let latest_us = self.latest_copies_us.entry(source.0).or_default();
-                    if frame.send_time_us > *latest_us {
-                        *latest_us = frame.send_time_us;
-                        self.payloads.push_back((source, frame.payload));
-                    }
-                    continue;
-                }
                 (Arrival::Frame { frame, session: None, .. }, _) => {
                     self.payloads.push_back((source, frame.payload));
                     continue;

@@ -71,7 +71,6 @@ pub struct OutgoingConnections {
     /// The connections whose session may have a deadline or receive an acknowledgement.
     session_indexes: FxHashMap<SessionId, usize>,
     outbox: Outbox,
-    last_copy_us: u64,
     has_logged_conflict: bool,
 }
 
@@ -87,7 +86,6 @@ impl OutgoingConnections {
             connection_indexes,
             session_indexes,
             outbox,
-            last_copy_us: 0,
             has_logged_conflict: false,
         }
     }
@@ -126,13 +124,8 @@ impl OutgoingConnections {
         socket: Option<&DatagramSocket>,
         now_us: u64,
     ) {
-        let mut indexes = Vec::new();
-        for frame in frames {
-            indexes.extend(self.buffer_frame(frame, frame.channel, now_us));
-            if self.endpoint.settings.duplicate_frames && frame.channel == Channel::Control {
-                indexes.extend(self.buffer_frame(frame, Channel::Bulk, now_us));
-            }
-        }
+        let indexes: Vec<usize> =
+            frames.iter().filter_map(|frame| self.buffer_frame(frame, now_us)).collect();
         indexes.into_iter().for_each(|index| self.flush_connection(index, socket, now_us));
     }
 
@@ -203,19 +196,12 @@ impl OutgoingConnections {
     }
 
     /// Returns the index of the frame's connection, or `None` if the frame is dropped.
-    fn buffer_frame(
-        &mut self,
-        frame: &OutgoingFrame,
-        channel: Channel,
-        now_us: u64,
-    ) -> Option<usize> {
-        if channel == frame.channel {
-            self.last_copy_us = now_us.max(self.last_copy_us + 1);
-        }
-        let index = *self.connection_indexes.entry((frame.node, channel)).or_insert_with(|| {
-            self.connections.push(OutgoingConnection::new(frame.node, channel));
-            self.connections.len() - 1
-        });
+    fn buffer_frame(&mut self, frame: &OutgoingFrame, now_us: u64) -> Option<usize> {
+        let index =
+            *self.connection_indexes.entry((frame.node, frame.channel)).or_insert_with(|| {
+                self.connections.push(OutgoingConnection::new(frame.node, frame.channel));
+                self.connections.len() - 1
+            });
         if matches!(self.connections[index].state, State::Closed { retry_at_us } if retry_at_us <= now_us)
             && let Err(error) = self.open_connection(index, now_us)
         {
@@ -229,9 +215,6 @@ impl OutgoingConnections {
         }
         let parts = [&frame.header[..], &frame.body];
         match &mut connection.datagram_sender {
-            _ if self.endpoint.settings.duplicate_frames && frame.channel == Channel::Control => {
-                encode_frame(&mut connection.output, FrameKind::Copy, self.last_copy_us, &parts);
-            }
             Some(sender) => sender.buffer_frame(&parts, &mut connection.output, now_us),
             None => encode_frame(&mut connection.output, FrameKind::Payload, now_us, &parts),
         }
