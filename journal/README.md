@@ -28,6 +28,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 - [Pacing the core thread's cycles](cycle-pacing.md)
 - [Running ahead of the log's sync](pipelined-sync.md)
+- [Hiding packet loss](packet-loss.md)
 - [Overload](overload.md)
 - [200,000 ranges on five nodes](many-ranges.md)
 - [One memory budget per node](memory-budget.md)

@@ -21,7 +21,8 @@ pub fn invert_element(value: u8) -> u8 {
 /// Horner's rule over the coefficients' bits leaves only loops that the compiler vectorizes.
 pub fn combine_symbols(terms: &[(u8, &[u8])]) -> Vec<u8> {
     let mut sum = vec![0; terms.iter().map(|term| term.1.len()).max().unwrap_or(0)];
-    for bit in (0..8).rev() {
+    let bit_count = terms.iter().map(|term| u8::BITS - term.0.leading_zeros()).max().unwrap_or(0);
+    for bit in (0..bit_count).rev() {
         sum.iter_mut().for_each(|byte| *byte = multiply_by_x(*byte));
         for (_, symbol) in terms.iter().filter(|term| term.0 >> bit & 1 == 1) {
             sum.iter_mut().zip(*symbol).for_each(|(byte, addend)| *byte ^= addend);

@@ -45,6 +45,8 @@ struct LossSample {
 pub struct CarrierSelector {
     interval_start_us: u64,
     interval_frame_count: u32,
+    /// The size of the frames in this interval and in the previous one.
+    interval_bytes: [usize; 2],
     busy_until_us: u64,
     /// The time since which the path is known to carry datagrams.
     confirmed_at_us: Option<u64>,
@@ -67,7 +69,9 @@ impl CarrierSelector {
     pub fn select_carrier(&mut self, size: usize, now_us: u64) -> Carrier {
         if now_us >= self.interval_start_us + BUSY_INTERVAL_US {
             (self.interval_start_us, self.interval_frame_count) = (now_us, 0);
+            self.interval_bytes = [0, self.interval_bytes[0]];
         }
+        self.interval_bytes[0] += size;
         self.interval_frame_count += 1;
         if self.interval_frame_count >= BUSY_FRAME_COUNT {
             self.busy_until_us = now_us + BUSY_DURATION_US;
@@ -132,6 +136,12 @@ impl CarrierSelector {
         self.congested_count =
             if loss_rate > CONGESTED_LOSS_RATE { self.congested_count + 1 } else { 0 };
         lost_count
+    }
+
+    /// Returns the size of the frames that the link has recently sent in `duration_us`.
+    pub fn estimate_bytes(&self, duration_us: u64) -> usize {
+        self.interval_bytes[0].max(self.interval_bytes[1]) * duration_us as usize
+            / BUSY_INTERVAL_US as usize
     }
 
     /// Returns the recent share of lost datagrams.

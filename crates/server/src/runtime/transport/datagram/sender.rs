@@ -8,9 +8,9 @@ use bytes::{Buf, BytesMut};
 
 use super::erasure::Encoder;
 use super::packet::{
-    Acknowledgement, BASE_DATAGRAM_SIZE, Cipher, DATAGRAM_OVERHEAD, Datagram, Header, Kind,
-    MAX_DATAGRAM_SIZE, MAX_OFFSET, Outbox, SYMBOL_HEADER_SIZE, SessionId, encode_symbol,
-    expand_time_us,
+    Acknowledgement, BASE_DATAGRAM_SIZE, Cipher, DATAGRAM_OVERHEAD, Datagram,
+    ETHERNET_DATAGRAM_SIZE, Header, Kind, MAX_DATAGRAM_SIZE, MAX_OFFSET, Outbox,
+    SYMBOL_HEADER_SIZE, SessionId, encode_symbol, expand_time_us,
 };
 use super::selector::CarrierSelector;
 use super::{Carrier, MAX_UNACKNOWLEDGED_BYTES};
@@ -25,6 +25,8 @@ const TAIL_REPAIR_DELAY_US: u64 = 16_000;
 const REPAIRS_PER_LOSS: f64 = 6.0;
 const MIN_GROUP_LENGTH: f64 = 4.0;
 const MAX_GROUP_LENGTH: f64 = 16.0;
+/// The full datagrams per repair interval, on a path whose MTU allows that few.
+const JUMBO_GROUP_LENGTH: usize = 5;
 /// The count of repair datagrams that cover one source datagram, below and from [`LOSSY_RATE`].
 const CLEAN_REPAIR_DEPTH: usize = 4;
 const LOSSY_REPAIR_DEPTH: usize = 8;
@@ -193,8 +195,12 @@ impl DatagramSender {
         self.probe_numbers.truncate(MAX_PROBE_COUNT);
     }
 
+    /// A repair datagram is as large as the largest that it covers, so only a high rate gets jumbo datagrams.
     fn get_chunk_size(&self) -> usize {
-        self.datagram_size - DATAGRAM_OVERHEAD - SYMBOL_HEADER_SIZE
+        let size = self.selector.estimate_bytes(REPAIR_INTERVAL_US) / JUMBO_GROUP_LENGTH;
+        size.max(ETHERNET_DATAGRAM_SIZE).min(self.datagram_size)
+            - DATAGRAM_OVERHEAD
+            - SYMBOL_HEADER_SIZE
     }
 
     fn send_range(&mut self, range: Range<u64>, outbox: &mut Outbox, now_us: u64) {
