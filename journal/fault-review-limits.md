@@ -52,6 +52,18 @@ with four replicas. A coordinator now sends the range's size, and the learner re
 
     cargo test -p epochkv --test memory moves
 
+### An ID that executed after it had expired
+
+Another review met two cases, and both are fixed.
+
+- **An upgrade during a backward jump** (simulator seed 621). The range took its right horizon for one in the future and reopened the deleted IDs at once. On
+  real processes a booking was then applied twice. A reopening now needs 30 s of steady clocks. The settling time of 10 minutes would be safer, but a cluster
+  that needs the repair takes no write meanwhile. Clocks that stay behind for longer during the upgrade remain a caveat of the manual.
+- **The first second after a start.** Before its peers had reported their clocks, a node stamped commands with time 0, and an ID from 2020 executed. Such a
+  node now refuses, as unavailable, the IDs that have expired by its own clock. Clients retry them.
+
+The tests are `upgrade/future_horizon.rs` and `request_ids/outcomes.rs`.
+
 ## Variants that passed
 
 | Kind | Variant | Result |

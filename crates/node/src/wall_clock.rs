@@ -86,6 +86,16 @@ impl WallClock {
         Some(convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?.min(limit_ms)))
     }
 
+    /// Returns whether the trusted time is that of clocks which have run steadily for `duration_us`.
+    pub fn is_steady_for(&self, duration_us: u64, now_us: u64) -> bool {
+        let agreed_s =
+            self.agreed_offset_ms.map(|offset_ms| convert_to_unix_s(now_us / 1000, offset_ms));
+        agreed_s == self.get_trusted_s(now_us)
+            && self
+                .last_jump
+                .is_some_and(|(_, jumped_at_ms)| jumped_at_ms * 1000 + duration_us <= now_us)
+    }
+
     /// Returns the Unix time since which the clocks have run steadily, if that is at least the settling time ago.
     pub fn find_settled_since_s(&self) -> Option<u32> {
         let (offset_ms, jumped_at_ms) = self.last_jump.filter(|_| self.is_settled)?;

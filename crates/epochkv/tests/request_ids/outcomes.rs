@@ -6,7 +6,7 @@ use epochkv_client::Error;
 use futures::future::try_join_all;
 
 use crate::cluster::{TestCluster, create_request_id};
-use crate::common::{connect_client, wait_until};
+use crate::common::{connect_client, start_cluster, wait_until};
 
 const REFUSED: i32 = 3;
 
@@ -27,6 +27,18 @@ async fn id_does_not_execute_after_its_lifetime_in_an_idle_range() {
     tokio::time::sleep(Duration::from_secs(3)).await;
     let (status, output) = cluster.run_line(&format!("put key value --request-id {request_id}"));
     assert_eq!((status, &output["status"]), (5, &"id_expired".into()));
+}
+
+#[tokio::test]
+async fn old_id_does_not_execute_before_the_peers_have_reported_their_clocks() {
+    // Whether a new cluster serves before the first reports depends on the phase of the nodes' timers.
+    for _ in 0..6 {
+        let cluster = start_cluster(3).await;
+        let (client, request_id) =
+            (connect_client(&cluster, None).await, create_request_id(-3600, 60));
+        let outcome = client.put("key", "value").with_request_id(request_id.clone()).await;
+        assert_eq!(outcome, Err(Error::IdExpired { request_id: request_id.into() }));
+    }
 }
 
 #[tokio::test]

@@ -1,4 +1,6 @@
-//! Data whose horizon the previous release has moved a year ahead.
+//! Data whose horizon the previous release has moved a year ahead, or that only looks so.
+
+use std::time::Duration;
 
 use crate::clock_cluster::{TestCluster, YEAR_S, create_request_id};
 use crate::common::wait_until;
@@ -23,4 +25,26 @@ async fn upgrade_repairs_a_horizon_a_year_ahead_and_applies_nothing_twice() {
     assert_eq!(cluster.run_line(&booking).1["status"], "id_expired");
     assert_eq!(cluster.run_successfully("get booked")["value"], "1");
     cluster.run_successfully("cluster verify");
+}
+
+#[tokio::test]
+async fn upgrade_with_clocks_that_are_briefly_behind_applies_nothing_twice() {
+    /// Enough for the rise of the cluster version, and for several advances of the horizon.
+    const JUMP_DURATION: Duration = Duration::from_secs(8);
+    let cluster = TestCluster::start_binary(&Previous.get_binary(), 3, &[]).await;
+    let booking = format!("add booked 1 --request-id {}", create_request_id(0, 60));
+    cluster.run_successfully(&booking);
+    // A year passes, and the key is written again, so that its stamp does not tell the time of the booking.
+    cluster.restart_with_offset(YEAR_S).await;
+    wait_until("the record is deleted", async || cluster.count_request_records() == 0).await;
+    cluster.run_successfully("add booked 1 --request-id permanent");
+
+    cluster.install_binary(&Current.get_binary());
+    cluster.restart_with_offset(-YEAR_S).await;
+    tokio::time::sleep(JUMP_DURATION).await;
+    assert_eq!(cluster.run_successfully("cluster status")["cluster_version"], 2);
+    cluster.set_all_offsets(YEAR_S);
+    let status = cluster.run_line(&booking).1["status"].clone();
+    assert_eq!(cluster.run_successfully("get booked")["value"], "2");
+    assert_eq!(status, "id_expired");
 }

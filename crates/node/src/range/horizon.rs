@@ -17,6 +17,8 @@ use crate::state_machine::{HORIZON_REQUEST_NUMBER, encode_horizon};
 /// The expiry time needs no realignment if it is this near to a time that the settled clocks have shown. It is below
 /// the lifetime of generated request IDs.
 const MAX_MISALIGNMENT_S: u32 = 30;
+/// How long the clocks must run steadily before a horizon of cluster version 1 counts as wrong, instead of them.
+const REOPENING_DELAY_US: u64 = 30_000_000;
 /// The time in which a range serves between two switches that change its request records.
 const RETENTION_SWITCH_INTERVAL_US: u64 = 1_000_000;
 
@@ -51,7 +53,10 @@ impl HorizonState {
         let now_s = context.get_wall_clock().get_trusted_s(context.get_time_us())?;
         let can_change = context.get_cluster_version() >= ClusterVersion::V2;
         if can_change && store.must_reopen(now_s, horizon_s) {
-            return Some((horizon_s, Some(ExpiryChange::Reopen { now_s })));
+            // A backward jump looks the same, and a reopening at its time would let deleted IDs execute again.
+            let is_steady =
+                context.get_wall_clock().is_steady_for(REOPENING_DELAY_US, context.get_time_us());
+            return is_steady.then_some((horizon_s, Some(ExpiryChange::Reopen { now_s })));
         }
         let expiry_time_s = store.get_expiry_time_s(horizon_s);
         let wall_limit_s = horizon_s.saturating_add(now_s.saturating_sub(expiry_time_s));

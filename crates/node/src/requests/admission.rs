@@ -124,9 +124,18 @@ impl RequestRouter {
         command: &Command,
         context: &NodeContext,
     ) -> Result<(), Refusal> {
-        let agreed_ms = context.get_wall_clock().get_agreed_ms(context.get_time_us()).unwrap_or(0);
-        (command.validate_times(context.get_wall_ms().max(agreed_ms)))
+        let (agreed_ms, wall_ms) =
+            (context.get_wall_clock().get_agreed_ms(context.get_time_us()), context.get_wall_ms());
+        (command.validate_times(wall_ms.max(agreed_ms.unwrap_or(0))))
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
+        // Until enough clocks have reported, a command carries no time, so an ID of any age would execute. This node's
+        // clock alone must not expire it either.
+        let is_past = |expiry_s| u64::from(expiry_s) < wall_ms / 1000;
+        if agreed_ms.is_none()
+            && epochkv_kv::get_request_expiry_s(&command.request_id).is_some_and(is_past)
+        {
+            return Err(Refusal::Unavailable);
+        }
         match command.operation {
             // It is how an operator empties a full cluster.
             Operation::RemoveRequestIds { .. } => Ok(()),
