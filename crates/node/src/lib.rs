@@ -4,19 +4,25 @@
 //! drive the same code. They sync each [`Batch`] while the node keeps running, and return it through [`Node::finish_sync`].
 //! Whatever depends on its records stays in the node or in the batch until then.
 //!
+//! A module uses only modules of later rows, or of its own row without a cycle. `tests/module_graph.rs` rejects cycles.
+//!
 //! | Module | Job |
 //! |---|---|
-//! | `requests` | Admits, routes, forwards and times out requests |
-//! | `range` | Runs one replica: its state machine, its switches and its policy |
-//! | `network` | Gap-free links, failure detection, the protocol clock and the lease's second clock |
-//! | `inbound`, `epoch_messages` | Dispatches the messages of peers, each consensus message to its epoch |
-//! | `tick`, `transitions` | The periodic work, and the end of an epoch |
-//! | `memory` | The limits on stored data, writes in flight and responses |
+//! | `node` | Owns the parts, and calls them in order |
+//! | `execution` | Runs the released commands and reads, and answers their requests |
+//! | `requests` | `RequestRouter` admits, routes, forwards, answers and times out requests |
+//! | `configuration` | `ConfigurationClient` spreads the directory, records epochs and leads the configuration log |
+//! | `transfer` | `CatchUps` and `Donor` copy state to replicas that are behind |
+//! | `durability` | Recovery, trust levels, and the `Checkpointer` |
 //! | `background_budget` | Limits the work on ranges that no request waits for |
-//! | `transfer` | Copies state to replicas that are behind |
-//! | `configuration` | The leader of the configuration log, and the spread of the directory |
-//! | `durability` | Log records, snapshots and recovery |
-//! | `version` | The cluster version, and the version that each message and record needs |
+//! | `range` | `RangeTable` holds the replicas, each with its role, its supervision and its policy |
+//! | `context` | `NodeContext` has the facts that every part reads, and the services of the next three rows |
+//! | `outbox`, `batch`, `job`, `log_buffer`, `events` | What the parts produce: for the runtime, the log and each other |
+//! | `wall_clock`, `memory` | The trusted Unix time, and the limits on data, writes in flight and responses |
+//! | `network` | `Links`: gap-free channels, failure detection, gossip, the protocol clock and the second clock |
+//! | `state_machine` | The payloads of commands, and their effect |
+//! | `format` | Frames, log records and snapshots, and the cluster version that each needs |
+//! | `api`, `config`, `status` | The types of the public interface |
 
 mod api;
 mod background_budget;

@@ -29,7 +29,7 @@ const EXCLUSION_DURATION_US: u64 = 60_000_000;
 pub const SIMULATED_HOST_PREFIX: &str = "simulated:";
 
 impl ClockSource {
-    pub fn new(host: &str, kernel_boot_id: &str) -> Self {
+    pub(super) fn new(host: &str, kernel_boot_id: &str) -> Self {
         let kernel = if host.starts_with(SIMULATED_HOST_PREFIX) { host } else { kernel_boot_id };
         Self { host_hash: xxh3_64(host.as_bytes()), kernel_hash: xxh3_64(kernel.as_bytes()) }
     }
