@@ -35,7 +35,8 @@ impl ClusterChoice {
 
 /// Checks that `genesis` includes each of the `seeds` of `node`.
 ///
-/// A genesis names only nodes that were found running and empty. Any other seed may hold the cluster that `node` belongs to.
+/// A genesis names only nodes that were found running and empty. Any other seed may hold the cluster that `node`
+/// belongs to.
 pub fn check_genesis_seeds(
     genesis: &Genesis,
     node: NodeId,

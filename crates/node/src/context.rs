@@ -202,7 +202,14 @@ impl NodeContext {
 
     /// Changes the metadata and logs it. Nothing else changes it while the node runs.
     pub fn update_metadata(&mut self, update: impl FnOnce(&mut Metadata)) {
+        let (cluster_id, version) = (self.metadata.cluster_id, self.metadata.format_version);
         update(&mut self.metadata);
+        let Metadata { cluster_id: new_id, format_version: new_version, .. } = self.metadata;
+        assert!(
+            cluster_id.is_none() || cluster_id == new_id,
+            "cluster_id {cluster_id:?} becomes {new_id:?}"
+        );
+        assert!(version <= new_version, "cluster version {version} falls to {new_version}");
         self.log_metadata();
     }
 

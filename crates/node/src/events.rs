@@ -40,7 +40,14 @@ impl Events {
         self.executions.push(execution);
     }
 
-    /// Exchanges the queued executions for the empty `buffer`.
+    /// Asserts that the state machines have applied every command that the logs record as executed. Otherwise a snapshot or
+    /// a closing would take a state that lacks one, and no replay would repeat it.
+    #[track_caller]
+    pub fn assert_executed(&self) {
+        assert!(self.executions.is_empty(), "{:?} has not run", self.executions[0]);
+    }
+
+    /// Exchanges the queued executions for `buffer`, which is empty and only lends its capacity.
     pub fn take_executions(&mut self, buffer: Vec<Execution>) -> Vec<Execution> {
         std::mem::replace(&mut self.executions, buffer)
     }

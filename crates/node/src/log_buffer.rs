@@ -63,8 +63,11 @@ impl LogBuffer {
         self.buffer.len()
     }
 
-    /// Notes that the last batch is durable.
-    pub fn finish_sync(&mut self) {
+    /// Notes that the last batch, which has `position`, is durable. Any other batch would release votes that a crash
+    /// can undo.
+    pub fn finish_sync(&mut self, position: LogPosition) {
+        assert!(self.is_syncing(), "batch {position} is synced twice");
+        assert_eq!(position, self.last_position, "the synced batch is not the last one");
         self.synced_position = None;
     }
 

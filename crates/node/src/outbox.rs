@@ -41,6 +41,12 @@ impl Outbox {
 
     /// Ends the open batch, whose records are `log`.
     pub fn close_batch(&mut self, log: Vec<u8>, log_position: LogPosition) -> Batch {
+        // A truncation without a record would never reach the disk, and one beyond the batch would drop its checkpoint
+        // record.
+        if let Some(target) = self.batch.truncate_before {
+            assert!(!log.is_empty(), "the truncation before {target} has no checkpoint record");
+            assert!(target <= log_position, "batch {log_position} truncates before {target}");
+        }
         Batch { log, log_position, ..std::mem::take(&mut self.batch) }
     }
 

@@ -43,7 +43,8 @@ fn is_settled(
 }
 
 impl Assignments {
-    /// Merges `delta` into the node's directory. Returns whether the node list or the configuration log's route has changed.
+    /// Merges `delta` into the node's directory. Returns whether the node list or the configuration log's route has
+    /// changed.
     pub fn apply_delta(
         &mut self,
         delta: DirectoryDelta,

@@ -435,7 +435,8 @@ impl Replay {
             lost.insert(id, defect.reason);
         }
         let Self { mut node, files, rejected_files, remnants, .. } = self;
-        // Without these, a node that has lost its log would join any cluster, and its epochs would supersede that cluster's.
+        // Without these, a node that has lost its log would join any cluster, and its epochs would supersede that
+        // cluster's.
         let mut metadata = node.context.get_metadata().clone();
         for header in files.values().filter(|header| header.cluster_id != 0) {
             metadata.cluster_id.get_or_insert(header.cluster_id);

@@ -2,7 +2,8 @@
 
 use epochkv_consensus::{Cause, Epoch};
 
-/// A closing is the only point that all replicas pass in the same state, so only there can they change it outside a command.
+/// A closing is the only point that all replicas pass in the same state, so only there can they change it outside a
+/// command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Transition {
     /// Activates the version floor of a restore, and hashes the state.

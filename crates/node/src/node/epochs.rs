@@ -186,6 +186,8 @@ impl Node {
         let range = self.ranges.find_mut(id).expect("the range to close exists");
         let (epoch_number, boot) = (range.data.epoch_number, context.get_boot());
         let was_caught_up = was_following && range.data.supervision.is_caught_up;
+        // Until this record is synced, the successor's voter holds its messages: after a crash the node would still be in
+        // the closed epoch, while its peers had counted its votes in the next one.
         range.data.log_record(
             &LogRecord::Close { range: id, epoch_number, closing: closing.clone(), trust },
             context,

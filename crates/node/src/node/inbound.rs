@@ -121,6 +121,7 @@ impl Node {
             !body.is_empty(),
             self.context.get_time_us(),
         );
+        // The reset comes first. Otherwise a replica would take the body's proposal as the successor of a lost one.
         if arrival.has_reset {
             self.handle_link_reset(sender);
         }

@@ -163,6 +163,7 @@ impl Node {
         }
         self.advance_switches();
         self.poll_voters();
+        self.context.events.assert_executed();
         self.donor.send_snapshots(&mut self.ranges, &mut self.context);
         self.ranges.refresh_totals();
         self.update_memory_use();
@@ -206,7 +207,7 @@ impl Node {
 
     /// Takes back the last batch. The next flush counts its votes and gives the outputs that waited for it.
     pub fn finish_sync(&mut self, batch: SyncedBatch) {
-        self.context.log.finish_sync();
+        self.context.log.finish_sync(batch.0.log_position);
         self.release_batch(batch);
         self.has_new_sync = true;
     }

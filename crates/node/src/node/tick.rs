@@ -147,6 +147,8 @@ impl Node {
             }
         }
         if range.may_be_obsolete() {
+            // Only the record shows that a majority of the successor holds the state. Before it, the one member that has
+            // opened the successor may fail, and the others must close this epoch again with this replica's report.
             if !self.catch_ups.contains(id) && context.is_recorded_elsewhere(range.get_epoch()) {
                 return self.remove_range(id);
             }

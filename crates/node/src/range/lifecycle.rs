@@ -27,8 +27,10 @@ impl RangeTable {
         trust: DiskTrust,
         context: &NodeContext,
     ) -> (EpochLog, Vec<(u64, Outcome)>) {
+        context.events.assert_executed();
         let Range { replica, mut data, .. } = self.take(id).expect("the range to close exists");
         let (mut log, mut outcomes) = (replica.into_log(), Vec::new());
+        assert_succession(log.get_epoch(), &closing.successors);
         log.execute_closing(closing, |instance| {
             let outcome = data.execute_instance(instance, context.get_time_us());
             outcomes.extend(outcome.map(|outcome| (instance.proposal.request_number, outcome)));
@@ -46,7 +48,8 @@ impl RangeTable {
             );
         }
         for (epoch, state) in divide_state(state, &closing.successors) {
-            // A part of a split may already have arrived as a snapshot.
+            // A part of a split may already have arrived as a snapshot, voted in a later epoch and moved away. An empty
+            // log of this epoch would then report that it holds none of the commands that the part has executed.
             if self.find(epoch.range).is_some()
                 || !self.is_after_removal(epoch, context.get_own_id())
             {
@@ -119,6 +122,27 @@ impl RangeTable {
         self.insert_removed(id, RemovedRange { epoch_number: EpochNumber(0), dirty_since: None });
         self.removed.remove(&id);
     }
+}
+
+/// Asserts that `successors` continue the chain of each key of `epoch` exactly once. A key in two of them would have two
+/// histories, and a key in none would be lost.
+fn assert_succession(epoch: &Epoch, successors: &[Epoch]) {
+    let (id, number) = (epoch.range, epoch.number);
+    let mut next_start = Some(&epoch.interval.start);
+    for successor in successors {
+        assert_eq!(successor.number, number + 1, "wrong successor of range {id}, epoch {number}");
+        assert_eq!(
+            Some(&successor.interval.start),
+            next_start,
+            "gap or overlap after range {id}, epoch {number}"
+        );
+        next_start = successor.interval.end.as_ref();
+    }
+    assert_eq!(
+        next_start,
+        epoch.interval.end.as_ref(),
+        "wrong last key after range {id}, epoch {number}"
+    );
 }
 
 /// Makes the changes that a closing with `transition` makes to `store`. They depend on nothing but the replicated state.

@@ -39,7 +39,8 @@ impl LostReplicas {
 }
 
 impl RangeTable {
-    /// Takes the `boots` of a record that is being replayed, and restricts the replicas that are not `is_covered` by a file.
+    /// Takes the `boots` of a record that is being replayed, and restricts the replicas that are not `is_covered` by a
+    /// file.
     pub fn replay_losses(
         &mut self,
         boots: Vec<(RangeId, BootId)>,

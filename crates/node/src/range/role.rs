@@ -116,7 +116,8 @@ impl Range {
 
     /// Returns whether this replica is the voting leader of a Multi-Paxos epoch.
     pub fn is_leader(&self) -> bool {
-        matches!((self.data.role, self.get_epoch().protocol), (Role::Voter(index), ProtocolKind::MultiPaxos { leader }) if index == leader)
+        let ProtocolKind::MultiPaxos { leader } = self.get_epoch().protocol else { return false };
+        self.data.role == Role::Voter(leader)
     }
 
     /// Returns whether a request should wait here, because a switch is running that will probably name this boot again.

@@ -63,6 +63,11 @@ impl RequestRouter {
     ) {
         let request_numbers =
             self.configuration_entries.proposed.remove(&entry_number).unwrap_or_default();
+        let (request_count, result_count) = (request_numbers.len(), results.len());
+        assert!(
+            request_count <= result_count,
+            "{request_count} requests have {result_count} results"
+        );
         for (request_number, result) in request_numbers.into_iter().zip(results) {
             self.finish_request(
                 request_number,

@@ -60,8 +60,9 @@ impl PendingTable {
         self.count += 1;
         self.write_budget.add_charge(pending.charge);
         self.bytes += pending.request.get_size();
-        let index = self.find_index(request_number).expect("the ticket's slot is not released");
-        self.slots[index] = Some(pending);
+        let index = self.find_index(request_number).expect("the request's slot is not released");
+        let previous = self.slots[index].replace(pending);
+        assert!(previous.is_none(), "request number {request_number} is in use");
     }
 
     pub fn remove(&mut self, request_number: u64) -> Option<PendingRequest> {

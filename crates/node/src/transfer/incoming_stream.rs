@@ -159,6 +159,12 @@ impl IncomingStream {
             plan_installation(&snapshot, ranges, context).ok_or(StreamEnd::Obsolete)?;
         let mut had_requests = false;
         if let Some(range) = ranges.find_mut(id) {
+            // An earlier epoch would take back a closing that this replica has helped to choose.
+            let (held_number, number) = (range.data.epoch_number, snapshot.log.get_epoch().number);
+            assert!(
+                held_number <= number,
+                "a snapshot of epoch {number} replaces epoch {held_number} of range {id}"
+            );
             range.data.end_streams(context);
             had_requests = range.has_routed_requests();
         }
@@ -169,8 +175,8 @@ impl IncomingStream {
     }
 }
 
-/// Returns the trust level of the replica that `snapshot` creates and the records that it keeps of its predecessor, or `None` if
-/// the snapshot must not replace what the node has.
+/// Returns the trust level of the replica that `snapshot` creates and the records that it keeps of its predecessor, or
+/// `None` if the snapshot must not replace what the node has.
 fn plan_installation(
     snapshot: &SnapshotBuilder,
     ranges: &mut RangeTable,
