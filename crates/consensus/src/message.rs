@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Closing, DiskTrust, Frontier, Instance, InstanceId, Proposal, Report};
+use crate::{
+    Ballot, Closing, DiskTrust, Frontier, HandoverMessage, Instance, InstanceId, Proposal, Report,
+};
 
 /// A message within one epoch. Between two members, messages arrive in order and without gaps, or the receiver is told
 /// of the gap through [`crate::Replica::disconnect_member`].
@@ -46,6 +48,8 @@ pub enum Message {
         /// The command.
         instance: Instance,
     },
+    /// The part of a handover that precedes its Paxos phase 2.
+    Handover(HandoverMessage),
 }
 
 /// A vote or decision on the instance at `index` of the origin's lane.
@@ -123,6 +127,11 @@ pub enum SwitchMessage {
 }
 
 impl SwitchMessage {
+    /// Returns whether this reports on the acceptance of a handover's closing.
+    pub(crate) fn is_handover_result(&self) -> bool {
+        matches!(self, Self::Accepted { ballot, .. } | Self::Chosen(ballot) if ballot.is_handover())
+    }
+
     /// Returns the answer of a member with an unusable disk.
     pub(crate) fn answer_as_unusable(&self) -> Option<Self> {
         match *self {

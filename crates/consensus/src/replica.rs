@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use crate::epoch::{Switch, SwitchContext};
+use crate::epoch::{Handover, Switch, SwitchContext};
 use crate::role::Role;
 use crate::voter::Voter;
 use crate::{
-    Ballot, BootId, Closing, DiskTrust, Entry, EpochLog, Host, Instance, InstanceId, MemberIndex,
-    MemberSet, Message, Proposal, ProtocolKind, Record, Status, SwitchMessage,
+    Ballot, BootId, Closing, DiskTrust, Entry, EpochLog, HandoverMessage, HandoverPlan, Host,
+    Instance, InstanceId, MemberIndex, MemberSet, Message, Proposal, ProtocolKind, Record, Status,
+    SwitchMessage,
 };
 
 /// When a replica needs its next [`Replica::poll`], besides after any input.
@@ -27,6 +28,8 @@ pub struct Replica {
     log: EpochLog,
     trust: DiskTrust,
     role: Role,
+    /// Present once a message of a handover has arrived while the replica was voting.
+    handover: Option<Box<Handover>>,
     /// The end of every lease that this member may have granted in this epoch.
     grant_expiry_us: u64,
     has_leader_sealed: bool,
@@ -41,7 +44,8 @@ impl Replica {
         trust: DiskTrust,
         grant_expiry_us: u64,
     ) -> Self {
-        Self { log, trust, role: Role::new(own_index), grant_expiry_us, has_leader_sealed: false }
+        let role = Role::new(own_index);
+        Self { log, trust, role, handover: None, grant_expiry_us, has_leader_sealed: false }
     }
 
     /// Starts voting. The epoch must name the running boot, and the replica must be new and hold the state before it.
@@ -90,9 +94,19 @@ impl Replica {
         self.role.find_voter().is_some()
     }
 
-    /// Returns whether a switch of this epoch has reached the replica.
+    /// Returns whether the replica is voting, and has not ended its lane for a handover.
+    pub fn takes_requests(&self) -> bool {
+        self.role.find_voter().is_some_and(|voter| !voter.votes.is_lane_ended)
+    }
+
+    /// Returns whether a switch of this epoch has reached the replica. In a handover it may still be voting.
     pub fn is_switching(&self) -> bool {
-        self.role.find_switch().is_some()
+        self.role.find_switch().is_some() || self.handover.is_some()
+    }
+
+    /// Returns whether the switch is a handover, which needs every proposer, and no other ballot has reached the replica.
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some() && self.log.get_header().promised.is_none_or(Ballot::is_handover)
     }
 
     /// Returns the members known to be voting, with no gap in their messages. It includes a voter itself.
@@ -124,6 +138,20 @@ impl Replica {
     /// Returns the chosen closing, once this replica can execute it.
     pub fn get_executable_closing(&self) -> Option<&Arc<Closing>> {
         self.get_chosen_closing().filter(|closing| self.log.holds_closing(closing))
+    }
+
+    /// Executes what remains of the chosen `closing`. See [`EpochLog::execute_closing`].
+    pub fn execute_closing(&mut self, closing: &Closing, execute: impl FnMut(&Instance)) {
+        self.log.execute_closing(closing, execute);
+    }
+
+    /// Returns the request numbers of the reads that the state at the end of the chosen closing may answer.
+    ///
+    /// They arrived before this replica ended its lane. Nobody could accept the handover's ballot until then, so no
+    /// successor had executed anything. Under another ballot, the others may have moved on long before they arrived.
+    pub fn list_closing_reads(&self) -> &[u64] {
+        let is_chosen = self.role.find_switch().is_some_and(Switch::is_handover_chosen);
+        self.handover.as_ref().filter(|_| is_chosen).map_or(&[], |handover| &handover.earlier_reads)
     }
 
     /// Applies a record from the write-ahead log or from a donor. See [`EpochLog::apply`].
@@ -171,6 +199,9 @@ impl Replica {
     /// Handles a message from another member.
     pub fn handle_message(&mut self, sender: MemberIndex, message: Message, host: &mut dyn Host) {
         match (message, &mut self.role) {
+            (Message::Switch(message), Role::Voter(_)) if message.is_handover_result() => {
+                self.handover.get_or_insert_default().defer_message(sender, message);
+            }
             (Message::Switch(message), _) => {
                 self.run_switch(host, |switch, context| {
                     switch.handle_message(sender, message, context)
@@ -181,6 +212,12 @@ impl Replica {
                 self.disconnect_member(sender);
             }
             (Message::Opened, Role::Voter(voter)) => voter.votes.connected.insert(sender),
+            // After a gap, the local lane of `sender` may be shorter than the one that it has ended.
+            (Message::Handover(message), Role::Voter(voter))
+                if voter.votes.connected.contains(sender) =>
+            {
+                self.handover.get_or_insert_default().handle_message(sender, message);
+            }
             (message, Role::Voter(voter)) if voter.votes.connected.contains(sender) => {
                 voter.handle_message(sender, message, &mut self.log, host);
             }
@@ -201,6 +238,23 @@ impl Replica {
         self.run_switch(host, |switch, context| switch.start_ballot(boot, context));
     }
 
+    /// Returns whether this replica is the coordinator, no switch has begun, and every named member is voting.
+    pub fn can_start_handover(&self) -> bool {
+        let epoch = self.log.get_epoch();
+        self.get_own_index() == Some(epoch.coordinator)
+            && !self.is_switching()
+            && self.get_connected_members() == epoch.get_named_members()
+    }
+
+    /// Announces that the lanes end after `delay_us`, which should let the announcement reach every proposer.
+    pub fn start_handover(&mut self, delay_us: u64, host: &mut dyn Host) {
+        assert!(self.can_start_handover(), "a second plan would give round 0 two values");
+        let epoch = self.log.get_epoch();
+        let successors = host.plan_successors(epoch, epoch.get_named_members());
+        let plan = HandoverPlan { ends_at: host.get_clock() + delay_us, successors };
+        self.broadcast_handover_message(HandoverMessage::Plan(Arc::new(plan)), host);
+    }
+
     /// Seals the epoch, and reports to the named member `sealer` as if the `Seal` of its first ballot had arrived.
     ///
     /// That saves the sealer half a round trip. A promise is safe at any time, so a wrong guess only costs time.
@@ -215,7 +269,8 @@ impl Replica {
     /// Does the work that the inputs since the last call permit.
     pub fn poll(&mut self, host: &mut dyn Host) -> Wakeup {
         if let Some(voter) = self.role.find_voter_mut() {
-            return voter.poll(&mut self.log, host);
+            let wakeup = voter.poll(&mut self.log, host);
+            return self.advance_handover(wakeup, host);
         }
         if self.role.find_switch().is_none() {
             return Wakeup::default();
@@ -237,6 +292,48 @@ impl Replica {
         }
     }
 
+    /// Ends the own lane when that is due, and accepts the closing once all have ended. `wakeup` is the voter's.
+    fn advance_handover(&mut self, wakeup: Wakeup, host: &mut dyn Host) -> Wakeup {
+        let (Some(handover), Role::Voter(voter)) = (&mut self.handover, &mut self.role) else {
+            return wakeup;
+        };
+        let (epoch, own_index) = (self.log.get_epoch(), voter.votes.own_index);
+        let unnamed = epoch.get_all_members().subtract(epoch.get_named_members());
+        if epoch.get_proposers().contains(own_index) && !voter.votes.is_lane_ended {
+            match handover.find_remaining_us(host.get_clock()) {
+                None => return wakeup,
+                Some(0) => handover.earlier_reads = voter.end_lane(),
+                Some(_) => return Wakeup { on_link_change: true, ..wakeup },
+            }
+            let collected = self.log.get_header().collected;
+            self.broadcast_handover_message(HandoverMessage::LaneEnd { collected }, host);
+        }
+        let closing =
+            self.handover.as_ref().and_then(|handover| handover.compute_closing(&self.log));
+        let Some((ballot, closing)) = closing else { return wakeup };
+        let proposal = SwitchMessage::Close { ballot, closing: Arc::new(closing) };
+        if own_index == ballot.member {
+            host.send_message(unnamed, &Message::Switch(proposal.clone()));
+        }
+        // A notice that overtook the own `LaneEnd` would make the peers ignore that. It still precedes the acceptance.
+        self.seal_replica(host, |voter, host| {
+            host.send_message(voter.votes.peers, &Message::Sealed)
+        });
+        self.has_leader_sealed = true;
+        self.run_switch(host, |switch, context| {
+            switch.handle_message(own_index, proposal, context)
+        });
+        // The caller polled a voter, and learns from this wakeup that the closing may be chosen.
+        Wakeup { after_sync: true, ..self.poll(host) }
+    }
+
+    /// Sends `message` behind every proposal and decision of this voter, and handles it.
+    fn broadcast_handover_message(&mut self, message: HandoverMessage, host: &mut dyn Host) {
+        let votes = &self.role.find_voter().expect("only a voter sends handover messages").votes;
+        host.send_message(votes.peers, &Message::Handover(message.clone()));
+        self.handover.get_or_insert_default().handle_message(votes.own_index, message);
+    }
+
     fn get_leader(&self) -> Option<MemberIndex> {
         match self.log.get_epoch().protocol {
             ProtocolKind::MultiPaxos { leader } => Some(leader),
@@ -249,18 +346,28 @@ impl Replica {
         host: &mut dyn Host,
         step: impl FnOnce(&mut Switch, &mut SwitchContext),
     ) {
-        self.seal_replica(host);
+        // The notice precedes every later echo on the link, so those confirm no read and renew no lease in this epoch.
+        self.seal_replica(host, |voter, host| {
+            voter.send_early_message(voter.votes.peers, &Message::Sealed, host)
+        });
         let Role::Sealed(own_index, switch) = &mut self.role else { return };
         let own_index = *own_index;
         let context = &mut SwitchContext { own_index, trust: self.trust, log: &mut self.log, host };
+        let deferred = self.handover.as_mut().map(|handover| handover.take_deferred_messages());
+        for (sender, message) in deferred.into_iter().flatten() {
+            switch.handle_message(sender, message, context);
+        }
         step(switch, context);
     }
 
     /// Needs no record: a restart ends the voting as well.
-    fn seal_replica(&mut self, host: &mut dyn Host) {
+    fn seal_replica(
+        &mut self,
+        host: &mut dyn Host,
+        send_notice: impl FnOnce(&Voter, &mut dyn Host),
+    ) {
         let Some(voter) = self.role.seal() else { return };
-        // The notice precedes every later echo on the link, so those confirm no read and renew no lease in this epoch.
-        voter.send_early_message(voter.votes.peers, &Message::Sealed, host);
+        send_notice(&voter, host);
         match self.get_leader() {
             Some(leader) if leader == voter.votes.own_index => self.has_leader_sealed = true,
             Some(leader) => self.grant_expiry_us = host.get_link(leader).grant_expiry_us,

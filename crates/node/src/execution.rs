@@ -4,6 +4,7 @@
 //! they then run in the same order, in groups whose memory is prefetched together.
 
 use bytes::Bytes;
+use epochkv_consensus::Release;
 use epochkv_kv::{ACCESS_GROUP_SIZE, Access, Scan, Store, prefetch_accesses, prefetch_value};
 
 use crate::context::NodeContext;
@@ -42,17 +43,26 @@ pub(crate) fn run_executions(
                     }
                 }
                 Work::Read { request_number } => {
-                    if let Some(response) =
-                        compute_response(range, request_number, requests, context)
-                    {
-                        requests.finish_request(request_number, response, release, context);
-                    }
+                    answer_read(range, request_number, release, requests, context)
                 }
             }
         }
     }
     executions.clear();
     context.events.take_executions(executions);
+}
+
+/// Answers a read that `range` has confirmed from its current state.
+pub(crate) fn answer_read(
+    range: &Range,
+    request_number: u64,
+    release: Release,
+    requests: &mut RequestRouter,
+    context: &mut NodeContext,
+) {
+    if let Some(response) = compute_response(range, request_number, requests, context) {
+        requests.finish_request(request_number, response, release, context);
+    }
 }
 
 fn prefetch_requests(group: &[Execution], requests: &RequestRouter) {

@@ -131,9 +131,9 @@ impl Simulation {
             return Ok(());
         };
         self.machines[index].state = Some(NodeState::Active);
-        self.start_process(index)?;
+        // Before the start, because the new node itself would refuse the command.
         self.send_command(ConfigCommand::AddNode(self.machines[index].config.info.clone()));
-        Ok(())
+        self.start_process(index)
     }
 
     fn drain_node(&mut self) {

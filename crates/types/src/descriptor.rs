@@ -214,6 +214,15 @@ impl Epoch {
             .collect()
     }
 
+    /// Returns the members that append to a lane.
+    pub fn get_proposers(&self) -> MemberSet {
+        match self.protocol {
+            ProtocolKind::MultiPaxos { leader } => MemberSet::from_member(leader),
+            ProtocolKind::Dependency => self.get_named_members(),
+            ProtocolKind::Timestamp { proposers } => proposers,
+        }
+    }
+
     /// Returns the member at `index`.
     pub fn get_member(&self, index: MemberIndex) -> Member {
         self.members[usize::from(index)]

@@ -27,6 +27,11 @@ pub struct Ballot {
 }
 
 impl Ballot {
+    /// Returns whether this is the ballot of a handover, which is below all others.
+    pub fn is_handover(self) -> bool {
+        self.round == 0
+    }
+
     /// Returns the ballot of the first attempt of the boot that `epoch` names for `member`, unless it has seen another.
     pub(crate) fn find_first(epoch: &Epoch, member: MemberIndex) -> Option<Self> {
         Some(Self { round: 1, member, boot: epoch.get_member(member).boot? })
@@ -84,6 +89,11 @@ pub(crate) struct Switch {
 impl Switch {
     pub fn get_chosen(&self) -> Option<&Arc<Closing>> {
         self.chosen.as_ref()
+    }
+
+    /// Returns whether a quorum has accepted the closing of the handover at its own ballot.
+    pub fn is_handover_chosen(&self) -> bool {
+        self.chosen_ballot.is_some_and(Ballot::is_handover)
     }
 
     pub fn get_missing_base(&self) -> Option<Frontier> {

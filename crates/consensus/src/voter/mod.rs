@@ -62,6 +62,12 @@ impl Voter {
         self.reads.get_count()
     }
 
+    /// Ends the own lane for a handover, and returns the request numbers of the unanswered reads.
+    pub fn end_lane(&mut self) -> Vec<u64> {
+        self.votes.is_lane_ended = true;
+        self.reads.list_request_numbers()
+    }
+
     pub fn propose(&mut self, proposal: Proposal, log: &mut EpochLog, host: &mut dyn Host) {
         // Promises overtake `Opened`, and a peer counts them from its arrival. A proposal that had waited with it can
         // arrive in a later frame, after the peer has executed commands with higher timestamps.
@@ -74,6 +80,10 @@ impl Voter {
     }
 
     fn append_proposal(&mut self, proposal: Proposal, log: &mut EpochLog, host: &mut dyn Host) {
+        // The origin submits the command again in the successor.
+        if self.votes.is_lane_ended {
+            return;
+        }
         let lane = self.votes.own_index;
         let id = InstanceId { lane, index: log.get_end()[lane] + 1 };
         let order = self
@@ -133,7 +143,7 @@ impl Voter {
                 self.progress.record_report(sender, executed, horizon_s);
                 host.observe_reads(sender, read_count);
             }
-            Message::Opened | Message::Sealed | Message::Switch(_) => {
+            Message::Opened | Message::Sealed | Message::Switch(_) | Message::Handover(_) => {
                 unreachable!("the replica handles {message:?}")
             }
         }

@@ -37,6 +37,11 @@ impl Reads {
         self.queue.len() + self.blocked_count
     }
 
+    pub fn list_request_numbers(&self) -> Vec<u64> {
+        let reads = self.queue.iter().chain(self.blocked.values().flatten());
+        reads.map(|read| read.request_number).collect()
+    }
+
     pub fn awaits_links(&self) -> bool {
         !self.queue.is_empty()
     }

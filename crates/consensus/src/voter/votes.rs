@@ -11,6 +11,8 @@ pub(crate) struct Votes {
     pub peers: MemberSet,
     /// This replica, and the members that have opened the epoch, not sealed it, and whose messages have no gap.
     pub connected: MemberSet,
+    /// Whether this replica has ended its lane for a handover. It then proposes, decides and collects nothing.
+    pub is_lane_ended: bool,
     /// Each member's synced votes.
     frontiers: [Frontier; MAX_MEMBERS],
     /// What a majority has voted on.
@@ -26,6 +28,7 @@ impl Votes {
             quorum_size: epoch.get_quorum_size(),
             peers,
             connected,
+            is_lane_ended: false,
             frontiers: Default::default(),
             committed: Frontier::default(),
         }

@@ -10,6 +10,7 @@
 //! | `drop SENDER RECEIVER` | Loses the messages that have left, and tells the receiver of the gap. |
 //! | `clock MEMBER TIMESTAMP` | Advances the member's clock. |
 //! | `seal MEMBER` | Starts a ballot. |
+//! | `handover DELAY` | Member 0 announces that the lanes end when the clocks have advanced by that much. |
 //! | `anticipate MEMBER SEALER` | Seals, and reports to the sealer before its `Seal` arrives. |
 //! | `restart MEMBER` | Cuts the power, and starts from the synced records. |
 //! | `settle MEMBER...` | Syncs those members and delivers between them until nothing changes. |
@@ -57,6 +58,10 @@ impl Runner for Cluster {
             }
             ("seal", [member]) => self
                 .run_step(member.parse()?, |replica, host| replica.start_switch(BootId(1), host)),
+            ("handover", [delay]) => {
+                let delay_us = delay.parse()?;
+                self.run_step(0, |replica, host| replica.start_handover(delay_us, host));
+            }
             ("anticipate", [member, sealer]) => {
                 let sealer = sealer.parse()?;
                 self.run_step(member.parse()?, |replica, host| {
@@ -177,6 +182,8 @@ impl Cluster {
                 values.push(instance.proposal.payload.clone())
             });
             host.events.push(format!("closes the epoch, and executes {values:?}"));
+            let reads = replica.list_closing_reads().iter();
+            host.events.extend(reads.map(|_| "reads after the closing".to_owned()));
         }
         for (receivers, message) in std::mem::take(&mut host.sent_messages) {
             let receivers: Vec<_> = receivers.iter().collect();
@@ -203,6 +210,8 @@ fn describe_message(message: &Message) -> String {
         }
         Message::Acknowledge(id) => format!("Acknowledge {}.{}", id.lane, id.index),
         Message::Dependency(message) => format!("{message:?}"),
+        Message::Handover(HandoverMessage::Plan(plan)) => format!("Plan ends at {}", plan.ends_at),
+        Message::Handover(HandoverMessage::LaneEnd { .. }) => "LaneEnd".to_owned(),
         Message::Switch(message) => describe_switch_message(message),
         message => format!("{message:?}"),
     }

@@ -323,7 +323,7 @@ impl Replay {
                 });
                 if is_held {
                     self.inherit_defect(id, &closing, position);
-                    drop(self.node.ranges.apply_closing(id, &closing, trust, &self.node.context));
+                    self.node.ranges.replay_closing(id, &closing, trust, &self.node.context);
                 } else {
                     self.reject_record(id, position);
                     self.require_parts(id, &closing, position);

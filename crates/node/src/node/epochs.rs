@@ -11,6 +11,7 @@ use epochkv_consensus::{
 
 use crate::Node;
 use crate::durability::TrustAssessor;
+use crate::execution::answer_read;
 use crate::format::{LogRecord, PeerMessage, StreamItem, Transition};
 use crate::range::Role;
 
@@ -43,7 +44,7 @@ impl Node {
         let Some(member) = range.data.find_member(sender) else { return };
         match message {
             Message::Opened => range.data.supervision.holders.insert(member),
-            Message::Switch(_) => {
+            Message::Switch(_) | Message::Handover(_) => {
                 range.data.supervision.last_switch_message_us = self.context.get_time_us()
             }
             _ => {}
@@ -200,18 +201,20 @@ impl Node {
         {
             range.data.end_streams(context);
         }
-        let is_new = |epoch: &&Epoch| epoch.range == id || self.ranges.find(epoch.range).is_none();
-        let opened: Vec<_> =
-            closing.successors.iter().filter(is_new).map(|epoch| epoch.range).collect();
-        let (log, outcomes) = self.ranges.apply_closing(id, &closing, trust, context);
-        for (request_number, outcome) in outcomes {
+        for (request_number, outcome) in range.execute_closing(&closing, context.get_time_us()) {
             if let Some(latency_us) =
                 self.requests.finish_command(request_number, outcome, Release::AfterSync, context)
-                && let Some(range) = self.ranges.find_mut(id)
             {
                 range.data.record_write_latency(latency_us);
             }
         }
+        for &request_number in range.replica.list_closing_reads() {
+            answer_read(range, request_number, Release::AfterSync, &mut self.requests, context);
+        }
+        let is_new = |epoch: &&Epoch| epoch.range == id || self.ranges.find(epoch.range).is_none();
+        let opened: Vec<_> =
+            closing.successors.iter().filter(is_new).map(|epoch| epoch.range).collect();
+        let log = self.ranges.open_successors(id, &closing, trust, context);
         self.adjacent_epochs.insert_closed(log, closing, context.get_time_us());
         context.count_event("epoch_closed");
         opened.into_iter().for_each(|id| self.open_range(id, was_caught_up));

@@ -17,25 +17,45 @@ use crate::state_machine::{Contents, Outcome, StateMachine};
 /// A compaction keeps younger tombstones, so that a replica that was away for less time can catch up from a delta.
 const TOMBSTONE_RETENTION_S: u32 = 600;
 
+impl Range {
+    /// Executes the rest of the chosen `closing`. Returns the outcomes of this boot's commands by request number.
+    pub fn execute_closing(&mut self, closing: &Closing, now_us: u64) -> Vec<(u64, Outcome)> {
+        let mut outcomes = Vec::new();
+        self.replica.execute_closing(closing, |instance| {
+            let outcome = self.data.execute_instance(instance, now_us);
+            outcomes.extend(outcome.map(|outcome| (instance.proposal.request_number, outcome)));
+        });
+        outcomes
+    }
+}
+
 impl RangeTable {
-    /// Executes the chosen `closing` of range `id`, and replaces the replica by its successors, which do not vote yet.
-    /// They get `trust`. Returns the closed log, and the outcomes of this boot's commands by request number.
-    pub fn apply_closing(
+    /// Executes a logged `closing` of range `id`, whose outcomes no request waits for, and opens its successors.
+    pub fn replay_closing(
         &mut self,
         id: RangeId,
         closing: &Closing,
         trust: DiskTrust,
         context: &NodeContext,
-    ) -> (EpochLog, Vec<(u64, Outcome)>) {
-        context.events.assert_executed();
-        let Range { replica, mut data, .. } = self.take(id).expect("the range to close exists");
-        let (mut log, mut outcomes) = (replica.into_log(), Vec::new());
-        assert_succession(log.get_epoch(), &closing.successors);
-        log.execute_closing(closing, |instance| {
-            let outcome = data.execute_instance(instance, context.get_time_us());
-            outcomes.extend(outcome.map(|outcome| (instance.proposal.request_number, outcome)));
-        });
+    ) {
+        let range = self.find_mut(id).expect("the range to close exists");
+        range.execute_closing(closing, context.get_time_us());
+        self.open_successors(id, closing, trust, context);
+    }
 
+    /// Replaces the replica of range `id`, which has executed `closing`, by its successors. They get `trust`, and do not
+    /// vote yet. Returns the closed log.
+    pub fn open_successors(
+        &mut self,
+        id: RangeId,
+        closing: &Closing,
+        trust: DiskTrust,
+        context: &NodeContext,
+    ) -> EpochLog {
+        context.events.assert_executed();
+        let Range { replica, data, .. } = self.take(id).expect("the range to close exists");
+        let log = replica.into_log();
+        assert_succession(log.get_epoch(), &closing.successors);
         let DurableState { mut state, unrecorded, named_boots, .. } = data.durable;
         state.remove_expired_requests(state.horizon_s);
         let summary = closing.summarize(log.get_epoch());
@@ -77,7 +97,7 @@ impl RangeTable {
             self.lost_replicas.restrict_trust(&mut range, context);
             self.insert(range);
         }
-        (log, outcomes)
+        log
     }
 
     /// Replaces the replica by a complete snapshot, whose first part was logged at `dirty_since`.

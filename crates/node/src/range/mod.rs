@@ -4,6 +4,7 @@ mod adjacent_epochs;
 mod commands;
 mod coordinator;
 mod followers;
+mod handover;
 mod horizon;
 mod host;
 mod lifecycle;
@@ -187,11 +188,7 @@ impl Range {
 
     /// Returns the members that append to a lane.
     pub fn get_proposers(&self) -> MemberSet {
-        match self.get_epoch().protocol {
-            ProtocolKind::MultiPaxos { leader } => MemberSet::from_member(leader),
-            ProtocolKind::Dependency => self.get_epoch().get_named_members(),
-            ProtocolKind::Timestamp { proposers } => proposers,
-        }
+        self.get_epoch().get_proposers()
     }
 
     /// Iterates over the nodes of `members`, without this node.

@@ -102,9 +102,9 @@ impl Range {
         self.run(context, |replica, host| replica.start_voting(host));
     }
 
-    /// Returns whether requests may be submitted here: the replica votes and can reach a majority.
+    /// Returns whether requests may be submitted here: the replica votes, has not ended its lane, and can reach a majority.
     pub fn is_serving(&self) -> bool {
-        self.data.role.is_voter() && !self.data.supervision.is_cut_off
+        self.replica.takes_requests() && !self.data.supervision.is_cut_off
     }
 
     /// Returns whether the range may have been split or moved without this replica. The members of a split range answer

@@ -114,9 +114,7 @@ impl RangeData {
     /// A move whose learner has failed since the seal becomes a recovery, since it would give up an intact replica.
     fn resolve_intent(&self, epoch: &Epoch, context: &NodeContext) -> Intent {
         let intent = self.supervision.intent.clone().expect("a sealer has an intent");
-        if let Some(PlannedChange { change: Change::Move { nodes }, .. }) = &intent.planned
-            && !self.has_ready_learners(nodes, context)
-        {
+        if self.has_failed_learner(&intent, context) {
             return Intent::new(Cause::Recovery, format!("a learner failed: {}", intent.reason));
         }
         let is_pending_pin = |planned: &&PlannedChange| {
@@ -129,6 +127,10 @@ impl RangeData {
             },
             _ => intent,
         }
+    }
+
+    pub(super) fn has_failed_learner(&self, intent: &Intent, context: &NodeContext) -> bool {
+        matches!(&intent.planned, Some(PlannedChange { change: Change::Move { nodes }, .. }) if !self.has_ready_learners(nodes, context))
     }
 
     fn name_members(

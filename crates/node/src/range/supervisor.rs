@@ -192,12 +192,16 @@ impl Range {
             reason = intent.reason,
             "sealing"
         );
-        let supervision = &mut self.data.supervision;
+        let (supervision, cause) = (&mut self.data.supervision, intent.cause);
         supervision.attempt_count += u32::from(supervision.last_switch_message_us > 0);
         (supervision.intent, supervision.last_switch_message_us) =
             (Some(intent), context.get_time_us());
         supervision.sealed_at_us = context.get_time_us();
-        self.run(context, |replica, host| replica.start_switch(host.context.get_boot(), host));
+        let handover_delay_us = self.plan_handover(cause, context);
+        self.run(context, |replica, host| match handover_delay_us {
+            Some(delay_us) => replica.start_handover(delay_us, host),
+            None => replica.start_switch(host.context.get_boot(), host),
+        });
     }
 
     /// Returns the reason, if any, to replace the epoch by one that names the `selected` members.
@@ -210,6 +214,7 @@ impl Range {
         let named = epoch.get_named_members();
         let mut working = self.data.get_running_members(epoch, context).intersect(selected);
         if self.replica.is_voting()
+            && !self.replica.is_switching()
             && context.get_time_us() >= self.data.supervision.opened_at_us + OPENING_GRACE_US
         {
             working = working.intersect(self.replica.get_connected_members());
@@ -258,7 +263,8 @@ impl Range {
         } else {
             self.describe_failure(failed)
         };
-        RecoveryTrigger { delay_us: if is_sealer_alive { SWITCH_TIMEOUT_US } else { 0 }, reason }
+        let can_finish = is_sealer_alive && !self.must_abandon_handover(failed, context);
+        RecoveryTrigger { delay_us: if can_finish { SWITCH_TIMEOUT_US } else { 0 }, reason }
     }
 
     fn describe_failure(&self, failed: MemberSet) -> String {
