@@ -30,6 +30,7 @@ struct Checker {
 pub fn select_switch_route(_receiver: MemberIndex, input: &Input) -> Route {
     match input {
         Input::Message(Message::Switch(message)) => match message {
+            SwitchMessage::Close { ballot, .. } if ballot.is_handover() => Route::Withheld,
             SwitchMessage::Close { .. } => Route::UnorderedAndWithheld,
             SwitchMessage::Accepted { .. } => Route::Withheld,
             SwitchMessage::Chosen(_) | SwitchMessage::Reject(_) => Route::Dropped,
@@ -96,6 +97,12 @@ impl Checker {
         let distinct = envelopes.unique_by(|envelope| (envelope.sender, &envelope.input));
         let mut answers = distinct.into_group_map_by(get_answered_ballot);
         let proposals = answers.remove(&None).unwrap_or_default();
+        let values = proposals.iter().map(|envelope| &envelope.input).unique();
+        let ballots = values.filter_map(|input| match input {
+            Input::Message(Message::Switch(SwitchMessage::Close { ballot, .. })) => Some(ballot),
+            _ => None,
+        });
+        ensure!(ballots.duplicates().next().is_none(), "a ballot has two values: {proposals:?}");
         let learn_closing = |(answers, proposal): (&Vec<&Envelope>, &&Envelope)| {
             // The index of no member and this trust level keep the learner from adding an acceptance of its own.
             let mut learner =

@@ -107,6 +107,11 @@ impl ModelHost {
         }
     }
 
+    /// Returns whether `input` waits for the next sync.
+    pub fn is_holding(&self, input: &Input) -> bool {
+        self.held_messages.iter().any(|(_, held)| held == input)
+    }
+
     /// Makes every record durable, and releases the messages that waited for that.
     pub fn sync_records(&mut self) {
         self.synced.iter_mut().for_each(|synced| **synced = self.observation.clone());

@@ -4,7 +4,7 @@ use std::hash::Hash;
 
 use epochkv_consensus::{
     BootId, DependencyMessage, DiskTrust, Epoch, InstanceId, MemberIndex, MemberSet, Message,
-    Proposal, ProtocolKind, Replica, Timestamp,
+    Proposal, ProtocolKind, Replica, SwitchMessage, Timestamp,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -28,6 +28,8 @@ pub enum Input {
     /// Advances the clock to this timestamp, and promises it.
     AdvanceClock(Timestamp),
     StartSwitch,
+    /// Announces a handover whose lanes end after this delay, if the member can start one.
+    StartHandover(u64),
     /// Reports to this sealer before its first `Seal` arrives.
     AnticipateSeal(MemberIndex),
     /// From now on, records are synced only by [`Input::Sync`].
@@ -86,7 +88,7 @@ impl Member {
 
     /// Handles `input`, polls until every record is synced unless the disk is slow, and returns what the member has sent.
     pub fn handle_input(&mut self, sender: MemberIndex, input: Input) -> Vec<(MemberSet, Input)> {
-        let peers = self.get_peers();
+        let (peers, was_voting) = (self.get_peers(), self.replica.is_voting());
         let Self { replica, host, backup } = self;
         match input {
             Input::Message(message) => replica.handle_message(sender, message, host),
@@ -105,6 +107,8 @@ impl Member {
             }
             Input::StartSwitch => replica.start_switch(BootId(host.boot_count), host),
             Input::AnticipateSeal(sealer) => replica.anticipate_seal(sealer, host),
+            Input::StartHandover(_) if !replica.can_start_handover() => {}
+            Input::StartHandover(delay_us) => replica.start_handover(delay_us, host),
             Input::SlowDisk => host.synced = Some(Box::new(host.observation.clone())),
             Input::Sync => host.sync_records(),
             Input::TakeBackup => *backup = Some(Box::new(host.observation.clone())),
@@ -125,7 +129,33 @@ impl Member {
                 break;
             }
         }
+        self.observe_handover(was_voting);
         std::mem::take(&mut self.host.outbox)
+    }
+
+    /// Returns whether the member has stopped voting, and no longer holds its notice back.
+    pub fn has_announced_seal(&self) -> bool {
+        !self.replica.is_voting() && !self.host.is_holding(&Input::Message(Message::Sealed))
+    }
+
+    /// Shows the checks the closing that the member has just computed in a handover, and the read that a closing answers.
+    fn observe_handover(&mut self, was_voting: bool) {
+        let Self { replica, host, .. } = self;
+        let accepted = replica.get_log().get_header().accepted.clone();
+        if let Some((ballot, closing)) =
+            accepted.filter(|(ballot, _)| was_voting && ballot.is_handover())
+        {
+            let proposal =
+                Input::Message(Message::Switch(SwitchMessage::Close { ballot, closing }));
+            host.outbox.push((MemberSet::from_member(ballot.member), proposal));
+        }
+        let has_read = !replica.list_closing_reads().is_empty();
+        if let Some(closing) = replica.get_executable_closing().filter(|_| has_read) {
+            let mut observation = host.observation.clone();
+            let Observation { log, executed, .. } = &mut observation;
+            log.execute_closing(closing, |instance| executed.push(instance.into()));
+            host.observation.read_result.get_or_insert(observation.get_executed_request_numbers());
+        }
     }
 
     fn get_peers(&self) -> MemberSet {

@@ -85,7 +85,7 @@ impl State {
     /// A read must observe whatever any member can have executed. Once a majority has sealed, that includes the writes of
     /// a successor epoch.
     fn compute_read_requirement(&self, sites: &mut Sites) -> u8 {
-        let is_sealed = |site: &&Site| !sites.get_member(site.member).replica.is_voting();
+        let is_sealed = |site: &&Site| sites.get_member(site.member).has_announced_seal();
         if self.sites.iter().filter(is_sealed).count() >= QUORUM_SIZE {
             return u8::MAX;
         }

@@ -1,5 +1,7 @@
 //! The bounds that are exhausted.
 
+mod handover;
+
 use epochkv_consensus::{DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, Timestamp};
 
 use crate::choice::{check_choice, select_switch_route};
@@ -96,6 +98,7 @@ pub fn list_bounds() -> Vec<Bound> {
         list_timestamp_bounds(),
         list_multi_paxos_bounds(),
         list_choice_bounds(),
+        handover::list_bounds(),
     ];
     groups.into_iter().flatten().collect()
 }
