@@ -42,3 +42,12 @@ fn reads_observe_every_executed_write() {
 fn one_closing_is_chosen_and_held() {
     assert_bounds_hold(&["choice-2", "choice-1-dependency", "choice-sealer-restart"]);
 }
+
+#[test]
+fn handover_has_one_closing_that_keeps_every_execution() {
+    assert_bounds_hold(&[
+        "handover-dependency-2",
+        "handover-takeover-rollback",
+        "handover-closing-read",
+    ]);
+}

@@ -26,7 +26,7 @@ fn list_choice_bounds() -> Vec<Bound> {
     };
     let timestamp = ProtocolKind::Timestamp { proposers: MemberSet::from_iter([0, READER]) };
     let later_start = vec![
-        (COORDINATOR, Input::StartHandover(FINAL_TIMESTAMP.0)),
+        (COORDINATOR, Input::StartHandover(FINAL_TIMESTAMP.0 / 2)),
         (READER, Input::AdvanceClock(FINAL_TIMESTAMP)),
     ];
     let takeover = vec![START, (READER, Input::StartSwitch)];
