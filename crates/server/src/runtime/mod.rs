@@ -32,5 +32,5 @@ pub use handle::NodeHandle;
 pub use responses::{ResponseReceiver, ResponseSink};
 pub(crate) use startup::start_runtime;
 pub(crate) use submitter::Submitter;
-pub use transport::TransportCounters;
+pub use transport::{PacketCounts, TransportCounters};
 pub(crate) use transport::{bind_listener, bind_peer_listener};

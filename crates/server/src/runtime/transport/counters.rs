@@ -1,6 +1,10 @@
 //! What the transport counts for `/metrics` and the benchmark.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use epochkv_consensus::NodeId;
+use parking_lot::Mutex;
 
 /// A counted event of the datagram carrier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,11 +29,21 @@ pub enum DatagramEvent {
 const EVENT_NAMES: [&str; 7] =
     ["source_sent", "repair_sent", "lost", "recovered", "retransmitted", "fallback", "rejected"];
 
+/// A count of packets, and of the lost ones among them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PacketCounts {
+    /// The datagrams and the TCP segments with data.
+    pub sent_count: u64,
+    /// The datagrams that the peer did not receive, and the retransmitted segments.
+    pub lost_count: u64,
+}
+
 /// The totals since the start of the process.
 #[derive(Debug, Default)]
 pub struct TransportCounters {
     inter_region_bytes: AtomicU64,
     event_counts: [AtomicU64; EVENT_NAMES.len()],
+    packet_counts: Mutex<BTreeMap<NodeId, PacketCounts>>,
 }
 
 impl TransportCounters {
@@ -43,6 +57,20 @@ impl TransportCounters {
     pub fn iter_event_counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
         let counts = self.event_counts.iter().map(|count| count.load(Ordering::Relaxed));
         EVENT_NAMES.into_iter().zip(counts)
+    }
+
+    /// Returns the counts of the link to each peer. They are up to a second old.
+    ///
+    /// They cover what this node sends. The injected loss of TCP segments is counted by their receiver, which draws it.
+    pub fn list_packet_counts(&self) -> Vec<(NodeId, PacketCounts)> {
+        self.packet_counts.lock().iter().map(|(&peer, &counts)| (peer, counts)).collect()
+    }
+
+    pub(super) fn add_packets(&self, peer: NodeId, added: PacketCounts) {
+        let mut packet_counts = self.packet_counts.lock();
+        let counts = packet_counts.entry(peer).or_default();
+        counts.sent_count += added.sent_count;
+        counts.lost_count += added.lost_count;
     }
 
     pub(super) fn add_inter_region_bytes(&self, size: usize) {

@@ -7,6 +7,7 @@ use epochkv_consensus::NodeId;
 use epochkv_node::Channel;
 use rustc_hash::FxHashMap;
 
+use super::counters::{PacketCounts, TransportCounters};
 use super::datagram::{Datagram, SessionId};
 use super::framing::{Frame, FrameKind, Hello};
 use crate::runtime::{FaultInjector, FaultRules};
@@ -59,6 +60,7 @@ impl Arrival {
 pub struct DeliveryQueue {
     faults: Option<FaultInjector>,
     rules: Arc<FaultRules>,
+    counters: Arc<TransportCounters>,
     /// By delivery time and arrival number.
     arrivals: BTreeMap<(u64, u64), (Source, Arrival)>,
     arrival_count: u64,
@@ -68,8 +70,8 @@ pub struct DeliveryQueue {
 }
 
 impl DeliveryQueue {
-    pub fn new(faults: Option<FaultInjector>) -> Self {
-        Self { faults, ..Self::default() }
+    pub fn new(faults: Option<FaultInjector>, counters: Arc<TransportCounters>) -> Self {
+        Self { faults, counters, ..Self::default() }
     }
 
     /// Reads the injector's rules, for the arrivals that are pushed next.
@@ -83,13 +85,16 @@ impl DeliveryQueue {
         self.rules.delays_us.get(region).copied().unwrap_or(0)
     }
 
-    /// Returns the injected delay of a frame of `size` bytes from `region`, with the retransmissions of its segments.
-    fn draw_delay_us(&self, region: &str, size: usize) -> u64 {
+    /// Returns the injected delay of a frame of `size` bytes after `hello`, with the retransmissions of its segments.
+    fn draw_delay_us(&self, Hello { sender, region, .. }: &Hello, size: usize) -> u64 {
         let delay_us = self.get_delay_us(region);
         let Some(&loss_ppm) = self.rules.losses_ppm.get(region) else { return delay_us };
         let draw_loss_count =
             |_| (0..MAX_RETRANSMISSION_COUNT).take_while(|_| draw_loss(loss_ppm)).count();
-        let loss_count = (0..size.div_ceil(SEGMENT_SIZE)).map(draw_loss_count).max().unwrap_or(0);
+        let loss_counts: Vec<_> = (0..size.div_ceil(SEGMENT_SIZE)).map(draw_loss_count).collect();
+        let lost_count = loss_counts.iter().sum::<usize>() as u64;
+        self.counters.add_packets(*sender, PacketCounts { sent_count: 0, lost_count });
+        let loss_count = loss_counts.into_iter().max().unwrap_or(0);
         (delay_us as f64 * (1.0 + loss_count as f64 * RETRANSMISSION_DELAY_FACTOR)) as u64
     }
 
@@ -105,7 +110,7 @@ impl DeliveryQueue {
             return;
         }
         // Counting from the send time keeps this node's own scheduling out of the delay.
-        let delay_us = self.draw_delay_us(&hello.region, frame.payload.len());
+        let delay_us = self.draw_delay_us(hello, frame.payload.len());
         let delivery_us = frame.send_time_us.min(now_us).saturating_add(delay_us);
         let arrival = Arrival::Frame { frame, session: hello.session, is_blocked };
         self.push_arrival(hello.get_source(), arrival, delivery_us);
@@ -193,7 +198,7 @@ mod tests {
 
     #[test]
     fn delay_counts_from_the_send_time_and_keeps_the_order_of_a_sender() {
-        let mut queue = DeliveryQueue::new(Some(FaultInjector::default()));
+        let mut queue = DeliveryQueue::new(Some(FaultInjector::default()), Arc::default());
         set_rules(&mut queue, 500, &[]);
         push_frame(&mut queue, 1, 1_000, 1);
         set_rules(&mut queue, 100, &[]);
@@ -211,7 +216,7 @@ mod tests {
             losses_ppm: [("region-1".to_owned(), 10_000)].into(),
             ..FaultRules::default()
         });
-        let mut queue = DeliveryQueue::new(Some(injector));
+        let mut queue = DeliveryQueue::new(Some(injector), Arc::default());
         queue.refresh_rules();
         let expected: Vec<_> = (0..=u8::MAX).cycle().take(5_000).collect();
         expected.iter().for_each(|&payload| push_frame(&mut queue, 1, 0, payload));
@@ -219,11 +224,12 @@ mod tests {
         assert!(actual.len() < expected.len());
         actual.extend(pop_payloads(&mut queue, u64::MAX));
         assert_eq!(actual, expected);
+        assert!(queue.counters.list_packet_counts()[0].1.lost_count > 0);
     }
 
     #[test]
     fn frames_of_a_blocked_sender_are_dropped() {
-        let mut queue = DeliveryQueue::new(Some(FaultInjector::default()));
+        let mut queue = DeliveryQueue::new(Some(FaultInjector::default()), Arc::default());
         set_rules(&mut queue, 0, &[1]);
         push_frame(&mut queue, 1, 1_000, 1);
         push_frame(&mut queue, 2, 1_000, 2);

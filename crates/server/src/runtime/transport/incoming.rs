@@ -324,7 +324,7 @@ fn compute_wire_size(payload_size: usize, has_tls: bool) -> usize {
 }
 
 fn check_hello(payload: &[u8], endpoint: &Endpoint) -> Result<Hello, ConnectionError> {
-    let mut hello = Hello::decode(payload)?;
+    let hello = Hello::decode(payload)?;
     let Hello { sender, receiver, .. } = hello;
     if hello.cluster_name != endpoint.cluster_name {
         let expected = endpoint.cluster_name.clone();
@@ -333,7 +333,5 @@ fn check_hello(payload: &[u8], endpoint: &Endpoint) -> Result<Hello, ConnectionE
     if receiver != endpoint.info.id {
         return Err(ConnectionError::Receiver { sender, receiver });
     }
-    // Within a region TCP repairs a loss sooner than a repair datagram would.
-    hello.session.take_if(|_| hello.region == endpoint.info.region);
     Ok(hello)
 }

@@ -31,7 +31,7 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Registry, Token, Waker};
 
 use self::counters::DatagramEvent;
-pub use self::counters::TransportCounters;
+pub use self::counters::{PacketCounts, TransportCounters};
 use self::datagram::{DatagramSocket, ETHERNET_DATAGRAM_SIZE, IncomingSessions, SessionId};
 use self::delivery::{Arrival, DeliveryQueue, Source};
 use self::framing::WIRE_VERSION;
@@ -136,7 +136,7 @@ pub struct Transport {
     queue: DeliveryQueue,
     /// The payloads that are due, in order.
     payloads: VecDeque<(Source, Vec<u8>)>,
-    counters: Arc<TransportCounters>,
+    endpoint: Arc<Endpoint>,
     read_buffer: Box<[u8]>,
     next_expiry_us: u64,
     seed_addresses: BTreeMap<NodeId, String>,
@@ -158,10 +158,10 @@ impl Transport {
             is_socket_readable: false,
             sessions: IncomingSessions::new(endpoint.clone()),
             payloads: VecDeque::new(),
-            counters: endpoint.counters.clone(),
+            endpoint: endpoint.clone(),
             incoming: IncomingConnections::new(endpoint.clone(), listener)?,
-            outgoing: OutgoingConnections::new(endpoint, Resolver::new(waker)),
-            queue: DeliveryQueue::new(faults),
+            outgoing: OutgoingConnections::new(endpoint.clone(), Resolver::new(waker)),
+            queue: DeliveryQueue::new(faults, endpoint.counters.clone()),
             read_buffer: vec![0; READ_BUFFER_SIZE].into(),
             next_expiry_us: 0,
             seed_addresses: BTreeMap::new(),
@@ -237,24 +237,21 @@ impl Transport {
     /// Authenticates the received datagrams, and queues them.
     fn read_datagrams(&mut self, now_us: u64) {
         let Some(socket) = self.socket.as_mut().filter(|_| self.is_socket_readable) else { return };
+        let Endpoint { info, counters, .. } = &*self.endpoint;
         self.is_socket_readable = socket.read_datagrams(|bytes, address| {
-            let queued = match IncomingSessions::find_acknowledged_session(bytes) {
-                Some(session) => self.outgoing.open_acknowledgement(session, bytes).map(
-                    |(datagram, sender, region)| {
-                        self.queue.push_datagram(sender, &region, datagram, now_us)
-                    },
-                ),
-                None => {
-                    self.sessions.open_datagram(bytes, address, now_us).map(|(datagram, hello)| {
-                        self.queue.push_datagram(hello.sender, &hello.region, datagram, now_us)
-                    })
-                }
+            let size = bytes.len() + bytes.len().div_ceil(ETHERNET_DATAGRAM_SIZE) * UDP_HEADER_SIZE;
+            let mut queue_datagram = |datagram, sender, region: &str| {
+                counters.add_inter_region_bytes(if region == info.region { 0 } else { size });
+                self.queue.push_datagram(sender, region, datagram, now_us);
             };
-            match queued {
-                Some(()) => self.counters.add_inter_region_bytes(
-                    bytes.len() + bytes.len().div_ceil(ETHERNET_DATAGRAM_SIZE) * UDP_HEADER_SIZE,
-                ),
-                None => self.counters.add_events(DatagramEvent::Rejected, 1),
+            let queued = match IncomingSessions::find_acknowledged_session(bytes) {
+                Some(session) => (self.outgoing.open_acknowledgement(session, bytes))
+                    .map(|(datagram, sender, region)| queue_datagram(datagram, sender, &region)),
+                None => (self.sessions.open_datagram(bytes, address, now_us))
+                    .map(|(datagram, hello)| queue_datagram(datagram, hello.sender, &hello.region)),
+            };
+            if queued.is_none() {
+                counters.add_events(DatagramEvent::Rejected, 1);
             }
         });
     }

@@ -18,7 +18,10 @@ use super::framing::{FrameKind, Hello, encode_frame};
 use super::resolver::Resolver;
 use super::senders::{Conflict, DUPLICATE_NOTICE};
 use super::stream::Stream;
-use super::{ConnectionError, Endpoint, FIRST_OUTGOING_TOKEN, HANDSHAKE_TIMEOUT_US, sockets};
+use super::{
+    ConnectionError, EXPIRY_INTERVAL_US, Endpoint, FIRST_OUTGOING_TOKEN, HANDSHAKE_TIMEOUT_US,
+    sockets,
+};
 
 /// The pause before the second attempt to connect. It doubles with each further failure.
 const MIN_RETRY_DELAY_US: u64 = 20_000;
@@ -291,10 +294,21 @@ impl OutgoingConnections {
         }
     }
 
-    /// Closes the connections that are idle or whose handshake has timed out, and frees empty buffers.
+    /// Closes the connections that are idle or whose handshake has timed out, frees empty buffers, and publishes
+    /// the packet counts.
     pub fn close_expired(&mut self, now_us: u64) {
         for connection in &mut self.connections {
-            let State::Open { is_established, .. } = connection.state else { continue };
+            let State::Open { stream, is_established, .. } = &mut connection.state else {
+                continue;
+            };
+            let is_established = *is_established;
+            if now_us < connection.last_send_us + 2 * EXPIRY_INTERVAL_US {
+                let datagram_counts =
+                    connection.datagram_sender.as_mut().map(|sender| sender.take_packet_counts());
+                for counts in datagram_counts.into_iter().chain([stream.take_packet_counts()]) {
+                    self.endpoint.counters.add_packets(connection.node, counts);
+                }
+            }
             if !is_established && now_us >= connection.opened_at_us + HANDSHAKE_TIMEOUT_US {
                 connection.handle_failure(&io::Error::from(io::ErrorKind::TimedOut).into(), now_us);
             } else if now_us >= connection.last_send_us + IDLE_TIMEOUT_US

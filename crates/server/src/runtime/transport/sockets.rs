@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -57,6 +58,31 @@ pub fn connect(address: SocketAddr, settings: &RuntimeSettings) -> io::Result<mi
             Err(error)
         }
         _ => Ok(mio::net::TcpStream::from_std(socket.into())),
+    }
+}
+
+/// Returns the counts of the socket's sent segments with data and of its retransmitted ones. Both wrap.
+#[allow(unsafe_code)]
+pub fn read_segment_counts(socket: &mio::net::TcpStream) -> io::Result<[u32; 2]> {
+    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` has only integer fields, and the kernel writes at most `size` bytes into it.
+    let (result, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let pointer = (&raw mut info).cast();
+        (
+            libc::getsockopt(
+                socket.as_raw_fd(),
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                pointer,
+                &mut size,
+            ),
+            info,
+        )
+    };
+    match result {
+        0 => Ok([info.tcpi_data_segs_out, info.tcpi_total_retrans]),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

@@ -5,8 +5,9 @@ use std::io::{self, BufRead, ErrorKind, Read, Write};
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 
-use super::ConnectionError;
+use super::counters::PacketCounts;
 use super::datagram::{Cipher, KEY_MATERIAL_SIZE};
+use super::{ConnectionError, sockets};
 
 /// The most ciphertext that is prepared for one `write` call.
 const TLS_BUFFER_SIZE: usize = 256 << 10;
@@ -18,6 +19,8 @@ const DATAGRAM_KEY_LABEL: &[u8] = b"EXPORTER-epochkv-datagrams";
 pub struct Stream {
     socket: TcpStream,
     session: Option<Box<rustls::Connection>>,
+    /// The result of the last [`sockets::read_segment_counts`].
+    segment_counts: [u32; 2],
 }
 
 impl Stream {
@@ -26,7 +29,7 @@ impl Stream {
         if let Some(session) = &mut session {
             session.set_buffer_limit(Some(TLS_BUFFER_SIZE));
         }
-        Self { socket, session }
+        Self { socket, session, segment_counts: [0; 2] }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -36,6 +39,15 @@ impl Stream {
     /// Returns the payload size of the connection's TCP segments, which follows the path's MTU.
     pub fn get_segment_size(&self) -> io::Result<usize> {
         Ok(socket2::SockRef::from(&self.socket).tcp_mss()? as usize)
+    }
+
+    /// Returns the counts of the segments since the last call.
+    pub fn take_packet_counts(&mut self) -> PacketCounts {
+        let current = sockets::read_segment_counts(&self.socket).unwrap_or(self.segment_counts);
+        let previous = std::mem::replace(&mut self.segment_counts, current);
+        let [sent_count, lost_count] =
+            [0, 1].map(|index| u64::from(current[index].wrapping_sub(previous[index])));
+        PacketCounts { sent_count, lost_count }
     }
 
     /// Derives the keys of the connection's datagrams. It fails during the TLS handshake.

@@ -54,7 +54,7 @@ impl TestNode {
     }
 
     fn get_event_count(&self, event: DatagramEvent) -> u64 {
-        self.transport.counters.get_event_count(event)
+        self.transport.endpoint.counters.get_event_count(event)
     }
 
     fn poll_once(&mut self) {
@@ -79,6 +79,14 @@ fn poll_until(nodes: &mut [TestNode], mut is_done: impl FnMut(&mut [TestNode]) -
 fn start_pair(tls: Option<Tls>) -> [TestNode; 2] {
     let mut nodes = [TestNode::start(1, "a", tls.clone()), TestNode::start(2, "a", tls)];
     nodes[0].transport.set_address(NodeId(2), nodes[1].address.to_string());
+    nodes
+}
+
+/// Starts a pair whose round trip is long enough for datagrams.
+fn start_distant_pair(tls: Option<Tls>) -> [TestNode; 2] {
+    let nodes = start_pair(tls);
+    let delays_us = [("region-2".to_owned(), 20_000)].into();
+    nodes[0].faults.set_rules(crate::FaultRules { delays_us, ..Default::default() });
     nodes
 }
 
@@ -135,21 +143,27 @@ fn stream_datagrams(nodes: &mut [TestNode]) {
 fn injected_loss_of_datagrams_is_repaired_with_and_without_tls() {
     let directory = tempfile::tempdir().unwrap();
     for tls in [None, Some(create_tls(directory.path()))] {
-        let mut nodes = start_pair(tls);
+        let mut nodes = start_distant_pair(tls);
         let losses_ppm = [("region-1".to_owned(), 20_000)].into();
         nodes[1].faults.set_rules(crate::FaultRules { losses_ppm, ..Default::default() });
         stream_frames_until(&mut nodes, |nodes| {
             nodes[0].get_event_count(DatagramEvent::Lost) > 0
                 && nodes[1].get_event_count(DatagramEvent::Recovered) > 10
         });
+        stream_frames_until(&mut nodes, |nodes| {
+            let counts = nodes[0].transport.endpoint.counters.list_packet_counts();
+            matches!(counts[..], [(NodeId(2), counts)] if (1..counts.sent_count).contains(&counts.lost_count))
+        });
         let payload_bytes: usize = nodes[1].payloads.iter().map(Vec::len).sum();
-        assert!(nodes[1].transport.counters.get_inter_region_bytes() > payload_bytes as u64);
+        assert!(
+            nodes[1].transport.endpoint.counters.get_inter_region_bytes() > payload_bytes as u64
+        );
     }
 }
 
 #[test]
 fn injected_delay_and_partition_apply_to_datagrams() {
-    let mut nodes = start_pair(None);
+    let mut nodes = start_distant_pair(None);
     stream_datagrams(&mut nodes);
     let delays_us = [("region-1".to_owned(), 50_000)].into();
     nodes[1].faults.set_rules(crate::FaultRules { delays_us, ..Default::default() });
@@ -178,7 +192,7 @@ fn injected_delay_and_partition_apply_to_datagrams() {
 #[test]
 fn frames_use_tcp_while_udp_is_blocked() {
     let directory = tempfile::tempdir().unwrap();
-    let mut nodes = start_pair(Some(create_tls(directory.path())));
+    let mut nodes = start_distant_pair(Some(create_tls(directory.path())));
     // A socket that nobody reads drops datagrams as a firewall does.
     let socket = nodes[1].transport.socket.take();
     stream_frames_until(&mut nodes, |nodes| nodes[1].payloads.len() > 1_000);
@@ -194,8 +208,18 @@ fn frames_use_tcp_while_udp_is_blocked() {
 }
 
 #[test]
+fn tcp_segments_are_counted() {
+    let mut nodes = start_pair(None);
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].send_payload(2, Channel::Bulk, b"frame");
+        let counts = nodes[0].transport.endpoint.counters.list_packet_counts();
+        matches!(counts[..], [(NodeId(2), counts)] if counts.sent_count > 10)
+    });
+}
+
+#[test]
 fn datagrams_defend_a_node_id_against_a_second_process() {
-    let [first, receiver] = start_pair(None);
+    let [first, receiver] = start_distant_pair(None);
     let mut nodes = vec![first, receiver];
     stream_datagrams(&mut nodes);
     nodes.push(TestNode::start(1, "a", None));

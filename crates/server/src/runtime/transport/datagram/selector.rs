@@ -3,6 +3,8 @@
 //! The datagrams' rate has a fixed cap, and a circuit breaker (RFC 8084) stops them when they congest the path.
 
 use super::Carrier;
+use super::packet::Acknowledgement;
+use crate::runtime::transport::counters::PacketCounts;
 
 /// A link is busy from this many frames in one interval. Heartbeats alone stay on TCP, whose acknowledgements and
 /// retransmissions wake no thread.
@@ -15,6 +17,12 @@ const BUSY_DURATION_US: u64 = 3_000_000;
 const MAX_BURST_BYTES: i64 = 1 << 20;
 /// The highest rate is one burst in this time.
 const BURST_INTERVAL_US: i64 = 40_000;
+/// A frame that would wait longer for that rate, or longer than half a round trip, is left to TCP. Without any wait a
+/// single large value would be, and would take several round trips of TCP's slow start.
+const MAX_QUEUE_DELAY_US: u64 = 120_000;
+
+/// On a shorter path TCP repairs a loss sooner than a repair datagram would.
+const MIN_ROUND_TRIP_US: u64 = 8_000;
 
 /// The pause after the first unanswered probe. It doubles with each further one.
 const MIN_PROBE_INTERVAL_US: u64 = 250_000;
@@ -40,6 +48,23 @@ struct LossSample {
     received_count: u64,
 }
 
+#[derive(Default)]
+struct TokenBucket {
+    token_bytes: i64,
+    refilled_at_us: u64,
+}
+
+impl TokenBucket {
+    /// Adds `burst_bytes` per [`BURST_INTERVAL_US`] up to `max_bytes`, and returns the tokens.
+    fn refill_tokens(&mut self, burst_bytes: i64, max_bytes: i64, now_us: u64) -> i64 {
+        let elapsed_us = now_us.saturating_sub(self.refilled_at_us).min(u32::MAX.into()) as i64;
+        self.token_bytes =
+            (self.token_bytes + burst_bytes * elapsed_us / BURST_INTERVAL_US).min(max_bytes);
+        self.refilled_at_us = now_us;
+        self.token_bytes
+    }
+}
+
 /// The state of one link's path.
 #[derive(Default)]
 pub struct CarrierSelector {
@@ -56,9 +81,10 @@ pub struct CarrierSelector {
     probe_interval_us: u64,
     backoff_us: u64,
     burst_bytes: i64,
-    /// A token bucket that the frames of both carriers drain, so that a sustained high rate stays on TCP.
-    token_bytes: i64,
-    refilled_at_us: u64,
+    max_backlog_bytes: i64,
+    /// The frames of both carriers drain it, so that a sustained high rate stays on TCP.
+    admission: TokenBucket,
+    pacer: TokenBucket,
     sample: LossSample,
     loss_rate: f64,
     congested_count: u32,
@@ -76,22 +102,22 @@ impl CarrierSelector {
         if self.interval_frame_count >= BUSY_FRAME_COUNT {
             self.busy_until_us = now_us + BUSY_DURATION_US;
         }
-        let is_within_rate = self.take_tokens(size, now_us);
+        let available_bytes =
+            self.admission.refill_tokens(self.burst_bytes, self.max_backlog_bytes, now_us);
+        self.admission.token_bytes = (available_bytes - size as i64).max(-self.max_backlog_bytes);
+        let is_within_rate = available_bytes > size as i64;
         match is_within_rate && self.confirmed_at_us.is_some() && now_us < self.busy_until_us {
             true => Carrier::Datagrams,
             false => Carrier::Stream,
         }
     }
 
-    /// Charges `size` bytes, and returns whether they are within the rate.
-    pub fn take_tokens(&mut self, size: usize, now_us: u64) -> bool {
-        let elapsed_us =
-            now_us.saturating_sub(self.refilled_at_us).min(2 * BURST_INTERVAL_US as u64);
-        let refill_bytes = self.burst_bytes * elapsed_us as i64 / BURST_INTERVAL_US;
-        let available_bytes = (self.token_bytes + refill_bytes).min(self.burst_bytes);
-        self.token_bytes = (available_bytes - size as i64).max(-self.burst_bytes);
-        self.refilled_at_us = now_us;
-        available_bytes >= size as i64
+    /// Returns how many of `size` bytes may leave as datagrams now, and charges those.
+    pub fn take_send_quota(&mut self, size: usize, now_us: u64) -> usize {
+        let available_bytes = self.pacer.refill_tokens(self.burst_bytes, self.burst_bytes, now_us);
+        let quota_bytes = available_bytes.min(size as i64);
+        self.pacer.token_bytes -= quota_bytes;
+        quota_bytes as usize
     }
 
     /// Returns whether datagram `number` must be a probe of the path, and records that it is.
@@ -107,26 +133,32 @@ impl CarrierSelector {
         is_due
     }
 
-    /// Records that the receiver has `received_count` datagrams up to `number`. Returns the count of newly lost ones.
-    pub fn record_counts(
+    /// Records the state of the path. Returns the counts of the datagrams since the last such result.
+    pub fn record_acknowledgement(
         &mut self,
-        number: u64,
-        received_count: u64,
-        buffer_bytes: u32,
+        acknowledgement: &Acknowledgement,
+        round_trip_us: u64,
         now_us: u64,
-    ) -> u64 {
+    ) -> PacketCounts {
+        let Acknowledgement { number, received_count, buffer_bytes, .. } = *acknowledgement;
         self.burst_bytes = (i64::from(buffer_bytes) / 4).min(MAX_BURST_BYTES);
+        let queue_delay_us = (round_trip_us / 2).min(MAX_QUEUE_DELAY_US) as i64;
+        self.max_backlog_bytes =
+            self.burst_bytes + self.burst_bytes * queue_delay_us / BURST_INTERVAL_US;
+        if round_trip_us < MIN_ROUND_TRIP_US {
+            self.confirmed_at_us = None;
+            return PacketCounts::default();
+        }
         let sample = LossSample { time_us: now_us, number, received_count };
         if self.confirmed_at_us.is_none() {
             if self.first_probe_number.is_some_and(|first| number >= first) {
                 (self.confirmed_at_us, self.sample) = (Some(now_us), sample);
-                self.token_bytes = self.burst_bytes;
             }
-            return 0;
+            return PacketCounts::default();
         }
         let sent_count = number.saturating_sub(self.sample.number);
         if sent_count < MIN_SAMPLE_COUNT || now_us < self.sample.time_us + SAMPLE_DURATION_US {
-            return 0;
+            return PacketCounts::default();
         }
         let lost_count =
             sent_count.saturating_sub(received_count.saturating_sub(self.sample.received_count));
@@ -135,7 +167,7 @@ impl CarrierSelector {
         self.loss_rate = loss_rate.max(self.loss_rate + LOSS_DECAY * (loss_rate - self.loss_rate));
         self.congested_count =
             if loss_rate > CONGESTED_LOSS_RATE { self.congested_count + 1 } else { 0 };
-        lost_count
+        PacketCounts { sent_count, lost_count }
     }
 
     /// Returns the size of the frames that the link has recently sent in `duration_us`.

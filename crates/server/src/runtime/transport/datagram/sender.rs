@@ -14,7 +14,7 @@ use super::packet::{
 };
 use super::selector::CarrierSelector;
 use super::{Carrier, MAX_UNACKNOWLEDGED_BYTES};
-use crate::runtime::transport::counters::{DatagramEvent, TransportCounters};
+use crate::runtime::transport::counters::{DatagramEvent, PacketCounts, TransportCounters};
 use crate::runtime::transport::framing::{FrameKind, encode_frame};
 
 /// The age of the oldest unprotected datagram from which a repair datagram precedes the next one.
@@ -32,6 +32,8 @@ const CLEAN_REPAIR_DEPTH: usize = 4;
 const LOSSY_REPAIR_DEPTH: usize = 8;
 const LOSSY_RATE: f64 = 0.002;
 
+/// The time between the transmissions of a backlog.
+const PACING_INTERVAL_US: u64 = 2_000;
 /// Bytes are retransmitted if they are missing although a datagram that was sent this much later has arrived.
 const REORDERING_WINDOW_US: u64 = 24_000;
 /// The pause in sending after which a probe asks for the acknowledgement of the last bytes.
@@ -51,6 +53,7 @@ pub struct DatagramSender {
     session: SessionId,
     cipher: Cipher,
     counters: Arc<TransportCounters>,
+    packet_counts: PacketCounts,
     selector: CarrierSelector,
     /// The size of a full datagram, and the size that the path probably allows.
     datagram_size: usize,
@@ -71,6 +74,8 @@ pub struct DatagramSender {
     encoder: Encoder,
     /// The send time of the oldest source datagram that no repair datagram covers.
     unprotected_since_us: Option<u64>,
+    /// When unsent bytes last asked for the rate's quota.
+    paced_at_us: u64,
     last_number: u64,
     last_send_us: u64,
     last_acknowledgement_number: u64,
@@ -91,6 +96,7 @@ impl DatagramSender {
             session,
             cipher,
             counters,
+            packet_counts: PacketCounts::default(),
             selector: CarrierSelector::default(),
             datagram_size: BASE_DATAGRAM_SIZE,
             probe_size: segment_size.clamp(BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE),
@@ -104,6 +110,7 @@ impl DatagramSender {
             retransmitted_at_us: 0,
             encoder: Encoder::default(),
             unprotected_since_us: None,
+            paced_at_us: 0,
             last_number: 0,
             last_send_us: 0,
             last_acknowledgement_number: 0,
@@ -120,6 +127,15 @@ impl DatagramSender {
     /// Returns whether the session has a deadline, or may still receive an acknowledgement.
     pub fn is_active(&self, now_us: u64) -> bool {
         self.get_next_deadline_us() < u64::MAX || now_us < self.last_send_us + MAX_ANSWER_DELAY_US
+    }
+
+    /// Returns the counts of the datagrams that the receiver has reported on since the last call.
+    pub fn take_packet_counts(&mut self) -> PacketCounts {
+        std::mem::take(&mut self.packet_counts)
+    }
+
+    fn get_unsent_bytes(&self) -> usize {
+        self.unacknowledged.len() - (self.sent_offset - self.acknowledged_offset) as usize
     }
 
     /// Buffers the frame whose payload is the concatenation of `parts`.
@@ -153,6 +169,7 @@ impl DatagramSender {
     /// Returns the time by which [`Self::flush_datagrams`] must run, or `u64::MAX`.
     pub fn get_next_deadline_us(&self) -> u64 {
         match self.unprotected_since_us {
+            _ if self.get_unsent_bytes() > 0 => self.paced_at_us + PACING_INTERVAL_US,
             Some(since_us) => since_us + TAIL_REPAIR_DELAY_US,
             None if self.unacknowledged.is_empty() => u64::MAX,
             None => self.last_send_us + TAIL_PROBE_DELAY_US,
@@ -164,10 +181,11 @@ impl DatagramSender {
         if self.silence_us > self.round_trip_us + SILENCE_TIMEOUT_US {
             self.fall_back_to_stream(false, output, now_us);
         }
-        let end_offset = self.acknowledged_offset + self.unacknowledged.len() as u64;
-        if self.sent_offset < end_offset {
+        if self.get_unsent_bytes() > 0 {
+            let quota_bytes = self.selector.take_send_quota(self.get_unsent_bytes(), now_us);
+            let end_offset = self.sent_offset + quota_bytes as u64;
             self.send_range(self.sent_offset..end_offset, outbox, now_us);
-            self.sent_offset = end_offset;
+            (self.sent_offset, self.paced_at_us) = (end_offset, now_us);
             self.transmissions.push_back((end_offset, now_us));
         } else if now_us >= self.get_next_deadline_us() {
             match self.unprotected_since_us {
@@ -270,12 +288,8 @@ impl DatagramSender {
         outbox: &mut Outbox,
         now_us: u64,
     ) {
-        let Ok(Acknowledgement {
-            number, echo_us, received_count, offset, gaps, buffer_bytes, ..
-        }) = postcard::from_bytes(&datagram.payload)
-        else {
-            return;
-        };
+        let Ok(acknowledgement) = postcard::from_bytes(&datagram.payload) else { return };
+        let Acknowledgement { number, echo_us, offset, ref gaps, .. } = acknowledgement;
         if datagram.header.number <= self.last_acknowledgement_number || offset > self.sent_offset {
             return;
         }
@@ -285,8 +299,11 @@ impl DatagramSender {
         if self.probe_numbers.contains(&number) {
             self.datagram_size = self.probe_size;
         }
-        let lost_count = self.selector.record_counts(number, received_count, buffer_bytes, now_us);
-        self.counters.add_events(DatagramEvent::Lost, lost_count);
+        let counts =
+            self.selector.record_acknowledgement(&acknowledgement, self.round_trip_us, now_us);
+        self.packet_counts.sent_count += counts.sent_count;
+        self.packet_counts.lost_count += counts.lost_count;
+        self.counters.add_events(DatagramEvent::Lost, counts.lost_count);
         self.release_bytes(offset);
         let gap_timeout_us = 4 * self.round_trip_us + GAP_TIMEOUT_US;
         if self.selector.is_congested()
@@ -294,7 +311,7 @@ impl DatagramSender {
         {
             return self.fall_back_to_stream(true, output, now_us);
         }
-        self.retransmit_gaps(&gaps, echo_us, outbox, now_us);
+        self.retransmit_gaps(gaps, echo_us, outbox, now_us);
     }
 
     fn release_bytes(&mut self, offset: u64) {
@@ -324,16 +341,17 @@ impl DatagramSender {
         for gap in gaps {
             let start = gap.start.max(self.acknowledged_offset).max(self.retransmitted_offset);
             let end = gap.end.min(overdue_offset);
-            for offset in (start..end).step_by(self.get_chunk_size()) {
-                if !self.selector.take_tokens(2 * self.get_chunk_size(), now_us) {
-                    return;
-                }
+            let size = self.selector.take_send_quota(end.saturating_sub(start) as usize, now_us);
+            if size > 0 {
                 if self.retransmitted_offset == 0 {
                     self.retransmitted_at_us = now_us;
                 }
-                self.retransmitted_offset = end.min(offset + self.get_chunk_size() as u64);
-                self.send_range(offset..self.retransmitted_offset, outbox, now_us);
-                self.counters.add_events(DatagramEvent::Retransmitted, 1);
+                self.retransmitted_offset = start + size as u64;
+                self.send_range(start..self.retransmitted_offset, outbox, now_us);
+                self.counters.add_events(
+                    DatagramEvent::Retransmitted,
+                    size.div_ceil(self.get_chunk_size()) as u64,
+                );
             }
         }
     }

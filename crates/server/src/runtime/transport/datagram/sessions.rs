@@ -114,7 +114,10 @@ impl IncomingSessions {
         let recovered_count = session.receiver.handle_datagram(datagram, now_us)?;
         self.endpoint.counters.add_events(DatagramEvent::Recovered, recovered_count);
         session.drain_payloads(payloads);
-        let (region, buffer_bytes) = (&self.endpoint.info.region, socket.get_buffer_bytes());
+        // Within a region TCP repairs a loss sooner than a repair datagram would, so the sender is offered no buffer.
+        let region = &self.endpoint.info.region;
+        let buffer_bytes =
+            if *region == session.hello.region { 0 } else { socket.get_buffer_bytes() };
         if let Some(acknowledgement) = session.receiver.take_acknowledgement(region, buffer_bytes)
             && let Some((_, address)) = session.latest
         {

@@ -308,9 +308,19 @@ fn heartbeats_and_rates_above_the_cap_use_tcp() {
     assert_eq!(simulation.datagram_bytes, 0);
 
     let mut simulation = Simulation::start_busy(7);
-    simulation.send_frames(200_000, SECOND_US);
+    simulation.send_frames(200_000, 2 * SECOND_US);
     simulation.deliver_all();
     assert!(simulation.datagram_bytes < simulation.frame_bytes / 10);
+}
+
+#[test]
+fn large_value_is_paced_and_needs_no_tcp() {
+    let mut simulation = Simulation::start_busy(10);
+    simulation.send_frame(2 << 20);
+    assert!(simulation.outbox.bytes.len() < 5 << 18);
+    simulation.deliver_all();
+    assert_eq!(simulation.stream_bytes, 0);
+    assert!(simulation.extra_delays_us[0] < 50_000);
 }
 
 #[test]
@@ -326,7 +336,7 @@ fn frames_arrive_once_and_in_order_under_any_faults() {
             };
             let (mean_size, duration_us) =
                 (random.random_range(2..4_000), random.random_range(0..SECOND_US));
-            let size = [0, 40_000, 1_100_000][random.random_range(0..3)];
+            let size = [0, 40_000, 1_100_000, 4_300_000][random.random_range(0..4)];
             simulation.send_frames(mean_size, duration_us);
             simulation.send_frame(size);
         }
