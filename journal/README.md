@@ -26,6 +26,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 ## Runtime and interfaces
 
+- [Splitting the node into parts](node-parts.md)
 - [Pacing the core thread's cycles](cycle-pacing.md)
 - [Running ahead of the log's sync](pipelined-sync.md)
 - [Hiding packet loss](packet-loss.md)

@@ -1,4 +1,5 @@
-//! Inserts the bugs of `mutants.toml` into a temporary copy of the workspace, and prints their names.
+//! Inserts the bugs of `mutants.toml` into a temporary copy of the workspace, and prints their names, each with the
+//! simulator's argument for it.
 //!
 //! Each bug is compiled in behind a run-time switch, `EPOCHKV_MUTANT=NAME`, so that one build serves all of them.
 
@@ -31,6 +32,9 @@ struct Mutant {
     search: String,
     /// The new code. `MUTATED` in it is true when the mutant is enabled.
     replacement: String,
+    /// Whether the bug only keeps the cluster from recovering, so that a stall counts as a failure.
+    #[serde(default)]
+    is_stall: bool,
 }
 
 impl Mutant {
@@ -73,7 +77,7 @@ fn main() -> anyhow::Result<()> {
         mutant
             .apply_in(&directory)
             .with_context(|| format!("mutant {} in {:?}", mutant.name, mutant.file))?;
-        println!("{}", mutant.name);
+        println!("{} {}", mutant.name, if mutant.is_stall { "" } else { "--safety-only" });
     }
     Ok(())
 }
