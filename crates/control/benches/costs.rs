@@ -73,7 +73,7 @@ fn main() {
         policy.record_write(index, (index % 5) as u8, black_box(index))
     });
     print_mean_time("LoadSampler::record at 100 writes/s", 10_000_000, |index| {
-        sampler.record(index * 10_000, black_box(b"capacity/0000000001"))
+        sampler.record(index * 10_000, || black_box(b"capacity/0000000001"))
     });
     print_mean_time("RangePolicy::evaluate every 100 ms", 100_000, |index| {
         let observation = Observation {

@@ -13,6 +13,8 @@ pub struct Outputs {
     pub responses: Vec<(u64, Response)>,
     /// Jobs to start, in order.
     pub jobs: Vec<Job>,
+    /// Tasks that other threads may run. The next flush, or [`crate::Node::finish_executions`], answers their requests.
+    pub tasks: Vec<crate::ExecutionTask>,
     /// Peer addresses that are new or have changed.
     pub addresses: Vec<(NodeId, String)>,
     /// The next records for [`crate::Storage::persist_batch`]. The node gives no further batch until this one is synced.

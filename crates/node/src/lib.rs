@@ -35,6 +35,7 @@ mod durability;
 mod encoding;
 mod events;
 mod execution;
+mod execution_task;
 mod format;
 mod job;
 mod log_buffer;
@@ -61,6 +62,8 @@ pub use epochkv_api::{
     DuplicateProcess, NodeStatus, PeerStatus, Refusal, ReplicaState, ReplicaStatus, StateDigest,
 };
 pub use epochkv_control::ClusterVersion;
+pub use execution::Parallelism;
+pub use execution_task::ExecutionTask;
 pub use format::FrameError;
 pub use job::{Job, JobResult};
 pub use memory::SMALL_PAYLOAD_BYTES;

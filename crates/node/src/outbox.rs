@@ -2,7 +2,7 @@
 
 use epochkv_consensus::{LogPosition, NodeId, Release};
 
-use crate::{Batch, Job, OutgoingFrame, Outputs, Response, SyncedBatch};
+use crate::{Batch, ExecutionTask, Job, OutgoingFrame, Outputs, Response, SyncedBatch};
 
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
@@ -28,6 +28,15 @@ impl Outbox {
     /// Starts `job` after the sync of the open batch.
     pub fn push_job(&mut self, job: Job) {
         self.batch.jobs.push(job);
+    }
+
+    pub fn push_task(&mut self, task: ExecutionTask) {
+        self.outputs.tasks.push(task);
+    }
+
+    /// Takes the responses that wait for no sync.
+    pub fn take_responses(&mut self) -> Vec<(u64, Response)> {
+        std::mem::take(&mut self.outputs.responses)
     }
 
     pub fn push_addresses(&mut self, addresses: impl IntoIterator<Item = (NodeId, String)>) {

@@ -40,6 +40,7 @@ enum PayloadError {
 }
 
 /// What the origin answers with.
+#[derive(Debug)]
 pub(crate) enum Outcome {
     Write(WriteResult),
     Configuration(Vec<ConfigResult>),

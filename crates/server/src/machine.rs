@@ -23,6 +23,24 @@ pub fn get_default_data_limit() -> u64 {
         / 2
 }
 
+/// The environment variable that replaces the machine's core count, for nodes that share a machine.
+pub const CORE_COUNT_VARIABLE: &str = "EPOCHKV_CORE_COUNT";
+
+/// Returns the count of cores that the process may use, by [`CORE_COUNT_VARIABLE`] or its affinity and control group.
+pub fn get_core_count() -> usize {
+    let set_count = std::env::var(CORE_COUNT_VARIABLE).ok().and_then(|count| {
+        let parsed = count.parse();
+        parsed
+            .inspect_err(|_| {
+                tracing::warn!(
+                    "ignoring {CORE_COUNT_VARIABLE} {count:?}, which is no positive integer"
+                )
+            })
+            .ok()
+    });
+    set_count.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+}
+
 /// Returns the user and system CPU time of all threads of this process.
 pub fn get_cpu_time_us() -> u64 {
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);

@@ -195,7 +195,12 @@ impl Simulation {
         );
         machine.disk.clear_crash_point();
         match opened {
-            Ok((node, storage, worker)) => {
+            Ok((mut node, storage, worker)) => {
+                let max_task_count = self.scenario.max_task_count;
+                node.set_parallelism(epochkv_node::Parallelism {
+                    max_task_count,
+                    min_task_size: 1,
+                });
                 machine.process = Some(Process::new(node, storage, worker, boot))
             }
             Err(OpenError::Format(_))

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::Genesis;
 use epochkv_node::{
-    Batch, Channel, FrameError, Job, JobResult, Node, OutgoingFrame, Outputs, Request, Response,
-    SnapshotWorker, Storage,
+    Batch, Channel, ExecutionTask, FrameError, Job, JobResult, Node, OutgoingFrame, Outputs,
+    Request, Response, SnapshotWorker, Storage,
 };
 
 use crate::faults::Trigger;
@@ -167,7 +167,9 @@ impl Simulation {
     }
 
     fn handle_outputs(&mut self, index: usize, outputs: Outputs) -> Result<(), Failure> {
-        let Outputs { frames, responses, jobs, addresses, batch } = outputs;
+        let Outputs { frames, responses, jobs, tasks, addresses, batch } = outputs;
+        // The node runs the others itself, as it does when a thread is late.
+        tasks.iter().step_by(2).for_each(ExecutionTask::run);
         let triggers = [
             (Trigger::WriteResult, has_write_result(&responses)),
             (Trigger::Transfer, frames.iter().any(|frame| frame.channel == Channel::Bulk)),

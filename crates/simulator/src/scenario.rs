@@ -45,6 +45,8 @@ pub struct Scenario {
     pub max_sync_us: u64,
     /// The longest duration of a background job.
     pub max_job_us: u64,
+    /// The most execution tasks of one flush.
+    pub max_task_count: usize,
     /// The largest error of a monotonic clock's rate.
     pub max_drift_ppm: u64,
     /// The largest initial error of a wall clock.
@@ -101,6 +103,7 @@ impl Scenario {
             spike_probability: random.choose_item(&[0.0, 0.0, 0.002, 0.02]),
             max_sync_us: random.choose_item(&[500, 4_000, 30_000]),
             max_job_us: random.choose_item(&[2_000, 100_000, 1_500_000]),
+            max_task_count: if seed % 3 == 2 { 3 } else { 0 },
             max_drift_ppm: if settings.reads == ReadMode::Quorum { 200_000 } else { 2_000 },
             max_skew_ms: random.choose_item(&[0, 5, 100, 900]),
             settings,
@@ -141,6 +144,7 @@ impl Scenario {
             spike_probability: 0.0,
             max_sync_us: 500,
             max_job_us: 2_000,
+            max_task_count: 0,
             max_drift_ppm: 0,
             max_skew_ms: 0,
             settings: Settings::default(),

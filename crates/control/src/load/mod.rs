@@ -34,11 +34,11 @@ pub struct LoadSampler {
 impl LoadSampler {
     /// Records an executed write. On a busy range most calls only decrement a counter.
     #[inline]
-    pub fn record(&mut self, now_us: u64, key: &[u8]) {
+    pub fn record<'a>(&mut self, now_us: u64, get_key: impl FnOnce() -> &'a [u8]) {
         if now_us >= self.period_end_us {
             self.start_period(now_us);
         }
-        self.current.record_key(key);
+        self.current.record_key(get_key);
     }
 
     /// Returns the most written keys with their estimated writes per second, highest first.

@@ -40,11 +40,11 @@ impl KeySample {
 
     /// Counts a write of `key`, and keeps the key if it is its turn.
     #[inline]
-    pub fn record_key(&mut self, key: &[u8]) {
+    pub fn record_key<'a>(&mut self, get_key: impl FnOnce() -> &'a [u8]) {
         self.write_count += 1;
         match self.skip_count.checked_sub(1) {
             Some(skip_count) => self.skip_count = skip_count,
-            None => self.keep_key(key),
+            None => self.keep_key(get_key()),
         }
     }
 

@@ -18,7 +18,8 @@ fn run_sampler(
     let (mut sampler, mut splits) = (LoadSampler::default(), Vec::new());
     for write_index in 0..rate * duration_s {
         let now_us = write_index * 1_000_000 / rate;
-        sampler.record(now_us, &make_key(get_key_index(write_index)));
+        let key = make_key(get_key_index(write_index));
+        sampler.record(now_us, || &key);
         if write_index % (rate / 10).max(1) == 0 {
             splits.push((
                 now_us as f64 / 1e6,

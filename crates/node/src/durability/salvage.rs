@@ -92,7 +92,7 @@ impl SalvagedRange {
     /// A command is acknowledged before every replica has logged its execution, so the unexecuted ones count too.
     /// Their order is exact in Multi-Paxos and timestamp order, and approximates dependency order.
     pub(super) fn from_replica(range: &Range, defect: Option<&Defect>) -> Option<Self> {
-        let (log, state) = (range.replica.get_log(), &range.data.durable.state);
+        let (log, state) = (range.replica.get_log(), &*range.data.durable.state);
         let mut state = state.find_store().map(|_| state.clone())?;
         let mut entries: Vec<_> =
             log.iter_entries().filter(|(_, entry)| !entry.is_executed).collect();

@@ -56,10 +56,10 @@ impl WriteBudget {
 
     /// Returns the charge of `command`, with the previous value that its request record would keep.
     /// With `watches_keys`, [`Self::frees_memory`] sees the write for as long as it is charged.
-    pub fn compute_charge(
+    pub fn compute_charge<'a>(
         &self,
         command: &Command,
-        store: &Store,
+        find_store: impl FnOnce() -> Option<&'a Store>,
         watches_keys: bool,
     ) -> WriteCharge {
         let Operation::Put { condition, returns_previous: true, .. } = &command.operation else {
@@ -71,7 +71,9 @@ impl WriteBudget {
         let previous_size =
             match watched_key.is_some_and(|key| self.watched_keys.contains_key(&key)) {
                 true => MAX_VALUE_SIZE,
-                false => store.get(&command.key).value.map_or(0, |value| value.len()),
+                false => find_store()
+                    .and_then(|store| store.get(&command.key).value)
+                    .map_or(0, |value| value.len()),
             };
         WriteCharge::new(command.get_size() + previous_size, watched_key)
     }
@@ -157,7 +159,7 @@ mod tests {
     fn count_admitted(command: &Command, store: &Store) -> usize {
         let (settings, mut budget) = (Settings::default(), WriteBudget::default());
         let admit = |_: &usize| {
-            let charge = budget.compute_charge(command, store, false);
+            let charge = budget.compute_charge(command, || Some(store), false);
             let has_room = budget.has_room(charge, 0, &settings);
             budget.add_charge(charge);
             has_room
@@ -181,7 +183,7 @@ mod tests {
         let command = delete(Condition::Always);
         assert!(!budget.frees_memory(&command, &create_store(10), 5));
         assert!(!budget.frees_memory(&delete(Condition::VersionEquals(7)), &store, 5));
-        let charge = budget.compute_charge(&command, &store, true);
+        let charge = budget.compute_charge(&command, || Some(&store), true);
         budget.add_charge(charge);
         assert!(!budget.frees_memory(&command, &store, 5));
         budget.remove_charge(charge);

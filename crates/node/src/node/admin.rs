@@ -89,7 +89,7 @@ impl Node {
         let (id, trust, context) = (epoch.range, DiskTrust::Trusted, &mut self.context);
         let log = EpochLog::new(epoch, state.horizon_s);
         let durable = DurableState {
-            state,
+            state: state.into(),
             unrecorded: Vec::new(),
             is_copy: false,
             named_boots: Default::default(),

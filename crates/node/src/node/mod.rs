@@ -21,7 +21,7 @@ use crate::cluster_choice::ClusterChoice;
 use crate::configuration::ConfigurationClient;
 use crate::context::NodeContext;
 use crate::durability::{Checkpointer, DigestJobs, RecoveredNode, SetAsideFiles, recover_node};
-use crate::execution::run_executions;
+use crate::execution::{Executor, Parallelism};
 use crate::range::{AdjacentEpochs, RangeTable};
 use crate::requests::RequestRouter;
 use crate::transfer::{CatchUps, Donor};
@@ -38,6 +38,7 @@ pub struct Node {
     context: NodeContext,
     ranges: RangeTable,
     requests: RequestRouter,
+    executor: Executor,
     adjacent_epochs: AdjacentEpochs,
     /// The ranges whose replica had requests and was replaced since the last flush. Those must start again.
     ended_ranges: Vec<RangeId>,
@@ -83,6 +84,7 @@ impl Node {
             context,
             ranges,
             requests: Default::default(),
+            executor: Default::default(),
             adjacent_epochs: Default::default(),
             ended_ranges: Vec::new(),
             background_budget: Default::default(),
@@ -141,7 +143,8 @@ impl Node {
             .min(self.context.links.get_next_deadline_us())
             .min(self.get_next_slice_us())
             .min(self.donor.get_next_deadline_us());
-        if self.has_new_sync || self.context.outbox.has_outputs() { 0 } else { deadline_us }
+        let has_outputs = self.executor.needs_flush() || self.context.outbox.has_outputs();
+        if self.has_new_sync || has_outputs { 0 } else { deadline_us }
     }
 
     /// Returns when the round of visits continues.
@@ -156,6 +159,7 @@ impl Node {
     /// Does the work that the inputs since the last call permit. It must not be called while [`Self::must_wait_for_sync`].
     pub fn flush(&mut self) -> Outputs {
         self.has_new_sync = false;
+        self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
         if self.context.get_time_us() >= self.next_tick_us {
             self.run_tick();
         } else if self.context.get_time_us() >= self.get_next_slice_us() {
@@ -250,11 +254,23 @@ impl Node {
     /// Gives the answers that need no further sync, and no batch or link frame. Those wait for the next [`Self::flush`].
     pub fn flush_early(&mut self) -> Outputs {
         let context = &mut self.context;
+        self.executor.finish_tasks(&mut self.ranges, &mut self.requests, context);
         self.ranges
             .visit_scheduled(|range| range.run(context, |replica, host| replica.poll_early(host)));
-        run_executions(&mut self.ranges, &mut self.requests, context);
+        self.executor.start_executions(&mut self.ranges, &mut self.requests, context);
         let outputs = context.outbox.take_outputs();
         self.finish_outputs(outputs)
+    }
+
+    /// Sets how the following flushes divide their executions among [`Outputs::tasks`].
+    pub fn set_parallelism(&mut self, parallelism: Parallelism) {
+        self.executor.set_parallelism(parallelism);
+    }
+
+    /// Waits for the tasks of the last flush, and gives the answers that need no sync.
+    pub fn finish_executions(&mut self) -> Vec<(u64, crate::Response)> {
+        self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
+        self.context.outbox.take_responses()
     }
 
     /// Adds the clock frames, and advances the time, so that their echoes confirm no read that arrives later.
@@ -299,6 +315,6 @@ impl Node {
                 self.ranges.request_visit(id);
             }
         }
-        run_executions(&mut self.ranges, &mut self.requests, &mut self.context);
+        self.executor.start_executions(&mut self.ranges, &mut self.requests, &mut self.context);
     }
 }

@@ -65,10 +65,15 @@ impl RangeData {
     pub fn execute_instance(&mut self, instance: &Instance, now_us: u64) -> Option<Outcome> {
         let outcome = self.durable.state.apply(self.id, instance);
         if let Outcome::Write(_) = outcome {
-            let key = find_command(instance).map_or(&[][..], epochkv_kv::get_encoded_key);
-            self.volatile.sampler.record(now_us, key);
+            self.sample_write(instance, now_us);
         }
         (self.role.find_named_index() == Some(instance.proposal.origin)).then_some(outcome)
+    }
+
+    /// Counts a write for the splits by load.
+    pub fn sample_write(&mut self, instance: &Instance, now_us: u64) {
+        let get_key = || find_command(instance).map_or(&[][..], epochkv_kv::get_encoded_key);
+        self.volatile.sampler.record(now_us, get_key);
     }
 
     /// Notes the latency of a write that this replica has answered.

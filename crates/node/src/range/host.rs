@@ -4,7 +4,6 @@ use epochkv_consensus::{
     Application, Effects, Entry, Environment, Epoch, Instance, Lease, LinkState, LogPosition,
     MemberIndex, MemberSet, Message, RangeId, Record, Release, Status, Timestamp,
 };
-use epochkv_kv::prefetch_value;
 
 use super::RangeData;
 use crate::context::NodeContext;
@@ -144,7 +143,7 @@ impl Effects for RangeHost<'_> {
 
 impl Application for RangeHost<'_> {
     fn get_horizon_s(&self) -> u32 {
-        self.data.durable.state.horizon_s
+        self.data.durable.state.get_horizon_s()
     }
 
     fn execute_instance(&mut self, instance: &Instance, release: Release) {
@@ -153,7 +152,6 @@ impl Application for RangeHost<'_> {
             self.data.execute_instance(instance, self.context.get_time_us());
             return;
         }
-        prefetch_value(&instance.proposal.payload[..]);
         let is_origin = self.data.role.find_named_index() == Some(instance.proposal.origin);
 
         self.context.events.queue_execution(Execution {

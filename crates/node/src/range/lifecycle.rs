@@ -56,7 +56,8 @@ impl RangeTable {
         let Range { replica, data, .. } = self.take(id).expect("the range to close exists");
         let log = replica.into_log();
         assert_succession(log.get_epoch(), &closing.successors);
-        let DurableState { mut state, unrecorded, named_boots, .. } = data.durable;
+        let DurableState { state, unrecorded, named_boots, .. } = data.durable;
+        let mut state = state.into_inner();
         state.remove_expired_requests(state.horizon_s);
         let summary = closing.summarize(log.get_epoch());
         let mut volatile = Some(data.volatile).filter(|_| closing.successors[0].range == id);
@@ -84,7 +85,7 @@ impl RangeTable {
             let mut range = Range::new(
                 log,
                 DurableState {
-                    state,
+                    state: state.into(),
                     unrecorded,
                     is_copy: false,
                     named_boots: named_boots.clone(),

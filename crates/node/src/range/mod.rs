@@ -40,9 +40,9 @@ pub(crate) use self::snapshot::*;
 use self::table::TableMarks;
 use crate::StateDigest;
 use crate::context::NodeContext;
+use crate::execution_task::StateCell;
 use crate::format::{LogRecord, PeerMessage};
 use crate::network::GRANT_DURATION_US;
-use crate::state_machine::StateMachine;
 
 pub(crate) use self::supervisor::Supervision;
 pub(crate) use self::table::{RangeTable, RemovedRange, Visit};
@@ -54,7 +54,7 @@ const RECENT_REQUEST_AGE_US: u64 = 1_000_000;
 /// What a snapshot holds besides the epoch's log.
 #[derive(Debug)]
 pub(crate) struct DurableState {
-    pub state: StateMachine,
+    pub state: StateCell,
     /// The opened epochs that the configuration log may lack, oldest first.
     pub unrecorded: Vec<EpochRecord>,
     /// The log came from a donor. [`Role`] is derived from it.

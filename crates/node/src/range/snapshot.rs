@@ -136,7 +136,7 @@ impl SnapshotBuilder {
         Ok((
             self.log,
             DurableState {
-                state,
+                state: state.into(),
                 unrecorded: self.header.unrecorded,
                 is_copy: self.header.is_copy,
                 named_boots: self.header.named_boots,

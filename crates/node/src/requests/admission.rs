@@ -8,7 +8,7 @@ use super::congestion::STALLED_AGE_US;
 use super::{Caller, PendingRequest, RequestRouter};
 use crate::context::NodeContext;
 use crate::format::VersionedContent;
-use crate::memory::{Fullness, WriteCharge};
+use crate::memory::Fullness;
 use crate::range::Range;
 use crate::state_machine::encode_write;
 use crate::{Refusal, Request};
@@ -167,12 +167,10 @@ impl RequestRouter {
     ) -> bool {
         let Request::Write(command) = &pending.request else { return true };
         let budget = &self.pending.write_budget;
-        pending.charge = match range.data.durable.state.find_store() {
-            Some(store) => {
-                budget.compute_charge(command, store, context.get_capacity().is_any_exhausted())
-            }
-            None => WriteCharge::from_size(command.get_size()),
-        };
+        // Most writes must not wait for the store, which may be lent to a task.
+        let find_store = || range.data.durable.state.find_store();
+        pending.charge =
+            budget.compute_charge(command, find_store, context.get_capacity().is_any_exhausted());
         let log_bytes = range.replica.get_log().get_payload_bytes();
         // A write that a switch restarts had room before, and a refusal would leave its outcome unknown.
         pending.open_attempt_count > 0

@@ -22,6 +22,11 @@ pub fn get_time() -> Time {
     Time { monotonic_us: get_monotonic_us(), wall_ms: epochkv_client::get_unix_ms() }
 }
 
+/// Returns the user and system CPU time of the calling thread.
+pub fn get_thread_cpu_us() -> u64 {
+    read_clock_us(ClockId::ThreadCPUTime)
+}
+
 fn read_clock_us(clock: ClockId) -> u64 {
     let time = clock_gettime(clock);
     time.tv_sec.max(0) as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000

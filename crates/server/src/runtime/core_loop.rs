@@ -1,4 +1,4 @@
-//! The core thread: the only owner of the node and its peer sockets.
+//! The core thread: the only owner of the node.
 //!
 //! A cycle reads all input, advances the node, gives its new log records to the log thread, and sends its outputs. What
 //! waits for those records leaves in the first cycle after their sync.
@@ -10,20 +10,22 @@ use std::time::Duration;
 
 use epochkv_consensus::LogPosition;
 use epochkv_node::{FrameError, Job, Node, Outputs, SyncedBatch};
-use mio::{Events, Poll};
 
-use super::clock::{Timer, get_monotonic_us, get_time};
+use super::clock::{get_monotonic_us, get_time};
 use super::disk_monitor::DiskMonitor;
+use super::executors::Executors;
 use super::handle::{Inputs, NodeHandle};
 use super::log_writer::LogWriter;
 use super::memory_purger::MemoryPurger;
 use super::pacer::Pacer;
+use super::peer_sockets::{Command, Inbox, PeerSockets};
 use super::responses::PendingRequests;
+use super::thread_load::ThreadLoad;
 use super::throttle::DelayFilter;
-use super::transport::{Transport, WAKE_TOKEN};
 use crate::ServerError;
 
-const MAX_EVENTS_PER_POLL: usize = 1_024;
+/// The least mean CPU time of the cycles for which other threads take over work.
+const MIN_BUSY_CYCLE_US: u64 = 250;
 
 /// What the core thread holds between taking an input and answering it.
 #[derive(Default)]
@@ -34,18 +36,12 @@ struct Cycle {
     call_replies: VecDeque<(LogPosition, Box<dyn FnOnce()>)>,
 }
 
-/// What a wait on the poll needs.
-struct Waiter {
-    timer: Timer,
-    events: Events,
-}
-
 /// The parts that the core thread owns.
 pub struct CoreLoop {
     pub node: Node,
     pub log_writer: LogWriter,
-    pub transport: Transport,
-    pub poll: Poll,
+    pub sockets: PeerSockets,
+    pub executors: Executors,
     pub handle: NodeHandle,
     /// Unbounded, because the node limits its unfinished jobs.
     pub jobs: Sender<Job>,
@@ -60,12 +56,14 @@ impl CoreLoop {
     /// Runs cycles until the log thread or the poll fails.
     pub fn run_cycles(mut self) -> Result<(), ServerError> {
         let convert_error = |cause| ServerError::System { action: "wait for events", cause };
-        let timer = Timer::new(self.poll.registry(), WAKE_TOKEN).map_err(convert_error)?;
-        let mut waiter = Waiter { timer, events: Events::with_capacity(MAX_EVENTS_PER_POLL) };
+        let mut load = ThreadLoad::new(MIN_BUSY_CYCLE_US);
         let (mut cycle, mut delay_filter) = (Cycle::default(), DelayFilter::default());
         let mut sync_wait_us = 0;
         loop {
             let start_us = get_monotonic_us();
+            let is_busy = load.record_step(start_us);
+            self.sockets.adapt_to_load(is_busy).map_err(convert_error)?;
+            self.node.set_parallelism(self.executors.adapt_to_load(is_busy));
             let has_backlog = self.handle_inputs(&mut cycle);
             if let Some(error) = self.fatal_frame_error.take() {
                 return Err(ServerError::Frame(error));
@@ -84,23 +82,17 @@ impl CoreLoop {
             let pause_us = self.pacer.record_cycle(start_us, end_us);
             let has_input = pause_us > 0
                 && !has_backlog
-                && self
-                    .run_pause(end_us + pause_us, &mut cycle, &mut waiter)
-                    .map_err(convert_error)?;
+                && self.run_pause(end_us + pause_us, &mut cycle).map_err(convert_error)?;
             let deadline_us = if has_input { 0 } else { self.node.get_next_deadline_us() };
-            self.wait_for_work(deadline_us, &mut waiter).map_err(convert_error)?;
+            self.wait_for_work(deadline_us).map_err(convert_error)?;
         }
     }
 
     /// Passes the time until `end_us`. Returns whether the node has got input meanwhile.
-    fn run_pause(
-        &mut self,
-        end_us: u64,
-        cycle: &mut Cycle,
-        waiter: &mut Waiter,
-    ) -> io::Result<bool> {
+    fn run_pause(&mut self, end_us: u64, cycle: &mut Cycle) -> io::Result<bool> {
+        self.finish_executions(cycle);
         if self.node.serves_lease_reads() {
-            return self.serve_lease_reads(end_us, cycle, waiter);
+            return self.serve_lease_reads(end_us, cycle);
         }
         // Unlike the poll, this wait is not ended by frames and requests.
         std::thread::sleep(Duration::from_micros(end_us.saturating_sub(get_monotonic_us())));
@@ -109,15 +101,10 @@ impl CoreLoop {
 
     /// Handles input until `end_us` without a sync, so that a lease read waits for no pause, here or at its second
     /// clock. Returns whether there was any.
-    fn serve_lease_reads(
-        &mut self,
-        end_us: u64,
-        cycle: &mut Cycle,
-        waiter: &mut Waiter,
-    ) -> io::Result<bool> {
+    fn serve_lease_reads(&mut self, end_us: u64, cycle: &mut Cycle) -> io::Result<bool> {
         let mut has_input = false;
         loop {
-            self.wait_for_work(end_us, waiter)?;
+            self.wait_for_work(end_us)?;
             if get_monotonic_us() >= end_us {
                 return Ok(has_input);
             }
@@ -133,35 +120,17 @@ impl CoreLoop {
     fn answer_early(&mut self, cycle: &mut Cycle) {
         let outputs = self.node.flush_early();
         self.release_outputs(outputs, cycle);
+        self.finish_executions(cycle);
     }
 
-    /// Serves the sockets, at least once, until the node has input or `node_deadline_us` has passed.
-    fn wait_for_work(
-        &mut self,
-        node_deadline_us: u64,
-        Waiter { timer, events }: &mut Waiter,
-    ) -> io::Result<()> {
-        loop {
-            let deadline_us = node_deadline_us
-                .min(self.transport.get_next_delivery_us())
-                .min(self.transport.get_next_deadline_us());
-            let may_block = deadline_us > get_monotonic_us()
-                && self.handle.request_wake_up(self.node.get_write_room_bytes());
-            if may_block {
-                timer.set_deadline(deadline_us)?;
-            }
-            match self.poll.poll(events, (!may_block).then_some(Duration::ZERO)) {
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-                result => result?,
-            }
-            let now_us = get_monotonic_us();
-            self.transport.handle_events(events, now_us);
-            if node_deadline_us.min(self.transport.get_next_delivery_us()) <= get_monotonic_us()
-                || self.handle.has_inputs(self.node.get_write_room_bytes())
-            {
-                return Ok(());
-            }
-        }
+    /// Answers the requests of the running tasks, which otherwise wait for the next cycle.
+    fn finish_executions(&mut self, cycle: &mut Cycle) {
+        let responses = self.node.finish_executions();
+        cycle.pending.complete_requests(responses, self.handle.get_request_metrics());
+    }
+
+    fn wait_for_work(&mut self, deadline_us: u64) -> io::Result<()> {
+        self.sockets.wait_for_input(deadline_us, self.node.get_write_room_bytes())
     }
 
     /// Gives the node its input. Returns whether requests remain in the queue.
@@ -177,9 +146,6 @@ impl CoreLoop {
         let now_us = get_monotonic_us();
         if let Some(is_full) = self.disk_monitor.check_space(now_us) {
             self.node.set_disk_full(is_full);
-        }
-        if let Some(duplicates) = self.transport.take_changed_duplicates() {
-            self.node.set_duplicate_processes(duplicates);
         }
         let request_bytes = inputs.requests.iter().map(|(request, _)| request.get_size()).sum();
         self.memory_purger.record_bytes(request_bytes, now_us);
@@ -205,12 +171,16 @@ impl CoreLoop {
 
     /// Gives the node the time, and the frames that are due.
     fn deliver_frames(&mut self) {
-        let now = get_time();
-        self.node.set_time(now);
-        while let Some((source, frame)) = self.transport.take_frame(now.monotonic_us) {
+        // The clock is read after the frames have arrived. An earlier reading would shorten the grants that they renew.
+        let Inbox { frames, duplicates, .. } = self.sockets.take_inbox();
+        self.node.set_time(get_time());
+        if let Some(duplicates) = duplicates {
+            self.node.set_duplicate_processes(duplicates);
+        }
+        for (source, frame) in frames {
             if let Err(error) = self.node.handle_frame(&frame) {
                 tracing::warn!(peer = source.0.0, %error, "rejected a frame");
-                self.transport.close_source(source);
+                self.sockets.run_command(Command::Close(source));
                 if matches!(error, FrameError::ResumedImage { .. }) {
                     self.fatal_frame_error = Some(error);
                     return;
@@ -227,16 +197,19 @@ impl CoreLoop {
     }
 
     fn release_outputs(&mut self, outputs: Outputs, cycle: &mut Cycle) {
-        let Outputs { frames, responses, jobs, addresses, batch } = outputs;
+        let Outputs { frames, responses, jobs, tasks, addresses, batch } = outputs;
         let now_us = get_monotonic_us();
         if let Some(batch) = batch {
             self.memory_purger.record_bytes(batch.get_records().len(), now_us);
             self.log_writer.start_sync(batch);
         }
         for (node, address) in addresses {
-            self.transport.set_address(node, address);
+            self.sockets.run_command(Command::SetAddress(node, address));
         }
-        self.transport.send_frames(&frames, now_us);
+        if !frames.is_empty() {
+            self.sockets.run_command(Command::Send(frames));
+        }
+        self.executors.start_tasks(tasks);
         cycle.pending.complete_requests(responses, self.handle.get_request_metrics());
         let synced_position = self.node.get_synced_position();
         while let Some((_, send_reply)) =

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use epochkv_node::{JobResult, Node, Refusal, Request, Response};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::faults::FaultInjector;
@@ -61,8 +61,8 @@ struct Queue {
     calls: Vec<Call>,
     /// Whether the node had room for a large write when the core thread last said so.
     has_write_room: bool,
-    /// Whether the log thread has a synced batch for the core thread.
-    has_synced_batch: bool,
+    /// Whether the log thread or the transport thread has something for the core thread.
+    has_event: bool,
     /// Since when the queue has been longer than a cycle's share.
     backlog_since: Option<Instant>,
     throttle: Throttle,
@@ -77,7 +77,7 @@ impl Queue {
             && (self.large_writes.is_empty() || !self.has_write_room)
             && self.job_results.is_empty()
             && self.calls.is_empty()
-            && !self.has_synced_batch
+            && !self.has_event
     }
 
     /// Returns whether `request_count` requests for `sink` may pass the others.
@@ -144,7 +144,9 @@ impl Queue {
 
 struct HandleState {
     queue: Mutex<Queue>,
+    /// The core thread waits on one of these two.
     waker: Arc<mio::Waker>,
+    input_arrival: Condvar,
     faults: Option<FaultInjector>,
     metrics: RequestMetrics,
     transport_counters: Arc<super::TransportCounters>,
@@ -167,6 +169,7 @@ impl NodeHandle {
         Self(Arc::new(HandleState {
             queue: Mutex::default(),
             waker,
+            input_arrival: Condvar::new(),
             faults,
             metrics: RequestMetrics::default(),
             transport_counters: Arc::default(),
@@ -302,8 +305,8 @@ impl NodeHandle {
         &self.0.transport_counters
     }
 
-    pub(super) fn notify_synced(&self) {
-        self.update_queue(|queue| queue.has_synced_batch = true);
+    pub(super) fn notify_event(&self) {
+        self.update_queue(|queue| queue.has_event = true);
     }
 
     pub(super) fn submit_job_result(&self, result: JobResult) {
@@ -316,6 +319,15 @@ impl NodeHandle {
         queue.has_write_room = write_room_bytes > 0;
         queue.is_core_waiting = queue.is_empty();
         queue.is_core_waiting
+    }
+
+    /// For the core thread while it has no poll: waits for input, at most for `timeout`.
+    pub(super) fn wait_for_inputs(&self, timeout: Duration, write_room_bytes: usize) {
+        let mut queue = self.0.queue.lock();
+        queue.has_write_room = write_room_bytes > 0;
+        if queue.is_empty() && !timeout.is_zero() {
+            self.0.input_arrival.wait_for(&mut queue, timeout);
+        }
     }
 
     pub(super) fn has_inputs(&self, write_room_bytes: usize) -> bool {
@@ -343,7 +355,7 @@ impl NodeHandle {
         queue.take_requests(&mut inputs.requests, count);
         std::mem::swap(&mut queue.job_results, &mut inputs.job_results);
         std::mem::swap(&mut queue.calls, &mut inputs.calls);
-        (queue.is_core_waiting, queue.has_synced_batch) = (false, false);
+        (queue.is_core_waiting, queue.has_event) = (false, false);
         !(queue.requests.is_empty() && queue.light_requests.is_empty())
     }
 
@@ -352,6 +364,7 @@ impl NodeHandle {
         update(&mut queue);
         let is_core_waiting = !queue.is_empty() && std::mem::take(&mut queue.is_core_waiting);
         drop(queue);
+        self.0.input_arrival.notify_one();
         if is_core_waiting && let Err(error) = self.0.waker.wake() {
             tracing::error!(%error, "cannot wake the core thread");
         }

@@ -32,7 +32,7 @@ impl LogWriter {
                 handle.get_request_metrics().record_sync(get_monotonic_us() - start_us);
                 // The core thread reports its own end.
                 let _ = synced_sender.send(synced);
-                handle.notify_synced();
+                handle.notify_event();
             }
             Ok(())
         };

@@ -2,7 +2,10 @@
 //!
 //! | Thread | Job |
 //! |---|---|
-//! | `core` | The node, the write-ahead log and the peer sockets |
+//! | `core` | The node, and the peer sockets until it is busy |
+//! | `log` | Writes and syncs the write-ahead log |
+//! | `transport` | The peer sockets, while the core thread is busy |
+//! | `executor` | Commands and reads on the state machines, while the core thread is busy |
 //! | `snapshots` | Snapshot files and state digests |
 //! | `resolver` | Host names of peers; absent if all addresses are numeric |
 //! | the caller's | The frontends and signals |
@@ -11,6 +14,7 @@ mod client_memory;
 mod clock;
 mod core_loop;
 mod disk_monitor;
+mod executors;
 mod faults;
 mod handle;
 mod large_writes;
@@ -18,9 +22,11 @@ mod listings;
 mod log_writer;
 mod memory_purger;
 mod pacer;
+mod peer_sockets;
 mod responses;
 mod startup;
 mod submitter;
+mod thread_load;
 mod throttle;
 mod transport;
 

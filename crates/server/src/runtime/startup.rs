@@ -13,9 +13,11 @@ use tokio::sync::oneshot;
 
 use super::core_loop::CoreLoop;
 use super::disk_monitor::DiskMonitor;
+use super::executors::Executors;
 use super::log_writer::LogWriter;
 use super::memory_purger::MemoryPurger;
 use super::pacer::Pacer;
+use super::peer_sockets::PeerSockets;
 use super::transport::{Endpoint, Transport, WAKE_TOKEN, check_kernel_limits};
 use super::{FaultInjector, NodeHandle, clock};
 use crate::config::ServerConfig;
@@ -33,7 +35,8 @@ pub fn start_runtime(
     let faults = config.fault_injection.clone().map(FaultInjector::new);
     let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
     let (node, storage, mut worker) = recover_node(config, sync_delay)?;
-    let (poll, transport, handle) = create_transport(config, listener, tls, faults)
+    let core_count = machine::get_core_count();
+    let (sockets, handle) = create_transport(config, listener, tls, faults, core_count)
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
     let (jobs, job_receiver) = mpsc::channel();
     let settings = &config.runtime;
@@ -41,8 +44,8 @@ pub fn start_runtime(
     let core = CoreLoop {
         node,
         log_writer,
-        transport,
-        poll,
+        sockets,
+        executors: Executors::new(core_count),
         handle: handle.clone(),
         jobs,
         pacer: Pacer::new(settings.flush_interval_us),
@@ -87,7 +90,8 @@ fn create_transport(
     listener: TcpListener,
     tls: Option<Tls>,
     faults: Option<FaultInjector>,
-) -> io::Result<(Poll, Transport, NodeHandle)> {
+    core_count: usize,
+) -> io::Result<(PeerSockets, NodeHandle)> {
     // Loopback has no round-trip time for the kernel's limits to matter.
     if !config.listen.peer.ip().is_loopback() {
         for message in check_kernel_limits(&config.runtime)? {
@@ -105,11 +109,11 @@ fn create_transport(
         registry: poll.registry().try_clone()?,
         counters: handle.get_transport_counters().clone(),
     };
-    let mut transport = Transport::new(endpoint, listener, waker, faults)?;
+    let mut transport = Transport::new(endpoint, listener, waker.clone(), faults)?;
     for seed in &config.seeds {
         transport.set_seed_address(seed.id, seed.address.clone());
     }
-    Ok((poll, transport, handle))
+    Ok((PeerSockets::new(transport, poll, waker, handle.clone(), core_count)?, handle))
 }
 
 /// Returns a future that ends if `run` fails or panics.

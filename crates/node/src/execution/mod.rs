@@ -1,34 +1,39 @@
 //! Runs commands and reads on the state machines, and answers their requests.
 //!
 //! A poll yields one or two of them per range, each a chain of cache misses. So the polls of a flush only queue them, and
-//! they then run in the same order, in groups whose memory is prefetched together.
+//! they then run in the same order, in groups whose memory is prefetched together. A busy node gives them to other
+//! threads: see [`parallel`].
+
+mod parallel;
 
 use bytes::Bytes;
 use epochkv_consensus::Release;
-use epochkv_kv::{ACCESS_GROUP_SIZE, Access, Scan, Store, prefetch_accesses, prefetch_value};
+use epochkv_kv::{ACCESS_GROUP_SIZE, Access, Scan, Store};
 
+pub(crate) use self::parallel::Executor;
+pub use self::parallel::Parallelism;
 use crate::context::NodeContext;
 use crate::events::{Execution, Work};
+use crate::execution_task::prefetch_group;
 use crate::range::{Range, RangeTable};
 use crate::requests::RequestRouter;
 use crate::state_machine::{Contents, find_command};
 use crate::{RangeCopy, Refusal, Request, Response};
 
-/// Runs the queued executions. It must follow every round of polls, before anything else uses a state machine.
-pub(crate) fn run_executions(
+/// Runs `executions` on this thread.
+fn run_executions(
+    executions: &[Execution],
     ranges: &mut RangeTable,
     requests: &mut RequestRouter,
     context: &mut NodeContext,
 ) {
-    let mut executions = context.events.take_executions(Vec::new());
     let mut groups = executions.chunks(ACCESS_GROUP_SIZE).peekable();
     groups.peek().into_iter().for_each(|group| prefetch_requests(group, requests));
     while let Some(group) = groups.next() {
         groups.peek().into_iter().for_each(|group| prefetch_requests(group, requests));
-        let accesses =
-            || group.iter().filter_map(|execution| find_access(execution, ranges, requests));
-        accesses().for_each(|(_, Access::Get(bytes) | Access::Apply(bytes))| prefetch_value(bytes));
-        prefetch_accesses(accesses());
+        prefetch_group(|| {
+            group.iter().filter_map(|execution| find_access(execution, ranges, requests))
+        });
         for &Execution { range, ref work, release } in group {
             let range = ranges.find_mut(range).expect("no range ends between its poll and here");
             match *work {
@@ -48,8 +53,6 @@ pub(crate) fn run_executions(
             }
         }
     }
-    executions.clear();
-    context.events.take_executions(executions);
 }
 
 /// Answers a read that `range` has confirmed from its current state.
