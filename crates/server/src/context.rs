@@ -10,6 +10,7 @@ use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
 use crate::NodeHandle;
+use crate::frontend::FrontendThreads;
 use crate::security::{Authenticator, ReloadHistory, Tls};
 
 /// The limits that every client interface enforces.
@@ -60,6 +61,8 @@ pub type ClientConnection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 pub struct FrontendContext {
     /// The node.
     pub node: NodeHandle,
+    /// The threads that serve the connections.
+    pub threads: FrontendThreads,
     /// The node's location and addresses.
     pub info: Arc<NodeInfo>,
     /// Maps tokens to roles.

@@ -67,7 +67,7 @@ pub enum ServerError {
 /// Runs a node until a signal or a failure. The caller must then exit the process, which ends the
 /// node's threads; everything that the node has acknowledged is already synced.
 ///
-/// The frontends run on the caller's Tokio runtime, which needs only one thread. The caller decides
+/// The frontends start on the caller's Tokio runtime, which must have only one thread. The caller decides
 /// whether to apply [`ServerConfig::check_security`].
 pub async fn run_server(config: ServerConfig, mut signals: Signals) -> Result<(), ServerError> {
     let timeout = Duration::from_millis(config.runtime.shutdown_timeout_ms);
@@ -133,6 +133,7 @@ fn start_server(
     let (node, failure) = start_runtime(config, peer, tls.clone())?;
     let context = FrontendContext {
         node,
+        threads: frontend::FrontendThreads::new(machine::get_core_count()),
         info: Arc::new(config.get_node_config().info),
         authenticator,
         tls,
@@ -154,6 +155,7 @@ fn start_server(
         has_tls = context.tls.is_some(),
         has_tokens = context.authenticator.is_enabled(),
         has_fault_injection = config.fault_injection.is_some(),
+        core_count = machine::get_core_count(),
         max_data_bytes = config.settings.max_data_bytes,
         "started"
     );

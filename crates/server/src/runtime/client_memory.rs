@@ -4,7 +4,7 @@
 //! - Above that it shares the node's budget, and may hold only as much as is still free.
 //! - While a modest client is refused, the connections whose transfers have stalled are evicted.
 //!
-//! The frontends charge per batch, on one thread. The core thread charges only large responses.
+//! The frontends charge per batch. The core thread charges only large responses.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

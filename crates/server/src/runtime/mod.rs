@@ -9,6 +9,7 @@
 //! | `snapshots` | Snapshot files and state digests |
 //! | `resolver` | Host names of peers; absent if all addresses are numeric |
 //! | the caller's | The frontends and signals |
+//! | `frontend` | Some of the client connections, while the caller's thread is too slow for all |
 
 mod client_memory;
 mod clock;
@@ -33,6 +34,7 @@ mod transport;
 pub use client_memory::{
     Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, MemoryBudget, REQUEST_OVERHEAD,
 };
+pub(crate) use clock::{get_monotonic_us, get_thread_cpu_us};
 pub use faults::{FaultInjector, FaultRules};
 pub use handle::NodeHandle;
 pub use responses::{ResponseReceiver, ResponseSink};

@@ -26,7 +26,7 @@ use epochkv_client::{Refusal, proto};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::body::Body;
@@ -41,6 +41,7 @@ use self::budget::{CallMemory, ConnectionBudget};
 pub(super) use self::plaintext::refuse_plaintext_calls;
 use self::request_body::{MessageReader, MeteredBody};
 use self::yielding_socket::YieldingSocket;
+use super::Placement;
 use super::charged_body::charge_frame;
 use crate::{ClientConnection, FrontendContext, Interface};
 
@@ -64,7 +65,16 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
         let monitor = ActivityMonitor::new(activity, authenticator.clone());
         // A connection that is opened during the handover stays open, for health checks.
         let shutdown = if shutdown.is_cancelled() { <_>::default() } else { shutdown.clone() };
-        serve_connection(connection, routes.clone(), gate.clone(), shutdown, monitor)
+        let placement = gate.context.threads.create_placement();
+        let serve = serve_connection(
+            connection,
+            routes.clone(),
+            gate.clone(),
+            shutdown,
+            monitor,
+            placement.clone(),
+        );
+        async move { placement.run_task(serve).await }
     };
     context.accept_connections(listener, Interface::Grpc, serve).await;
 }
@@ -93,20 +103,23 @@ async fn serve_connection(
     gate: Gate,
     shutdown: CancellationToken,
     monitor: ActivityMonitor,
+    placement: Placement,
 ) {
     let socket = YieldingSocket::new(monitor.watch_preface(socket));
     let memory = gate.context.node.get_memory_budget().create_account();
     let budget = ConnectionBudget::new(memory.clone());
+    let executor = placement.clone();
     let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
         monitor.record_call(request.headers());
-        let response = serve_call(request, routes.clone(), gate.clone(), budget.clone());
+        let response =
+            serve_call(request, routes.clone(), gate.clone(), budget.clone(), placement.clone());
         async {
             Ok::<_, Infallible>(
                 response.await.unwrap_or_else(|refusal| Status::from(refusal).into_http()),
             )
         }
     });
-    let connection = http2::Builder::new(TokioExecutor::new())
+    let connection = http2::Builder::new(executor)
         .timer(TokioTimer::new())
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
         .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
@@ -134,10 +147,11 @@ async fn serve_call(
     mut routes: Routes,
     gate: Gate,
     budget: ConnectionBudget,
+    placement: Placement,
 ) -> Result<http::Response<Body>, Refusal> {
     let path = request.uri().path();
     if path == stream::EXECUTE_PATH {
-        return stream::start_stream(gate, budget, request).await;
+        return stream::start_stream(gate, budget, placement, request).await;
     }
     // Reflection is the other service that stops reading a stream while its client does not read.
     let window_size = if path.starts_with("/grpc.reflection.") { STREAM_WINDOW_SIZE } else { 0 };

@@ -32,6 +32,7 @@ use super::budget::{ConnectionBudget, Reservation, create_memory_refusal, fit_re
 use super::request_body::{Message, MessageReader, PREFIX_SIZE, ReadError};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request};
 use super::scan_queue::ScanQueue;
+use crate::frontend::Placement;
 use crate::runtime::{Awaited, Charge, REQUEST_OVERHEAD};
 use crate::{NodeHandle, ResponseReceiver, ResponseSink, Role};
 
@@ -54,6 +55,7 @@ const IDLE_CAPACITY: usize = 128;
 pub async fn start_stream(
     gate: Gate,
     budget: ConnectionBudget,
+    placement: Placement,
     request: http::Request<Incoming>,
 ) -> Result<http::Response<Body>, Refusal> {
     let (head, body) = request.into_parts();
@@ -84,7 +86,7 @@ pub async fn start_stream(
         window_charge: memory.create_charge(0, Awaited::Node),
         budget,
     };
-    tokio::spawn(session.run(input, responses, output));
+    placement.spawn_task(session.run(input, responses, output));
     let frames = ReceiverStream::new(frames).map(Ok::<_, Status>);
     let mut response = http::Response::new(Body::new(StreamBody::new(frames)));
     response.headers_mut().insert(http::header::CONTENT_TYPE, GRPC_CONTENT_TYPE);

@@ -43,14 +43,16 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
     });
     let serve_connection = move |stream, address, activity| {
         let listener_state = listener_state.clone();
-        async move {
+        let placement = listener_state.context.threads.create_placement();
+        let serve = async move {
             let memory = listener_state.context.node.get_memory_budget().create_account();
             let connection =
                 connection::serve_connection(stream, &listener_state, activity, &memory);
             if let Some(Err(error)) = memory.run_until_evicted(connection).await {
                 tracing::debug!(%address, %error, "a Redis connection failed");
             }
-        }
+        };
+        async move { placement.run_task(serve).await }
     };
     context.accept_connections(listener, Interface::Resp, serve_connection).await;
 }
