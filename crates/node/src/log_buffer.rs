@@ -15,6 +15,8 @@ pub(crate) struct LogBuffer {
     sector_size: usize,
     cluster_version: ClusterVersion,
     buffer: Vec<u8>,
+    /// The size of the large records since the start.
+    large_record_bytes: u64,
     last_position: LogPosition,
     /// While the last batch is in its sync: the position before it.
     synced_position: Option<LogPosition>,
@@ -29,6 +31,7 @@ impl LogBuffer {
             sector_size,
             cluster_version: ClusterVersion::V1,
             buffer: Vec::new(),
+            large_record_bytes: 0,
             last_position: LogPosition(0),
             synced_position: None,
             total_bytes: 0,
@@ -87,7 +90,16 @@ impl LogBuffer {
 
     pub fn append_record(&mut self, record: &LogRecord<&Record>) {
         record.assert_supported(self.cluster_version);
+        let start = self.buffer.len();
         encode_into(record, &mut self.buffer);
+        let size = self.buffer.len() - start;
+        if size > crate::SMALL_PAYLOAD_BYTES {
+            self.large_record_bytes += size as u64;
+        }
+    }
+
+    pub fn get_large_record_bytes(&self) -> u64 {
+        self.large_record_bytes
     }
 
     /// Ends the batch. If it has records, it takes the next position, and is in its sync until [`Self::finish_sync`].

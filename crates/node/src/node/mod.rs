@@ -240,6 +240,11 @@ impl Node {
         self.context.log.get_appended_position()
     }
 
+    /// Returns the total size of the log records above [`crate::SMALL_PAYLOAD_BYTES`] since the start.
+    pub fn get_large_record_bytes(&self) -> u64 {
+        self.context.log.get_large_record_bytes()
+    }
+
     /// Returns the log position up to which the state is durable.
     pub fn get_synced_position(&self) -> LogPosition {
         self.context.log.get_synced_position()

@@ -147,8 +147,8 @@ impl CoreLoop {
         if let Some(is_full) = self.disk_monitor.check_space(now_us) {
             self.node.set_disk_full(is_full);
         }
-        let request_bytes = inputs.requests.iter().map(|(request, _)| request.get_size()).sum();
-        self.memory_purger.record_bytes(request_bytes, now_us);
+        let sizes = inputs.requests.iter().map(|(request, _)| request.get_size());
+        self.memory_purger.record_cycle(sizes, self.node.get_large_record_bytes(), now_us);
         // A lease read is safe only if the clock is read after the request has arrived.
         self.deliver_frames();
         for (request, caller) in inputs.requests.drain(..) {
@@ -198,9 +198,7 @@ impl CoreLoop {
 
     fn release_outputs(&mut self, outputs: Outputs, cycle: &mut Cycle) {
         let Outputs { frames, responses, jobs, tasks, addresses, batch } = outputs;
-        let now_us = get_monotonic_us();
         if let Some(batch) = batch {
-            self.memory_purger.record_bytes(batch.get_records().len(), now_us);
             self.log_writer.start_sync(batch);
         }
         for (node, address) in addresses {
