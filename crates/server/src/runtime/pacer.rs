@@ -38,7 +38,8 @@ impl Pacer {
             .min(self.flush_interval_us)
             .max((duration_us * LONG_CYCLE_CHARGE_FACTOR).min(2 * self.flush_interval_us));
         let full_credit_us = start_us.saturating_sub(BURST_INTERVALS * self.flush_interval_us);
-        self.next_cycle_us = self.next_cycle_us.max(full_credit_us) + charge_us;
+        // A backlog of requests skips pauses. As a debt, they would add up to one long pause after it.
+        self.next_cycle_us = self.next_cycle_us.clamp(full_credit_us, start_us) + charge_us;
         self.next_cycle_us.saturating_sub(end_us)
     }
 }
@@ -75,6 +76,14 @@ mod tests {
         let pauses = collect_pauses(&mut pacer, 1_192_000, 300);
         assert_eq!(pauses[..4], [0; 4]);
         assert_eq!(pauses[10..], [1_700; 90]);
+    }
+
+    #[test]
+    fn skipped_pauses_do_not_lengthen_a_later_one() {
+        let mut pacer = Pacer::new(2_000);
+        let starts_us = (1_000_000..2_000_000).step_by(1_000);
+        let pauses = starts_us.map(|start_us| pacer.record_cycle(start_us, start_us + 1_000));
+        assert_eq!(pauses.max(), Some(2_000));
     }
 
     #[test]
