@@ -6,9 +6,10 @@ use super::Carrier;
 use super::packet::Acknowledgement;
 use crate::runtime::transport::counters::PacketCounts;
 
-/// A link is busy from this many frames in one interval. Heartbeats alone stay on TCP, whose acknowledgements and
-/// retransmissions wake no thread.
+/// A link is busy from this many frames or bytes in one interval. Heartbeats alone stay on TCP, whose acknowledgements
+/// and retransmissions wake no thread. The bytes are TCP's initial window.
 const BUSY_FRAME_COUNT: u32 = 16;
+const BUSY_BYTES: usize = 14_000;
 const BUSY_INTERVAL_US: u64 = 250_000;
 /// The time for which a link stays busy after such an interval.
 const BUSY_DURATION_US: u64 = 3_000_000;
@@ -24,6 +25,9 @@ const MAX_QUEUE_DELAY_US: u64 = 120_000;
 /// On a shorter path TCP repairs a loss sooner than a repair datagram would.
 const MIN_ROUND_TRIP_US: u64 = 8_000;
 
+/// The time from a connection's first frame to its first probe, which must not overtake the `Hello`. That probe is sent
+/// on an idle link too, so that sudden traffic leaves no backlog in TCP, behind which the datagrams would wait.
+const FIRST_PROBE_DELAY_US: u64 = 50_000;
 /// The pause after the first unanswered probe. It doubles with each further one.
 const MIN_PROBE_INTERVAL_US: u64 = 250_000;
 const MAX_PROBE_INTERVAL_US: u64 = 2_000_000;
@@ -77,7 +81,7 @@ pub struct CarrierSelector {
     confirmed_at_us: Option<u64>,
     /// The number of the first probe since the last fallback.
     first_probe_number: Option<u64>,
-    next_probe_us: u64,
+    next_probe_us: Option<u64>,
     probe_interval_us: u64,
     backoff_us: u64,
     burst_bytes: i64,
@@ -99,7 +103,7 @@ impl CarrierSelector {
         }
         self.interval_bytes[0] += size;
         self.interval_frame_count += 1;
-        if self.interval_frame_count >= BUSY_FRAME_COUNT {
+        if self.interval_frame_count >= BUSY_FRAME_COUNT || self.interval_bytes[0] >= BUSY_BYTES {
             self.busy_until_us = now_us + BUSY_DURATION_US;
         }
         let available_bytes =
@@ -123,12 +127,13 @@ impl CarrierSelector {
     /// Returns whether datagram `number` must be a probe of the path, and records that it is.
     pub fn take_probe(&mut self, number: u64, now_us: u64) -> bool {
         let is_due = self.confirmed_at_us.is_none()
-            && (self.next_probe_us..self.busy_until_us).contains(&now_us);
+            && now_us >= *self.next_probe_us.get_or_insert(now_us + FIRST_PROBE_DELAY_US)
+            && (self.first_probe_number.is_none() || now_us < self.busy_until_us);
         if is_due {
             self.first_probe_number.get_or_insert(number);
             self.probe_interval_us =
                 (2 * self.probe_interval_us).clamp(MIN_PROBE_INTERVAL_US, MAX_PROBE_INTERVAL_US);
-            self.next_probe_us = now_us + self.probe_interval_us;
+            self.next_probe_us = Some(now_us + self.probe_interval_us);
         }
         is_due
     }
@@ -191,10 +196,10 @@ impl CarrierSelector {
             self.backoff_us = 0;
         }
         (self.first_probe_number, self.probe_interval_us, self.congested_count) = (None, 0, 0);
-        self.next_probe_us = now_us;
+        self.next_probe_us = Some(now_us);
         if needs_backoff {
             self.backoff_us = (2 * self.backoff_us).clamp(MIN_BACKOFF_US, MAX_BACKOFF_US);
-            self.next_probe_us += self.backoff_us;
+            self.next_probe_us = Some(now_us + self.backoff_us);
         }
     }
 }

@@ -305,7 +305,14 @@ fn heartbeats_and_rates_above_the_cap_use_tcp() {
         simulation.send_frame(100);
         simulation.advance_time(100_000);
     }
-    assert_eq!(simulation.datagram_bytes, 0);
+    assert_eq!(simulation.counters.get_event_count(DatagramEvent::SourceSent), 0);
+    assert!(simulation.datagram_bytes < 2 * ETHERNET_DATAGRAM_SIZE);
+
+    // The one probe lets a sudden burst use datagrams.
+    simulation.stream_bytes = 0;
+    simulation.send_frame(100_000);
+    simulation.deliver_all();
+    assert!(simulation.stream_bytes < 100);
 
     let mut simulation = Simulation::start_busy(7);
     simulation.send_frames(200_000, 2 * SECOND_US);
