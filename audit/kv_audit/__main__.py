@@ -10,13 +10,13 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+from kv_audit.bulk_data import BackupReader, Importer
 from kv_audit.checker import check_history
-from kv_audit.clients import Clients, Node
+from kv_audit.clients import Clients, connect_node
 from kv_audit.command_line import CommandLine, start_cluster
 from kv_audit.faults import PROTOCOLS, FaultSchedule, Operator
-from kv_audit.grpc_client import GrpcClient
 from kv_audit.history import Attempt, load_history, save_history
-from kv_audit.redis_client import RedisClient
+from kv_audit.metrics import DatagramMonitor
 
 COVERAGE_TIMEOUT_S = 90
 
@@ -41,15 +41,6 @@ def parse_options() -> argparse.Namespace:
     )
     add_option("--executable", default=os.environ.get("EPOCHKV", "epochkv"))
     return parser.parse_args()
-
-
-async def connect_node(endpoint: str) -> Node:
-    """Connects to `HOST:GRPC_PORT[/REDIS_PORT]`, and asks for the node's region."""
-    address, _, redis_port = endpoint.partition("/")
-    host, _, grpc_port = address.rpartition(":")
-    client = GrpcClient(address)
-    redis = RedisClient(f"{host}:{redis_port or int(grpc_port) + 1}")
-    return Node(await client.fetch_region(), client, redis)
 
 
 async def create_clients(cli: CommandLine, endpoints: list[str], seed: int) -> Clients:
@@ -99,16 +90,27 @@ async def audit_local_cluster(options: argparse.Namespace, directory: Path) -> N
         clients = await create_clients(cli, endpoints, options.seed)
         schedule = FaultSchedule(cli, clients, path, options.seed)
         operator = Operator(cli, clients, options.seed)
+        importer, backups = Importer(cli, clients, directory), BackupReader(cli, clients, directory)
+        monitor = DatagramMonitor([node["http"] for node in nodes])
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(clients.run_clients())
                 tasks.create_task(operator.change_ranges())
                 tasks.create_task(operator.drain_nodes())
+                tasks.create_task(importer.import_records())
+                tasks.create_task(backups.take_backups())
+                scrape_task = tasks.create_task(monitor.scrape_nodes())
                 for _ in range(options.rounds):
                     await schedule.run_round()
                 await wait_for_coverage(cli)
                 clients.is_running = False
+                scrape_task.cancel()
             await finish_run(cli, clients)
+            await importer.check_records()
+            await backups.record_backups()
+            print(f"datagrams: {dict(sorted(monitor.totals.items()))}")
+            if "runtime.use_datagrams=false" not in options.set:
+                monitor.require_events(["source_sent", "recovered", "retransmitted", "fallback"])
         finally:
             save_history(clients.history, directory / "history.jsonl")
 

@@ -25,6 +25,15 @@ class Node:
     redis: RedisClient
 
 
+async def connect_node(endpoint: str) -> Node:
+    """Connects to `HOST:GRPC_PORT[/REDIS_PORT]`, and asks for the node's region."""
+    address, _, redis_port = endpoint.partition("/")
+    host, _, grpc_port = address.rpartition(":")
+    client = GrpcClient(address)
+    redis = RedisClient(f"{host}:{redis_port or int(grpc_port) + 1}")
+    return Node(await client.fetch_region(), client, redis)
+
+
 class Clients:
     """All clients of a run, and their shared history."""
 
@@ -94,6 +103,12 @@ class Clients:
                 tasks.create_task(self.run_reader(node))
                 tasks.create_task(self.run_scanner(node))
 
+    async def sleep_while_running(self, duration_s: float) -> None:
+        """Returns after `duration_s`, or soon after `is_running` is cleared."""
+        deadline_s = time.monotonic() + duration_s
+        while self.is_running and time.monotonic() < deadline_s:
+            await asyncio.sleep(0.1)
+
     async def write_short_lived_ids(self) -> None:
         """Executes writes that clients repeat before and after their request IDs expire."""
         self.short_lived_writes = self.workload.create_short_lived_writes()
@@ -162,7 +177,7 @@ class Clients:
         await self.send_in_batches(self.nodes, resolves)
         repeats = self.rng.sample(list(writes.values()), min(len(writes), 3000))
         await self.send_in_batches(self.nodes, repeats + self.short_lived_writes)
-        reads = [Request("get", key) for keys in self.workload.keys.values() for key in keys]
+        reads = self.workload.create_reads()
         await asyncio.gather(
             *(
                 self.send_in_batches([node for node in self.nodes if node.region == region], reads)

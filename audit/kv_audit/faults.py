@@ -26,7 +26,7 @@ class FaultSchedule:
         self.node_ids = list(self.data_directories)
 
     async def run_round(self) -> None:
-        """Injects each fault, often on top of a changed delay or a one-way cut."""
+        """Injects each fault, on top of changed delays, loss, slow disks and one-way cuts."""
         faults: list[Callable[[], Awaitable[None]]] = [
             self.kill_two_regions,
             self.kill_all_nodes,
@@ -36,12 +36,16 @@ class FaultSchedule:
             lambda: self.interrupt_nodes("pause", "resume", self.choose_regions(3)),
             lambda: self.isolate_regions(1),
             lambda: self.isolate_regions(2),
+            self.overlap_interruptions,
+            self.pause_nodes_briefly,
             self.wipe_nodes,
             self.roll_back_node,
         ]
         self.rng.shuffle(faults)
         for inject_fault in faults:
             await self.degrade_network()
+            await self.slow_down_disks()
+            await asyncio.sleep(1)
             await inject_fault()
             await self.cli.run_command("fault", "heal")
             await asyncio.sleep(self.rng.uniform(0, 3))
@@ -55,12 +59,21 @@ class FaultSchedule:
         return self.rng.sample(self.regions, count)
 
     async def degrade_network(self) -> None:
-        """Changes two round-trip times, and cuts up to three links in one direction."""
+        """Changes two round-trip times, loses packets, and cuts up to three links one way."""
         for _ in range(2):
             round_trip_ms = self.rng.choice([1, 20, 400, 600])
             await self.cli.run_command("fault", "delay", *self.choose_regions(2), round_trip_ms)
+        for _ in range(self.rng.choice([1, 2, 5])):
+            loss_percent = self.rng.choice([0.5, 2, 8, 25])
+            await self.cli.run_command("fault", "loss", *self.choose_regions(2), loss_percent)
         for _ in range(self.rng.choice([0, 0, 1, 3])):
             await self.cli.run_command("fault", "cut", *self.rng.sample(self.node_ids, 2))
+
+    async def slow_down_disks(self) -> None:
+        """Delays the syncs of up to four nodes, so that a kill loses records that they had sent."""
+        for node_id in self.choose_nodes(4):
+            sync_ms = self.rng.choice([20, 150, 600, 1200])
+            await self.cli.run_command("fault", "slow-disk", node_id, sync_ms)
 
     async def interrupt_nodes(
         self, action: str, reversal: str, nodes: list[int] | list[str]
@@ -69,6 +82,26 @@ class FaultSchedule:
         await self.cli.run_command("fault", action, *nodes)
         await asyncio.sleep(self.rng.uniform(0.3, 5 if action == "pause" else 2))
         await self.cli.run_command("fault", reversal, *nodes)
+
+    async def overlap_interruptions(self) -> None:
+        """Kills, pauses and stops four groups of nodes independently, also during recoveries."""
+        node_ids = self.rng.sample(self.node_ids, len(self.node_ids))
+        actions = [("kill", "start"), ("kill", "start"), ("pause", "resume"), ("stop", "start")]
+
+        async def interrupt_group(group: list[int]) -> None:
+            for _ in range(2):
+                await asyncio.sleep(self.rng.uniform(0, 1.5))
+                await self.interrupt_nodes(*self.rng.choice(actions), [self.rng.choice(group)])
+
+        await asyncio.gather(*(interrupt_group(node_ids[index::4]) for index in range(4)))
+
+    async def pause_nodes_briefly(self) -> None:
+        """Pauses nodes for about as long as a suspicion or a lease takes, so that both race."""
+        for _ in range(8):
+            node_ids = self.choose_nodes(2)
+            await self.cli.run_command("fault", "pause", *node_ids)
+            await asyncio.sleep(self.rng.choice([0.03, 0.1, 0.3, 0.7, 1.0]))
+            await self.cli.run_command("fault", "resume", *node_ids)
 
     async def restore_health(self) -> None:
         """Heals the network and waits for all replicas, so that disk losses do not add up."""

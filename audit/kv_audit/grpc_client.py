@@ -7,12 +7,14 @@ import epochkv_pb2 as pb
 import grpc
 
 from kv_audit.history import Attempt, Outcome, Request, Result
+from kv_audit.values import decode_value, encode_value
 
 CALL_TIMEOUT_S = 6.0
 """Above the server's request timeout, so that its own refusals are recorded."""
 CHANNEL_OPTIONS = [
     ("grpc.enable_retries", 0),
     ("grpc.enable_http_proxy", 0),
+    ("grpc.max_receive_message_length", -1),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 200),
 ]
@@ -36,7 +38,7 @@ def encode_request(request: Request) -> Any:  # noqa: ANN401
             if_present=bool(request.if_present),
         )
     condition = pb.Condition(
-        value_equals=None if request.if_value is None else request.if_value.encode(),
+        value_equals=None if request.if_value is None else encode_value(request.if_value),
         version_equals=request.if_version,
     )
     if request.if_present is not None:
@@ -46,7 +48,7 @@ def encode_request(request: Request) -> Any:  # noqa: ANN401
     return pb.PutRequest(
         key=key,
         request_id=request_id,
-        value=(request.value or "").encode(),
+        value=encode_value(request.value or ""),
         condition=condition,
         returns_previous=request.returns_previous,
     )
@@ -55,12 +57,12 @@ def encode_request(request: Request) -> Any:  # noqa: ANN401
 def decode_result(reply: pb.GetResponse | pb.WriteResponse) -> Result:
     """Converts a successful `reply`."""
     if isinstance(reply, pb.GetResponse):
-        value = reply.value.decode() if reply.HasField("value") else None
+        value = decode_value(reply.value) if reply.HasField("value") else None
         return Result("read", reply.version, value)
     return Result(
         pb.WriteStatus.Name(reply.status).removeprefix("WRITE_STATUS_").lower(),
         reply.version,
-        reply.previous_value.decode() if reply.HasField("previous_value") else None,
+        decode_value(reply.previous_value) if reply.HasField("previous_value") else None,
         reply.counter if reply.HasField("counter") else None,
     )
 
@@ -140,7 +142,7 @@ class GrpcClient:
             raise ValueError(f"scan of {prefix} has unordered or unexpected keys: {found_keys}")
         results = dict.fromkeys(keys, Result("read"))
         for entry in entries:
-            results[entry.key.decode()] = Result("read", entry.version, entry.value.decode())
+            results[entry.key.decode()] = Result("read", entry.version, decode_value(entry.value))
         return [
             Attempt(Request("get", key), start_s, end_s, "result", result, "scan", self.endpoint)
             for key, result in results.items()

@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass
 
 from kv_audit.history import Attempt, Outcome, Request, Result
+from kv_audit.values import decode_value, encode_value
 
 PIPELINE_TIMEOUT_S = 6.0
 ERROR_STATUSES = {
@@ -58,7 +59,8 @@ def encode_command(request: Request) -> bytes:
     arguments = get_arguments(request)
     if request.request_id is not None and request.kind != "resolve":
         arguments = ["ONCE", request.request_id, *arguments]
-    return (f"*{len(arguments)}\r\n" + "".join(f"${len(a)}\r\n{a}\r\n" for a in arguments)).encode()
+    strings = (b"$%d\r\n%b\r\n" % (len(data), data) for data in map(encode_value, arguments))
+    return b"*%d\r\n%b" % (len(arguments), b"".join(strings))
 
 
 async def read_reply(reader: asyncio.StreamReader) -> Reply:
@@ -74,7 +76,7 @@ async def read_reply(reader: asyncio.StreamReader) -> Reply:
         case "$", "-1":
             return None
         case "$", size:
-            return (await reader.readexactly(int(size) + 2))[:-2].decode()
+            return decode_value((await reader.readexactly(int(size) + 2))[:-2])
         case "*", count:
             return [await read_reply(reader) for _ in range(int(count))]
     raise ValueError(f"invalid RESP2 line {line!r}")

@@ -12,6 +12,8 @@ GROUP_SIZES = {"hot": 2, "pinned": 24, "plain": 8, "policy": 2000, "spread": 400
 """`plain` keys are written without request IDs. Traffic on `policy` keys changes in phases."""
 POLICY_PHASE_S = 15
 SHORT_ID_LIFETIME_S = 20
+VALUE_SUFFIX_WEIGHTS = {"": 900, "*1400": 60, "*9000": 35, "*100000": 4, "*1000000": 0.5}
+"""Sizes of one datagram, of several, and of more than a link sends as datagrams at once."""
 
 
 def create_uuid7(rng: random.Random) -> str:
@@ -58,7 +60,8 @@ class Workload:
         if self.rng.random() < 0.35:
             return Request("get", key)
         serial_number = next(self.serial_numbers)
-        put = Request("put", key, value=f"v{serial_number}")
+        suffixes, weights = zip(*VALUE_SUFFIX_WEIGHTS.items(), strict=True)
+        put = Request("put", key, value=f"v{serial_number}{self.rng.choices(suffixes, weights)[0]}")
         if key in self.keys["plain"]:
             return put
         write = (
@@ -66,6 +69,10 @@ class Workload:
         )
         request_id = self.rng.choice([f"booking-{serial_number}", create_uuid7(self.rng)])
         return replace(write, request_id=request_id)
+
+    def create_reads(self) -> list[Request]:
+        """Returns a read of every key."""
+        return [Request("get", key) for keys in self.keys.values() for key in keys]
 
     def create_counter_write(self, key: str) -> Request:
         """Returns a booking, a bounded or unbounded increment, or a delete."""
