@@ -8,6 +8,9 @@ use epochkv_control::ClusterVersion;
 use crate::encoding::encode_into;
 use crate::format::{LogRecord, VersionedContent};
 
+/// A batch of this size is worth its own sync.
+const MAX_DEFERRED_BYTES: usize = 64 << 10;
+
 /// Collects the next batch of the write-ahead log.
 #[derive(Debug)]
 pub(crate) struct LogBuffer {
@@ -17,6 +20,8 @@ pub(crate) struct LogBuffer {
     buffer: Vec<u8>,
     /// The size of the large records since the start.
     large_record_bytes: u64,
+    /// The time by which the sync of `buffer` should start.
+    due_us: u64,
     last_position: LogPosition,
     /// While the last batch is in its sync: the position before it.
     synced_position: Option<LogPosition>,
@@ -32,6 +37,7 @@ impl LogBuffer {
             cluster_version: ClusterVersion::V1,
             buffer: Vec::new(),
             large_record_bytes: 0,
+            due_us: u64::MAX,
             last_position: LogPosition(0),
             synced_position: None,
             total_bytes: 0,
@@ -88,7 +94,24 @@ impl LogBuffer {
         self.cluster_version = version;
     }
 
+    /// Returns the time by which the next sync should start, or `u64::MAX` if none can or needs to.
+    pub fn get_sync_deadline_us(&self) -> u64 {
+        if self.is_syncing() || self.buffer.is_empty() { u64::MAX } else { self.due_us }
+    }
+
+    /// Ends the wait of the records that have slack.
+    pub fn request_sync(&mut self) {
+        self.due_us = 0;
+    }
+
     pub fn append_record(&mut self, record: &LogRecord<&Record>) {
+        self.append_record_by(record, 0);
+    }
+
+    /// Appends a `record` whose sync need not start before `due_us`.
+    pub fn append_record_by(&mut self, record: &LogRecord<&Record>, due_us: u64) {
+        self.due_us =
+            if self.buffer.len() < MAX_DEFERRED_BYTES { self.due_us.min(due_us) } else { 0 };
         record.assert_supported(self.cluster_version);
         let start = self.buffer.len();
         encode_into(record, &mut self.buffer);
@@ -106,6 +129,7 @@ impl LogBuffer {
     pub fn take_batch(&mut self) -> Vec<u8> {
         // The marker trusts a log that is at most one batch ahead of it.
         assert!(!self.is_syncing(), "batch {} is still in its sync", self.last_position);
+        self.due_us = u64::MAX;
         if self.buffer.is_empty() {
             return Vec::new();
         }

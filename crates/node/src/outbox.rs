@@ -69,6 +69,12 @@ impl Outbox {
         self.outputs.release_batch(batch);
     }
 
+    /// Returns whether an output waits for the sync of the open batch.
+    pub fn awaits_next_sync(&self) -> bool {
+        let Batch { frames, responses, jobs, .. } = &self.batch;
+        !(frames.is_empty() && responses.is_empty() && jobs.is_empty())
+    }
+
     pub fn has_outputs(&self) -> bool {
         !self.outputs.is_empty()
     }

@@ -5,6 +5,8 @@ use crate::{EpochLog, Frontier, Host, MAX_MEMBERS, MemberIndex, Message, Record}
 
 /// The time between two progress messages of a range, below [`MAX_UNREPORTED_BYTES`]. It trades messages for retained entries.
 const PROGRESS_INTERVAL_US: u64 = 400_000;
+/// Reports are due at multiples of this, so that those of many ranges share a sync and a frame.
+const PROGRESS_GRID_US: u64 = 100_000;
 /// The executed payload size at which a report is sent earlier, so that retained entries do not grow with the write rate.
 const MAX_UNREPORTED_BYTES: usize = 1 << 20;
 
@@ -43,7 +45,8 @@ impl Progress {
         if host.get_time_us() < self.next_report_us && self.executed_bytes < MAX_UNREPORTED_BYTES {
             return Some(self.next_report_us);
         }
-        self.next_report_us = host.get_time_us() + PROGRESS_INTERVAL_US;
+        self.next_report_us =
+            (host.get_time_us() + PROGRESS_INTERVAL_US) / PROGRESS_GRID_US * PROGRESS_GRID_US;
         self.executed_bytes = 0;
         let read_count = std::mem::take(&mut self.read_count);
         host.observe_reads(votes.own_index, read_count);

@@ -27,6 +27,10 @@ impl HeldMessages {
         self.0.iter().flatten().map(Vec::len).sum()
     }
 
+    pub fn awaits_next_sync(&self) -> bool {
+        !self.0[AwaitedSync::Next as usize].is_empty()
+    }
+
     /// Notes that the sync of the open batch has started.
     pub fn start_sync(&mut self) {
         assert!(self.0[AwaitedSync::Running as usize].is_empty(), "two syncs run at once");

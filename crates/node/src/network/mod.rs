@@ -32,6 +32,10 @@ use crate::{Channel, ClusterVersion, MAX_FRAME_SIZE, OutgoingFrame, Settings};
 
 /// The time between frames to a peer that waits for promises and gets no other frames.
 const PROMISE_INTERVAL_US: u64 = 4_000;
+/// A leader asks for no echo while its last clock reading and the last echo are this young. That leaves a round trip to
+/// renew the lease.
+const FRESH_READING_AGE_US: u64 = 150_000;
+const FRESH_GRANT_AGE_US: u64 = 450_000;
 /// How long a node that shares no range is monitored after its last use.
 const MONITOR_DURATION_US: u64 = 3_000_000;
 /// How long messages are kept for a node that does not answer.
@@ -74,8 +78,8 @@ pub(crate) struct Links {
     second_clock: SecondClock,
     clock_replies: Vec<(NodeId, FrameKind)>,
     probing_until_us: u64,
-    /// The earliest time at which a promise is due.
-    next_promise_us: u64,
+    /// The earliest time at which a promise or a message with slack is due.
+    next_frame_us: u64,
     /// This node's own, for its heartbeats.
     processing_delay_ms: u16,
     gossip: GossipSchedule,
@@ -101,7 +105,7 @@ impl Links {
             second_clock,
             clock_replies,
             probing_until_us: 0,
-            next_promise_us: u64::MAX,
+            next_frame_us: u64::MAX,
             processing_delay_ms: 0,
             gossip: GossipSchedule::default(),
             scratch: Vec::new(),
@@ -152,9 +156,19 @@ impl Links {
         peer.needs_promises |= needs_promises;
     }
 
-    /// Returns the earliest time at which a promise is due.
+    /// Returns whether the next reading of the second clock will confirm a read with the last echo of `node`.
+    pub fn has_fresh_grant(&self, node: NodeId, now_us: u64) -> bool {
+        let echo_us = self.get_link_state(node).echo_us;
+        self.second_clock.get_lease().is_some_and(|lease| {
+            now_us < lease.arrived_by_us + FRESH_READING_AGE_US
+                && now_us < echo_us + FRESH_GRANT_AGE_US
+                && echo_us > lease.granted_after_us
+        })
+    }
+
+    /// Returns the earliest time at which a promise or a message with slack is due.
     pub fn get_next_deadline_us(&self) -> u64 {
-        self.next_promise_us
+        self.next_frame_us
     }
 
     pub fn set_processing_delay(&mut self, delay_ms: u16) {
@@ -234,10 +248,10 @@ impl Links {
         encode_into(message, self.get_body(node, Channel::Control, None));
     }
 
-    /// Encodes `message` once, and sends it to each of `nodes` after `sync`.
+    /// Encodes `message` once, and sends it to each of `nodes` after `sync`. Each has the time by which it needs a frame.
     pub fn multicast_message(
         &mut self,
-        nodes: impl Iterator<Item = NodeId>,
+        nodes: impl Iterator<Item = (NodeId, u64)>,
         message: &PeerMessage<&Message>,
         sync: Option<AwaitedSync>,
     ) {
@@ -245,8 +259,8 @@ impl Links {
         let mut encoded = std::mem::take(&mut self.scratch);
         encoded.clear();
         encode_into(message, &mut encoded);
-        for node in nodes {
-            self.get_body(node, Channel::Control, sync).extend_from_slice(&encoded);
+        for (node, due_us) in nodes {
+            self.get_body_by(node, Channel::Control, sync, due_us).extend_from_slice(&encoded);
         }
         self.scratch = encoded;
     }
@@ -258,6 +272,17 @@ impl Links {
         channel: Channel,
         sync: Option<AwaitedSync>,
     ) -> &mut Vec<u8> {
+        self.get_body_by(node, channel, sync, 0)
+    }
+
+    /// Like [`Self::get_body`]. Messages that wait for no sync need a frame only by `due_us`.
+    fn get_body_by(
+        &mut self,
+        node: NodeId,
+        channel: Channel,
+        sync: Option<AwaitedSync>,
+        due_us: u64,
+    ) -> &mut Vec<u8> {
         let sync = sync.filter(|_| self.is_pipelined);
         let target_bytes = self.body_target_bytes;
         let may_fragment = self.cluster_version >= ClusterVersion::V2;
@@ -265,7 +290,7 @@ impl Links {
         link.may_fragment = may_fragment;
         match sync {
             Some(sync) => link.held.get_open_body(sync, target_bytes),
-            None => link.get_open_body(target_bytes),
+            None => link.get_open_body(target_bytes, due_us),
         }
     }
 
@@ -288,6 +313,14 @@ impl Links {
     pub fn finish_sync(&mut self) {
         let target_bytes = self.body_target_bytes;
         self.iter_channels_mut().for_each(|channel| channel.release_held_messages(target_bytes));
+    }
+
+    /// Returns whether a message waits for the sync of the open batch.
+    pub fn awaits_next_sync(&self) -> bool {
+        self.peers
+            .values()
+            .flat_map(|peer| &peer.channels)
+            .any(|channel| channel.held.awaits_next_sync())
     }
 
     fn iter_channels_mut(&mut self) -> impl Iterator<Item = &mut ReliableChannel> {
@@ -417,7 +450,7 @@ impl Links {
         frames: &mut Vec<OutgoingFrame>,
     ) {
         let promise = self.clock.get_promise(now_us);
-        self.next_promise_us = u64::MAX;
+        self.next_frame_us = u64::MAX;
         for (&node, peer) in &mut self.peers {
             let is_promising = now_us < peer.promises_until_us;
             let control = &mut peer.channels[Channel::Control as usize];
@@ -440,10 +473,14 @@ impl Links {
                     frames.push(build_frame(self.cluster_version, node, channel, &header, body));
                 }
             }
+            let due_us = peer.channels[Channel::Control as usize].get_deadline_us();
+            if due_us > now_us {
+                self.next_frame_us = self.next_frame_us.min(due_us);
+            }
             if is_promising {
                 let due_us =
                     peer.channels[Channel::Control as usize].last_sent_us + PROMISE_INTERVAL_US;
-                self.next_promise_us = self.next_promise_us.min(due_us);
+                self.next_frame_us = self.next_frame_us.min(due_us);
             }
         }
     }

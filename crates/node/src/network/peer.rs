@@ -235,7 +235,7 @@ impl Peer {
     ) -> Option<(LinkHeader, Bytes)> {
         let (is_monitoring, is_connected) = (self.is_monitored(now_us), self.remote.is_some());
         let link = &mut self.channels[channel as usize];
-        let has_work = link.has_sendable_body() && (is_connected || link.last_sent_us == 0);
+        let has_work = now_us >= link.get_deadline_us() && (is_connected || link.last_sent_us == 0);
         if !has_work && !link.must_send {
             return None;
         }
@@ -310,7 +310,7 @@ mod tests {
         (1..=100).any(|sent_count| {
             let (now_us, link) =
                 (100_000 * sent_count, &mut peer.channels[Channel::Control as usize]);
-            link.get_open_body(BODY_BYTES).extend([0; BODY_BYTES]);
+            link.get_open_body(BODY_BYTES, 0).extend([0; BODY_BYTES]);
             link.take_frame(true, now_us);
             let expected = get_acknowledged_count(sent_count);
             let position =

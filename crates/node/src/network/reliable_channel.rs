@@ -23,6 +23,8 @@ pub(super) struct ReliableChannel {
     /// The messages that join the sequence after a sync. A reset drops them with the rest, so that none follows a gap.
     pub held: HeldMessages,
     open_body: Vec<u8>,
+    /// The time until which the unsent messages can wait for a frame that leaves anyway.
+    due_us: u64,
     /// The unacknowledged bodies, from `first_sequence` on. The first `sent_count` are in flight.
     bodies: VecDeque<Bytes>,
     first_sequence: u64,
@@ -48,9 +50,12 @@ pub(super) struct ReliableChannel {
 }
 
 impl ReliableChannel {
-    /// Returns the buffer to append one whole message to.
-    pub fn get_open_body(&mut self, target_bytes: usize) -> &mut Vec<u8> {
+    /// Returns the buffer to append one whole message to, which needs a frame by `due_us`.
+    pub fn get_open_body(&mut self, target_bytes: usize, due_us: u64) -> &mut Vec<u8> {
+        let has_unsent_messages = self.get_buffered_bytes() > self.sent_bytes;
+        self.due_us = if has_unsent_messages { self.due_us.min(due_us) } else { due_us };
         if self.open_body.len() >= target_bytes {
+            self.due_us = 0;
             self.close_body();
         }
         &mut self.open_body
@@ -59,7 +64,7 @@ impl ReliableChannel {
     /// Appends the messages that waited for the sync that has ended.
     pub fn release_held_messages(&mut self, target_bytes: usize) {
         for body in self.held.finish_sync() {
-            self.get_open_body(target_bytes).extend_from_slice(&body);
+            self.get_open_body(target_bytes, 0).extend_from_slice(&body);
         }
     }
 
@@ -70,6 +75,11 @@ impl ReliableChannel {
     /// Returns whether a body could be sent now.
     pub fn has_sendable_body(&self) -> bool {
         self.get_buffered_bytes() > self.sent_bytes && self.sent_bytes < WINDOW_BYTES
+    }
+
+    /// Returns the time at which the unsent messages need a frame, or `u64::MAX`.
+    pub fn get_deadline_us(&self) -> u64 {
+        if self.has_sendable_body() { self.due_us } else { u64::MAX }
     }
 
     /// Returns the next frame's position and body, which is empty if none can be sent.
@@ -85,6 +95,7 @@ impl ReliableChannel {
             self.sent_bytes += body.len();
         }
         (self.owes_acknowledgement, self.must_send, self.last_sent_us) = (false, false, now_us);
+        self.due_us = 0;
         let is_current = self.sent_bytes == self.get_buffered_bytes();
         (
             ChannelPosition {
@@ -120,7 +131,7 @@ impl ReliableChannel {
             && position.expected == self.first_sequence
             && now_us >= self.next_rewind_us
         {
-            (self.sent_count, self.sent_bytes) = (0, 0);
+            (self.sent_count, self.sent_bytes, self.due_us) = (0, 0, 0);
             self.next_rewind_us = now_us + round_trip_us + 50_000;
         }
         self.owes_acknowledgement |= has_body;
@@ -177,7 +188,7 @@ mod tests {
             for step in 0..losses.len() + 4 {
                 let now_us = 100_000 * step as u64;
                 let (loses_frame, loses_answer) = losses.get(step).copied().unwrap_or_default();
-                sender.get_open_body(BODY_TARGET_BYTES).extend(expected.get(step));
+                sender.get_open_body(BODY_TARGET_BYTES, 0).extend(expected.get(step));
                 loop {
                     let (position, body) = sender.take_frame(true, now_us);
                     if !loses_frame && receiver.receive_frame(position, !body.is_empty(), now_us, 0) {

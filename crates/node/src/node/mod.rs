@@ -141,6 +141,7 @@ impl Node {
         let deadline_us = self
             .next_tick_us
             .min(self.context.links.get_next_deadline_us())
+            .min(self.context.log.get_sync_deadline_us())
             .min(self.get_next_slice_us())
             .min(self.donor.get_next_deadline_us());
         let has_outputs = self.executor.needs_flush() || self.context.outbox.has_outputs();
@@ -171,7 +172,7 @@ impl Node {
         self.donor.send_snapshots(&mut self.ranges, &mut self.context);
         self.ranges.refresh_totals();
         self.update_memory_use();
-        if !self.context.log.is_syncing() {
+        if self.is_batch_due() {
             self.close_batch();
         }
         let context = &mut self.context;
@@ -187,6 +188,17 @@ impl Node {
             frames,
         );
         self.finish_outputs(outputs)
+    }
+
+    /// Returns false while a sync runs, and while only records with slack wait for the next one.
+    fn is_batch_due(&self) -> bool {
+        let NodeContext { log, links, outbox, .. } = &self.context;
+        !log.is_syncing()
+            && (log.get_open_bytes() == 0
+                || self.context.get_time_us() >= log.get_sync_deadline_us()
+                || !links.is_pipelined()
+                || links.awaits_next_sync()
+                || outbox.awaits_next_sync())
     }
 
     /// Starts the sync of the open batch, or releases its outputs at once if it has no record.
@@ -233,6 +245,12 @@ impl Node {
             && (!links.is_pipelined()
                 || self.context.get_time_us() >= self.sync_started_at_us + MAX_SYNC_DURATION_US
                 || log.get_open_bytes() >= MAX_OPEN_BATCH_BYTES)
+    }
+
+    /// Makes the next flush start a sync if the present state needs one, and returns the position to wait for.
+    pub fn request_sync(&mut self) -> LogPosition {
+        self.context.log.request_sync();
+        self.get_log_position()
     }
 
     /// Returns the log position that the present state rests on.
@@ -311,6 +329,9 @@ impl Node {
                 wakeup.on_link_change && range.needs_frequent_promises(self.context.get_time_us());
             if needs_echo || needs_promises {
                 for node in range.iter_other_nodes(range.data.named_members) {
+                    let (links, now_us) = (&self.context.links, self.context.get_time_us());
+                    let needs_echo =
+                        needs_echo && !(range.is_leader() && links.has_fresh_grant(node, now_us));
                     self.context.links.request_heartbeats(node, needs_echo, needs_promises);
                 }
             }

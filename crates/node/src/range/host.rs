@@ -28,7 +28,11 @@ impl RangeHost<'_> {
             return;
         }
         let (range, epoch_number) = (self.data.id, self.data.epoch_number);
-        let nodes = receivers.iter().map(|member| self.data.nodes[usize::from(member)]);
+        let now_us = self.context.get_time_us();
+        let nodes = receivers.iter().map(|member| {
+            let slack_us = self.data.slack.get_message_slack_us(message, member, now_us);
+            (self.data.nodes[usize::from(member)], now_us + slack_us)
+        });
         self.context.links.multicast_message(
             nodes,
             &PeerMessage::Consensus { range, epoch_number, message },
@@ -36,8 +40,21 @@ impl RangeHost<'_> {
         );
     }
 
-    /// Tells the policy of a command on which this replica votes.
+    /// Tells the slack and the policy of a command on which this replica votes.
     fn observe_vote(&mut self, instance: &Instance) {
+        let own_index = self.data.role.find_named_index();
+        let RangeData { slack, nodes, named_members, .. } = self.data;
+        let (links, own_id) = (&self.context.links, self.context.get_own_id());
+        slack.record_write(
+            instance.proposal.origin,
+            own_index,
+            self.context.get_time_us(),
+            |member| {
+                let node =
+                    *nodes.get(usize::from(member)).filter(|_| named_members.contains(member))?;
+                links.find_round_trip_us(own_id, node).filter(|_| !links.is_suspected(node))
+            },
+        );
         if find_command(instance).is_some() {
             let (volatile, now_us) = (&mut self.data.volatile, self.context.get_time_us());
             volatile.last_request_us = now_us;
@@ -89,7 +106,12 @@ impl Effects for RangeHost<'_> {
             self.observe_vote(instance);
         }
         let (range, epoch_number) = (self.data.id, self.data.epoch_number);
-        self.data.log_record(&LogRecord::Consensus { range, epoch_number, record }, self.context);
+        let due_us = self.context.get_time_us() + self.data.slack.get_record_slack_us(record);
+        self.data.log_record_by(
+            &LogRecord::Consensus { range, epoch_number, record },
+            due_us,
+            self.context,
+        );
         if !self.data.volatile.streams.is_empty()
             && let Some(record) = record.to_copy()
         {

@@ -14,6 +14,7 @@ mod peer_events;
 mod planned_changes;
 mod purge;
 mod role;
+mod slack;
 mod snapshot;
 
 mod successors;
@@ -87,6 +88,7 @@ pub(crate) struct RangeData {
     pub durable: DurableState,
     pub volatile: VolatileState,
     pub supervision: Supervision,
+    slack: slack::Slack,
     /// The oldest log position that a restart needs, if the snapshot file is not current.
     pub dirty_since: Option<LogPosition>,
 }
@@ -145,6 +147,7 @@ impl Range {
             role: Role::new(epoch, context.get_own_id(), context.get_boot(), durable.is_copy),
             durable,
             volatile,
+            slack: slack::Slack::new(epoch),
             supervision: Supervision::new(context.get_time_us()),
             dirty_since: None,
         };
@@ -261,7 +264,17 @@ impl RangeData {
     }
 
     pub fn log_record(&mut self, record: &LogRecord<&Record>, context: &mut NodeContext) {
+        self.log_record_by(record, 0, context);
+    }
+
+    /// Logs a `record` whose sync need not start before `due_us`.
+    fn log_record_by(
+        &mut self,
+        record: &LogRecord<&Record>,
+        due_us: u64,
+        context: &mut NodeContext,
+    ) {
         self.dirty_since.get_or_insert(context.log.get_next_position());
-        context.log.append_record(record);
+        context.log.append_record_by(record, due_us);
     }
 }

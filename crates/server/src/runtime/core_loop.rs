@@ -163,7 +163,7 @@ impl CoreLoop {
         }
         for call in inputs.calls.drain(..) {
             let send_reply = call(&mut self.node);
-            call_replies.push_back((self.node.get_log_position(), send_reply));
+            call_replies.push_back((self.node.request_sync(), send_reply));
         }
         self.node.set_time(get_time());
         has_backlog
