@@ -95,3 +95,6 @@ comes first, so they stay. Shorter intervals buy nothing more. Keeping freed mem
 
 A wrong guess: that leaving requests out of the early pass would take 2 ms off the hot keys, because a write that is stamped early and
 sent late delays later writes to its key. The arithmetic says so, but no run shows it. It stays because it is no worse.
+
+With [the log thread](pipelined-sync.md), the core thread is no longer awake after a sync, so the early pass remains only for lease reads. A cycle that
+starts a sync is charged a whole interval, because its duration no longer includes the sync.

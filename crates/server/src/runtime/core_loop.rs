@@ -69,6 +69,7 @@ impl CoreLoop {
                 return Err(ServerError::Frame(error));
             }
             let outputs = self.node.flush();
+            let starts_sync = outputs.batch.is_some();
             self.release_outputs(outputs, &mut cycle);
             let end_us = get_monotonic_us();
             self.node
@@ -79,7 +80,7 @@ impl CoreLoop {
                 self.answer_early(&mut cycle);
             }
             sync_wait_us = get_monotonic_us() - end_us;
-            let pause_us = self.pacer.record_cycle(start_us, end_us);
+            let pause_us = self.pacer.record_cycle(start_us, end_us, starts_sync);
             let has_input = pause_us > 0
                 && !has_backlog
                 && self.run_pause(end_us + pause_us, &mut cycle).map_err(convert_error)?;

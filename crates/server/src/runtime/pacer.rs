@@ -32,9 +32,12 @@ impl Pacer {
     }
 
     /// Charges the cycle from `start_us` to `end_us`, and returns the pause before the next one.
-    pub fn record_cycle(&mut self, start_us: u64, end_us: u64) -> u64 {
+    ///
+    /// A cycle that `starts_sync` is charged a whole interval, because most of its cost is on the log thread.
+    pub fn record_cycle(&mut self, start_us: u64, end_us: u64, starts_sync: bool) -> u64 {
         let duration_us = end_us - start_us;
-        let charge_us = (duration_us * CHARGE_FACTOR)
+        let sync_charge_us = if starts_sync { self.flush_interval_us } else { 0 };
+        let charge_us = (duration_us * CHARGE_FACTOR + sync_charge_us)
             .min(self.flush_interval_us)
             .max((duration_us * LONG_CYCLE_CHARGE_FACTOR).min(2 * self.flush_interval_us));
         let full_credit_us = start_us.saturating_sub(BURST_INTERVALS * self.flush_interval_us);
@@ -51,7 +54,7 @@ mod tests {
     /// Runs 100 cycles of `duration_us` as fast as the pacer allows, and returns the pauses.
     fn collect_pauses(pacer: &mut Pacer, mut now_us: u64, duration_us: u64) -> Vec<u64> {
         let run_cycle = |_| {
-            let pause_us = pacer.record_cycle(now_us, now_us + duration_us);
+            let pause_us = pacer.record_cycle(now_us, now_us + duration_us, false);
             now_us += duration_us + pause_us;
             pause_us
         };
@@ -82,13 +85,21 @@ mod tests {
     fn skipped_pauses_do_not_lengthen_a_later_one() {
         let mut pacer = Pacer::new(2_000);
         let starts_us = (1_000_000..2_000_000).step_by(1_000);
-        let pauses = starts_us.map(|start_us| pacer.record_cycle(start_us, start_us + 1_000));
+        let pauses =
+            starts_us.map(|start_us| pacer.record_cycle(start_us, start_us + 1_000, false));
         assert_eq!(pauses.max(), Some(2_000));
     }
 
     #[test]
     fn cheap_cycles_repeat_faster_than_the_interval() {
         assert_eq!(collect_pauses(&mut Pacer::new(2_000), 1_000_000, 10)[99], 150);
+    }
+
+    #[test]
+    fn cheap_cycles_with_a_sync_use_up_the_credit() {
+        let mut pacer = Pacer::new(2_000);
+        let pauses = [(); 6].map(|()| pacer.record_cycle(1_000_000, 1_000_010, true));
+        assert_eq!(pauses, [0, 0, 0, 0, 1_990, 3_990]);
     }
 
     #[test]
