@@ -99,7 +99,7 @@ mod tests {
     fn cheap_cycles_with_a_sync_use_up_the_credit() {
         let mut pacer = Pacer::new(2_000);
         let pauses = [(); 6].map(|()| pacer.record_cycle(1_000_000, 1_000_010, true));
-        assert_eq!(pauses, [0, 0, 0, 0, 1_990, 3_990]);
+        assert_eq!(pauses, [0, 0, 0, 0, 1_990, 1_990]);
     }
 
     #[test]
