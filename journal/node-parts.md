@@ -46,7 +46,7 @@ safety failures. So it now lets a mutant be marked as a stall. Of 14 new mutants
 | Survivor | Seeds | Probable reason |
 |---|---|---|
 | A closing creates a part of a split that the node has already removed | 3,000 | The part must arrive as a snapshot and move away again while its parent's closing is still unexecuted. |
-| The directory accepts a delta that starts after its version | 1,200 | A node asks for the changes since its own version, which never falls within a boot. |
+| The directory accepts a delta that starts after its version | 1,200 | A node asks for the changes since its own version, which never falls within a boot. A test of `control` covers the case. |
 
 ## Left alone
 

@@ -151,6 +151,24 @@ fn a_missing_or_headerless_segment_is_damage() {
 }
 
 #[test]
+fn a_segment_of_another_log_with_the_same_sequence_is_damage() {
+    let [own, other] = [1_001, 1].map(|first_position| {
+        let disk = MemoryFileSystem::new();
+        let mut log = recover_log(&disk).unwrap().0;
+        for position in first_position..first_position + 100 {
+            log.append(position, &[7; 400]).unwrap();
+            log.sync().unwrap();
+        }
+        disk
+    });
+    let source = other.open_file("0.segment", Caching::Buffered).unwrap();
+    let mut content = vec![0; source.get_size().unwrap() as usize];
+    source.read_at(0, &mut content).unwrap();
+    own.open_file("0.segment", Caching::Buffered).unwrap().write_at(0, &content).unwrap();
+    assert!(recover_log(&own).is_err_and(|error| error.is_damage()));
+}
+
+#[test]
 fn another_format_version_is_not_damage() {
     let disk = MemoryFileSystem::new();
     recover_log(&disk).unwrap();

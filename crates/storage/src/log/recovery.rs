@@ -205,6 +205,14 @@ impl<F: FileSystem> RecoveredBatches<F> {
                 if sequence != expected {
                     return Err(describe_missing_segment(expected.min(sequence)));
                 }
+                // The predecessor can be a complete segment of another continuation of this log.
+                let (actual, expected) = (self.last_position, segment.header.previous_position);
+                if actual != 0 && actual != expected {
+                    let reason = format!(
+                        "segment {sequence} follows position {expected}, but its predecessor ends at {actual}"
+                    );
+                    return Err(StorageError::from_damage(LOG_NAME, reason));
+                }
             } else {
                 return self.tail_damage.take().map_or(Ok(None), Err);
             }
