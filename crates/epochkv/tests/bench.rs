@@ -97,6 +97,34 @@ async fn a_test_injects_its_own_fault_during_a_run() {
 }
 
 #[tokio::test]
+async fn history_is_linearizable_while_threads_start_and_end_under_faults() {
+    let mut options = common::create_options(5);
+    options.overrides.push("runtime.thread_toggle_ms=70".into());
+    let cluster = common::start_cluster_with(options).await;
+    let target =
+        ClusterTarget::from_cluster_file(&cluster.get_layout().get_cluster_path()).await.unwrap();
+    let workload = Workload::parse(&[WORKLOAD, FAULTS].concat()).unwrap();
+    let options = RunOptions { range_count: Some(8), ..RunOptions::default() };
+    let run = run_workload(workload, Arc::new(target), options, &|_| {}).await.unwrap();
+    assert!(run.report.is_ok(), "{}", run.report);
+
+    let node = cluster.load_cluster_file().unwrap().nodes.pop().unwrap();
+    let client = common::connect_client(&cluster, Some(&node.region)).await;
+    for (name, expected) in
+        [("executor", true), ("executor", false), ("transport", true), ("transport", false)]
+    {
+        common::wait_until(&format!("the presence of thread {name} is {expected}"), async || {
+            client.get("key").await.unwrap();
+            let threads = fs::read_dir(format!("/proc/{}/task", node.pid.unwrap())).unwrap();
+            let mut names = threads
+                .filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("comm")).ok());
+            names.any(|actual| actual.trim() == name) == expected
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn an_interrupted_bench_removes_its_pin_and_faults() {
     let cluster = common::start_cluster(5).await;
     let path = cluster.get_layout().get_directory().join("workload.toml");

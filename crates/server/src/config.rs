@@ -1,6 +1,7 @@
 //! The configuration file of a node. `deploy/node.toml` is a commented example.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use epochkv_consensus::NodeId;
@@ -204,6 +205,9 @@ pub struct RuntimeSettings {
     pub min_free_disk_bytes: u64,
     /// The longest time between SIGTERM and the exit.
     pub shutdown_timeout_ms: u64,
+    /// For tests: the node starts and ends its executor and transport threads at this interval, whatever its load and cores.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub thread_toggle_ms: Option<NonZeroU32>,
 }
 
 impl Default for RuntimeSettings {
@@ -216,6 +220,7 @@ impl Default for RuntimeSettings {
             max_send_buffer_bytes: 128 << 20,
             min_free_disk_bytes: 1 << 30,
             shutdown_timeout_ms: 15_000,
+            thread_toggle_ms: None,
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use epochkv_consensus::LogPosition;
 use epochkv_node::{FrameError, Job, Node, Outputs, SyncedBatch};
 
-use super::clock::{get_monotonic_us, get_time};
+use super::clock::{get_monotonic_us, get_thread_cpu_us, get_time};
 use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::handle::{Inputs, NodeHandle};
@@ -20,12 +20,9 @@ use super::memory_purger::MemoryPurger;
 use super::pacer::Pacer;
 use super::peer_sockets::{Command, Inbox, PeerSockets};
 use super::responses::PendingRequests;
-use super::thread_load::ThreadLoad;
+use super::thread_policy::ThreadPolicy;
 use super::throttle::DelayFilter;
 use crate::ServerError;
-
-/// The least mean CPU time of the cycles for which other threads take over work.
-const MIN_BUSY_CYCLE_US: u64 = 250;
 
 /// What the core thread holds between taking an input and answering it.
 #[derive(Default)]
@@ -42,6 +39,7 @@ pub struct CoreLoop {
     pub log_writer: LogWriter,
     pub sockets: PeerSockets,
     pub executors: Executors,
+    pub thread_policy: ThreadPolicy,
     pub handle: NodeHandle,
     /// Unbounded, because the node limits its unfinished jobs.
     pub jobs: Sender<Job>,
@@ -56,14 +54,14 @@ impl CoreLoop {
     /// Runs cycles until the log thread or the poll fails.
     pub fn run_cycles(mut self) -> Result<(), ServerError> {
         let convert_error = |cause| ServerError::System { action: "wait for events", cause };
-        let mut load = ThreadLoad::new(MIN_BUSY_CYCLE_US);
         let (mut cycle, mut delay_filter) = (Cycle::default(), DelayFilter::default());
         let mut sync_wait_us = 0;
         loop {
             let start_us = get_monotonic_us();
-            let is_busy = load.record_step(start_us);
-            self.sockets.adapt_to_load(is_busy).map_err(convert_error)?;
-            self.node.set_parallelism(self.executors.adapt_to_load(is_busy));
+            let plan = self.thread_policy.plan_cycle(start_us, get_thread_cpu_us);
+            self.sockets.select_thread(plan.has_transport_thread).map_err(convert_error)?;
+            self.executors.limit_threads(plan.parallelism.max_task_count);
+            self.node.set_parallelism(plan.parallelism);
             let has_backlog = self.handle_inputs(&mut cycle);
             if let Some(error) = self.fatal_frame_error.take() {
                 return Err(ServerError::Frame(error));

@@ -2,30 +2,18 @@
 
 use std::sync::mpsc::{self, Sender};
 
-use epochkv_node::{ExecutionTask, Parallelism};
+use epochkv_node::ExecutionTask;
 
-/// The count of executions that is worth a thread's wake-up.
-const MIN_TASK_SIZE: usize = 128;
-/// Executions take less than the rest of a cycle, which they overlap, so further threads would gain nothing.
-const MAX_THREAD_COUNT: usize = 4;
-
+#[derive(Default)]
 pub struct Executors {
-    max_thread_count: usize,
     /// A queue holds at most the tasks that its thread has been too late for, which are finished and empty.
     queues: Vec<Sender<ExecutionTask>>,
 }
 
 impl Executors {
-    /// Creates the executors of a node with `core_count` cores. They take at most half of them.
-    pub fn new(core_count: usize) -> Self {
-        Self { max_thread_count: (core_count / 2).min(MAX_THREAD_COUNT), queues: Vec::new() }
-    }
-
-    /// Ends the threads unless `is_busy`, and returns how the node should divide its executions.
-    pub fn adapt_to_load(&mut self, is_busy: bool) -> Parallelism {
-        let max_task_count = if is_busy { self.max_thread_count } else { 0 };
-        self.queues.truncate(max_task_count);
-        Parallelism { max_task_count, min_task_size: MIN_TASK_SIZE }
+    /// Ends the threads beyond `max_count`.
+    pub fn limit_threads(&mut self, max_count: usize) {
+        self.queues.truncate(max_count);
     }
 
     /// Gives each task to a thread of its own. The node runs a task whose thread has failed to start.

@@ -27,7 +27,7 @@ mod peer_sockets;
 mod responses;
 mod startup;
 mod submitter;
-mod thread_load;
+mod thread_policy;
 mod throttle;
 mod transport;
 

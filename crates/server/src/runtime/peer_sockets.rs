@@ -19,8 +19,6 @@ use super::clock::{Timer, get_monotonic_us};
 use super::transport::{Source, Transport, WAKE_TOKEN};
 
 const MAX_EVENTS_PER_POLL: usize = 1_024;
-/// With fewer cores, the transport thread would take its time from the executors and the frontends.
-const MIN_CORE_COUNT: usize = 3;
 /// The count of commands for the transport thread at which the core thread waits for it.
 const MAX_QUEUED_COMMANDS: usize = 64;
 /// The size of the frames for the core thread at which the transport thread stops reading, so that the senders slow down.
@@ -147,30 +145,31 @@ pub struct PeerSockets {
     inbox: Arc<Mutex<Inbox>>,
     waker: Arc<Waker>,
     handle: NodeHandle,
+    /// Whether no start of a thread has failed.
     may_start_thread: bool,
 }
 
 impl PeerSockets {
-    /// Takes the `transport` of a node with `core_count` cores, and the `poll` that it and `waker` are registered with.
+    /// Takes the `transport` and the `poll` that it and `waker` are registered with.
     pub fn new(
         transport: Transport,
         poll: Poll,
         waker: Arc<Waker>,
         handle: NodeHandle,
-        core_count: usize,
     ) -> io::Result<Self> {
         let timer = Timer::new(poll.registry(), WAKE_TOKEN)?;
         let events = Events::with_capacity(MAX_EVENTS_PER_POLL);
         let owner = Owner::Core(Box::new(Sockets { transport, poll, timer, events }));
-        let may_start_thread = core_count >= MIN_CORE_COUNT;
-        Ok(Self { owner, inbox: Arc::default(), waker, handle, may_start_thread })
+        Ok(Self { owner, inbox: Arc::default(), waker, handle, may_start_thread: true })
     }
 
-    /// Gives the sockets to a transport thread if `is_busy`, and takes them back otherwise or if that has failed.
-    pub fn adapt_to_load(&mut self, is_busy: bool) -> io::Result<()> {
+    /// Gives the sockets to a transport thread if `uses_thread`, and takes them back otherwise or if that has failed.
+    pub fn select_thread(&mut self, uses_thread: bool) -> io::Result<()> {
         self.owner = match std::mem::replace(&mut self.owner, Owner::None) {
-            Owner::Core(sockets) if is_busy && self.may_start_thread => self.start_thread(sockets),
-            Owner::Transport { commands, thread } if !is_busy || thread.is_finished() => {
+            Owner::Core(sockets) if uses_thread && self.may_start_thread => {
+                self.start_thread(sockets)
+            }
+            Owner::Transport { commands, thread } if !uses_thread || thread.is_finished() => {
                 drop(commands);
                 self.waker.wake()?;
                 let result = thread.join();
@@ -203,7 +202,7 @@ impl PeerSockets {
         }
     }
 
-    /// Runs `command`, or queues it. [`Self::adapt_to_load`] reports a failure of the transport thread.
+    /// Runs `command`, or queues it. [`Self::select_thread`] reports a failure of the transport thread.
     pub fn run_command(&mut self, command: Command) {
         match &mut self.owner {
             Owner::Core(sockets) => sockets.run_command(command),

@@ -18,6 +18,7 @@ use super::log_writer::LogWriter;
 use super::memory_purger::MemoryPurger;
 use super::pacer::Pacer;
 use super::peer_sockets::PeerSockets;
+use super::thread_policy::ThreadPolicy;
 use super::transport::{Endpoint, Transport, WAKE_TOKEN, check_kernel_limits};
 use super::{FaultInjector, NodeHandle, clock};
 use crate::config::ServerConfig;
@@ -35,8 +36,7 @@ pub fn start_runtime(
     let faults = config.fault_injection.clone().map(FaultInjector::new);
     let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
     let (node, storage, mut worker) = recover_node(config, sync_delay)?;
-    let core_count = machine::get_core_count();
-    let (sockets, handle) = create_transport(config, listener, tls, faults, core_count)
+    let (sockets, handle) = create_transport(config, listener, tls, faults)
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
     let (jobs, job_receiver) = mpsc::channel();
     let settings = &config.runtime;
@@ -45,7 +45,8 @@ pub fn start_runtime(
         node,
         log_writer,
         sockets,
-        executors: Executors::new(core_count),
+        executors: Executors::default(),
+        thread_policy: ThreadPolicy::new(machine::get_core_count(), settings.thread_toggle_ms),
         handle: handle.clone(),
         jobs,
         pacer: Pacer::new(settings.flush_interval_us),
@@ -90,7 +91,6 @@ fn create_transport(
     listener: TcpListener,
     tls: Option<Tls>,
     faults: Option<FaultInjector>,
-    core_count: usize,
 ) -> io::Result<(PeerSockets, NodeHandle)> {
     // Loopback has no round-trip time for the kernel's limits to matter.
     if !config.listen.peer.ip().is_loopback() {
@@ -113,7 +113,7 @@ fn create_transport(
     for seed in &config.seeds {
         transport.set_seed_address(seed.id, seed.address.clone());
     }
-    Ok((PeerSockets::new(transport, poll, waker, handle.clone(), core_count)?, handle))
+    Ok((PeerSockets::new(transport, poll, waker, handle.clone())?, handle))
 }
 
 /// Returns a future that ends if `run` fails or panics.

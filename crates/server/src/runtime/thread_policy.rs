@@ -1,0 +1,123 @@
+//! Decides from the core thread's CPU time which work it gives to other threads.
+//!
+//! Each hand-off costs a wake-up, which a node with little load would pay without any gain. See `journal/several-cores.md`.
+
+use std::num::NonZeroU32;
+
+use epochkv_node::Parallelism;
+
+/// The time between two readings of the CPU time.
+const WINDOW_US: u64 = 50_000;
+/// The share of a window from which the core thread is busy, and the share below which it is idle. Giving work away must
+/// not take it from the first to the second.
+const BUSY_PERCENT: u64 = 45;
+const IDLE_PERCENT: u64 = 15;
+/// The time for which the core thread must be idle to take its work back.
+const IDLE_DURATION_US: u64 = 2_000_000;
+/// The least mean CPU time of a busy thread's cycles. A client that waits for each answer causes short cycles, and
+/// hand-offs would only delay it.
+const MIN_CYCLE_US: u64 = 250;
+
+/// The count of executions that is worth a thread's wake-up.
+const MIN_TASK_SIZE: usize = 128;
+/// Executions take less than the rest of a cycle, which they overlap, so further threads would gain nothing.
+const MAX_EXECUTOR_COUNT: usize = 4;
+/// With fewer cores, the transport thread would take its time from the executors and the frontends.
+const MIN_TRANSPORT_CORE_COUNT: usize = 3;
+
+/// The threads that work for the core thread. The default is none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadPlan {
+    pub has_transport_thread: bool,
+    /// Each task has an executor thread.
+    pub parallelism: Parallelism,
+}
+
+/// Measures the core thread's load, and chooses the [`ThreadPlan`].
+#[derive(Default)]
+pub struct ThreadPolicy {
+    core_count: usize,
+    toggle_ms: Option<NonZeroU32>,
+    window_start_us: u64,
+    window_start_cpu_us: u64,
+    cycle_count: u64,
+    busy_until_us: u64,
+}
+
+impl ThreadPolicy {
+    /// Creates the policy of a node with `core_count` cores. `toggle_ms` is `runtime.thread_toggle_ms`.
+    pub fn new(core_count: usize, toggle_ms: Option<NonZeroU32>) -> Self {
+        Self { core_count, toggle_ms, ..Self::default() }
+    }
+
+    /// Returns the plan of the cycle that starts at `now_us`. `get_cpu_us` reads the core thread's CPU time.
+    pub fn plan_cycle(&mut self, now_us: u64, get_cpu_us: impl FnOnce() -> u64) -> ThreadPlan {
+        let (is_busy, core_count, min_task_size) = match self.toggle_ms {
+            Some(toggle_ms) => {
+                ((now_us / 1_000 / u64::from(toggle_ms.get())).is_multiple_of(2), usize::MAX, 1)
+            }
+            None => (self.record_cycle(now_us, get_cpu_us), self.core_count, MIN_TASK_SIZE),
+        };
+        if !is_busy {
+            return ThreadPlan::default();
+        }
+        let max_task_count = (core_count / 2).min(MAX_EXECUTOR_COUNT);
+        ThreadPlan {
+            has_transport_thread: core_count >= MIN_TRANSPORT_CORE_COUNT,
+            parallelism: Parallelism { max_task_count, min_task_size },
+        }
+    }
+
+    /// Returns whether the core thread is busy.
+    fn record_cycle(&mut self, now_us: u64, get_cpu_us: impl FnOnce() -> u64) -> bool {
+        self.cycle_count += 1;
+        let elapsed_us = now_us - self.window_start_us;
+        if elapsed_us >= WINDOW_US {
+            let cpu_us = get_cpu_us();
+            let used_us = cpu_us - self.window_start_cpu_us;
+            let percent = if now_us < self.busy_until_us { IDLE_PERCENT } else { BUSY_PERCENT };
+            if 100 * used_us >= percent * elapsed_us && used_us >= MIN_CYCLE_US * self.cycle_count {
+                self.busy_until_us = now_us + IDLE_DURATION_US;
+            }
+            (self.window_start_us, self.window_start_cpu_us, self.cycle_count) =
+                (now_us, cpu_us, 0);
+        }
+        now_us < self.busy_until_us
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs phases of 3 s, each with the interval and the CPU time of its cycles. Returns the most threads at each end.
+    fn count_threads<const N: usize>(core_count: usize, phases: [(u64, u64); N]) -> [usize; N] {
+        let (mut policy, mut now_us, mut cpu_us) = (ThreadPolicy::new(core_count, None), 0, 0);
+        phases.map(|(interval_us, cycle_us)| {
+            let mut plan = ThreadPlan::default();
+            for _ in 0..3_000_000 / interval_us {
+                (now_us, cpu_us) = (now_us + interval_us, cpu_us + cycle_us);
+                plan = policy.plan_cycle(now_us, || cpu_us);
+            }
+            plan.parallelism.max_task_count + usize::from(plan.has_transport_thread)
+        })
+    }
+
+    #[test]
+    fn threads_run_from_a_high_load_until_a_low_one() {
+        let phases = [(3_000, 1_000), (3_000, 1_500), (3_000, 600), (3_000, 300), (3_000, 1_000)];
+        assert_eq!(count_threads(8, phases), [0, 5, 5, 0, 0]);
+    }
+
+    #[test]
+    fn short_cycles_start_no_thread() {
+        assert_eq!(count_threads(8, [(100, 100), (3_000, 3_000), (100, 100)]), [0, 5, 0]);
+    }
+
+    #[test]
+    fn thread_count_follows_the_core_count() {
+        let counts =
+            [1, 2, 4, 8, 64].map(|core_count| count_threads(core_count, [(3_000, 3_000)])[0]);
+        assert_eq!(counts, [0, 1, 3, 5, 5]);
+    }
+}
