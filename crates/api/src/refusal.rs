@@ -20,4 +20,7 @@ pub enum Refusal {
     /// The node is not part of an initialized cluster.
     #[error("the node is not part of an initialized cluster")]
     Uninitialized,
+    /// The queue in front of the node is full. Only the node's own clients get this answer, never a peer.
+    #[error("the node's request queue is full")]
+    Saturated,
 }

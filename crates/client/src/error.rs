@@ -120,7 +120,9 @@ impl From<epochkv_api::Refusal> for Refusal {
     fn from(refusal: epochkv_api::Refusal) -> Self {
         let reason = match refusal {
             epochkv_api::Refusal::Invalid(_) => RefusalReason::Invalid,
-            epochkv_api::Refusal::Overloaded => RefusalReason::Overloaded,
+            epochkv_api::Refusal::Overloaded | epochkv_api::Refusal::Saturated => {
+                RefusalReason::Overloaded
+            }
             epochkv_api::Refusal::Full(_) => RefusalReason::Full,
             epochkv_api::Refusal::Unavailable => RefusalReason::Unavailable,
             epochkv_api::Refusal::Uninitialized => RefusalReason::Uninitialized,

@@ -27,6 +27,12 @@ const MAX_SWITCH_COUNT: usize = 512;
 /// After this time an unfinished switch no longer counts, since it may lack a majority.
 const SWITCH_TIMEOUT_US: u64 = 3_000_000;
 
+/// Returns what `amount` of work is charged at `processing_delay_ms`.
+pub(crate) fn scale_by_delay(amount: u64, processing_delay_ms: u16) -> u64 {
+    amount * u64::from(processing_delay_ms.clamp(MIN_DELAY_MS, MAX_DELAY_MS))
+        / u64::from(MIN_DELAY_MS)
+}
+
 #[derive(Debug)]
 struct StartedSwitch {
     range: RangeId,
@@ -51,8 +57,7 @@ impl BackgroundBudget {
     /// Adds the budget for the time since the last slice, and forgets the switches that have ended.
     pub fn begin_slice(&mut self, ranges: &RangeTable, processing_delay_ms: u16, now_us: u64) {
         let elapsed_us = now_us - std::mem::replace(&mut self.refilled_at_us, now_us);
-        let delay_ms = processing_delay_ms.clamp(MIN_DELAY_MS, MAX_DELAY_MS);
-        let interval_us = SLICE_INTERVAL_US * u64::from(delay_ms) / u64::from(MIN_DELAY_MS);
+        let interval_us = scale_by_delay(SLICE_INTERVAL_US, processing_delay_ms);
         let refill_cost = elapsed_us as i64 * COST_PER_SLICE / interval_us as i64;
         self.spent_cost = (self.spent_cost - refill_cost).max(0);
         self.switches.retain(|switch| {

@@ -84,7 +84,7 @@ impl Default for Settings {
             verification_interval_ms: 86_400_000,
             compaction_interval_ms: 1_200_000,
             max_tombstone_percent: 12,
-            max_pending_requests: 100_000,
+            max_pending_requests: 250_000,
             max_pending_bytes: 128 << 20,
             max_range_backlog: 30_000,
             max_link_buffer_bytes: 256 << 20,

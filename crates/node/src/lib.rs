@@ -14,6 +14,7 @@
 //! | `configuration` | `ConfigurationClient` spreads the directory, records epochs and leads the configuration log |
 //! | `transfer` | `CatchUps` and `Donor` copy state to replicas that are behind |
 //! | `durability` | Recovery, trust levels, and the `Checkpointer` |
+//! | `admission` | `Admission` has the rules for overload |
 //! | `background_budget` | Limits the work on ranges that no request waits for |
 //! | `range` | `RangeTable` holds the replicas, each with its role, its supervision and its policy |
 //! | `context` | `NodeContext` has the facts that every part reads, and the services of the next three rows |
@@ -24,6 +25,7 @@
 //! | `format` | Frames, log records and snapshots, and the cluster version that each needs |
 //! | `api`, `config`, `status` | The types of the public interface |
 
+mod admission;
 mod api;
 mod background_budget;
 mod batch;
@@ -50,6 +52,7 @@ mod state_machine;
 mod transfer;
 mod wall_clock;
 
+pub use admission::{Cycle, Intake};
 pub use api::*;
 pub use batch::{Batch, Outputs, SyncedBatch};
 pub use cluster_choice::{check_genesis_seeds, describe_orphaned_data};

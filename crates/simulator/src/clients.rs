@@ -415,6 +415,7 @@ fn get_counter_name(response: &Response) -> &'static str {
         },
         Response::Configure(_) | Response::Query(_) => "sim_response_configuration",
         Response::Refused(Refusal::Overloaded) => "sim_response_overloaded",
+        Response::Refused(Refusal::Saturated) => "sim_response_saturated",
         Response::Refused(Refusal::Full(_)) => "sim_response_full",
         Response::Refused(_) => "sim_response_refused",
         Response::Unknown => "sim_response_unknown",

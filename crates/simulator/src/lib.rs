@@ -21,6 +21,7 @@ mod backups;
 mod clients;
 mod clock;
 mod convergence;
+mod cpu;
 mod disk;
 mod event_queue;
 mod faults;
@@ -38,6 +39,7 @@ mod simulation;
 mod upgrade;
 mod workload;
 
+pub use cpu::CpuCosts;
 pub use faults::{FaultKind, NetworkFault, NodeFault};
 pub use operator::OperatorCommand;
 pub use report::{Counters, Failure, FailureKind, RunReport};

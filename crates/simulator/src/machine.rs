@@ -55,6 +55,8 @@ pub(crate) struct Machine {
     pub down_until_us: u64,
     /// The process does nothing before this time.
     pub paused_until_us: u64,
+    /// The end of [`crate::NodeFault::SlowCpu`].
+    pub slow_cpu_until_us: u64,
     /// The end of the latest fault that keeps this node from voting.
     pub impaired_until_us: u64,
 }
@@ -102,6 +104,7 @@ impl Machine {
             knows_address: vec![false; scenario.machine_regions.len()],
             down_until_us: 0,
             paused_until_us: 0,
+            slow_cpu_until_us: 0,
             impaired_until_us: 0,
         }
     }

@@ -6,13 +6,14 @@ use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::Genesis;
 use epochkv_node::{
     Batch, Channel, ExecutionTask, FrameError, Job, JobResult, Node, OutgoingFrame, Outputs,
-    Request, Response, SnapshotWorker, Storage,
+    Refusal, Request, Response, SnapshotWorker, Storage,
 };
 
+use crate::cpu::InputQueue;
 use crate::faults::Trigger;
 use crate::machine::{get_machine_index, get_node_id};
 use crate::simulation::{Event, Simulation};
-use crate::{Failure, FailureKind};
+use crate::{CpuCosts, Failure, FailureKind};
 use epochkv_storage::MemoryFileSystem;
 
 /// The range of the time between an input, or the end of a step, and the next step. Inputs within it share a batch.
@@ -43,7 +44,7 @@ pub(crate) struct Process {
     /// The running job, and those behind it.
     pub jobs: VecDeque<Job>,
     pub traced_lines: Vec<String>,
-    inputs: Vec<Input>,
+    inputs: InputQueue,
     /// The last step served only lease reads.
     has_unflushed_inputs: bool,
     /// It has refused a frame of a later cluster version.
@@ -101,12 +102,27 @@ impl Process {
 impl Simulation {
     /// Queues `input` for the process at `index`. Without a process it is lost.
     pub fn push_input(&mut self, index: usize, input: Input) {
-        if let Some(process) = &mut self.machines[index].process {
-            process.inputs.push(input);
-            if process.inputs.len() == 1 {
-                self.schedule_step(index, 0);
-            }
+        let Some(process) = &mut self.machines[index].process else { return };
+        let intake = process.node.get_intake();
+        let had_work = process.inputs.has_work(intake);
+        if let Err(call_id) = process.inputs.push_input(input, intake) {
+            self.queue.schedule_event(0, Event::Saturated(index, process.boot, call_id));
+        } else if !had_work {
+            self.schedule_step(index, 0);
         }
+    }
+
+    /// Refuses a request for which the queue had no room, unless the end of the process has answered it.
+    pub fn refuse_request(
+        &mut self,
+        index: usize,
+        boot: BootId,
+        call_id: u64,
+    ) -> Result<(), Failure> {
+        if self.machines[index].get_boot() != Some(boot) {
+            return Ok(());
+        }
+        self.handle_response(index, call_id, Response::Refused(Refusal::Saturated))
     }
 
     /// Makes the process step after `delay_us` or a little later, unless it steps earlier anyway.
@@ -118,8 +134,9 @@ impl Simulation {
         else {
             return;
         };
-        let step_at_us = machine.paused_until_us.max(now_us + delay_us)
-            + self.random.draw_uniform(STEP_DELAY_US);
+        let step_at_us =
+            machine.paused_until_us.max(process.inputs.get_busy_until_us()).max(now_us + delay_us)
+                + self.random.draw_uniform(STEP_DELAY_US);
         if process.step_at_us.is_none_or(|previous_us| step_at_us < previous_us) {
             process.step_at_us = Some(step_at_us);
             self.queue.schedule_event(step_at_us - now_us, Event::Step(index));
@@ -137,11 +154,23 @@ impl Simulation {
             self.schedule_step(index, 0);
             return Ok(());
         }
-        process.node.set_time(machine.clock.read_time(now_us));
-        if let Err(error) = std::mem::take(&mut process.inputs)
-            .into_iter()
-            .try_for_each(|input| process.handle_input(input))
-        {
+        let costs =
+            if self.faults.is_running { self.scenario.cpu_costs } else { CpuCosts::default() };
+        process.inputs.start_step(
+            process.node.get_intake(),
+            costs,
+            machine.slow_cpu_until_us,
+            now_us,
+        );
+        let Some(inputs) = process.inputs.finish_step(now_us) else {
+            let end_us = process.inputs.get_busy_until_us();
+            process.step_at_us = Some(end_us);
+            self.queue.schedule_event(end_us - now_us, Event::Step(index));
+            return Ok(());
+        };
+        let time = machine.clock.read_time(now_us);
+        process.node.set_time(time);
+        if let Err(error) = inputs.into_iter().try_for_each(|input| process.handle_input(input)) {
             return Err(self.create_failure(
                 FailureKind::NodeError,
                 format!("node {}: {error}", get_node_id(index)),
@@ -161,6 +190,7 @@ impl Simulation {
             return self.handle_outputs(index, outputs);
         }
         let outputs = process.node.flush();
+        process.node.record_cycle(process.inputs.take_cycle(time.monotonic_us));
         self.trace_changes(index);
         self.schedule_next_step(index);
         self.handle_outputs(index, outputs)
@@ -278,8 +308,11 @@ impl Simulation {
     fn schedule_next_step(&mut self, index: usize) {
         let now_us = self.get_time_us();
         let process = self.get_process(index);
-        let deadline_us =
-            if process.inputs.is_empty() { process.node.get_next_deadline_us() } else { 0 };
+        let deadline_us = if process.inputs.has_work(process.node.get_intake()) {
+            0
+        } else {
+            process.node.get_next_deadline_us()
+        };
         let delay_us = self.machines[index].clock.get_delay_us(now_us, deadline_us);
         self.schedule_step(index, delay_us);
     }

@@ -64,6 +64,8 @@ pub struct RunReport {
     pub failure: Option<Failure>,
     /// The sum over all boots of all nodes.
     pub counters: Counters,
+    /// The counters at the end of the phase with load and faults, before the final checks add their own faults.
+    pub load_counters: Counters,
     /// The hash of every frame and log batch with its time. Equal for two runs of one scenario.
     pub fingerprint: u64,
 }

@@ -6,10 +6,10 @@
 use epochkv_consensus::PinnedProtocol;
 use epochkv_node::{ReadMode, Settings};
 
-use crate::Action;
 use crate::faults::FaultKind;
 use crate::random::Random;
 use crate::workload::OperationKind;
+use crate::{Action, CpuCosts};
 
 pub(crate) const REGION_COUNT: usize = 5;
 
@@ -47,6 +47,8 @@ pub struct Scenario {
     pub max_job_us: u64,
     /// The most execution tasks of one flush.
     pub max_task_count: usize,
+    /// The CPU time of inputs.
+    pub cpu_costs: CpuCosts,
     /// The largest error of a monotonic clock's rate.
     pub max_drift_ppm: u64,
     /// The largest initial error of a wall clock.
@@ -104,6 +106,7 @@ impl Scenario {
             max_sync_us: random.choose_item(&[500, 4_000, 30_000]),
             max_job_us: random.choose_item(&[2_000, 100_000, 1_500_000]),
             max_task_count: if seed % 3 == 2 { 3 } else { 0 },
+            cpu_costs: CpuCosts::default(),
             max_drift_ppm: if settings.reads == ReadMode::Quorum { 200_000 } else { 2_000 },
             max_skew_ms: random.choose_item(&[0, 5, 100, 900]),
             settings,
@@ -128,6 +131,7 @@ impl Scenario {
         }
         .draw_memory_pressure()
         .draw_clock_faults()
+        .draw_cpu_costs()
     }
 
     /// Returns a scenario in which `script` is the only disturbance: five nodes that are 10 ms apart, with default
@@ -145,6 +149,7 @@ impl Scenario {
             max_sync_us: 500,
             max_job_us: 2_000,
             max_task_count: 0,
+            cpu_costs: CpuCosts::default(),
             max_drift_ppm: 0,
             max_skew_ms: 0,
             settings: Settings::default(),

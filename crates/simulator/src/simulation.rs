@@ -35,6 +35,8 @@ pub(crate) enum Event {
     Step(usize),
     /// The log bytes of the last flush are on the disk.
     Synced(usize, BootId),
+    /// The process refuses the request with this call ID, since its queue is full.
+    Saturated(usize, BootId, u64),
     /// The oldest background job ends.
     JobFinished(usize, BootId),
     Start(usize),
@@ -56,6 +58,8 @@ pub(crate) struct Simulation {
     pub faults: Faults,
     pub monitor: Monitor,
     pub counters: Counters,
+    /// See [`RunReport::load_counters`].
+    load_counters: Counters,
     pub is_tracing: bool,
     fingerprint: u64,
 }
@@ -74,6 +78,7 @@ pub fn run_scenario(scenario: Scenario, is_tracing: bool) -> RunReport {
     RunReport {
         failure: result.err(),
         counters: simulation.counters,
+        load_counters: simulation.load_counters,
         fingerprint: simulation.fingerprint,
     }
 }
@@ -93,6 +98,7 @@ impl Simulation {
             faults: Faults::default(),
             monitor: Monitor::default(),
             counters: Counters::default(),
+            load_counters: Counters::default(),
             is_tracing,
             fingerprint: 0,
             scenario,
@@ -107,6 +113,10 @@ impl Simulation {
         self.schedule_upgrades();
         self.run_script()?;
         self.stop_load();
+        self.load_counters = self.counters.clone();
+        for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
+            self.load_counters.add_all(&process.node.get_status().counters);
+        }
         self.stop_faults();
         let convergence = self.check_convergence();
         // A wrong answer explains more than the stall or the divergence that follows from it.
@@ -179,6 +189,7 @@ impl Simulation {
             Event::Step(index) => self.run_step(index),
             Event::Synced(index, boot) => self.finish_sync(index, boot),
             Event::JobFinished(index, boot) => self.finish_job(index, boot),
+            Event::Saturated(index, boot, call_id) => self.refuse_request(index, boot, call_id),
             Event::Start(index) => self.start_process(index),
             Event::InstallRelease(index, version) => self.install_release(index, version),
             Event::Client(event) => {

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 
-use super::Event;
+use super::{Event, send_window::SendWindow};
 use crate::{
     Error,
     proto::{self, RequestBatch, ResponseBatch, key_value_client::KeyValueClient},
@@ -73,6 +73,7 @@ pub(super) struct NodeConnection {
     state: State,
     /// The requests that were sent on the open stream and have no response.
     unanswered_count: usize,
+    window: SendWindow,
     /// Set while the node is suspected: the time of the next probe.
     probe_at: Option<Instant>,
     last_result_at: Option<Instant>,
@@ -87,6 +88,7 @@ impl NodeConnection {
             queue: VecDeque::new(),
             state: State::Closed,
             unanswered_count: 0,
+            window: SendWindow::default(),
             probe_at: None,
             last_result_at: None,
             reconnect_at: None,
@@ -105,6 +107,21 @@ impl NodeConnection {
         self.unanswered_count = self.unanswered_count.saturating_sub(1);
     }
 
+    /// Records a refusal because the node's queue is full.
+    pub(super) fn record_saturation(&mut self, now: Instant) {
+        self.window.record_refusal(self.unanswered_count, now);
+    }
+
+    pub(super) fn is_saturated(&self, now: Instant) -> bool {
+        self.window.get_limit(now).is_some()
+    }
+
+    /// Returns whether a further request would wait for the window of a saturated node.
+    pub(super) fn is_window_full(&self, now: Instant) -> bool {
+        let count = self.unanswered_count + self.queue.len();
+        self.window.get_limit(now).is_some_and(|limit| count >= limit)
+    }
+
     /// Returns whether no request at all has had a result for `duration`.
     pub(super) fn is_silent(&self, now: Instant, duration: Duration) -> bool {
         self.last_result_at.is_none_or(|result_at| result_at + duration <= now)
@@ -112,6 +129,7 @@ impl NodeConnection {
 
     pub(super) fn record_result(&mut self, now: Instant) {
         (self.probe_at, self.last_result_at) = (None, Some(now));
+        self.window.record_result(now);
     }
 
     pub(super) fn mark_suspected(&mut self, now: Instant) {
@@ -154,16 +172,21 @@ impl NodeConnection {
         limits: BatchLimits,
         connector: &Connector,
         events: &mpsc::Sender<Event>,
+        now: Instant,
     ) -> bool {
+        let window_limit = self.window.get_limit(now).unwrap_or(usize::MAX);
         while !self.queue.is_empty() {
             match &self.state {
                 // In the socket's buffers a request could no longer be refused.
-                State::Open(_) if self.unanswered_count >= limits.max_unanswered_count => {
+                State::Open(_)
+                    if self.unanswered_count >= limits.max_unanswered_count.min(window_limit) =>
+                {
                     return false;
                 }
                 State::Open(sender) => {
                     let Ok(permit) = sender.try_reserve() else { return false };
-                    let batch = take_batch(&mut self.queue, limits);
+                    let max_length = limits.max_length.min(window_limit - self.unanswered_count);
+                    let batch = take_batch(&mut self.queue, BatchLimits { max_length, ..limits });
                     self.unanswered_count += batch.requests.len();
                     permit.send(batch);
                 }

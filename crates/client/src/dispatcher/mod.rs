@@ -10,6 +10,7 @@ mod overload_period;
 mod pending;
 mod retry_budget;
 mod router;
+mod send_window;
 #[cfg(test)]
 mod tests;
 
@@ -38,7 +39,7 @@ use self::{
 use crate::{
     AdminClient, ClientOptions, CompletionSink, Error, Refusal, RefusalReason, Reply, Request,
     Submission,
-    proto::{self, RequestBatch, ResponseBatch, decode_json},
+    proto::{self, RequestBatch, ResponseBatch, decode_json, response::Outcome},
     request::get_unix_ms,
     transport::Connector,
 };
@@ -220,8 +221,18 @@ impl Dispatcher {
         }
     }
 
-    /// Queues the request on the best connection, and sets its timer for the next hedge.
     fn start_attempt(&mut self, tag: u64) {
+        let index = self.choose_connection(tag);
+        self.queue_attempt(tag, index);
+    }
+
+    fn choose_connection(&mut self, tag: u64) -> Option<ConnectionIndex> {
+        let Pending { request, attempts, uses_another_node, .. } = self.pending.get_mut(tag)?;
+        self.router.choose_connection(self.now, request.get_key(), attempts, *uses_another_node)
+    }
+
+    /// Queues the request on the connection `index`, if there is one, and sets its timer for the next hedge.
+    fn queue_attempt(&mut self, tag: u64, index: Option<ConnectionIndex>) {
         let Some(pending) = self.pending.get_mut(tag) else { return };
         let request = proto::Request { tag, operation: Some(pending.request.clone().into()) };
         let request_size = request.encoded_len();
@@ -232,10 +243,7 @@ impl Dispatcher {
                 format!("request_size {request_size} exceeds max_request_size {max_size}");
             return self.finish(tag, Err(Refusal::invalid(message)));
         }
-        let (key, attempts) = (pending.request.get_key(), &pending.attempts);
-        if let Some(index) =
-            self.router.choose_connection(self.now, key, attempts, pending.uses_another_node)
-        {
+        if let Some(index) = index {
             pending.record_attempt(index, self.now);
             self.router.connections[index].queue.push_back(request);
         }
@@ -258,10 +266,16 @@ impl Dispatcher {
                 .iter_outstanding_connections()
                 .any(|index| !self.router.connections[index].is_suspected());
             let is_large = matches!(&pending.request, Request::Write(command) if command.get_size() > MAX_HEDGED_WRITE_SIZE);
-            if is_slow && (is_large || !self.take_retry()) {
+            let is_hedge = pending.iter_outstanding_connections().next().is_some();
+            let index = self.choose_connection(tag);
+            // Without a majority every node is silent, and each copy would be work for the cluster when it returns.
+            let adds_load = is_slow
+                || is_hedge
+                    && index.is_some_and(|index| self.router.connections[index].is_suspected());
+            if (is_slow && is_large) || (adds_load && !self.take_retry()) {
                 return self.pending.set_timer(tag, self.now + hedge_delay);
             }
-            return self.start_attempt(tag);
+            return self.queue_attempt(tag, index);
         }
         let refusal = match pending.last_refusal.take() {
             Some(refusal) => *refusal,
@@ -304,6 +318,11 @@ impl Dispatcher {
     fn handle_response(&mut self, index: ConnectionIndex, response: proto::Response) {
         let tag = response.tag;
         self.router.connections[index].record_response();
+        if let Some(Outcome::Refused(refusal)) = &response.outcome
+            && refusal.is_node_saturated
+        {
+            self.router.connections[index].record_saturation(self.now);
+        }
         let reply = match Reply::try_from(response) {
             Ok(reply) => reply,
             Err(error) => return self.handle_failure(index, tag, error),
@@ -357,6 +376,14 @@ impl Dispatcher {
         if !is_overloaded && pending.attempt_count < IMMEDIATE_ATTEMPT_COUNT {
             return self.start_attempt(tag);
         }
+        // Another node's spare capacity needs no backoff and no retry budget.
+        if is_overloaded
+            && pending.attempt_count < IMMEDIATE_ATTEMPT_COUNT
+            && self.router.connections[index].is_saturated(self.now)
+            && let Some(detour) = self.router.choose_detour(self.now, pending.request.get_key())
+        {
+            return self.queue_attempt(tag, Some(detour));
+        }
         let is_resolve = pending.request.is_resolve();
         let mut backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << pending.attempt_count.min(8)));
         if is_overloaded && !self.take_retry() {
@@ -395,7 +422,8 @@ impl Dispatcher {
         (self.flushed_at, self.needs_flush, self.is_congested) = (self.now, false, false);
         for index in 0..self.router.connections.len() {
             let connection = &mut self.router.connections[index];
-            if !connection.flush(index, self.limits, &self.connector, &self.event_sender) {
+            if !connection.flush(index, self.limits, &self.connector, &self.event_sender, self.now)
+            {
                 self.is_congested = true;
                 self.trim_queue(index);
             }
@@ -418,7 +446,7 @@ impl Dispatcher {
                 return;
             }
             self.router.connections[index].queue.pop_front();
-            let message = "the connection has max_requests_per_connection requests in flight";
+            let message = "the connection has as many requests in flight as its node accepts";
             self.handle_failure(
                 index,
                 tag,

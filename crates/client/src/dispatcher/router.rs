@@ -82,7 +82,8 @@ impl Router {
         let home = self.iter_replicas(key).find(|&index| self.connections[index].is_local);
         if let Some(home) = home {
             if !self.connections[home].is_suspected() && attempts.is_empty() && !uses_another_node {
-                return Some(home);
+                let is_full = self.connections[home].is_window_full(now);
+                return is_full.then(|| self.choose_detour(now, key)).flatten().or(Some(home));
             }
             self.connections[home].send_probe(now, key);
         }
@@ -93,6 +94,16 @@ impl Router {
             self.connections[index].send_probe(now, key);
         }
         self.choose_fallback(key, home, attempts)
+    }
+
+    /// Returns a node that is neither saturated nor suspected: one of the region, or else a replica of `key`.
+    pub(super) fn choose_detour(&mut self, now: Instant, key: &[u8]) -> Option<ConnectionIndex> {
+        self.rotation = self.rotation.wrapping_add(1);
+        let has_capacity = |&index: &ConnectionIndex| {
+            !self.connections[index].is_suspected() && !self.connections[index].is_saturated(now)
+        };
+        self.select_connection(self.local_connections.iter().copied().filter(has_capacity))
+            .or_else(|| self.select_connection(self.iter_replicas(key).filter(has_capacity)))
     }
 
     fn choose_fallback(
@@ -199,6 +210,21 @@ mod tests {
         let is_local: Vec<_> = choices.iter().map(|address| address.starts_with('a')).collect();
         assert_eq!(choices[0], "a2");
         assert_eq!(is_local, [true, true, false, false, true]);
+    }
+
+    #[test]
+    fn requests_beyond_the_window_of_a_saturated_replica_go_to_nodes_with_capacity() {
+        let (mut router, now, key) = (create_router(&[]), Instant::now(), Bytes::from("key"));
+        let mut send_request = |saturated: &[ConnectionIndex]| {
+            saturated.iter().for_each(|&index| router.connections[index].record_saturation(now));
+            let index = router.choose_connection(now, &key, &[], false).unwrap();
+            router.connections[index].queue.push_back(Default::default());
+            router.connections[index].address.clone()
+        };
+        assert!((0..16).all(|_| send_request(&[1]) == "a2"));
+        assert_eq!(send_request(&[0]), "a3");
+        assert_eq!(send_request(&[2, 3]), "c5");
+        assert_eq!(send_request(&[4]), "a2");
     }
 
     #[test]

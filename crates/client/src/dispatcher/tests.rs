@@ -3,7 +3,7 @@
 use epochkv_kv::{Command, Operation, ReadResult, WriteResult, WriteStatus};
 
 use super::*;
-use crate::{Completion, CompletionReceiver, create_completion_channel, proto::response::Outcome};
+use crate::{Completion, CompletionReceiver, create_completion_channel};
 
 const SECOND: Duration = Duration::from_millis(1020);
 const RESULT: Reply = Reply::Write(WriteResult {
@@ -235,6 +235,32 @@ fn exhausted_retry_budget_permits_a_hedge_only_for_a_silent_node() {
     harness.dispatcher.router.connections[index].record_result(harness.dispatcher.now + SECOND / 2);
     assert!(harness.advance_time(SECOND).is_empty());
     assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
+}
+
+#[test]
+fn exhausted_retry_budget_permits_no_hedge_to_a_suspected_node() {
+    let mut harness = Harness::new();
+    exhaust_retry_budget(&mut harness);
+    harness.submit(create_write());
+    let (index, _) = harness.expect_attempt(Duration::ZERO);
+    harness.dispatcher.router.connections[1 - index].mark_suspected(harness.dispatcher.now);
+    assert!(harness.advance_time(SECOND).is_empty());
+    harness.dispatcher.retry_budget = RetryBudget::default();
+    assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
+}
+
+#[test]
+fn saturated_node_gets_further_requests_only_as_it_answers() {
+    let mut harness = Harness::new();
+    exhaust_retry_budget(&mut harness);
+    harness.dispatcher.router.connections[1].mark_suspected(harness.dispatcher.now);
+    (0..100).for_each(|_| harness.submit(create_write()));
+    let sent = harness.advance_time(Duration::ZERO);
+    sent[60..].iter().for_each(|attempt| harness.respond(attempt, epochkv_api::Refusal::Saturated));
+    (0..100).for_each(|_| harness.submit(create_write()));
+    assert!(harness.advance_time(CONGESTION_DELAY).is_empty());
+    sent[..10].iter().for_each(|attempt| harness.respond(attempt, RESULT));
+    assert_eq!(harness.advance_time(CONGESTION_DELAY).len(), 10);
 }
 
 #[test]

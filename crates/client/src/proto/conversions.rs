@@ -165,7 +165,20 @@ impl From<Reply> for response::Outcome {
 
 impl From<Refusal> for response::Outcome {
     fn from(refusal: Refusal) -> Self {
-        Self::Refused(proto::Refusal { reason: refusal.reason.into(), message: refusal.message })
+        Self::Refused(refusal.into())
+    }
+}
+
+impl From<epochkv_api::Refusal> for response::Outcome {
+    fn from(refusal: epochkv_api::Refusal) -> Self {
+        let is_node_saturated = refusal == epochkv_api::Refusal::Saturated;
+        Self::Refused(proto::Refusal { is_node_saturated, ..Refusal::from(refusal).into() })
+    }
+}
+
+impl From<Refusal> for proto::Refusal {
+    fn from(Refusal { reason, message }: Refusal) -> Self {
+        Self { reason: reason.into(), message, is_node_saturated: false }
     }
 }
 

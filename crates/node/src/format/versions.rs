@@ -224,8 +224,8 @@ impl VersionedContent for Request {
 impl VersionedContent for Response {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
-            // It never leaves the node.
-            Self::Copy(_) => V1,
+            // They never leave the node.
+            Self::Copy(_) | Self::Refused(Refusal::Saturated) => V1,
             Self::Write(result) => result.status.get_min_version(),
             Self::Query(answer) => match **answer {
                 ConfigAnswer::Summary(_) | ConfigAnswer::Ranges(_) | ConfigAnswer::Epochs(_) => V1,

@@ -181,8 +181,20 @@ impl Links {
 
     /// Returns the highest processing delay of this node and of the peers that it sends work.
     pub fn get_max_processing_delay_ms(&self, now_us: u64) -> u16 {
-        let delays_ms = self.peers.values().map(|peer| peer.get_processing_delay_ms(now_us));
+        let delays_ms = self.iter_processing_delays_ms(now_us).map(|(_, delay_ms)| delay_ms);
         delays_ms.fold(self.processing_delay_ms, u16::max)
+    }
+
+    /// Returns the higher processing delay of this node and `node`.
+    pub fn get_pair_processing_delay_ms(&self, node: NodeId, now_us: u64) -> u16 {
+        let delay_ms = self.find_peer(node).and_then(|peer| peer.find_processing_delay_ms(now_us));
+        self.processing_delay_ms.max(delay_ms.unwrap_or(0))
+    }
+
+    /// Iterates over the peers that this node sends work, with their processing delays.
+    pub fn iter_processing_delays_ms(&self, now_us: u64) -> impl Iterator<Item = (NodeId, u16)> {
+        self.iter_peers()
+            .filter_map(move |(node, peer)| Some((node, peer.find_processing_delay_ms(now_us)?)))
     }
 
     /// Returns the round trip between any two nodes, from own measurements or from gossip.

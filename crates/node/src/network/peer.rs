@@ -116,9 +116,9 @@ impl Peer {
         link.get_buffered_bytes() + link.held.get_size()
     }
 
-    /// Returns the processing delay of the latest heartbeat, or 0 if this node sends the peer no work.
-    pub(super) fn get_processing_delay_ms(&self, now_us: u64) -> u16 {
-        if self.is_monitored(now_us) && self.is_reachable { self.processing_delay_ms } else { 0 }
+    /// Returns the processing delay of the latest heartbeat, unless this node sends the peer no work.
+    pub fn find_processing_delay_ms(&self, now_us: u64) -> Option<u16> {
+        (self.is_monitored(now_us) && self.is_reachable).then_some(self.processing_delay_ms)
     }
 
     pub(super) fn is_monitored(&self, now_us: u64) -> bool {

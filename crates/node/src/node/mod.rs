@@ -25,7 +25,9 @@ use crate::execution::{Executor, Parallelism};
 use crate::range::{AdjacentEpochs, RangeTable};
 use crate::requests::RequestRouter;
 use crate::transfer::{CatchUps, Donor};
-use crate::{NodeConfig, OpenError, Outputs, SnapshotWorker, Storage, SyncedBatch, Time};
+use crate::{
+    Cycle, Intake, NodeConfig, OpenError, Outputs, SnapshotWorker, Storage, SyncedBatch, Time,
+};
 
 /// The age of a sync from which the node stops, so that its peers suspect it. They can forget no command that it has not
 /// reported as executed, and its reports wait for the sync.
@@ -113,20 +115,19 @@ impl Node {
         self.context.advance_time(elapsed_us, now.wall_ms);
     }
 
-    /// Sets how long this node currently takes to process one cycle's input. Its heartbeats tell its peers.
-    pub fn set_processing_delay(&mut self, delay_ms: u16) {
-        self.context.links.set_processing_delay(delay_ms);
+    /// Takes the measurements of the cycle that has just ended.
+    pub fn record_cycle(&mut self, cycle: Cycle) {
+        self.requests.record_cycle(cycle, &mut self.context);
     }
 
-    /// Returns the highest processing delay of this node and its peers, from which the caller limits new requests.
+    /// Returns the highest processing delay of this node and its peers.
     pub fn get_max_processing_delay_ms(&self) -> u16 {
         self.context.links.get_max_processing_delay_ms(self.context.get_time_us())
     }
 
-    /// Returns how much more of large writes the caller should submit now. It holds back the rest.
-    pub fn get_write_room_bytes(&self) -> usize {
-        let window_bytes = self.context.get_settings().get_write_window_bytes();
-        window_bytes.saturating_sub(self.requests.get_large_write_bytes())
+    /// Returns what the caller should submit now. It holds back the rest.
+    pub fn get_intake(&self) -> Intake {
+        self.requests.get_intake(&self.context)
     }
 
     /// Returns whether the unexecuted commands are as few as those of one client that waits for each answer: its current

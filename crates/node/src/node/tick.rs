@@ -47,7 +47,7 @@ impl Node {
         self.visit_background_ranges();
         self.catch_ups.handle_tick(&urgent, &self.ranges, &mut self.context);
         self.submit_internal_commands();
-        self.requests.expire_requests(TICK_US, &mut self.ranges, &mut self.context);
+        self.requests.handle_tick(TICK_US, &mut self.ranges, &mut self.context);
         self.context.exchange_fullness();
         self.maintain_files(self.ranges.get_totals().data_bytes);
         self.context.select_second_clock();

@@ -1,11 +1,12 @@
 //! The requests in flight at this node. Each one gets exactly one answer, at the latest at its deadline.
 
-mod admission;
 mod configuration_entries;
-mod congestion;
 mod pending;
+mod redirecting_peers;
 mod responses;
+mod retries;
 mod routing;
+mod submission;
 
 use std::collections::VecDeque;
 
@@ -14,9 +15,11 @@ use epochkv_control::ConfigCommand;
 use smallvec::SmallVec;
 
 use self::configuration_entries::ConfigurationEntries;
-use self::congestion::Congestion;
 use self::pending::PendingTable;
+use self::redirecting_peers::RedirectingPeers;
 use crate::Request;
+use crate::admission::{Admission, Cycle, Intake, PendingLoad};
+use crate::context::NodeContext;
 use crate::memory::{Recipient, ResponseBudget, WriteCharge};
 
 /// Who waits for the answer.
@@ -76,7 +79,8 @@ struct PendingRequest {
 #[derive(Debug, Default)]
 pub(crate) struct RequestRouter {
     pending: PendingTable,
-    congestion: Congestion,
+    admission: Admission,
+    redirecting_peers: RedirectingPeers,
     response_budget: ResponseBudget,
     /// The requests in [`Location::Queued`].
     queued: VecDeque<u64>,
@@ -97,9 +101,24 @@ impl RequestRouter {
         self.pending.get_bytes()
     }
 
-    /// Returns the size of the large writes in flight.
-    pub fn get_large_write_bytes(&self) -> usize {
-        self.pending.write_budget.get_large_bytes()
+    fn get_load(&self) -> PendingLoad {
+        PendingLoad {
+            count: self.pending.get_count(),
+            in_flight_count: self.pending.get_count().saturating_sub(self.queued.len()),
+            bytes: self.pending.get_bytes(),
+            slot_count: self.pending.get_slot_count(),
+        }
+    }
+
+    pub fn get_intake(&self, context: &NodeContext) -> Intake {
+        let window_bytes = context.get_settings().get_write_window_bytes();
+        let room_bytes = window_bytes.saturating_sub(self.pending.write_budget.get_large_bytes());
+        self.admission.get_intake(self.get_load(), room_bytes, context.get_time_us())
+    }
+
+    pub fn record_cycle(&mut self, cycle: Cycle, context: &mut NodeContext) {
+        self.admission.record_cycle(cycle, self.get_load(), context.get_time_us());
+        context.links.set_processing_delay(self.admission.get_own_delay_ms());
     }
 
     pub fn find_configuration_leader(&self) -> Option<NodeId> {

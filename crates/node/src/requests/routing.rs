@@ -17,11 +17,7 @@ use crate::range::{Range, RangeTable};
 use crate::{Refusal, Request, Response};
 
 /// How long a request waits for the local replica's switch, or for a silent node, before it tries another replica.
-const ATTEMPT_TIMEOUT_US: u64 = 1_300_000;
-/// Retrying every stalled request at each tick would keep an overloaded node from recovering.
-const MAX_RETRIES_PER_TICK: usize = 4_096;
-/// The most nodes to try without waiting for a tick in between.
-const MAX_IMMEDIATE_ATTEMPTS: usize = 5;
+pub(super) const ATTEMPT_TIMEOUT_US: u64 = 1_300_000;
 
 /// Returns the key that selects the range, or `None` for the configuration log.
 fn find_routing_key(request: &Request) -> Option<&[u8]> {
@@ -112,9 +108,6 @@ impl RequestRouter {
         pending.moved_at_us = now_us;
         let range =
             find_local_range(&pending.request, ranges).and_then(|id| ranges.schedule_request(id));
-        if self.must_shed_request(&pending, range.as_deref(), now_us) {
-            return self.refuse_request(pending, Refusal::Overloaded, context);
-        }
         let Some(range) = range else {
             return self.forward_request(request_number, pending, ranges, context);
         };
@@ -167,6 +160,8 @@ impl RequestRouter {
                 Caller::Internal => context.links.send_message(node, &forward),
                 _ => context.links.send_early_message(node, &forward),
             }
+            self.admission.record_dependency(node);
+            self.redirecting_peers.record_forward(node, context.get_time_us());
             pending.location = Location::Forwarded(node);
             pending.open_attempt_count += 1;
             pending.tried.push(node);
@@ -176,7 +171,7 @@ impl RequestRouter {
         self.store_request(request_number, pending);
     }
 
-    /// Returns the nearest of the least often tried members that are not suspected.
+    /// Returns the nearest of the least often tried members that may serve, and a slow one only after the others.
     fn select_target(
         &self,
         pending: &PendingRequest,
@@ -210,10 +205,24 @@ impl RequestRouter {
         };
         let get_cost = |&node: &NodeId| {
             let attempt_count = pending.tried.iter().filter(|&&tried| tried == node).count();
-            (attempt_count, leader != Some(node), is_unnamed(node), context.get_distance(node))
+            let is_slow = self.admission.is_slow_peer(node);
+            (
+                attempt_count,
+                leader != Some(node),
+                is_unnamed(node),
+                is_slow,
+                context.get_distance(node),
+            )
         };
-
-        nodes.iter().copied().filter(|&node| context.is_usable_peer(node)).min_by_key(get_cost)
+        let suspected_count =
+            nodes.iter().filter(|&&node| context.links.is_suspected(node)).count();
+        let lacks_majority = key.is_some() && 2 * suspected_count >= nodes.len();
+        let may_serve = |&node: &NodeId| {
+            context.is_usable_peer(node)
+                && (!lacks_majority
+                    || self.redirecting_peers.accepts_request(node, context.get_time_us()))
+        };
+        nodes.iter().copied().filter(may_serve).min_by_key(get_cost)
     }
 
     fn store_request(&mut self, request_number: u64, pending: PendingRequest) {
@@ -223,7 +232,7 @@ impl RequestRouter {
         self.pending.insert(request_number, pending);
     }
 
-    fn reroute_requests(
+    pub(super) fn reroute_requests(
         &mut self,
         request_numbers: Vec<u64>,
         ranges: &mut RangeTable,
@@ -289,6 +298,9 @@ impl RequestRouter {
             pending.close_refused_attempt();
         }
         let is_result = !matches!(response, Response::Refused(_) | Response::Unknown);
+        if is_result {
+            self.redirecting_peers.record_reply(sender);
+        }
         if is_result || pending.location == Location::Forwarded(sender) {
             self.finish_request(request_number, response, Release::Immediately, context);
         }
@@ -304,6 +316,7 @@ impl RequestRouter {
         context: &mut NodeContext,
     ) {
         context.count_event("redirect");
+        self.redirecting_peers.record_redirect(sender);
         let Some(mut pending) = self.pending.remove(request_number) else {
             return;
         };
@@ -316,55 +329,11 @@ impl RequestRouter {
             pending.close_refused_attempt();
         }
         if pending.location == Location::Forwarded(sender) {
-            if pending.tried.len() < MAX_IMMEDIATE_ATTEMPTS {
+            if pending.tried.len() < self.admission.get_max_immediate_attempts() {
                 return self.route_request(request_number, pending, ranges, context);
             }
             pending.location = Location::Queued;
         }
         self.store_request(request_number, pending);
-    }
-
-    /// Answers the requests that would pass their deadline before the next tick, and retries the stalled ones.
-    pub fn expire_requests(
-        &mut self,
-        tick_us: u64,
-        ranges: &mut RangeTable,
-        context: &mut NodeContext,
-    ) {
-        self.detect_congestion(context);
-        let (now_us, timeout_us) =
-            (context.get_time_us(), context.get_settings().request_timeout_ms * 1000);
-        let requests = self.pending.iter();
-        let expired = requests
-            .take_while(|(_, pending)| now_us + tick_us > pending.arrived_at_us + timeout_us);
-        for request_number in expired.map(|(request_number, _)| request_number).collect::<Vec<_>>()
-        {
-            context.count_event("request_timeout");
-            self.finish_request(
-                request_number,
-                Response::Refused(Refusal::Unavailable),
-                Release::Immediately,
-                context,
-            );
-        }
-        let is_stalled = |pending: &PendingRequest| match pending.location {
-            _ if now_us <= pending.moved_at_us + ATTEMPT_TIMEOUT_US => false,
-            Location::Queued => false,
-            Location::Local(id) => ranges.find(id).is_none_or(|range| !range.is_serving()),
-            Location::Forwarded(_) => true,
-        };
-
-        self.pending.release_slots();
-        let old = self
-            .pending
-            .iter()
-            .take_while(|(_, pending)| now_us > pending.arrived_at_us + ATTEMPT_TIMEOUT_US);
-        let stalled = old
-            .filter(|(_, pending)| is_stalled(pending))
-            .map(|(request_number, _)| request_number);
-        let mut request_numbers: Vec<_> = stalled.take(MAX_RETRIES_PER_TICK).collect();
-        self.queued.retain(|&request_number| self.pending.find(request_number).is_some());
-        request_numbers.extend(self.queued.drain(..self.queued.len().min(MAX_RETRIES_PER_TICK)));
-        self.reroute_requests(request_numbers, ranges, context);
     }
 }

@@ -6,6 +6,7 @@ use epochkv_consensus::{EpochNumber, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
 use crate::Channel;
+use crate::background_budget::scale_by_delay;
 use crate::context::NodeContext;
 use crate::format::{HeldState, SnapshotParts, StreamItem};
 use crate::network::{AwaitedSync, SNAPSHOT_WINDOW_BYTES};
@@ -176,7 +177,12 @@ impl Donor {
             let Some((number, queue)) = heads.min_by_key(|&(number, _)| number) else { break };
             let snapshot = queue.snapshots.get_mut(&number).expect("it is the first key");
             match snapshot.send_next_part(ranges, context) {
-                Some(cost_bytes) => self.budget_bytes -= cost_bytes,
+                // A transfer takes only the CPU time that requests leave, here and at the follower.
+                Some(cost_bytes) => {
+                    let delay_ms =
+                        context.links.get_pair_processing_delay_ms(snapshot.request.node, now_us);
+                    self.budget_bytes -= scale_by_delay(cost_bytes as u64, delay_ms) as i64;
+                }
                 None => {
                     let range = snapshot.request.range;
                     queue.remove_snapshot(range, |_| true);

@@ -21,7 +21,6 @@ use super::pacer::Pacer;
 use super::peer_sockets::{Command, Inbox, PeerSockets};
 use super::responses::PendingRequests;
 use super::thread_policy::ThreadPolicy;
-use super::throttle::DelayFilter;
 use crate::ServerError;
 
 /// What the core thread holds between taking an input and answering it.
@@ -29,6 +28,8 @@ use crate::ServerError;
 struct Cycle {
     inputs: Inputs,
     pending: PendingRequests,
+    /// What the node is told after the flush.
+    measurements: epochkv_node::Cycle,
     /// The results of calls, each with the log position whose sync it waits for.
     call_replies: VecDeque<(LogPosition, Box<dyn FnOnce()>)>,
 }
@@ -54,8 +55,7 @@ impl CoreLoop {
     /// Runs cycles until the log thread or the poll fails.
     pub fn run_cycles(mut self) -> Result<(), ServerError> {
         let convert_error = |cause| ServerError::System { action: "wait for events", cause };
-        let (mut cycle, mut delay_filter) = (Cycle::default(), DelayFilter::default());
-        let mut sync_wait_us = 0;
+        let mut cycle = Cycle::default();
         loop {
             let start_us = get_monotonic_us();
             let plan = self.thread_policy.plan_cycle(start_us, get_thread_cpu_us);
@@ -70,15 +70,22 @@ impl CoreLoop {
             let starts_sync = outputs.batch.is_some();
             self.release_outputs(outputs, &mut cycle);
             let end_us = get_monotonic_us();
-            self.node
-                .set_processing_delay(delay_filter.record_cycle(end_us - start_us, sync_wait_us));
+            self.node.record_cycle(epochkv_node::Cycle {
+                ended_at_us: end_us,
+                processing_us: end_us - start_us,
+                ..std::mem::take(&mut cycle.measurements)
+            });
             if self.node.must_wait_for_sync() {
                 let Some(batch) = self.log_writer.wait_for_sync() else { return Ok(()) };
                 self.finish_sync(batch);
                 self.answer_early(&mut cycle);
             }
-            sync_wait_us = get_monotonic_us() - end_us;
-            let pause_us = self.pacer.record_cycle(start_us, end_us, starts_sync);
+            cycle.measurements.sync_wait_us = get_monotonic_us() - end_us;
+            let next_start_us = start_us + self.node.get_intake().min_cycle_interval_us;
+            let pause_us = self
+                .pacer
+                .record_cycle(start_us, end_us, starts_sync)
+                .max(next_start_us.saturating_sub(end_us));
             let has_input = pause_us > 0
                 && !has_backlog
                 && self.run_pause(end_us + pause_us, &mut cycle).map_err(convert_error)?;
@@ -129,16 +136,14 @@ impl CoreLoop {
     }
 
     fn wait_for_work(&mut self, deadline_us: u64) -> io::Result<()> {
-        self.sockets.wait_for_input(deadline_us, self.node.get_write_room_bytes())
+        self.sockets.wait_for_input(deadline_us, self.node.get_intake())
     }
 
-    /// Gives the node its input. Returns whether requests remain in the queue.
-    fn handle_inputs(&mut self, Cycle { inputs, pending, call_replies }: &mut Cycle) -> bool {
-        let has_backlog = self.handle.take_inputs(
-            inputs,
-            self.node.get_max_processing_delay_ms(),
-            self.node.get_write_room_bytes(),
-        );
+    /// Gives the node its input. Returns whether it would take more of the queue.
+    fn handle_inputs(&mut self, cycle: &mut Cycle) -> bool {
+        let Cycle { inputs, pending, call_replies, measurements } = cycle;
+        measurements.queue_length = self.handle.take_inputs(inputs, self.node.get_intake());
+        measurements.taken_count += inputs.requests.len();
         if let Some(batch) = self.log_writer.take_synced() {
             self.finish_sync(batch);
         }
@@ -165,7 +170,7 @@ impl CoreLoop {
             call_replies.push_back((self.node.request_sync(), send_reply));
         }
         self.node.set_time(get_time());
-        has_backlog
+        measurements.queue_length > 0 && self.node.get_intake().request_count > 0
     }
 
     /// Gives the node the time, and the frames that are due.

@@ -5,36 +5,24 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use epochkv_node::{JobResult, Node, Refusal, Request, Response};
+use epochkv_node::{Intake, JobResult, Node, Refusal, Request, Response};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::faults::FaultInjector;
 use super::large_writes::LargeWrites;
 use super::responses::{self, Caller, ResponseReceiver, ResponseSink};
-use super::throttle::Throttle;
 use super::{ClientMemory, MemoryBudget};
 use crate::request_metrics::RequestMetrics;
-
-/// The largest count of requests that wait for the core thread.
-const MAX_QUEUED_REQUESTS: usize = 65_536;
-
-/// The most requests that one cycle takes. Each makes work for every replica, so under overload this keeps all nodes'
-/// cycles short, and their heartbeats within the failure timeout.
-const MAX_REQUESTS_PER_CYCLE: usize = 768;
-
-/// Under overload, the age of the queue above which new requests are refused.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
-
-/// A queue that stays longer than a cycle's share for this time is overload. Before that it may come from a burst or
-/// a slow cycle, or from a hot range whose parts are about to move away, and drains by itself.
-const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
 
 /// A cycle takes large writes until they reach this size, so that it stays short.
 const MAX_WRITE_BYTES_PER_CYCLE: usize = 4 << 20;
 
 /// The most requests of one submission that count as a light client's.
 const MAX_LIGHT_REQUEST_COUNT: usize = 64;
+
+/// The most requests of light clients that pass the others. Further ones wait with those.
+const MAX_LIGHT_QUEUE_LENGTH: usize = 768;
 
 /// The largest count of calls that wait for the core thread. Further callers wait for a permit.
 const MAX_QUEUED_CALLS: usize = 64;
@@ -59,22 +47,23 @@ struct Queue {
     large_writes: LargeWrites,
     job_results: Vec<JobResult>,
     calls: Vec<Call>,
-    /// Whether the node had room for a large write when the core thread last said so.
-    has_write_room: bool,
+    /// What the node last said that it takes.
+    intake: Intake,
     /// Whether the log thread or the transport thread has something for the core thread.
     has_event: bool,
-    /// Since when the queue has been longer than a cycle's share.
-    backlog_since: Option<Instant>,
-    throttle: Throttle,
     /// Set while the core thread waits for input. Only then does a submission cost a system call.
     is_core_waiting: bool,
 }
 
 impl Queue {
+    fn get_length(&self) -> usize {
+        self.requests.len() + self.light_requests.len()
+    }
+
+    /// Returns whether the core thread would take nothing.
     fn is_empty(&self) -> bool {
-        self.requests.is_empty()
-            && self.light_requests.is_empty()
-            && (self.large_writes.is_empty() || !self.has_write_room)
+        let has_large_write = !self.large_writes.is_empty() && self.intake.large_write_bytes > 0;
+        (self.intake.request_count == 0 || (self.get_length() == 0 && !has_large_write))
             && self.job_results.is_empty()
             && self.calls.is_empty()
             && !self.has_event
@@ -83,19 +72,12 @@ impl Queue {
     /// Returns whether `request_count` requests for `sink` may pass the others.
     fn is_light_submission(&self, request_count: usize, sink: &ResponseSink) -> bool {
         request_count <= MAX_LIGHT_REQUEST_COUNT
-            && self.light_requests.len() < MAX_REQUESTS_PER_CYCLE
+            && self.light_requests.len() < MAX_LIGHT_QUEUE_LENGTH
             && sink.is_light()
     }
 
-    fn admit_request(&mut self, request: &Request, is_light: bool, now: Instant) -> bool {
-        if is_light && !request.has_priority() {
-            return self.throttle.take_light_token();
-        }
-        let is_delayed = self.backlog_since.is_some_and(|since| now > since + MAX_BURST_DURATION)
-            && now.saturating_duration_since(self.requests[0].1.submitted_at) > MAX_QUEUE_DELAY;
-        (is_light || self.requests.len() < MAX_QUEUED_REQUESTS)
-            && (!is_delayed || request.has_priority())
-            && (request.is_administrative() || self.throttle.take_token(request.has_priority()))
+    fn admit_request(&self, request: &Request, is_light: bool) -> bool {
+        is_light || self.intake.admits_to_queue(request, self.requests.len())
     }
 
     fn push_request(&mut self, request: Request, is_light: bool, caller: Caller) {
@@ -105,22 +87,14 @@ impl Queue {
         if is_light {
             return self.light_requests.push_back((request, caller));
         }
-        if self.requests.len() >= MAX_REQUESTS_PER_CYCLE {
-            self.backlog_since.get_or_insert(caller.submitted_at);
-        }
         self.requests.push_back((request, caller));
     }
 
-    /// Moves large writes to `requests` until they reach `room_bytes` or a cycle's share, and returns their count.
-    fn take_large_writes(
-        &mut self,
-        requests: &mut Vec<(Request, Caller)>,
-        room_bytes: usize,
-        now: Instant,
-    ) -> usize {
+    /// Moves large writes to `requests` until they reach the node's intake or a cycle's share, and returns their count.
+    fn take_large_writes(&mut self, requests: &mut Vec<(Request, Caller)>, now: Instant) -> usize {
         let (mut size, mut count) = (0, 0);
-        while size < room_bytes.min(MAX_WRITE_BYTES_PER_CYCLE)
-            && count < MAX_REQUESTS_PER_CYCLE / 2
+        while size < self.intake.large_write_bytes.min(MAX_WRITE_BYTES_PER_CYCLE)
+            && count < self.intake.request_count.div_ceil(2)
             && let Some(write) = self.large_writes.take_write(now)
         {
             (size, count) = (size + write.0.get_size(), count + 1);
@@ -138,7 +112,6 @@ impl Queue {
         requests.extend(
             taken.filter(|(request, caller)| request.has_effect() || !caller.sink.is_abandoned()),
         );
-        self.backlog_since.take_if(|_| self.requests.len() <= MAX_REQUESTS_PER_CYCLE);
     }
 }
 
@@ -190,7 +163,7 @@ impl NodeHandle {
     }
 
     /// Queues `requests`. Each gets exactly one response in `sink`, under its tag; when the queue
-    /// is full that response is [`Refusal::Overloaded`].
+    /// is full that response is [`Refusal::Saturated`].
     ///
     /// The iterator runs under the queue's lock, so it must not do any slow work.
     pub fn submit(
@@ -200,20 +173,19 @@ impl NodeHandle {
     ) {
         let (requests, submitted_at) = (requests.into_iter(), Instant::now());
         self.update_queue(|queue| {
-            queue.throttle.refill_tokens(submitted_at);
             let is_light = queue.is_light_submission(requests.len(), sink);
             for (tag, request) in requests {
                 let caller = Caller { sink: sink.clone(), tag, submitted_at };
-                match queue.admit_request(&request, is_light, submitted_at) {
+                match queue.admit_request(&request, is_light) {
                     true => queue.push_request(request, is_light, caller),
-                    false => self.refuse_request(caller, submitted_at),
+                    false => self.refuse_request(caller, Refusal::Saturated, submitted_at),
                 }
             }
         });
     }
 
-    fn refuse_request(&self, caller: Caller, now: Instant) {
-        let response = Response::Refused(Refusal::Overloaded);
+    fn refuse_request(&self, caller: Caller, refusal: Refusal, now: Instant) {
+        let response = Response::Refused(refusal);
         self.0.metrics.record(now, [(&response, caller.submitted_at)]);
         caller.sink.send(caller.tag, response);
     }
@@ -226,10 +198,9 @@ impl NodeHandle {
     ) {
         let submitted_at = Instant::now();
         self.update_queue(|queue| {
-            queue.throttle.refill_tokens(submitted_at);
             let is_light = queue.is_light_submission(requests.len(), sink);
-            while let Some((tag, request)) = requests
-                .pop_front_if(|(_, request)| queue.admit_request(request, is_light, submitted_at))
+            while let Some((tag, request)) =
+                requests.pop_front_if(|(_, request)| queue.admit_request(request, is_light))
             {
                 queue.push_request(
                     request,
@@ -314,49 +285,46 @@ impl NodeHandle {
     }
 
     /// For the core thread: returns false if there is input; otherwise the next input wakes the poll.
-    pub(super) fn request_wake_up(&self, write_room_bytes: usize) -> bool {
+    pub(super) fn request_wake_up(&self, intake: Intake) -> bool {
         let mut queue = self.0.queue.lock();
-        queue.has_write_room = write_room_bytes > 0;
+        queue.intake = intake;
         queue.is_core_waiting = queue.is_empty();
         queue.is_core_waiting
     }
 
     /// For the core thread while it has no poll: waits for input, at most for `timeout`.
-    pub(super) fn wait_for_inputs(&self, timeout: Duration, write_room_bytes: usize) {
+    pub(super) fn wait_for_inputs(&self, timeout: Duration, intake: Intake) {
         let mut queue = self.0.queue.lock();
-        queue.has_write_room = write_room_bytes > 0;
+        queue.intake = intake;
         if queue.is_empty() && !timeout.is_zero() {
             self.0.input_arrival.wait_for(&mut queue, timeout);
         }
     }
 
-    pub(super) fn has_inputs(&self, write_room_bytes: usize) -> bool {
+    pub(super) fn has_inputs(&self, intake: Intake) -> bool {
         let mut queue = self.0.queue.lock();
-        queue.has_write_room = write_room_bytes > 0;
+        queue.intake = intake;
         !queue.is_empty()
     }
 
-    /// For the core thread: moves one cycle's share of the queue to `inputs`, which must be empty, and sets the
-    /// processing delay that limits further requests. Returns whether requests remain.
-    pub(super) fn take_inputs(
-        &self,
-        inputs: &mut Inputs,
-        processing_delay_ms: u16,
-        write_room_bytes: usize,
-    ) -> bool {
+    /// For the core thread: moves what `intake` permits to `inputs`, which must be empty. Returns the count of the
+    /// requests that remain.
+    pub(super) fn take_inputs(&self, inputs: &mut Inputs, intake: Intake) -> usize {
         let mut queue = self.0.queue.lock();
-        queue.throttle.delay_ms = processing_delay_ms;
-        let mut count = MAX_REQUESTS_PER_CYCLE;
+        queue.intake = intake;
+        let mut count = intake.request_count;
         if !queue.large_writes.is_empty() {
             let now = Instant::now();
-            queue.large_writes.remove_expired(now, |caller| self.refuse_request(caller, now));
-            count -= queue.take_large_writes(&mut inputs.requests, write_room_bytes, now);
+            queue.large_writes.remove_expired(now, |caller| {
+                self.refuse_request(caller, Refusal::Overloaded, now)
+            });
+            count -= queue.take_large_writes(&mut inputs.requests, now);
         }
         queue.take_requests(&mut inputs.requests, count);
         std::mem::swap(&mut queue.job_results, &mut inputs.job_results);
         std::mem::swap(&mut queue.calls, &mut inputs.calls);
         (queue.is_core_waiting, queue.has_event) = (false, false);
-        !(queue.requests.is_empty() && queue.light_requests.is_empty())
+        queue.get_length()
     }
 
     fn update_queue(&self, update: impl FnOnce(&mut Queue)) {
@@ -379,10 +347,14 @@ mod tests {
         NodeHandle::create_response_channel(&MemoryBudget::new(0).create_account())
     }
 
-    /// Returns a read, and a queue with two cycles' shares of it.
+    const CYCLE_REQUEST_COUNT: usize = 768;
+
+    /// Returns a read, and a full queue with two cycles' shares of it.
     fn create_backlog(sink: &ResponseSink, submitted_at: Instant) -> (Request, Queue) {
-        let (request, mut queue) = (Request::Get("key".into()), Queue::default());
-        for tag in 0..2 * MAX_REQUESTS_PER_CYCLE as u64 {
+        let intake = Intake { max_queue_length: 2 * CYCLE_REQUEST_COUNT, ..Intake::default() };
+        let (request, mut queue) =
+            (Request::Get("key".into()), Queue { intake, ..Queue::default() });
+        for tag in 0..2 * CYCLE_REQUEST_COUNT as u64 {
             queue.push_request(
                 request.clone(),
                 false,
@@ -393,24 +365,15 @@ mod tests {
     }
 
     #[test]
-    fn old_queue_refuses_requests_only_after_a_lasting_backlog() {
+    fn light_client_passes_a_full_queue() {
         let (start, (sink, _receiver)) = (Instant::now(), create_channel());
         let (request, mut queue) = create_backlog(&sink, start);
-        assert!(queue.admit_request(&request, false, start + 2 * MAX_QUEUE_DELAY));
-        assert!(!queue.admit_request(&request, false, start + 2 * MAX_BURST_DURATION));
-        queue.take_requests(&mut Vec::new(), MAX_REQUESTS_PER_CYCLE);
-        assert!(queue.admit_request(&request, false, start + 2 * MAX_BURST_DURATION));
-    }
-
-    #[test]
-    fn light_client_passes_a_lasting_backlog() {
-        let (start, (sink, _receiver)) = (Instant::now(), create_channel());
-        let (request, mut queue) = create_backlog(&sink, start);
-        assert!(queue.admit_request(&request, true, start + 2 * MAX_BURST_DURATION));
+        assert!(!queue.admit_request(&request, false));
+        assert!(queue.admit_request(&request, true));
         queue.push_request(request, true, Caller { sink, tag: u64::MAX, submitted_at: start });
         let mut requests = Vec::new();
-        queue.take_requests(&mut requests, MAX_REQUESTS_PER_CYCLE);
-        assert_eq!((requests[0].1.tag, requests.len()), (u64::MAX, MAX_REQUESTS_PER_CYCLE));
+        queue.take_requests(&mut requests, CYCLE_REQUEST_COUNT);
+        assert_eq!((requests[0].1.tag, requests.len()), (u64::MAX, CYCLE_REQUEST_COUNT));
     }
 
     #[test]
@@ -419,7 +382,7 @@ mod tests {
         let (_, mut queue) = create_backlog(&sink, Instant::now());
         drop(receiver);
         let mut requests = Vec::new();
-        queue.take_requests(&mut requests, MAX_REQUESTS_PER_CYCLE);
-        assert_eq!((requests.len(), queue.requests.len()), (0, MAX_REQUESTS_PER_CYCLE));
+        queue.take_requests(&mut requests, CYCLE_REQUEST_COUNT);
+        assert_eq!((requests.len(), queue.requests.len()), (0, CYCLE_REQUEST_COUNT));
     }
 }

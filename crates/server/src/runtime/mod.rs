@@ -28,7 +28,6 @@ mod responses;
 mod startup;
 mod submitter;
 mod thread_policy;
-mod throttle;
 mod transport;
 
 pub use client_memory::{

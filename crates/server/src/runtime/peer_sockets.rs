@@ -10,7 +10,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use epochkv_consensus::NodeId;
-use epochkv_node::{DuplicateProcess, OutgoingFrame};
+use epochkv_node::{DuplicateProcess, Intake, OutgoingFrame};
 use mio::{Events, Poll, Waker};
 use parking_lot::Mutex;
 
@@ -227,19 +227,18 @@ impl PeerSockets {
     }
 
     /// Returns once the node has input or `deadline_us` has passed. If the core thread owns the sockets, it serves them
-    /// at least once. `write_room_bytes` is the node's room for large writes.
-    pub fn wait_for_input(&mut self, deadline_us: u64, write_room_bytes: usize) -> io::Result<()> {
+    /// at least once. `intake` is what the node takes from its queue.
+    pub fn wait_for_input(&mut self, deadline_us: u64, intake: Intake) -> io::Result<()> {
         loop {
             let deadline_us = if let Owner::Core(sockets) = &mut self.owner {
-                sockets
-                    .handle_events(deadline_us, || self.handle.request_wake_up(write_room_bytes))?;
+                sockets.handle_events(deadline_us, || self.handle.request_wake_up(intake))?;
                 deadline_us.min(sockets.transport.get_next_delivery_us())
             } else {
                 let timeout = Duration::from_micros(deadline_us.saturating_sub(get_monotonic_us()));
-                self.handle.wait_for_inputs(timeout, write_room_bytes);
+                self.handle.wait_for_inputs(timeout, intake);
                 deadline_us
             };
-            if deadline_us <= get_monotonic_us() || self.handle.has_inputs(write_room_bytes) {
+            if deadline_us <= get_monotonic_us() || self.handle.has_inputs(intake) {
                 return Ok(());
             }
         }

@@ -1,7 +1,7 @@
 //! Holds one connection's requests while the node does not admit them.
 //!
 //! It is for clients that neither limit their rate nor retry a refusal. A Redis pipeline arrives at once, so it exceeds
-//! any admitted rate, and one refused command fails all of it.
+//! any limit of the queue, and one refused command fails all of it.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -81,7 +81,7 @@ impl Submitter {
 mod tests {
     use std::sync::Arc;
 
-    use epochkv_node::{Refusal, Response};
+    use epochkv_node::{Intake, Refusal, Response};
 
     use super::super::handle::Inputs;
     use super::*;
@@ -99,10 +99,13 @@ mod tests {
         (0..count).map(|tag| (tag, Request::Get("key".into()))).collect()
     }
 
-    /// Offers a pipeline to a node that admits 500 requests/s, and checks that some wait and none is refused.
+    /// Offers a pipeline to a node whose queue holds 1,000, and checks that some wait and none is refused.
     fn submit_to_slow_node(now: Instant) -> (Submitter, ResponseReceiver) {
         let node = create_node();
-        node.take_inputs(&mut Inputs::default(), u16::MAX, 0);
+        node.take_inputs(
+            &mut Inputs::default(),
+            Intake { max_queue_length: 1_000, ..Intake::default() },
+        );
         let (sink, mut receiver) =
             NodeHandle::create_response_channel(&node.get_memory_budget().create_account());
         let mut submitter = Submitter::new(node, sink, CancellationToken::new());
@@ -112,13 +115,13 @@ mod tests {
     }
 
     #[test]
-    fn pipeline_above_the_admitted_rate_reaches_the_node_whole_and_in_order() {
+    fn pipeline_above_the_queue_limit_reaches_the_node_whole_and_in_order() {
         let now = Instant::now();
         let (mut submitter, mut receiver) = submit_to_slow_node(now);
         let mut inputs = Inputs::default();
-        while submitter.node.take_inputs(&mut inputs, 0, 0) {}
+        while submitter.node.take_inputs(&mut inputs, Intake::default()) > 0 {}
         assert!(!submitter.submit_requests(now, Vec::new));
-        while submitter.node.take_inputs(&mut inputs, 0, 0) {}
+        while submitter.node.take_inputs(&mut inputs, Intake::default()) > 0 {}
         assert!(inputs.requests.iter().map(|(_, caller)| caller.tag).eq(0..REQUEST_COUNT));
         assert_eq!(receiver.take_available(), []);
     }
@@ -128,7 +131,7 @@ mod tests {
         let now = Instant::now();
         let (mut submitter, mut receiver) = submit_to_slow_node(now);
         assert!(!submitter.submit_requests(now + MAX_WAIT, Vec::new));
-        let expected = (REQUEST_COUNT - 1, Response::Refused(Refusal::Overloaded));
+        let expected = (REQUEST_COUNT - 1, Response::Refused(Refusal::Saturated));
         assert_eq!(receiver.take_available().last(), Some(&expected));
     }
 
@@ -141,7 +144,7 @@ mod tests {
         let start = Instant::now();
         // The node's queue fills, and admits nothing until the core thread takes from it.
         assert!(submitter.submit_requests(start, || create_requests(100_000)));
-        submitter.node.take_inputs(&mut Inputs::default(), 0, 0);
+        submitter.node.take_inputs(&mut Inputs::default(), Intake::default());
         assert!(submitter.submit_requests(start + MAX_STALL, Vec::new));
         assert!(submitter.submit_requests(start + MAX_STALL * 3 / 2, Vec::new));
         assert_eq!(receiver.take_available(), []);

@@ -36,6 +36,8 @@ pub enum NodeFault {
     DiskStall,
     /// Each sync takes tens or hundreds of milliseconds.
     SlowDisk,
+    /// Multiplies the CPU time of inputs.
+    SlowCpu,
     /// Makes writes fail that need more space.
     DiskFull,
     /// Moves the wall clock forward or back.
@@ -54,7 +56,7 @@ pub enum NodeFault {
 
 impl NodeFault {
     /// Every fault.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Kill,
         Self::PowerLoss,
         Self::Wipe,
@@ -65,6 +67,7 @@ impl NodeFault {
         Self::Isolation,
         Self::DiskStall,
         Self::SlowDisk,
+        Self::SlowCpu,
         Self::DiskFull,
         Self::ClockJump,
         Self::Handover,
@@ -121,6 +124,9 @@ impl Simulation {
             NodeFault::SlowDisk => {
                 machine.disk.slow_until_us = machine.disk.slow_until_us.max(now_us + duration_us);
                 machine.disk.slow_sync_us = self.random.draw_log_uniform(10_000..=600_000);
+            }
+            NodeFault::SlowCpu => {
+                machine.slow_cpu_until_us = machine.slow_cpu_until_us.max(now_us + duration_us)
             }
             NodeFault::DiskFull => self.fill_disk(index, duration_us),
             NodeFault::ClockJump => self.jump_clock(index),

@@ -108,7 +108,7 @@ pub fn encode_outcome(response: Response, generated_id: Bytes) -> Outcome {
         Response::Get(result) => Reply::Get(result).into(),
         Response::Write(result) => Reply::Write(result).into(),
         Response::Scan(page) => Reply::Scan(page).into(),
-        Response::Refused(refusal) => Refusal::from(refusal).into(),
+        Response::Refused(refusal) => refusal.into(),
         Response::Unknown | Response::Configure(_) | Response::Query(_) | Response::Copy(_) => {
             Outcome::Unknown(proto::UnknownOutcome { request_id: generated_id })
         }

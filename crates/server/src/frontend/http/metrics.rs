@@ -150,8 +150,7 @@ impl Snapshot {
             encoder,
             [("process_resident_memory_bytes", "Resident memory.", resident_bytes)],
         )?;
-        let help =
-            "The longest processing delay of this node and its peers, which limits new requests.";
+        let help = "The longest processing delay of this node and its peers.";
         encoder
             .encode_descriptor("processing_delay_seconds", help, None, MetricType::Gauge)?
             .encode_gauge(&(f64::from(self.processing_delay_ms) / 1e3))?;

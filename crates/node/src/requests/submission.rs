@@ -4,20 +4,14 @@ use epochkv_control::ClusterVersion;
 use epochkv_kv::{Command, Operation};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::congestion::STALLED_AGE_US;
 use super::{Caller, PendingRequest, RequestRouter};
+use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::VersionedContent;
 use crate::memory::Fullness;
 use crate::range::Range;
 use crate::state_machine::encode_write;
 use crate::{Refusal, Request};
-
-/// Entries stay until the slowest named member has executed them, which takes a few times as long as execution.
-const RETAINED_ENTRIES_PER_BACKLOG: usize = 8;
-
-/// One slow request keeps the slots of all later ones until its timeout.
-const SLOTS_PER_PENDING_REQUEST: usize = 8;
 
 impl RequestRouter {
     /// Checks a request that has just arrived.
@@ -38,41 +32,11 @@ impl RequestRouter {
             return Err(Refusal::Uninitialized);
         }
         check_request_version(request, context.get_cluster_version())?;
-        let settings = context.get_settings();
-        let is_overloaded = self.get_count() >= settings.max_pending_requests
-            || self.pending.get_bytes() >= settings.get_buffer_budget_bytes() / 2
-            || self.pending.get_slot_count()
-                >= SLOTS_PER_PENDING_REQUEST * settings.max_pending_requests;
-        let is_exempt = caller == Caller::Internal
-            || (request.has_priority() && self.get_count() < 2 * settings.max_pending_requests);
-        if is_overloaded && !is_exempt { Err(Refusal::Overloaded) } else { Ok(()) }
-    }
-
-    /// Updates the congestion. Runs at each tick.
-    pub(super) fn detect_congestion(&mut self, context: &NodeContext) {
-        let now_us = context.get_time_us();
-        let oldest = self.pending.iter().next();
-        let age_us = oldest.map_or(0, |(_, pending)| now_us - pending.arrived_at_us);
-        let delay_ms = context.links.get_max_processing_delay_ms(now_us);
-        self.congestion.record_load(now_us, self.pending.get_count(), age_us, delay_ms);
-    }
-
-    /// Returns whether congestion forbids the next attempt at `pending`, whose key is in the replica `local`.
-    pub(super) fn must_shed_request(
-        &self,
-        pending: &PendingRequest,
-        local: Option<&Range>,
-        now_us: u64,
-    ) -> bool {
-        if !self.congestion.is_active(now_us) || pending.request.is_administrative() {
-            return false;
-        }
-        let is_stalled = |range: &Range| {
-            !range.is_serving() || range.get_backlog_age_us(now_us) > STALLED_AGE_US / 2
-        };
-        now_us > pending.arrived_at_us + STALLED_AGE_US
-            || pending.tried.len() > 1
-            || local.is_some_and(is_stalled)
+        let (is_forwarded, settings) =
+            (matches!(caller, Caller::Peer { .. }), context.get_settings());
+        let is_admitted = caller == Caller::Internal
+            || self.admission.admits_request(request, is_forwarded, self.get_load(), settings);
+        if is_admitted { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
     /// Starts an attempt of `pending` at the serving replica `range`.
@@ -97,6 +61,10 @@ impl RequestRouter {
                         context.get_cluster_version(),
                     );
                     range.submit_payload(request_number, xxh3_64(&command.key), payload, context);
+                    let proposer = range.data.supervision.proposer;
+                    if let Some(node) = proposer.map(|index| range.data.nodes[usize::from(index)]) {
+                        self.admission.record_dependency(node);
+                    }
                 }
                 // Clients do not retry these refusals, so they would take a booking for failed whose earlier attempt
                 // was applied. A linearizable read of the key finds that attempt's result.
@@ -149,10 +117,7 @@ impl RequestRouter {
         command: &Command,
         context: &NodeContext,
     ) -> Result<(), Refusal> {
-        let (log, settings) = (range.replica.get_log(), context.get_settings());
-        if log.get_unexecuted_count() >= settings.max_range_backlog
-            || log.get_entry_count() >= RETAINED_ENTRIES_PER_BACKLOG * settings.max_range_backlog
-        {
+        if !Admission::admits_write(range.replica.get_log(), context.get_settings()) {
             return Err(Refusal::Overloaded);
         }
         self.check_capacity(range, command, context)
@@ -211,8 +176,7 @@ fn start_read(
     key_hash: Option<u64>,
     context: &mut NodeContext,
 ) -> Result<(), Refusal> {
-    // Reads that have timed out stay in the replica until they are confirmed or the epoch ends.
-    if range.replica.get_read_count() >= context.get_settings().max_pending_requests {
+    if !Admission::admits_read(range.replica.get_read_count(), context.get_settings()) {
         return Err(Refusal::Overloaded);
     }
     range.start_read(request_number, key_hash, context);

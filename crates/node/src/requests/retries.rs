@@ -1,0 +1,88 @@
+//! The periodic work on the requests that have no answer yet: timeouts, and retries with the capacity that is left.
+
+use epochkv_consensus::Release;
+
+use super::routing::ATTEMPT_TIMEOUT_US;
+use super::{Location, PendingRequest, RequestRouter};
+use crate::context::NodeContext;
+use crate::range::RangeTable;
+use crate::{Refusal, Response};
+
+/// Refusing a request costs far less than a retry, but all of them at once would still make a long cycle.
+const MAX_REFUSALS_PER_TICK: usize = 16_384;
+
+impl RequestRouter {
+    /// Runs at each tick, whose period is `tick_us`.
+    pub fn handle_tick(
+        &mut self,
+        tick_us: u64,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        let now_us = context.get_time_us();
+        let delays_ms = context.links.iter_processing_delays_ms(now_us).collect();
+        self.admission.handle_tick(delays_ms, self.get_load(), now_us);
+
+        self.expire_requests(tick_us, context);
+        self.refuse_old_requests(ranges, context);
+        self.pending.release_slots();
+        self.queued.retain(|&request_number| self.pending.find(request_number).is_some());
+        self.retry_requests(ranges, context);
+    }
+
+    /// Answers the requests that would pass their deadline before the next tick.
+    fn expire_requests(&mut self, tick_us: u64, context: &mut NodeContext) {
+        let timeout_us = context.get_settings().request_timeout_ms * 1000;
+        let old = self.iter_old_requests(|age_us| age_us + tick_us > timeout_us, context);
+        for request_number in old.map(|(request_number, _)| request_number).collect::<Vec<_>>() {
+            context.count_event("request_timeout");
+            let response = Response::Refused(Refusal::Unavailable);
+            self.finish_request(request_number, response, Release::Immediately, context);
+        }
+    }
+
+    fn refuse_old_requests(&mut self, ranges: &RangeTable, context: &mut NodeContext) {
+        let old =
+            self.iter_old_requests(|age_us| self.admission.is_too_old_to_retry(age_us), context);
+        let waiting = old.filter(|(_, pending)| {
+            !pending.request.is_administrative()
+                && (pending.location == Location::Queued || is_stalled(pending, ranges, context))
+        });
+        let request_numbers = waiting.map(|(request_number, _)| request_number);
+        for request_number in request_numbers.take(MAX_REFUSALS_PER_TICK).collect::<Vec<_>>() {
+            context.count_event("retry_refused");
+            let response = Response::Refused(Refusal::Overloaded);
+            self.finish_request(request_number, response, Release::Immediately, context);
+        }
+    }
+
+    fn retry_requests(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
+        let max_count = self.admission.get_retry_count(self.get_load());
+        let old = self.iter_old_requests(|age_us| age_us > ATTEMPT_TIMEOUT_US, context);
+        let stalled = old.filter(|(_, pending)| is_stalled(pending, ranges, context));
+        let mut request_numbers: Vec<_> =
+            stalled.map(|(request_number, _)| request_number).take(max_count).collect();
+        request_numbers.extend(self.queued.drain(..self.queued.len().min(max_count)));
+        self.reroute_requests(request_numbers, ranges, context);
+    }
+
+    /// Iterates over the requests, oldest first, while their age satisfies `is_old`.
+    fn iter_old_requests(
+        &self,
+        is_old: impl Fn(u64) -> bool,
+        context: &NodeContext,
+    ) -> impl Iterator<Item = (u64, &PendingRequest)> {
+        let now_us = context.get_time_us();
+        self.pending.iter().take_while(move |(_, pending)| is_old(now_us - pending.arrived_at_us))
+    }
+}
+
+/// Returns whether the latest attempt at `pending` has timed out at a replica that may never answer.
+fn is_stalled(pending: &PendingRequest, ranges: &RangeTable, context: &NodeContext) -> bool {
+    match pending.location {
+        _ if context.get_time_us() <= pending.moved_at_us + ATTEMPT_TIMEOUT_US => false,
+        Location::Queued => false,
+        Location::Local(id) => ranges.find(id).is_none_or(|range| !range.is_serving()),
+        Location::Forwarded(_) => true,
+    }
+}
