@@ -15,6 +15,7 @@
 //! | `transfer` | `CatchUps` and `Donor` copy state to replicas that are behind |
 //! | `durability` | Recovery, trust levels, and the `Checkpointer` |
 //! | `admission` | `Admission` has the rules for overload |
+//! | `detection` | `FailureDetector` suspects a failed peer early, and finds out whether this node is slow |
 //! | `background_budget` | Limits the work on ranges that no request waits for |
 //! | `range` | `RangeTable` holds the replicas, each with its role, its supervision and its policy |
 //! | `context` | `NodeContext` has the facts that every part reads, and the services of the next three rows |
@@ -33,6 +34,7 @@ mod cluster_choice;
 mod config;
 mod configuration;
 mod context;
+mod detection;
 mod durability;
 mod encoding;
 mod events;

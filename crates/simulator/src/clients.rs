@@ -55,6 +55,8 @@ pub(crate) struct Clients {
     settled_ids: BTreeSet<Bytes>,
     /// The call IDs whose response is kept for the caller.
     awaited_responses: BTreeMap<u64, Option<Response>>,
+    /// By call ID.
+    pub scripted_requests: BTreeMap<u64, crate::ScriptedRequest>,
 }
 
 impl Clients {
@@ -70,6 +72,7 @@ impl Clients {
             settled_writes: Vec::new(),
             settled_ids: BTreeSet::new(),
             awaited_responses: BTreeMap::new(),
+            scripted_requests: BTreeMap::new(),
         }
     }
 
@@ -317,6 +320,11 @@ impl Simulation {
             .check_response(&attempt.request, &response, attempt.invoked_us, now_us)
             .map_err(|message| self.create_failure(FailureKind::History, message))?;
         self.counters.add_count(get_counter_name(&response), 1);
+        if let Some(scripted) = self.clients.scripted_requests.get_mut(&call_id)
+            && !matches!(response, Response::Refused(_) | Response::Unknown)
+        {
+            scripted.latency_us = Some(now_us - attempt.invoked_us);
+        }
         match self.clients.awaited_responses.get_mut(&call_id) {
             Some(slot) => *slot = Some(response),
             None => self.schedule_reaction(attempt.request, &response),

@@ -42,7 +42,7 @@ mod workload;
 pub use cpu::CpuCosts;
 pub use faults::{FaultKind, NetworkFault, NodeFault};
 pub use operator::OperatorCommand;
-pub use report::{Counters, Failure, FailureKind, RunReport};
+pub use report::{Counters, Failure, FailureKind, RunReport, ScriptedRequest};
 pub use scenario::Scenario;
 pub use script::Action;
 pub use simulation::run_scenario;

@@ -57,6 +57,17 @@ impl Counters {
     }
 }
 
+/// The fate of one [`crate::Action::Send`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScriptedRequest {
+    /// The node that took the request.
+    pub node: epochkv_consensus::NodeId,
+    /// The request's time in the script.
+    pub time_us: u64,
+    /// The time until its result; `None` if it got none.
+    pub latency_us: Option<u64>,
+}
+
 /// The outcome of one run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunReport {
@@ -68,4 +79,8 @@ pub struct RunReport {
     pub load_counters: Counters,
     /// The hash of every frame and log batch with its time. Equal for two runs of one scenario.
     pub fingerprint: u64,
+    /// The script's requests, in order.
+    pub scripted_requests: Vec<ScriptedRequest>,
+    /// The result of each [`crate::Action::RecordEpoch`].
+    pub recorded_epochs: Vec<epochkv_consensus::Epoch>,
 }

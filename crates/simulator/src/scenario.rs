@@ -170,6 +170,21 @@ impl Scenario {
     }
 }
 
+impl Scenario {
+    /// Gives the scenario the delays of `topologies/delmora.toml`, and `node_count` nodes in each region.
+    pub fn with_delmora_regions(self, node_count: usize) -> Self {
+        let mut delays_us = convert_delmora_delays();
+        (0..REGION_COUNT).for_each(|region| delays_us[region][region] = 250);
+        let initial_node_count = node_count * REGION_COUNT;
+        let machine_regions = (0..initial_node_count).map(|index| index % REGION_COUNT).collect();
+        Self { delays_us, initial_node_count, machine_regions, ..self }
+    }
+}
+
+fn convert_delmora_delays() -> [[u64; REGION_COUNT]; REGION_COUNT] {
+    DELMORA_DELAYS_MS.map(|row| row.map(|delay_ms| delay_ms * 1000))
+}
+
 /// Returns the name of the region at `index`.
 pub(crate) fn format_region(index: usize) -> String {
     format!("region-{index}")
@@ -198,7 +213,7 @@ fn draw_subset<T: Copy>(random: &mut Random, items: &[T], probability: f64) -> V
 
 fn draw_delays(random: &mut Random) -> [[u64; REGION_COUNT]; REGION_COUNT] {
     let mut delays_us = match random.draw_index(0..4) {
-        0 => DELMORA_DELAYS_MS.map(|row| row.map(|delay_ms| delay_ms * 1000)),
+        0 => convert_delmora_delays(),
         1 => [[random.draw_log_uniform(500..=50_000); REGION_COUNT]; REGION_COUNT],
         // Asymmetric, and without the triangle inequality.
         _ => std::array::from_fn(|_| {

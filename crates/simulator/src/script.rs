@@ -1,11 +1,11 @@
 //! Fixed schedules. A regression test uses one, because any change to the code gives a seed another run.
 
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{NodeId, RangeId};
 use epochkv_node::Request;
 
 use crate::machine::get_machine_index;
 use crate::simulation::Simulation;
-use crate::{Failure, NodeFault};
+use crate::{Failure, NodeFault, ScriptedRequest};
 
 /// One step of [`crate::Scenario::script`].
 #[derive(Clone, Debug)]
@@ -14,6 +14,12 @@ pub enum Action {
     Fault(NodeId, NodeFault, u64),
     /// Loses the frames from the first node to the second, for a duration in microseconds.
     CutLink(NodeId, NodeId, u64),
+    /// Adds a delay, in microseconds, to the frames from the first node to the second, until the next such action.
+    DelayLink(NodeId, NodeId, u64),
+    /// Stops the process, and nothing else, for a duration in microseconds.
+    Stop(NodeId, u64),
+    /// Adds the latest epoch of the first key range to the report.
+    RecordEpoch,
     /// Sends the request to the node, which must be running.
     Send(NodeId, Request),
     /// Copies the node's data directory, for a later [`NodeFault::Rollback`].
@@ -34,12 +40,12 @@ impl Simulation {
         script.sort_by_key(|&(time_us, _)| time_us);
         for (time_us, action) in script {
             self.run_for(start_us + time_us - self.get_time_us())?;
-            self.take_action(action)?;
+            self.take_action(time_us, action)?;
         }
         self.run_for((start_us + self.scenario.duration_us).saturating_sub(self.get_time_us()))
     }
 
-    fn take_action(&mut self, action: Action) -> Result<(), Failure> {
+    fn take_action(&mut self, time_us: u64, action: Action) -> Result<(), Failure> {
         match action {
             Action::Fault(node, fault, duration_us) => {
                 let index = get_machine_index(node);
@@ -58,8 +64,26 @@ impl Simulation {
                     true,
                 );
             }
+            Action::DelayLink(sender, receiver, delay_us) => {
+                let path =
+                    self.network.get_path(get_machine_index(sender), get_machine_index(receiver));
+                (path.slow_until_us, path.extra_delay_us) = (u64::MAX, delay_us);
+            }
+            Action::Stop(node, duration_us) => {
+                self.machines[get_machine_index(node)].paused_until_us =
+                    self.get_time_us() + duration_us
+            }
+            Action::RecordEpoch => {
+                let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+                let replicas =
+                    processes.flat_map(|process| process.node.describe_replicas(&[RangeId(1)]));
+                self.recorded_epochs
+                    .extend(replicas.map(|replica| replica.epoch).max_by_key(|epoch| epoch.number));
+            }
             Action::Send(node, request) => {
-                self.send_request(get_machine_index(node), request);
+                let call_id = self.send_request(get_machine_index(node), request);
+                let scripted = ScriptedRequest { node, time_us, latency_us: None };
+                self.clients.scripted_requests.insert(call_id, scripted);
             }
             Action::Backup(node) => {
                 self.machines[get_machine_index(node)].disk.take_backup(&mut self.random)

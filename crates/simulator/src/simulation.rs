@@ -60,6 +60,7 @@ pub(crate) struct Simulation {
     pub counters: Counters,
     /// See [`RunReport::load_counters`].
     load_counters: Counters,
+    pub recorded_epochs: Vec<epochkv_consensus::Epoch>,
     pub is_tracing: bool,
     fingerprint: u64,
 }
@@ -80,6 +81,8 @@ pub fn run_scenario(scenario: Scenario, is_tracing: bool) -> RunReport {
         counters: simulation.counters,
         load_counters: simulation.load_counters,
         fingerprint: simulation.fingerprint,
+        recorded_epochs: simulation.recorded_epochs,
+        scripted_requests: simulation.clients.scripted_requests.into_values().collect(),
     }
 }
 
@@ -99,6 +102,7 @@ impl Simulation {
             monitor: Monitor::default(),
             counters: Counters::default(),
             load_counters: Counters::default(),
+            recorded_epochs: Vec::new(),
             is_tracing,
             fingerprint: 0,
             scenario,

@@ -86,6 +86,44 @@ pub(crate) enum FrameKind {
         reading_us: u64,
         source: ClockSource,
     },
+    Detection(DetectionMessage),
+}
+
+/// A message of the failure detector. It travels outside the links, and may be lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum DetectionMessage {
+    /// To the sender's watcher.
+    Heartbeat(WatchHeartbeat),
+    /// To the sender's watcher: no further heartbeat is due.
+    Unwatch,
+    /// Answers [`WatchHeartbeat::needs_confirmation`].
+    Watching,
+    /// From a watcher to the watched node's peers: it only opens the connection.
+    Keepalive,
+    /// From a watcher to the watched node's peers.
+    WatcherReport(SilenceReport),
+    /// From a peer of the silent node to its own peers.
+    PeerReport(SilenceReport),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WatchHeartbeat {
+    pub boot: BootId,
+    pub sent_at_us: u64,
+    /// The shortest time without a heartbeat after which the watcher reports the sender.
+    pub timeout_us: u64,
+    pub needs_confirmation: bool,
+    /// The receivers of that report.
+    pub peers: Vec<NodeId>,
+}
+
+/// The heartbeats of a node have stopped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SilenceReport {
+    pub node: NodeId,
+    pub boot: BootId,
+    /// A time on that boot's clock. A heartbeat that it sent from then on refutes the report.
+    pub stopped_by_us: u64,
 }
 
 /// What a monotonic clock stops together with.

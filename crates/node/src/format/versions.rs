@@ -50,7 +50,7 @@ impl VersionedContent for FrameKind {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
             Self::Link(_) | Self::ClockProbe { .. } | Self::ClockReading { .. } => V1,
-            Self::SourcedClockReading { .. } => V2,
+            Self::SourcedClockReading { .. } | Self::Detection(_) => V2,
         }
     }
 }

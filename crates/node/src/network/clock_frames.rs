@@ -74,7 +74,9 @@ impl Links {
                     self.second_clock.record_reading(now_us, probed_at_us, boot, reading_us);
                 }
             }
-            FrameKind::Link(_) => unreachable!("receive_frame handles the link frames"),
+            FrameKind::Link(_) | FrameKind::Detection(_) => {
+                unreachable!("{kind:?} is no clock frame")
+            }
         }
     }
 

@@ -18,7 +18,7 @@ impl Links {
     pub fn send_gossip(&mut self, mut condition: NodeCondition, wall_ms: u64, now_us: u64) {
         let peers = || self.iter_range_peers();
         condition.suspected =
-            peers().filter(|(_, peer)| peer.is_suspected).map(|(node, _)| node).collect();
+            peers().filter(|(_, peer)| peer.has_timed_out).map(|(node, _)| node).collect();
         if condition == self.gossip.sent_condition && now_us < self.gossip.next_gossip_us {
             return;
         }

@@ -25,8 +25,8 @@ pub use self::second_clock::SIMULATED_HOST_PREFIX;
 use self::second_clock::SecondClock;
 use crate::encoding::{encode_into, encode_value};
 use crate::format::{
-    Endpoint, FrameHeader, FrameKind, LinkHeader, PeerMessage, VERSION_MESSAGE_KIND,
-    VersionMessage, VersionedContent,
+    DetectionMessage, Endpoint, FrameHeader, FrameKind, LinkHeader, PeerMessage,
+    VERSION_MESSAGE_KIND, VersionMessage, VersionedContent,
 };
 use crate::{Channel, ClusterVersion, MAX_FRAME_SIZE, OutgoingFrame, Settings};
 
@@ -173,6 +173,16 @@ impl Links {
 
     pub fn set_processing_delay(&mut self, delay_ms: u16) {
         self.processing_delay_ms = delay_ms;
+    }
+
+    /// See [`Peer::set_assessment`].
+    pub fn set_assessment(
+        &mut self,
+        node: NodeId,
+        is_failure_confirmed: bool,
+        timeout_us: u64,
+    ) -> bool {
+        self.get_peer_mut(node).set_assessment(is_failure_confirmed, timeout_us)
     }
 
     pub fn is_suspected(&self, node: NodeId) -> bool {
@@ -451,6 +461,18 @@ impl Links {
         let header = FrameHeader { cluster_id, sender: self.own_id, kind: VERSION_MESSAGE_KIND };
         let body = encode_value(message).into();
         build_frame(self.cluster_version, node, Channel::Control, &header, body)
+    }
+
+    /// Returns the frame that carries `message` to `node`, outside the link.
+    pub fn build_detection_frame(
+        &self,
+        cluster_id: Option<u64>,
+        node: NodeId,
+        message: DetectionMessage,
+    ) -> OutgoingFrame {
+        let header =
+            FrameHeader { cluster_id, sender: self.own_id, kind: FrameKind::Detection(message) };
+        build_frame(self.cluster_version, node, Channel::Control, &header, Bytes::new())
     }
 
     /// Adds this flush's link frames to `frames`. They must not leave before `log_position` is synced.

@@ -53,6 +53,12 @@ pub(crate) struct Peer {
     /// Whether the peer is a member of a range that this node holds.
     pub(super) shares_range: bool,
     pub(super) is_suspected: bool,
+    /// Whether the suspicion follows from this link's timeout. Only that is gossiped, since it may be the link's fault.
+    pub(super) has_timed_out: bool,
+    /// Whether other nodes confirm that the peer is silent.
+    is_failure_confirmed: bool,
+    /// The timeout that the link's recent gaps require.
+    adapted_timeout_us: u64,
     /// Whether the peer's current boot has answered recently. A new peer is neither this nor suspected.
     is_reachable: bool,
     pub(super) needs_echo: bool,
@@ -102,6 +108,13 @@ impl Peer {
         self.is_reachable
     }
 
+    /// Takes the failure detector's results for the next tick, and returns whether `is_failure_confirmed` has changed.
+    pub fn set_assessment(&mut self, is_failure_confirmed: bool, timeout_us: u64) -> bool {
+        self.adapted_timeout_us = timeout_us;
+        std::mem::replace(&mut self.is_failure_confirmed, is_failure_confirmed)
+            != is_failure_confirmed
+    }
+
     pub fn get_silence_us(&self, now_us: u64) -> u64 {
         now_us.saturating_sub(self.answered_at_us)
     }
@@ -141,12 +154,15 @@ impl Peer {
     /// Updates the suspicion, and returns whether the peer's reachability changed.
     pub(super) fn detect_failure(&mut self, now_us: u64, failure_timeout_us: u64) -> bool {
         let before = (self.is_suspected, self.is_reachable());
+        let failure_timeout_us = failure_timeout_us.max(self.adapted_timeout_us);
         let is_late = self.answered_at_us.saturating_sub(self.latest_echo_us)
             > failure_timeout_us + MAX_EXTRA_ECHO_AGE_US;
         let has_answered = self.latest_echo_us > 0 && self.answered_at_us <= now_us;
-        let is_silent =
+        let has_timed_out =
             self.get_silence_us(now_us) > failure_timeout_us || (has_answered && is_late);
+        let is_silent = has_timed_out || self.is_failure_confirmed;
         self.is_suspected = self.is_monitored(now_us) && is_silent;
+        self.has_timed_out = self.is_suspected && has_timed_out;
         if self.is_suspected {
             self.first_suspected_at_us.get_or_insert(now_us);
         }

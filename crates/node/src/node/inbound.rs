@@ -66,6 +66,9 @@ impl Node {
             FrameKind::ClockReading { .. } if !frame.is_empty() => self
                 .configuration
                 .handle_version_message(sender, decode_next(&mut frame)?, &mut self.context),
+            FrameKind::Detection(message) => {
+                self.failure_detector.handle_message(sender, message, self.context.get_time_us())
+            }
             kind => self.context.links.handle_clock_frame(sender, kind, self.context.get_time_us()),
         }
         Ok(())
@@ -121,6 +124,10 @@ impl Node {
             !body.is_empty(),
             self.context.get_time_us(),
         );
+        if let Some(heartbeat) = &header.heartbeat {
+            let boot = header.source.boot;
+            self.failure_detector.record_heartbeat(sender, boot, heartbeat.sent_at_us, now_us);
+        }
         // The reset comes first. Otherwise a replica would take the body's proposal as the successor of a lost one.
         if arrival.has_reset {
             self.handle_link_reset(sender);
@@ -178,6 +185,7 @@ impl Node {
     pub(super) fn handle_reachability_change(&mut self, node: NodeId) {
         self.wake_ranges();
         if self.context.links.is_suspected(node) {
+            self.ranges.request_urgent_visits_of_waiting();
             return self.requests.restart_forwarded_requests(
                 node,
                 &mut self.ranges,

@@ -20,6 +20,7 @@ use crate::background_budget::BackgroundBudget;
 use crate::cluster_choice::ClusterChoice;
 use crate::configuration::ConfigurationClient;
 use crate::context::NodeContext;
+use crate::detection::FailureDetector;
 use crate::durability::{Checkpointer, DigestJobs, RecoveredNode, SetAsideFiles, recover_node};
 use crate::execution::{Executor, Parallelism};
 use crate::range::{AdjacentEpochs, RangeTable};
@@ -48,6 +49,7 @@ pub struct Node {
     catch_ups: CatchUps,
     cluster_choice: ClusterChoice,
     donor: Donor,
+    failure_detector: FailureDetector,
     checkpointer: Checkpointer,
     set_aside_files: SetAsideFiles,
     digest_jobs: DigestJobs,
@@ -83,6 +85,7 @@ impl Node {
         let mut configuration = ConfigurationClient::default();
         configuration.request_start_report();
         Self {
+            failure_detector: FailureDetector::new(context.get_settings(), context.get_time_us()),
             context,
             ranges,
             requests: Default::default(),
@@ -144,6 +147,7 @@ impl Node {
             .min(self.context.links.get_next_deadline_us())
             .min(self.context.log.get_sync_deadline_us())
             .min(self.get_next_slice_us())
+            .min(self.failure_detector.get_deadline_us())
             .min(self.donor.get_next_deadline_us());
         let has_outputs = self.executor.needs_flush() || self.context.outbox.has_outputs();
         if self.has_new_sync || has_outputs { 0 } else { deadline_us }
@@ -162,7 +166,10 @@ impl Node {
     pub fn flush(&mut self) -> Outputs {
         self.has_new_sync = false;
         self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
-        if self.context.get_time_us() >= self.next_tick_us {
+        let has_work = self.ranges.has_scheduled() || self.requests.get_count() > 0;
+        let has_new_suspicion =
+            self.failure_detector.detect_failures(has_work, self.next_tick_us, &mut self.context);
+        if has_new_suspicion || self.context.get_time_us() >= self.next_tick_us {
             self.run_tick();
         } else if self.context.get_time_us() >= self.get_next_slice_us() {
             self.visit_background_ranges();

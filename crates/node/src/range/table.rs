@@ -172,6 +172,18 @@ impl RangeTable {
         }
     }
 
+    /// Makes the next tick visit the ranges that wait for a link or have got an input.
+    pub fn request_urgent_visits_of_waiting(&mut self) {
+        for id in self.scheduled.clone() {
+            self.request_urgent_visit(id);
+        }
+    }
+
+    /// Returns whether a range has got an input since the last flush, or waits for a link or a sync.
+    pub fn has_scheduled(&self) -> bool {
+        !self.scheduled.is_empty()
+    }
+
     /// Makes the next tick start a round of all ranges.
     pub fn request_full_round(&mut self) {
         self.visits.request_full_round();

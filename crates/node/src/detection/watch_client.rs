@@ -1,0 +1,85 @@
+//! The watched side: a node with work sends frequent heartbeats to one node of its region.
+
+use epochkv_consensus::NodeId;
+use epochkv_control::NodeState;
+
+use super::{DetectionMessage, Outbox, WatchHeartbeat};
+use crate::context::NodeContext;
+
+/// The timeout divided by this is the longest time between two heartbeats.
+const HEARTBEATS_PER_TIMEOUT: u64 = 3;
+/// The time between two requests for the watcher's confirmation, and the wait for one before the next node is tried.
+const CONFIRMATION_INTERVAL_US: u64 = 1_000_000;
+
+#[derive(Debug, Default)]
+pub(super) struct WatchClient {
+    watcher: Option<NodeId>,
+    /// When the watcher is replaced, unless it confirms.
+    replace_at_us: Option<u64>,
+    next_confirmation_us: u64,
+    /// When the latest heartbeat left, if the watcher expects another one.
+    sent_at_us: Option<u64>,
+}
+
+impl WatchClient {
+    pub fn get_deadline_us(&self, timeout_us: u64) -> u64 {
+        self.sent_at_us.map_or(u64::MAX, |at_us| at_us + timeout_us / HEARTBEATS_PER_TIMEOUT)
+    }
+
+    pub fn record_confirmation(&mut self, sender: NodeId, now_us: u64) {
+        if self.watcher == Some(sender) {
+            self.replace_at_us = None;
+            self.next_confirmation_us = now_us + CONFIRMATION_INTERVAL_US;
+        }
+    }
+
+    /// Tells the watcher to expect no further heartbeat.
+    pub fn stop_heartbeats(&mut self, outbox: &mut Outbox) {
+        if let (Some(watcher), Some(_)) = (self.watcher, self.sent_at_us.take()) {
+            outbox.push((watcher, DetectionMessage::Unwatch));
+        }
+    }
+
+    /// Sends a heartbeat from half of the interval on, so that a node with frequent flushes needs no timer for it.
+    pub fn send_heartbeat(&mut self, timeout_us: u64, context: &NodeContext, outbox: &mut Outbox) {
+        let (now_us, min_interval_us) =
+            (context.get_time_us(), timeout_us / HEARTBEATS_PER_TIMEOUT / 2);
+        if self.sent_at_us.is_some_and(|at_us| now_us < at_us + min_interval_us) {
+            return;
+        }
+        if self.replace_at_us.map_or(self.watcher.is_none(), |at_us| now_us >= at_us) {
+            self.stop_heartbeats(outbox);
+            self.watcher = select_next_watcher(self.watcher, context);
+            self.replace_at_us = Some(now_us + CONFIRMATION_INTERVAL_US);
+        }
+        let Some(watcher) = self.watcher else { return };
+        let needs_confirmation = now_us >= self.next_confirmation_us;
+        if needs_confirmation {
+            self.replace_at_us.get_or_insert(now_us + CONFIRMATION_INTERVAL_US);
+        }
+        let heartbeat = WatchHeartbeat {
+            boot: context.get_boot(),
+            sent_at_us: now_us,
+            timeout_us,
+            needs_confirmation,
+            peers: super::iter_range_peers(context).collect(),
+        };
+        outbox.push((watcher, DetectionMessage::Heartbeat(heartbeat)));
+        self.sent_at_us = Some(now_us);
+    }
+}
+
+/// Returns the node of this region that follows `previous` by ID, on another host if there is one.
+fn select_next_watcher(previous: Option<NodeId>, context: &NodeContext) -> Option<NodeId> {
+    let own = &context.get_config().info;
+    let first_id = previous.unwrap_or(own.id).0.wrapping_add(1);
+    let active =
+        context.get_directory().iter_nodes().filter(|entry| entry.state == NodeState::Active);
+    active
+        .map(|entry| &entry.info)
+        .filter(|info| info.region == own.region && info.id != own.id)
+        .min_by_key(|info| {
+            (Some(info.id) == previous, info.host == own.host, info.id.0.wrapping_sub(first_id))
+        })
+        .map(|info| info.id)
+}

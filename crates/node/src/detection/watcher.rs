@@ -1,0 +1,111 @@
+//! The watching side: reports to a node's peers that its heartbeats have stopped.
+
+use std::collections::BTreeMap;
+
+use epochkv_consensus::NodeId;
+
+use super::arrivals::Arrivals;
+use super::{DetectionMessage, GAP_FACTOR, Outbox, SilenceReport, WatchHeartbeat};
+
+/// The time between two messages that keep the connections to a watched node's peers open. A report must not wait for
+/// the handshakes of TCP and TLS.
+const KEEPALIVE_INTERVAL_US: u64 = 20_000_000;
+
+#[derive(Debug)]
+struct WatchedNode {
+    arrivals: Arrivals,
+    peers: Vec<NodeId>,
+    /// `None` while no heartbeat is expected.
+    min_timeout_us: Option<u64>,
+    is_reported: bool,
+    next_keepalive_us: u64,
+}
+
+impl WatchedNode {
+    fn find_timeout_us(&self) -> Option<u64> {
+        let min_timeout_us = self.min_timeout_us.filter(|_| !self.is_reported)?;
+        Some(min_timeout_us.max(GAP_FACTOR * self.arrivals.get_max_gap_us()))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Watcher {
+    nodes: BTreeMap<NodeId, WatchedNode>,
+}
+
+impl Watcher {
+    /// Returns when the next timeout ends, or half of it: a late flush at that time reveals a pause of the whole machine.
+    pub fn get_deadline_us(&self, now_us: u64) -> u64 {
+        let find_deadline_us = |watched: &WatchedNode| {
+            let (since_us, timeout_us) =
+                (watched.arrivals.get_silent_since_us(), watched.find_timeout_us()?);
+            let half_us = since_us + timeout_us / 2;
+            Some(if now_us < half_us { half_us } else { since_us + timeout_us })
+        };
+        self.nodes.values().filter_map(find_deadline_us).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn record_heartbeat(
+        &mut self,
+        sender: NodeId,
+        heartbeat: WatchHeartbeat,
+        (now_us, max_gap_us): (u64, u64),
+        outbox: &mut Outbox,
+    ) {
+        let WatchHeartbeat { boot, sent_at_us, timeout_us, needs_confirmation, peers } = heartbeat;
+        let create_arrivals = || Arrivals::new(boot, sent_at_us, now_us);
+        let watched = self.nodes.entry(sender).or_insert_with(|| WatchedNode {
+            arrivals: create_arrivals(),
+            peers: Vec::new(),
+            min_timeout_us: None,
+            is_reported: false,
+            next_keepalive_us: 0,
+        });
+        if watched.arrivals.get_boot() != boot {
+            watched.arrivals = create_arrivals();
+        }
+        // The gap after `Unwatch` is intended. That of a false report lengthens the timeout.
+        let is_expected = watched.min_timeout_us.replace(timeout_us.min(max_gap_us)).is_some();
+        let max_gap_us = if is_expected { max_gap_us } else { 0 };
+        watched.arrivals.record_heartbeat(sent_at_us, now_us, max_gap_us);
+        if now_us >= watched.next_keepalive_us || peers != watched.peers {
+            watched.next_keepalive_us = now_us + KEEPALIVE_INTERVAL_US;
+            outbox.extend(peers.iter().map(|&peer| (peer, DetectionMessage::Keepalive)));
+        }
+        (watched.peers, watched.is_reported) = (peers, false);
+        outbox.extend(needs_confirmation.then_some((sender, DetectionMessage::Watching)));
+    }
+
+    pub fn stop_watching(&mut self, node: NodeId) {
+        if let Some(watched) = self.nodes.get_mut(&node) {
+            watched.min_timeout_us = None;
+        }
+    }
+
+    pub fn discount_own_pause(&mut self, duration_us: u64, now_us: u64) {
+        for watched in self.nodes.values_mut() {
+            watched.arrivals.discount_own_pause(duration_us, now_us);
+        }
+    }
+
+    /// Reports, once, each node whose timeout had ended at `read_at_us`. Returns their count.
+    pub fn report_silent_nodes(&mut self, read_at_us: u64, outbox: &mut Outbox) -> usize {
+        let mut report_count = 0;
+        for (&node, watched) in &mut self.nodes {
+            let (arrivals, Some(timeout_us)) = (&watched.arrivals, watched.find_timeout_us())
+            else {
+                continue;
+            };
+            if read_at_us < arrivals.get_silent_since_us() + timeout_us {
+                continue;
+            }
+            let stopped_by_us = arrivals.get_sent_at_us().saturating_add(timeout_us / 2);
+            let report = SilenceReport { node, boot: arrivals.get_boot(), stopped_by_us };
+            let message = DetectionMessage::WatcherReport(report);
+            outbox.extend(watched.peers.iter().map(|&peer| (peer, message.clone())));
+            watched.is_reported = true;
+            report_count += 1;
+        }
+        report_count
+    }
+}

@@ -1,0 +1,238 @@
+//! What a failure costs in simulated time and in switches, with the delays between Delmora's regions.
+//!
+//! Nodes 6 to 10 hold the only key range. Node `n - 5` is in the region of node `n`, and watches it.
+
+use std::ops::Range;
+
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_kv::{Command, Condition, Operation};
+use epochkv_node::Request;
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, run_scenario};
+
+const MEMBERS: [u32; 5] = [6, 7, 8, 9, 10];
+/// By this time the pin is in effect, and the load has run for two seconds.
+const FAULT_MS: u64 = 3_000;
+const WRITE_INTERVAL_MS: usize = 40;
+
+/// A script with writes through `writers` from 2 s before [`FAULT_MS`] on.
+struct Trial {
+    protocol: PinnedProtocol,
+    writers: Vec<u32>,
+    end_ms: u64,
+    script: Vec<(u64, Action)>,
+}
+
+impl Trial {
+    /// Returns a trial in timestamp order, with writes through every member but the `affected` ones.
+    fn new(affected: &[u32], duration_ms: u64) -> Self {
+        Self {
+            protocol: PinnedProtocol::Timestamp,
+            writers: MEMBERS.into_iter().filter(|node| !affected.contains(node)).collect(),
+            end_ms: FAULT_MS + duration_ms,
+            script: Vec::new(),
+        }
+    }
+
+    /// Adds `action` at `offset_ms` after [`FAULT_MS`].
+    fn add_action(&mut self, offset_ms: u64, action: Action) {
+        self.script.push(((FAULT_MS + offset_ms) * 1000, action));
+    }
+
+    /// Delays both directions of the links from `node` to `peers`.
+    fn delay_links(&mut self, offset_ms: u64, node: u32, peers: &[u32], delay_ms: u64) {
+        for &peer in peers.iter().filter(|&&peer| peer != node) {
+            for (sender, receiver) in [(node, peer), (peer, node)] {
+                let action = Action::DelayLink(NodeId(sender), NodeId(receiver), delay_ms * 1000);
+                self.add_action(offset_ms, action);
+            }
+        }
+    }
+
+    fn cut_links(&mut self, senders: &[u32], receivers: &[u32], duration_ms: u64) {
+        for &sender in senders {
+            for &receiver in receivers.iter().filter(|&&receiver| receiver != sender) {
+                let action = Action::CutLink(NodeId(sender), NodeId(receiver), duration_ms * 1000);
+                self.add_action(0, action);
+            }
+        }
+    }
+
+    #[track_caller]
+    fn run_trial(mut self) -> Outcome {
+        for time_ms in (FAULT_MS - 2_000..self.end_ms).step_by(WRITE_INTERVAL_MS) {
+            let writes = self.writers.iter().map(|&node| create_write(time_ms, node));
+            self.script.extend(writes.map(|action| (time_ms * 1000, action)));
+        }
+        self.add_action(0, Action::RecordEpoch);
+        self.add_action(self.end_ms - FAULT_MS, Action::RecordEpoch);
+        let scenario = Scenario {
+            operation_interval_us: u64::from(u32::MAX),
+            ..Scenario::from_script(self.protocol, self.script)
+        };
+        let is_tracing = std::env::var_os("TRACE").is_some();
+        let report = run_scenario(scenario.with_delmora_regions(2), is_tracing);
+        assert_eq!(report.failure, None);
+        Outcome(report)
+    }
+}
+
+fn create_write(time_ms: u64, node: u32) -> Action {
+    let operation =
+        Operation::Put { value: "v".into(), condition: Condition::Always, returns_previous: true };
+    let request_id = format!("put-{node}-{time_ms}").into();
+    let command = Command { key: "key-00".into(), request_id, operation };
+    Action::Send(NodeId(node), Request::Write(command))
+}
+
+struct Outcome(RunReport);
+
+impl Outcome {
+    /// Returns the highest latency of the writes that were sent in `times_ms`; `u64::MAX` if one has failed.
+    fn get_max_latency_ms(&self, times_ms: Range<u64>) -> u64 {
+        let requests = self.0.scripted_requests.iter();
+        let selected = requests.filter(|request| times_ms.contains(&(request.time_us / 1000)));
+        let latencies_ms =
+            selected.map(|request| request.latency_us.map_or(u64::MAX, |us| us / 1000));
+        latencies_ms.max().expect("times_ms has a write")
+    }
+
+    /// Checks the latency of all writes, the count of switches, and the count of named members at the end.
+    #[track_caller]
+    fn assert_cost(
+        &self,
+        max_latency_ms: u64,
+        max_switch_count: u64,
+        named_count: usize,
+        case: &str,
+    ) {
+        let [first, last] = &self.0.recorded_epochs[..] else { panic!("{case}: no epochs") };
+        let latency_ms = self.get_max_latency_ms(0..u64::MAX);
+        let (switch_count, named) = (last.number.0 - first.number.0, last.get_named_members());
+        let description = format!(
+            "{case}: latency_ms {latency_ms}, switch_count {switch_count}, named {:05b}",
+            named.0
+        );
+        println!("{description}");
+        let is_cheap = latency_ms <= max_latency_ms && switch_count <= max_switch_count;
+        assert!(
+            std::env::var_os("SHOW").is_some() || is_cheap && named.len() == named_count,
+            "{description}"
+        );
+    }
+}
+
+#[test]
+fn failed_node_delays_no_write_beyond_750_ms() {
+    for node in MEMBERS {
+        let kill = Action::Fault(NodeId(node), NodeFault::Kill, 2_000_000);
+        for (name, action) in [("kill", kill), ("pause", Action::Stop(NodeId(node), 2_000_000))] {
+            let mut trial = Trial::new(&[node], 5_000);
+            trial.add_action(0, action);
+            trial.run_trial().assert_cost(750, 2, 5, &format!("{name} of node {node}"));
+        }
+    }
+}
+
+#[test]
+fn isolated_region_delays_no_write_beyond_1100_ms() {
+    for node in MEMBERS {
+        let inside = [node - 5, node];
+        let outside: Vec<_> = (1..=10).filter(|other| !inside.contains(other)).collect();
+        let mut trial = Trial::new(&[node], 7_000);
+        trial.cut_links(&inside, &outside, 3_000);
+        trial.cut_links(&outside, &inside, 3_000);
+        trial.run_trial().assert_cost(1_100, 2, 5, &format!("region of node {node}"));
+    }
+}
+
+#[test]
+fn failed_leader_with_a_lease_delays_no_write_beyond_1500_ms() {
+    for node in MEMBERS {
+        let leader_region = Some(format!("region-{}", node - 6));
+        let protocol = PinnedProtocol::MultiPaxos { leader_region };
+        let mut trial = Trial { protocol, ..Trial::new(&[node], 2_000) };
+        trial.add_action(0, Action::Fault(NodeId(node), NodeFault::Kill, 3_000_000));
+        trial.run_trial().assert_cost(1_500, 1, 4, &format!("leader {node}"));
+    }
+}
+
+#[test]
+fn watcher_that_is_cut_off_paused_or_killed_causes_no_switch() {
+    let mut trial = Trial::new(&[], 4_000);
+    trial.cut_links(&[6], &[1], 3_000);
+    trial.add_action(0, Action::Stop(NodeId(2), 400_000));
+    trial.add_action(0, Action::Fault(NodeId(3), NodeFault::Kill, 3_000_000));
+    trial.run_trial().assert_cost(400, 0, 5, "watchers");
+}
+
+#[test]
+fn pauses_of_the_whole_machine_cause_no_switch() {
+    let mut trial = Trial::new(&[], 12_000);
+    let pauses_ms = [(0, 170), (2_000, 700)].into_iter();
+    for (offset_ms, duration_ms) in
+        pauses_ms.chain((4_000..10_000).step_by(400).map(|at_ms| (at_ms, 300)))
+    {
+        for node in 1..=10 {
+            let duration_us = (duration_ms + u64::from(node)) * 1000;
+            trial.add_action(offset_ms, Action::Stop(NodeId(node), duration_us));
+        }
+    }
+    trial.run_trial().assert_cost(1_300, 0, 5, "machine");
+}
+
+#[test]
+fn repeated_short_pauses_cause_one_switch() {
+    let mut trial = Trial::new(&[7], 10_000);
+    for offset_ms in (0..10_000).step_by(2_000) {
+        trial.add_action(offset_ms, Action::Stop(NodeId(7), 200_000));
+    }
+    trial.run_trial().assert_cost(750, 1, 5, "short pauses");
+}
+
+#[test]
+fn delay_swings_on_all_links_of_a_node_cause_no_switch() {
+    let mut trial = Trial::new(&[], 6_000);
+    for (offset_ms, delay_ms) in (0..6_000).step_by(1_000).zip([160, 0].into_iter().cycle()) {
+        trial.delay_links(offset_ms, 6, &MEMBERS, delay_ms);
+    }
+    trial.run_trial().assert_cost(750, 0, 5, "swings");
+}
+
+#[test]
+fn retransmissions_on_one_link_cause_no_switch() {
+    let mut trial = Trial::new(&[], 8_000);
+    for (offset_ms, delay_ms) in [(0, 352), (1_500, 705), (3_000, 1_057), (5_000, 1_410)] {
+        trial.delay_links(offset_ms, 7, &[10], delay_ms);
+        trial.delay_links(offset_ms + 30, 7, &[10], 0);
+    }
+    trial.run_trial().assert_cost(2_000, 0, 5, "retransmissions");
+}
+
+#[test]
+fn three_members_serve_beside_a_mute_one_and_a_distant_one() {
+    for (mute, distant) in [(6, 7), (7, 6), (8, 9), (9, 10), (10, 6), (6, 8)] {
+        for delay_ms in [500, 850, 1_000, 2_000] {
+            let mut trial = Trial::new(&[mute, distant], 15_000);
+            trial.cut_links(&[mute], &MEMBERS, 15_100);
+            trial.delay_links(0, distant, &MEMBERS, delay_ms);
+            trial.delay_links(15_100, distant, &MEMBERS, 0);
+            let outcome = trial.run_trial();
+            let case = format!("mute node {mute}, node {distant} delayed by {delay_ms} ms");
+            println!("settled {}", outcome.get_max_latency_ms(FAULT_MS + 6_000..u64::MAX));
+            outcome.assert_cost(3_000, 3, 3, &case);
+        }
+    }
+}
+
+#[test]
+fn slow_member_stays_unnamed_until_it_has_recovered() {
+    for (period_ms, stop_ms) in [(100, 75), (400, 300), (1_600, 1_500), (3_000, 1_200)] {
+        let mut trial = Trial::new(&[8], 28_000);
+        for offset_ms in (0..12_000).step_by(period_ms) {
+            trial.add_action(offset_ms, Action::Stop(NodeId(8), stop_ms * 1000));
+        }
+        let outcome = trial.run_trial();
+        println!("settled {}", outcome.get_max_latency_ms(FAULT_MS + 6_000..FAULT_MS + 18_000));
+        outcome.assert_cost(1_100, 4, 5, &format!("stopped for {stop_ms} of {period_ms} ms"));
+    }
+}
