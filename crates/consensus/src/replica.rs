@@ -36,7 +36,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Returns a replica that does not vote. It withholds its report until `grant_expiry_us`, because an earlier boot may
+    /// Returns a replica that does not vote. It accepts no closing until `grant_expiry_us`, because an earlier boot may
     /// have granted a lease.
     pub fn new(
         log: EpochLog,
@@ -266,6 +266,12 @@ impl Replica {
         }
     }
 
+    /// Returns whether another member has called [`Self::anticipate_seal`] for this one, and waits for its ballot.
+    pub fn is_expected_to_seal(&self) -> bool {
+        let promised = self.log.get_header().promised;
+        self.role.find_switch().is_some_and(|switch| switch.has_early_report_above(promised))
+    }
+
     /// Does the work that the inputs since the last call permit.
     pub fn poll(&mut self, host: &mut dyn Host) -> Wakeup {
         if let Some(voter) = self.role.find_voter_mut() {
@@ -275,12 +281,12 @@ impl Replica {
         if self.role.find_switch().is_none() {
             return Wakeup::default();
         }
-        let may_report = self.get_leader().is_none()
+        let may_accept = self.get_leader().is_none()
             || self.has_leader_sealed
             || host.get_time_us() >= self.grant_expiry_us;
-        self.run_switch(host, |switch, context| switch.advance_phases(may_report, context));
+        self.run_switch(host, |switch, context| switch.advance_phases(may_accept, context));
         let is_withholding =
-            self.role.find_switch().is_some_and(|switch| switch.is_withholding_report());
+            !may_accept && self.role.find_switch().is_some_and(Switch::is_withholding_answer);
         Wakeup { at_us: is_withholding.then_some(self.grant_expiry_us), ..Wakeup::default() }
     }
 

@@ -142,6 +142,10 @@ impl Environment for ModelHost {
         None
     }
 
+    fn may_report_under_lease(&self) -> bool {
+        true
+    }
+
     fn get_lost_members(&self) -> MemberSet {
         MemberSet::default()
     }

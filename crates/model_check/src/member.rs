@@ -32,6 +32,8 @@ pub enum Input {
     StartHandover(u64),
     /// Reports to this sealer before its first `Seal` arrives.
     AnticipateSeal(MemberIndex),
+    /// Grants this leader a lease that never ends.
+    GrantLease(MemberIndex),
     /// From now on, records are synced only by [`Input::Sync`].
     SlowDisk,
     Sync,
@@ -109,6 +111,7 @@ impl Member {
             Input::AnticipateSeal(sealer) => replica.anticipate_seal(sealer, host),
             Input::StartHandover(_) if !replica.can_start_handover() => {}
             Input::StartHandover(delay_us) => replica.start_handover(delay_us, host),
+            Input::GrantLease(leader) => host.links[usize::from(leader)].grant_expiry_us = u64::MAX,
             Input::SlowDisk => host.synced = Some(Box::new(host.observation.clone())),
             Input::Sync => host.sync_records(),
             Input::TakeBackup => *backup = Some(Box::new(host.observation.clone())),

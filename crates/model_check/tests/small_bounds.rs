@@ -40,7 +40,12 @@ fn reads_observe_every_executed_write() {
 
 #[test]
 fn one_closing_is_chosen_and_held() {
-    assert_bounds_hold(&["choice-2", "choice-1-dependency", "choice-sealer-restart"]);
+    assert_bounds_hold(&[
+        "choice-2",
+        "choice-1-dependency",
+        "choice-sealer-restart",
+        "choice-2-lease",
+    ]);
 }
 
 #[test]

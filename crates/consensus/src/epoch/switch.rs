@@ -100,8 +100,14 @@ impl Switch {
         self.missing_base
     }
 
-    pub fn is_withholding_report(&self) -> bool {
-        self.unanswered_seal.is_some()
+    /// Returns whether the end of a lease may release a report or an acceptance.
+    pub fn is_withholding_answer(&self) -> bool {
+        self.unanswered_seal.is_some() || (self.proposal.is_some() && self.chosen.is_none())
+    }
+
+    /// Returns whether a member has anticipated this member's first ballot, and would reject the `promised` one.
+    pub fn has_early_report_above(&self, promised: Option<Ballot>) -> bool {
+        self.early_reports.iter().any(|&(_, ballot, _)| Some(ballot) > promised)
     }
 
     /// Returns the members that have answered the current phase of this member's latest attempt.
@@ -180,8 +186,12 @@ impl Switch {
         }
     }
 
-    /// Takes every step that is possible. `may_report` is false while a lease that this member granted may be in use.
-    pub fn advance_phases(&mut self, may_report: bool, context: &mut SwitchContext) {
+    /// Takes every step that is possible. `may_accept` is false while a lease that this member granted may be in use.
+    ///
+    /// The majority that chooses a closing includes a member of the lease's majority, so no successor executes a write
+    /// that the leader's reads would miss. Phase 1 and the fetches run during that wait.
+    pub fn advance_phases(&mut self, may_accept: bool, context: &mut SwitchContext) {
+        let may_report = may_accept || context.host.may_report_under_lease();
         loop {
             if let Some(ballot) = self.unanswered_seal.take_if(|_| may_report) {
                 let report = Some(Box::new(Report::from_log(context.log, context.trust)));
@@ -193,7 +203,9 @@ impl Switch {
             }
             self.select_closing(context);
             self.propose_closing(context);
-            self.accept_proposal(context);
+            if may_accept {
+                self.accept_proposal(context);
+            }
             if self.loopback.is_empty() {
                 return self.learn_closing(context);
             }

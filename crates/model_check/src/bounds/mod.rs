@@ -81,6 +81,16 @@ impl Bound {
         self
     }
 
+    /// Makes [`ORIGIN`] the leader, with a lease from the two members after it.
+    fn with_lease(mut self) -> Self {
+        let scenario = &mut self.scenario;
+        scenario.protocol = ProtocolKind::MultiPaxos { leader: ORIGIN };
+        scenario.interchangeable.remove(ORIGIN);
+        let build_grant = |member| (member, Input::GrantLease(ORIGIN), MemberSet::default());
+        scenario.setup.extend([ORIGIN + 1, ORIGIN + 2].map(build_grant));
+        self
+    }
+
     /// Lets `member` run ahead of its disk, which syncs `sync_count` times at any moments after its other inputs.
     fn with_slow_disk(mut self, member: MemberIndex, sync_count: usize) -> Self {
         let scenario = &mut self.scenario;
@@ -284,6 +294,7 @@ fn list_choice_bounds() -> Vec<Bound> {
             .with_write(ProtocolKind::Dependency, majority),
         build_bound("choice-2", &[0, 1], &[]),
         build_bound("choice-2-anticipated", &[0, 1], &[(2, Input::AnticipateSeal(0))]),
+        build_bound("choice-2-lease", &[0, 1], &[]).with_lease(),
         build_bound("choice-2-restart", &[0, 1], &[(2, restart.clone())]),
         build_bound("choice-2-rollback", &[0, 1], &rollback),
         build_bound("choice-2-empty-disk", &[0, 1], &[(2, Input::Restart(DiskTrust::Unusable))]),

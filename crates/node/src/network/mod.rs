@@ -20,7 +20,7 @@ pub(crate) use self::held_messages::AwaitedSync;
 use self::peer::Handshake;
 pub(crate) use self::peer::Peer;
 use self::reliable_channel::{BODY_TARGET_BYTES, ReliableChannel};
-pub(crate) use self::second_clock::GRANT_DURATION_US;
+pub(crate) use self::second_clock::MAX_GRANT_DURATION_US;
 pub use self::second_clock::SIMULATED_HOST_PREFIX;
 use self::second_clock::SecondClock;
 use crate::encoding::{encode_into, encode_value};
@@ -388,7 +388,11 @@ impl Links {
         let is_in_order = is_addressed && peer.receive_frame(header, has_body, now_us);
         peer.channels[Channel::Control as usize].must_send |= !is_addressed;
         if let Some(heartbeat) = &header.heartbeat {
-            peer.grant_echo(heartbeat, now_us);
+            let grant_duration_us = match self.cluster_version >= ClusterVersion::V2 {
+                true => second_clock::GRANT_DURATION_US,
+                false => MAX_GRANT_DURATION_US,
+            };
+            peer.grant_echo(heartbeat, grant_duration_us, now_us);
             if is_addressed {
                 peer.record_echo(heartbeat, is_in_order && header.position.is_current, now_us);
             }
@@ -439,6 +443,8 @@ impl Links {
             if peer.get_buffered_bytes(Channel::Control) > 0 {
                 peer.monitored_until_us = peer.monitored_until_us.max(now_us + 2 * tick_us);
             }
+            // The regular heartbeats would let the lease of a rarely read leader lapse.
+            peer.needs_echo |= peer.shares_range && self.second_clock.is_active(now_us);
             let needs_heartbeat = peer.is_monitored(now_us) || now_us < peer.echoes_until_us;
             for (link, needs_heartbeat) in peer.channels.iter_mut().zip([needs_heartbeat, false]) {
                 let is_due = now_us + tick_us / 2 >= link.last_sent_us + self.heartbeat_interval_us;

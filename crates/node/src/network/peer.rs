@@ -6,7 +6,7 @@ use epochkv_consensus::{BootId, LinkState, LogPosition, Timestamp};
 use super::SNAPSHOT_WINDOW_BYTES;
 use super::clock::PathEstimate;
 use super::reliable_channel::ReliableChannel;
-use super::second_clock::GRANT_DURATION_US;
+
 use crate::Channel;
 use crate::format::{Endpoint, Gossip, Heartbeat, LinkHeader, NodeCondition};
 
@@ -279,13 +279,19 @@ impl Peer {
     }
 
     /// Notes a heartbeat of the peer's current boot, so that the next frame echoes it.
-    pub(super) fn grant_echo(&mut self, heartbeat: &Heartbeat, now_us: u64) {
+    pub(super) fn grant_echo(
+        &mut self,
+        heartbeat: &Heartbeat,
+        grant_duration_us: u64,
+        now_us: u64,
+    ) {
         if self.received.is_none_or(|(sent_at_us, _)| sent_at_us < heartbeat.sent_at_us) {
             self.channels[Channel::Control as usize].must_send |=
                 heartbeat.needs_echo || self.received.is_none();
             self.received = Some((heartbeat.sent_at_us, now_us));
             self.processing_delay_ms = heartbeat.processing_delay_ms;
-            self.link_state.grant_expiry_us = now_us + GRANT_DURATION_US;
+            self.link_state.grant_expiry_us =
+                self.link_state.grant_expiry_us.max(now_us + grant_duration_us);
         }
         self.log_position = self.log_position.max(heartbeat.log_position);
         if heartbeat.is_monitoring {

@@ -14,8 +14,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::ClockSource;
 
-/// How long a member withholds its seal report after an echo.
-pub(crate) const GRANT_DURATION_US: u64 = 900_000;
+/// How long a member accepts no closing after an echo. A failed leader's ranges stall for this long.
+pub(super) const GRANT_DURATION_US: u64 = 600_000;
+/// The same at cluster version 1, whose leaders rely on a longer lease.
+pub(crate) const MAX_GRANT_DURATION_US: u64 = 900_000;
 /// How long the leader relies on an echo. The difference tolerates clock rates that differ by 25%: a time daemon can slew
 /// each monotonic clock by 10%, in opposite directions.
 const LEASE_DURATION_US: u64 = GRANT_DURATION_US / 10 * 8;
@@ -66,9 +68,14 @@ impl SecondClock {
         self.needs_probe = true;
     }
 
+    /// Returns whether a read has recently arrived at a leader.
+    pub fn is_active(&self, now_us: u64) -> bool {
+        now_us < self.active_until_us
+    }
+
     /// Keeps the readings fresh, and returns whether another node should provide them.
     pub fn handle_tick(&mut self, now_us: u64) -> bool {
-        self.needs_probe |= now_us < self.active_until_us;
+        self.needs_probe |= self.is_active(now_us);
         let is_silent =
             self.unanswered_since_us.is_some_and(|since_us| now_us > since_us + LEASE_DURATION_US);
         self.needs_probe && (self.node.is_none() || is_silent)

@@ -9,6 +9,7 @@ use epochkv_consensus::{
     Closing, Epoch, EpochNumber, Message, NodeId, RangeId, Release, SwitchMessage,
 };
 
+use super::tick::MIN_TICK_US;
 use crate::Node;
 use crate::durability::TrustAssessor;
 use crate::execution::answer_read;
@@ -161,8 +162,10 @@ impl Node {
                 if let Some(closing) = range.replica.get_executable_closing().cloned() {
                     self.log_and_apply_closing(id, closing);
                     has_closed = true;
-                } else if wakeup.at_us.is_some() {
-                    // The sealer waits for a report that a lease withholds.
+                } else if let Some(at_us) = wakeup.at_us {
+                    // The switch waits for an answer that a lease withholds.
+                    self.next_tick_us =
+                        self.next_tick_us.min(at_us.max(self.context.get_time_us() + MIN_TICK_US));
                     self.ranges.request_urgent_visit(id);
                 }
             }

@@ -9,6 +9,8 @@ use crate::{Node, Request};
 
 /// The period of the one timer that all ranges and peers share.
 pub(super) const TICK_US: u64 = 100_000;
+/// The shortest time to a tick that a replica's own deadline brings forward.
+pub(super) const MIN_TICK_US: u64 = 5_000;
 /// The interval at which idle ranges get a tick too, for their maintenance timers.
 const TICKS_PER_SWEEP: u64 = 600;
 /// The age from which a request makes its range urgent at every tick, and not only at its arrival.

@@ -43,7 +43,7 @@ use crate::StateDigest;
 use crate::context::NodeContext;
 use crate::execution_task::StateCell;
 use crate::format::{LogRecord, PeerMessage};
-use crate::network::GRANT_DURATION_US;
+use crate::network::MAX_GRANT_DURATION_US;
 
 pub(crate) use self::supervisor::Supervision;
 pub(crate) use self::table::{RangeTable, RemovedRange, Visit};
@@ -152,7 +152,7 @@ impl Range {
             dirty_since: None,
         };
         let replica =
-            Replica::new(log, own_index, trust, context.get_boot_time_us() + GRANT_DURATION_US);
+            Replica::new(log, own_index, trust, context.get_boot_time_us() + MAX_GRANT_DURATION_US);
         Self {
             replica,
             data,
