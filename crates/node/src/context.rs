@@ -32,6 +32,7 @@ pub(crate) struct NodeContext {
     directory: Directory,
     capacity: Capacity,
     is_leaving: bool,
+    is_slow: bool,
     counters: BTreeMap<&'static str, u64>,
 }
 
@@ -87,6 +88,11 @@ impl NodeContext {
     /// Returns whether the node is handing its epochs over.
     pub fn is_leaving(&self) -> bool {
         self.is_leaving
+    }
+
+    /// Returns whether the node stalls much more than its peers. It then votes and catches up only for a majority.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
     }
 
     pub fn get_counters(&self) -> &BTreeMap<&'static str, u64> {
@@ -171,6 +177,7 @@ impl NodeContext {
             directory: Directory::default(),
             capacity: Capacity::default(),
             is_leaving: false,
+            is_slow: false,
             counters: BTreeMap::new(),
         }
     }
@@ -181,6 +188,10 @@ impl NodeContext {
 
     pub fn advance_time(&mut self, elapsed_us: u64, wall_ms: u64) {
         self.now = Time { monotonic_us: self.now.monotonic_us + elapsed_us, wall_ms };
+    }
+
+    pub fn set_slow(&mut self, is_slow: bool) {
+        self.is_slow = is_slow;
     }
 
     pub fn begin_leaving(&mut self) {

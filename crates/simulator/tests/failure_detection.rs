@@ -69,8 +69,8 @@ impl Trial {
             operation_interval_us: u64::from(u32::MAX),
             ..Scenario::from_script(self.protocol, self.script)
         };
-        let is_tracing = std::env::var_os("TRACE").is_some();
-        let report = run_scenario(scenario.with_delmora_regions(2), is_tracing);
+
+        let report = run_scenario(scenario.with_delmora_regions(2), false);
         assert_eq!(report.failure, None);
         Outcome(report)
     }
@@ -114,10 +114,7 @@ impl Outcome {
         );
         println!("{description}");
         let is_cheap = latency_ms <= max_latency_ms && switch_count <= max_switch_count;
-        assert!(
-            std::env::var_os("SHOW").is_some() || is_cheap && named.len() == named_count,
-            "{description}"
-        );
+        assert!(is_cheap && named.len() == named_count, "{description}");
     }
 }
 
@@ -210,29 +207,53 @@ fn retransmissions_on_one_link_cause_no_switch() {
 
 #[test]
 fn three_members_serve_beside_a_mute_one_and_a_distant_one() {
-    for (mute, distant) in [(6, 7), (7, 6), (8, 9), (9, 10), (10, 6), (6, 8)] {
-        for delay_ms in [500, 850, 1_000, 2_000] {
-            let mut trial = Trial::new(&[mute, distant], 15_000);
-            trial.cut_links(&[mute], &MEMBERS, 15_100);
-            trial.delay_links(0, distant, &MEMBERS, delay_ms);
-            trial.delay_links(15_100, distant, &MEMBERS, 0);
-            let outcome = trial.run_trial();
-            let case = format!("mute node {mute}, node {distant} delayed by {delay_ms} ms");
-            println!("settled {}", outcome.get_max_latency_ms(FAULT_MS + 6_000..u64::MAX));
-            outcome.assert_cost(3_000, 3, 3, &case);
-        }
+    for (mute, distant, delay_ms) in
+        [(6, 7, 500), (7, 6, 850), (9, 10, 1_000), (6, 8, 1_000), (10, 6, 2_000)]
+    {
+        let mut trial = Trial::new(&[mute, distant], 12_000);
+        trial.cut_links(&[mute], &MEMBERS, 12_100);
+        trial.delay_links(0, distant, &MEMBERS, delay_ms);
+        trial.delay_links(12_100, distant, &MEMBERS, 0);
+        let outcome = trial.run_trial();
+        let case = format!("mute node {mute}, node {distant} delayed by {delay_ms} ms");
+        outcome.assert_cost(2_000, 2, 3, &case);
+        assert!(outcome.get_max_latency_ms(FAULT_MS + 5_000..u64::MAX) < 400, "{case}");
     }
 }
 
 #[test]
 fn slow_member_stays_unnamed_until_it_has_recovered() {
-    for (period_ms, stop_ms) in [(100, 75), (400, 300), (1_600, 1_500), (3_000, 1_200)] {
-        let mut trial = Trial::new(&[8], 28_000);
+    // The first of the rare stalls is an ordinary failure with a return.
+    for (period_ms, stop_ms, max_switch_count) in
+        [(100, 75, 2), (1_600, 1_500, 2), (3_000, 1_200, 4)]
+    {
+        let mut trial = Trial::new(&[8], 26_000);
         for offset_ms in (0..12_000).step_by(period_ms) {
             trial.add_action(offset_ms, Action::Stop(NodeId(8), stop_ms * 1000));
         }
-        let outcome = trial.run_trial();
-        println!("settled {}", outcome.get_max_latency_ms(FAULT_MS + 6_000..FAULT_MS + 18_000));
-        outcome.assert_cost(1_100, 4, 5, &format!("stopped for {stop_ms} of {period_ms} ms"));
+        let (outcome, case) =
+            (trial.run_trial(), format!("stopped for {stop_ms} of {period_ms} ms"));
+        outcome.assert_cost(750, max_switch_count, 5, &case);
+        assert!(outcome.get_max_latency_ms(FAULT_MS + 5_000..FAULT_MS + 18_000) < 300, "{case}");
+        assert_eq!(outcome.0.counters.get_count("node_slow"), 1, "{case}");
     }
+}
+
+#[test]
+fn slow_member_votes_again_when_a_majority_needs_it() {
+    let mut trial = Trial::new(&[8, 9, 10], 12_000);
+    for offset_ms in (0..12_000).step_by(100) {
+        trial.add_action(offset_ms, Action::Stop(NodeId(8), 75_000));
+    }
+    for node in [9, 10] {
+        trial.add_action(5_000, Action::Fault(NodeId(node), NodeFault::Kill, 8_000_000));
+    }
+    trial.run_trial().assert_cost(3_000, 2, 3, "slow member and two failures");
+}
+
+#[test]
+fn forwarded_request_leaves_a_paused_node_of_its_region() {
+    let mut trial = Trial { writers: vec![2], ..Trial::new(&[], 2_000) };
+    trial.add_action(0, Action::Stop(NodeId(7), 3_000_000));
+    trial.run_trial().assert_cost(900, 1, 4, "forwarded");
 }

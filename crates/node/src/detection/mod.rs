@@ -1,4 +1,5 @@
-//! Suspects a failed peer before its link's timeout, from the reports of other nodes.
+//! Suspects a failed peer before its link's timeout, from the reports of other nodes, and finds out whether this node
+//! is slow.
 //!
 //! One link cannot tell a failure from a retransmission or a change of its delay, so its timeout is long. A second
 //! observer can: a *watcher* in the peer's own region, or the peer's peers in other regions. Reports are sent only while
@@ -6,6 +7,7 @@
 
 mod arrivals;
 mod peer_silence;
+mod stalls;
 mod watch_client;
 mod watcher;
 
@@ -13,6 +15,7 @@ use epochkv_consensus::{BootId, NodeId};
 use rustc_hash::FxHashMap;
 
 use self::peer_silence::PeerSilence;
+use self::stalls::StallMeter;
 use self::watch_client::WatchClient;
 use self::watcher::Watcher;
 use crate::context::NodeContext;
@@ -28,6 +31,20 @@ const GAP_FACTOR: u64 = 2;
 const MAX_LATENESS_US: u64 = 10_000;
 /// Scheduling alone delays a heartbeat by tens of milliseconds.
 const MIN_WATCH_TIMEOUT_US: u64 = 100_000;
+
+/// A sync delays the opening of an epoch twice, so the time of a sync beyond this counts as a stall.
+const MAX_SYNC_US: u64 = 250_000;
+/// The time between the flushes with which a slow node, which has little work, measures its stalls.
+const STALL_PROBE_INTERVAL_US: u64 = 20_000;
+
+/// What the node knows at the start of a flush.
+pub(crate) struct FlushState {
+    /// A request or a command is unfinished, or a range has got an input.
+    pub has_work: bool,
+    pub is_tick_due: bool,
+    /// The age of the running sync, or 0.
+    pub sync_age_us: u64,
+}
 
 /// Messages with their receivers.
 type Outbox = Vec<(NodeId, DetectionMessage)>;
@@ -55,6 +72,11 @@ pub(crate) struct FailureDetector {
     /// The time of the previous flush. The sockets have been read since, so a silence up to then is not this node's.
     read_at_us: u64,
     next_check_us: u64,
+    /// When the next flush was due, as of the end of the previous one.
+    flush_due_at_us: u64,
+    stall_meter: StallMeter,
+    /// The CPU time of the node's thread since the previous flush.
+    processor_time_us: u64,
 }
 
 impl FailureDetector {
@@ -76,14 +98,31 @@ impl FailureDetector {
             active_until_us: 0,
             read_at_us: now_us,
             next_check_us: u64::MAX,
+            flush_due_at_us: u64::MAX,
+            stall_meter: StallMeter::default(),
+            processor_time_us: 0,
         }
     }
 
     /// Returns the time by which [`Self::detect_failures`] must run.
     pub fn get_deadline_us(&self) -> u64 {
+        let probe_at_us = self
+            .stall_meter
+            .is_slow(self.read_at_us)
+            .then_some(self.read_at_us + STALL_PROBE_INTERVAL_US);
         (self.next_check_us)
+            .min(probe_at_us.unwrap_or(u64::MAX))
             .min(self.watch_client.get_deadline_us(self.timeouts.watch_us))
             .min(self.watcher.get_deadline_us(self.read_at_us))
+    }
+
+    /// Runs at the end of each flush, with the time at which the next one is due.
+    pub fn set_flush_deadline(&mut self, deadline_us: u64) {
+        self.flush_due_at_us = deadline_us;
+    }
+
+    pub fn add_processor_time(&mut self, duration_us: u64) {
+        self.processor_time_us += duration_us;
     }
 
     /// Records the heartbeat of a link frame.
@@ -108,6 +147,12 @@ impl FailureDetector {
             DetectionMessage::Unwatch => self.watcher.stop_watching(sender),
             DetectionMessage::Watching => self.watch_client.record_confirmation(sender, now_us),
             DetectionMessage::Keepalive => {}
+            DetectionMessage::Stalls(boot, notice) => {
+                if let Some(peer) = self.peers.get_mut(&sender) {
+                    peer.record_stall_notice(boot, notice);
+                    self.next_check_us = 0;
+                }
+            }
             DetectionMessage::WatcherReport(report) => self.record_report(None, report),
             DetectionMessage::PeerReport(report) => self.record_report(Some(sender), report),
         }
@@ -120,18 +165,26 @@ impl FailureDetector {
         }
     }
 
-    /// Runs at the start of each flush: sends what is due, and gives the links their timeouts and confirmed failures.
-    /// Returns whether a confirmation has begun or ended, which the links act on at their next tick.
-    pub fn detect_failures(
-        &mut self,
-        has_work: bool,
-        next_tick_us: u64,
-        context: &mut NodeContext,
-    ) -> bool {
+    /// Runs at the start of each flush: sends what is due, and gives each peer its assessment. Returns whether that of
+    /// any node has changed, in which case the flush must run a tick and visit the ranges.
+    pub fn detect_failures(&mut self, state: FlushState, context: &mut NodeContext) -> bool {
         let now_us = context.get_time_us();
-        self.discount_own_pause(next_tick_us, now_us);
         let read_at_us = std::mem::replace(&mut self.read_at_us, now_us);
-        if has_work && context.get_cluster_version() >= ClusterVersion::V2 {
+        let lateness_us = now_us.saturating_sub(self.flush_due_at_us.max(read_at_us));
+        if lateness_us > MAX_LATENESS_US {
+            self.discount_own_pause(lateness_us, now_us);
+        }
+        // A node that is busy for long is overloaded, which admission handles. Its ranges would be no faster elsewhere.
+        let stall_us = lateness_us.saturating_sub(std::mem::take(&mut self.processor_time_us));
+        let is_measuring = read_at_us < self.active_until_us || context.is_slow();
+        self.stall_meter.record_interval(
+            now_us - read_at_us,
+            if is_measuring { stall_us } else { 0 },
+            is_measuring && state.sync_age_us > MAX_SYNC_US,
+        );
+        let mut has_changed = self.update_own_speed(context);
+
+        if state.has_work && context.get_cluster_version() >= ClusterVersion::V2 {
             self.active_until_us = now_us + ACTIVE_DURATION_US;
         }
         match now_us < self.active_until_us {
@@ -143,22 +196,47 @@ impl FailureDetector {
         for _ in 0..self.watcher.report_silent_nodes(read_at_us, &mut self.outbox) {
             context.count_event("watched_node_silent");
         }
-        let is_check_due = now_us >= self.next_check_us.min(next_tick_us);
-        let has_changed = is_check_due && self.check_peers(read_at_us, context);
+        if state.is_tick_due || now_us >= self.next_check_us {
+            has_changed |= self.check_peers(read_at_us, context);
+        }
         self.send_messages(context);
         has_changed
     }
 
-    fn discount_own_pause(&mut self, next_tick_us: u64, now_us: u64) {
-        // An input sets `next_check_us` to 0 at an unknown time, so that is no deadline.
-        let due_us = next_tick_us.min(self.watcher.get_deadline_us(self.read_at_us));
-        let lateness_us = now_us.saturating_sub(due_us.max(self.read_at_us));
-        if lateness_us > MAX_LATENESS_US {
-            self.watcher.discount_own_pause(lateness_us, now_us);
-            for peer in self.peers.values_mut() {
-                peer.arrivals.discount_own_pause(lateness_us, now_us);
-            }
+    fn discount_own_pause(&mut self, duration_us: u64, now_us: u64) {
+        self.watcher.discount_own_pause(duration_us, now_us);
+        for peer in self.peers.values_mut() {
+            peer.arrivals.discount_own_pause(duration_us, now_us);
         }
+    }
+
+    /// Updates [`NodeContext::is_slow`], tells the peers, and returns whether it has changed.
+    fn update_own_speed(&mut self, context: &mut NodeContext) -> bool {
+        // On a machine that is short of CPU time or has a busy disk, all nodes stall.
+        let is_exception = || {
+            let is_stalling = |node| self.peers.get(&node).is_some_and(PeerSilence::is_stalling);
+            let stalling_count =
+                iter_range_peers(context).filter(|&node| is_stalling(node)).count();
+            let peer_count = iter_range_peers(context).count();
+            peer_count > 0 && 4 * stalling_count <= peer_count
+        };
+        self.stall_meter.update_hold(context.get_time_us(), is_exception);
+        if let Some(notice) = self.stall_meter.take_notice(context.get_time_us()) {
+            let message = DetectionMessage::Stalls(context.get_boot(), notice);
+            self.outbox.extend(iter_range_peers(context).map(|node| (node, message.clone())));
+        }
+        let is_slow = self.stall_meter.is_slow(context.get_time_us());
+        let has_changed = context.is_slow() != is_slow;
+        context.set_slow(is_slow);
+        if has_changed && is_slow {
+            context.count_event("node_slow");
+            tracing::warn!(
+                "stops voting: this node lacks CPU time or has a slow disk, and its peers do not"
+            );
+        } else if has_changed {
+            tracing::info!("no longer slow");
+        }
+        has_changed
     }
 
     fn check_peers(&mut self, read_at_us: u64, context: &mut NodeContext) -> bool {
@@ -173,9 +251,8 @@ impl FailureDetector {
                     receivers.map(|receiver| (receiver, DetectionMessage::PeerReport(report))),
                 );
             }
-            let is_confirmed = peer.is_confirmed(read_at_us, timeouts, context);
-            let timeout_us = peer.get_link_timeout_us(timeouts);
-            has_changed |= context.links.set_assessment(node, is_confirmed, timeout_us);
+            let assessment = peer.assess_peer(read_at_us, timeouts, context);
+            has_changed |= context.links.set_assessment(node, assessment);
             let deadline_us = peer.get_deadline_us(read_at_us, may_report, timeouts);
             self.next_check_us = self.next_check_us.min(deadline_us);
         }

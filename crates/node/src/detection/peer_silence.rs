@@ -5,6 +5,8 @@ use epochkv_consensus::{BootId, NodeId};
 use super::arrivals::Arrivals;
 use super::{GAP_FACTOR, SilenceReport, Timeouts};
 use crate::context::NodeContext;
+use crate::format::StallNotice;
+use crate::network::Assessment;
 
 /// The count of other regions that must report a peer. One link with packet loss is silent for both of its ends.
 const MIN_REPORTING_REGION_COUNT: usize = 2;
@@ -20,6 +22,7 @@ pub(super) struct PeerSilence {
     /// The same for the peer's other peers.
     peer_reports_us: Vec<(NodeId, u64)>,
     has_sent_report: bool,
+    stall_notice: StallNotice,
 }
 
 impl PeerSilence {
@@ -29,6 +32,7 @@ impl PeerSilence {
             watcher_report_us: None,
             peer_reports_us: Vec::new(),
             has_sent_report: false,
+            stall_notice: StallNotice::default(),
         }
     }
 
@@ -65,8 +69,32 @@ impl PeerSilence {
         self.peer_reports_us.retain(|&(_, stopped_by_us)| stopped_by_us > sent_at_us);
     }
 
+    pub fn record_stall_notice(&mut self, boot: BootId, notice: StallNotice) {
+        if boot == self.arrivals.get_boot() {
+            self.stall_notice = notice;
+        }
+    }
+
+    pub fn is_stalling(&self) -> bool {
+        self.arrivals.get_sent_at_us() < self.stall_notice.stalled_until_us
+    }
+
+    /// Returns the results for a silence up to `read_at_us`.
+    pub fn assess_peer(
+        &self,
+        read_at_us: u64,
+        timeouts: Timeouts,
+        context: &NodeContext,
+    ) -> Assessment {
+        Assessment {
+            is_failure_confirmed: self.is_confirmed(read_at_us, timeouts, context),
+            is_slow: self.arrivals.get_sent_at_us() < self.stall_notice.slow_until_us,
+            timeout_us: self.get_link_timeout_us(timeouts),
+        }
+    }
+
     /// Returns the silence after which this node suspects the peer without any report.
-    pub fn get_link_timeout_us(&self, timeouts: Timeouts) -> u64 {
+    fn get_link_timeout_us(&self, timeouts: Timeouts) -> u64 {
         (NETWORK_GAP_FACTOR * self.arrivals.get_max_network_gap_us())
             .clamp(timeouts.min_link_us, timeouts.max_link_us)
     }
@@ -111,7 +139,7 @@ impl PeerSilence {
     }
 
     /// Returns whether the reports suffice to suspect the peer before the link's timeout.
-    pub fn is_confirmed(&self, read_at_us: u64, timeouts: Timeouts, context: &NodeContext) -> bool {
+    fn is_confirmed(&self, read_at_us: u64, timeouts: Timeouts, context: &NodeContext) -> bool {
         if self.watcher_report_us.is_some() {
             return true;
         }

@@ -104,6 +104,16 @@ pub(crate) enum DetectionMessage {
     WatcherReport(SilenceReport),
     /// From a peer of the silent node to its own peers.
     PeerReport(SilenceReport),
+    /// To the sender's peers.
+    Stalls(BootId, StallNotice),
+}
+
+/// A node does not run, or waits for its disk, for much of the time. Both times are on its own clock.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StallNotice {
+    pub stalled_until_us: u64,
+    /// Until then, epochs should not name the node unless they need it for a majority.
+    pub slow_until_us: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

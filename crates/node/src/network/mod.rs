@@ -18,7 +18,7 @@ use self::clock::ProtocolClock;
 use self::gossip::GossipSchedule;
 pub(crate) use self::held_messages::AwaitedSync;
 use self::peer::Handshake;
-pub(crate) use self::peer::Peer;
+pub(crate) use self::peer::{Assessment, Peer};
 use self::reliable_channel::{BODY_TARGET_BYTES, ReliableChannel};
 pub(crate) use self::second_clock::MAX_GRANT_DURATION_US;
 pub use self::second_clock::SIMULATED_HOST_PREFIX;
@@ -58,6 +58,8 @@ pub(crate) struct Arrival {
 pub(crate) struct LinkEvents {
     pub reset: Vec<NodeId>,
     pub changed_reachability: Vec<NodeId>,
+    /// See [`Links::request_local_echo`].
+    pub unresponsive: Vec<NodeId>,
 }
 
 /// The links to all peers. Other parts read a [`Peer`], and change it only through these methods.
@@ -176,13 +178,8 @@ impl Links {
     }
 
     /// See [`Peer::set_assessment`].
-    pub fn set_assessment(
-        &mut self,
-        node: NodeId,
-        is_failure_confirmed: bool,
-        timeout_us: u64,
-    ) -> bool {
-        self.get_peer_mut(node).set_assessment(is_failure_confirmed, timeout_us)
+    pub fn set_assessment(&mut self, node: NodeId, assessment: Assessment) -> bool {
+        self.get_peer_mut(node).set_assessment(assessment)
     }
 
     pub fn is_suspected(&self, node: NodeId) -> bool {
@@ -357,6 +354,15 @@ impl Links {
         peer.monitored_until_us = now_us + MONITOR_DURATION_US;
     }
 
+    /// Notes that a request waits for `node`, which is in this region. Unless that echoes promptly, it is unresponsive.
+    pub fn request_local_echo(&mut self, node: NodeId, now_us: u64) {
+        self.get_peer_mut(node).request_local_echo(now_us);
+    }
+
+    pub fn is_unresponsive(&self, node: NodeId) -> bool {
+        self.find_peer(node).is_some_and(|peer| peer.is_unresponsive)
+    }
+
     /// Detects failures of exactly `nodes` for as long as they share a range with this node.
     pub fn set_range_peers(&mut self, nodes: impl Iterator<Item = NodeId>, now_us: u64) {
         let own_id = self.own_id;
@@ -421,6 +427,9 @@ impl Links {
         for (&node, peer) in &mut self.peers {
             if peer.detect_failure(now_us, self.failure_timeout_us) {
                 events.changed_reachability.push(node);
+            }
+            if peer.detect_overdue_echo(now_us, self.processing_delay_ms) {
+                events.unresponsive.push(node);
             }
             let buffered_bytes =
                 peer.get_buffered_bytes(Channel::Control) + peer.get_buffered_bytes(Channel::Bulk);

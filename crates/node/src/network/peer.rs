@@ -17,6 +17,11 @@ const PROMISE_DURATION_US: u64 = 500_000;
 /// How long a peer that monitors this node gets heartbeats after its last frame.
 const ECHO_DURATION_US: u64 = 1_000_000;
 
+/// How long a node of the same region may take to echo a forwarded request, besides the processing delays.
+const LOCAL_ECHO_TIMEOUT_US: u64 = 150_000;
+/// The time after an echo before a forwarded request asks for another one.
+const LOCAL_ECHO_INTERVAL_US: u64 = 20_000;
+
 /// Buffers above their limit must shrink, or be acknowledged completely, within this time.
 const DRAIN_INTERVAL_US: u64 = 1_500_000;
 
@@ -55,10 +60,11 @@ pub(crate) struct Peer {
     pub(super) is_suspected: bool,
     /// Whether the suspicion follows from this link's timeout. Only that is gossiped, since it may be the link's fault.
     pub(super) has_timed_out: bool,
-    /// Whether other nodes confirm that the peer is silent.
-    is_failure_confirmed: bool,
-    /// The timeout that the link's recent gaps require.
-    adapted_timeout_us: u64,
+    assessment: Assessment,
+    /// When a request for an echo left that has none yet.
+    echo_requested_at_us: Option<u64>,
+    /// Whether that echo is overdue. It only diverts requests, so an error costs a detour and no switch.
+    pub(super) is_unresponsive: bool,
     /// Whether the peer's current boot has answered recently. A new peer is neither this nor suspected.
     is_reachable: bool,
     pub(super) needs_echo: bool,
@@ -66,6 +72,17 @@ pub(crate) struct Peer {
     pub(super) gossip: Gossip,
     /// The peer's wall clock minus the local monotonic clock.
     pub(super) wall_offset_ms: Option<i64>,
+}
+
+/// The failure detector's results for one peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Assessment {
+    /// Other nodes confirm that the peer is silent.
+    pub is_failure_confirmed: bool,
+    /// See [`crate::format::StallNotice::slow_until_us`].
+    pub is_slow: bool,
+    /// The timeout that the link's recent gaps require.
+    pub timeout_us: u64,
 }
 
 /// What a frame's endpoints mean for the link.
@@ -108,11 +125,15 @@ impl Peer {
         self.is_reachable
     }
 
-    /// Takes the failure detector's results for the next tick, and returns whether `is_failure_confirmed` has changed.
-    pub fn set_assessment(&mut self, is_failure_confirmed: bool, timeout_us: u64) -> bool {
-        self.adapted_timeout_us = timeout_us;
-        std::mem::replace(&mut self.is_failure_confirmed, is_failure_confirmed)
-            != is_failure_confirmed
+    pub fn get_assessment(&self) -> Assessment {
+        self.assessment
+    }
+
+    /// Stores `assessment` for the next tick, and returns whether it differs in more than the timeout.
+    pub fn set_assessment(&mut self, assessment: Assessment) -> bool {
+        let old = std::mem::replace(&mut self.assessment, assessment);
+        (old.is_failure_confirmed, old.is_slow)
+            != (assessment.is_failure_confirmed, assessment.is_slow)
     }
 
     pub fn get_silence_us(&self, now_us: u64) -> u64 {
@@ -131,7 +152,8 @@ impl Peer {
 
     /// Returns the processing delay of the latest heartbeat, unless this node sends the peer no work.
     pub fn find_processing_delay_ms(&self, now_us: u64) -> Option<u16> {
-        (self.is_monitored(now_us) && self.is_reachable).then_some(self.processing_delay_ms)
+        (self.is_monitored(now_us) && self.is_reachable && !self.assessment.is_slow)
+            .then_some(self.processing_delay_ms)
     }
 
     pub(super) fn is_monitored(&self, now_us: u64) -> bool {
@@ -149,18 +171,38 @@ impl Peer {
     /// Discounts the time for which this node itself did not run.
     pub(super) fn discount_own_pause(&mut self, duration_us: u64) {
         self.answered_at_us += duration_us;
+        if !self.is_unresponsive {
+            self.echo_requested_at_us = None;
+        }
+    }
+
+    /// Asks a peer of the same region for an echo, unless it has just sent one.
+    pub(super) fn request_local_echo(&mut self, now_us: u64) {
+        if self.echo_requested_at_us.is_none()
+            && now_us >= self.latest_echo_us + LOCAL_ECHO_INTERVAL_US
+        {
+            (self.echo_requested_at_us, self.needs_echo) = (Some(now_us), true);
+        }
+    }
+
+    /// Returns whether the requested echo has just become overdue.
+    pub(super) fn detect_overdue_echo(&mut self, now_us: u64, own_delay_ms: u16) -> bool {
+        let delay_us = 1000 * (u64::from(own_delay_ms) + u64::from(self.processing_delay_ms));
+        let timeout_us = LOCAL_ECHO_TIMEOUT_US + 2 * delay_us;
+        let is_overdue = self.echo_requested_at_us.is_some_and(|at_us| now_us > at_us + timeout_us);
+        !std::mem::replace(&mut self.is_unresponsive, is_overdue) && is_overdue
     }
 
     /// Updates the suspicion, and returns whether the peer's reachability changed.
     pub(super) fn detect_failure(&mut self, now_us: u64, failure_timeout_us: u64) -> bool {
         let before = (self.is_suspected, self.is_reachable());
-        let failure_timeout_us = failure_timeout_us.max(self.adapted_timeout_us);
+        let failure_timeout_us = failure_timeout_us.max(self.assessment.timeout_us);
         let is_late = self.answered_at_us.saturating_sub(self.latest_echo_us)
             > failure_timeout_us + MAX_EXTRA_ECHO_AGE_US;
         let has_answered = self.latest_echo_us > 0 && self.answered_at_us <= now_us;
         let has_timed_out =
             self.get_silence_us(now_us) > failure_timeout_us || (has_answered && is_late);
-        let is_silent = has_timed_out || self.is_failure_confirmed;
+        let is_silent = has_timed_out || self.assessment.is_failure_confirmed;
         self.is_suspected = self.is_monitored(now_us) && is_silent;
         self.has_timed_out = self.is_suspected && has_timed_out;
         if self.is_suspected {
@@ -307,6 +349,7 @@ impl Peer {
         if heartbeat.echo_us > self.latest_echo_us {
             (self.latest_echo_us, self.answered_at_us) = (heartbeat.echo_us, now_us);
             self.first_suspected_at_us = None;
+            self.echo_requested_at_us.take_if(|at_us| *at_us <= heartbeat.echo_us);
             let round_trip_us =
                 now_us.saturating_sub(heartbeat.echo_us).saturating_sub(heartbeat.hold_us);
             self.path.record_sample(now_us, round_trip_us, heartbeat.sent_at_us);

@@ -20,7 +20,7 @@ use crate::background_budget::BackgroundBudget;
 use crate::cluster_choice::ClusterChoice;
 use crate::configuration::ConfigurationClient;
 use crate::context::NodeContext;
-use crate::detection::FailureDetector;
+use crate::detection::{FailureDetector, FlushState};
 use crate::durability::{Checkpointer, DigestJobs, RecoveredNode, SetAsideFiles, recover_node};
 use crate::execution::{Executor, Parallelism};
 use crate::range::{AdjacentEpochs, RangeTable};
@@ -123,6 +123,11 @@ impl Node {
         self.requests.record_cycle(cycle, &mut self.context);
     }
 
+    /// Adds CPU time that the node's thread has used, which tells a busy node from one that does not get to run.
+    pub fn add_processor_time(&mut self, duration_us: u64) {
+        self.failure_detector.add_processor_time(duration_us);
+    }
+
     /// Returns the highest processing delay of this node and its peers.
     pub fn get_max_processing_delay_ms(&self) -> u16 {
         self.context.links.get_max_processing_delay_ms(self.context.get_time_us())
@@ -166,10 +171,8 @@ impl Node {
     pub fn flush(&mut self) -> Outputs {
         self.has_new_sync = false;
         self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
-        let has_work = self.ranges.has_scheduled() || self.requests.get_count() > 0;
-        let has_new_suspicion =
-            self.failure_detector.detect_failures(has_work, self.next_tick_us, &mut self.context);
-        if has_new_suspicion || self.context.get_time_us() >= self.next_tick_us {
+        self.detect_failures();
+        if self.context.get_time_us() >= self.next_tick_us {
             self.run_tick();
         } else if self.context.get_time_us() >= self.get_next_slice_us() {
             self.visit_background_ranges();
@@ -195,7 +198,23 @@ impl Node {
             context.get_time_us(),
             frames,
         );
-        self.finish_outputs(outputs)
+        let outputs = self.finish_outputs(outputs);
+        self.failure_detector.set_flush_deadline(self.get_next_deadline_us());
+        outputs
+    }
+
+    /// Runs the failure detector, and brings the next tick forward if the ranges must react.
+    fn detect_failures(&mut self) {
+        let (now_us, log) = (self.context.get_time_us(), &self.context.log);
+        let state = FlushState {
+            has_work: self.ranges.has_scheduled() || self.requests.get_count() > 0,
+            is_tick_due: now_us >= self.next_tick_us,
+            sync_age_us: if log.is_syncing() { now_us - self.sync_started_at_us } else { 0 },
+        };
+        if self.failure_detector.detect_failures(state, &mut self.context) {
+            self.wake_ranges();
+            self.next_tick_us = 0;
+        }
     }
 
     /// Returns false while a sync runs, and while only records with slack wait for the next one.

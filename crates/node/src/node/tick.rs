@@ -39,6 +39,9 @@ impl Node {
             .changed_reachability
             .into_iter()
             .for_each(|node| self.handle_reachability_change(node));
+        for node in events.unresponsive {
+            self.requests.restart_forwarded_requests(node, &mut self.ranges, &mut self.context);
+        }
         self.adjacent_epochs.remove_old(now_us, self.context.get_settings().max_link_buffer_bytes);
 
         self.context.update_wall_clock();

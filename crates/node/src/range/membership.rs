@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use epochkv_consensus::{BootId, Epoch, MAX_MEMBERS, MemberIndex, MemberSet, NodeId};
 use epochkv_control::RoundTrips;
+use smallvec::SmallVec;
 
 use super::RangeData;
 use crate::context::NodeContext;
@@ -12,8 +13,23 @@ use crate::context::NodeContext;
 pub(super) const OPENING_GRACE_US: u64 = 2_000_000;
 /// A member that has been silent for this long is the likelier one to blame for a broken link.
 const SILENCE_HINT_US: u64 = 450_000;
+/// A named member whose round trip to a majority exceeds this is distant. Each opening of an epoch would wait for it,
+/// and near [`OPENING_GRACE_US`] the members would disagree on whether it works.
+const DISTANT_ROUND_TRIP_US: u32 = 1_000_000;
+/// An unnamed member is distant above this.
+const RETURN_ROUND_TRIP_US: u32 = 750_000;
+/// No member is distant unless a majority is below this. Overload lengthens all round trips.
+const NEAR_ROUND_TRIP_US: u32 = 500_000;
 /// The assumed round trip between nodes that have not measured theirs.
 const DEFAULT_ROUND_TRIP_US: u32 = 100_000;
+
+/// The members that a successor should name.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Selection {
+    pub members: MemberSet,
+    /// Those that are left out although they work, because they are slow or distant.
+    pub impaired: MemberSet,
+}
 
 impl RangeData {
     /// Returns the boot of `node` that a successor could name.
@@ -50,7 +66,50 @@ impl RangeData {
         epoch.get_named_members().iter().filter(is_running).collect()
     }
 
-    /// Returns the largest set of members that hold the epoch and all reach each other.
+    /// Returns those of `candidates` that are slow or distant.
+    fn find_impaired_members(
+        &self,
+        candidates: MemberSet,
+        quorum_size: usize,
+        context: &NodeContext,
+    ) -> MemberSet {
+        let (mut impaired, mut distant, mut near_count) =
+            (MemberSet::default(), MemberSet::default(), 0);
+        for index in candidates.iter() {
+            let node = self.nodes[usize::from(index)];
+            // The gossip of a distant member may be old, so the higher measurement of the two ends counts.
+            let get_round_trip_us = |other: MemberIndex| {
+                let (other, links) = (self.nodes[usize::from(other)], &context.links);
+                links
+                    .find_round_trip_us(node, other)
+                    .max(links.find_round_trip_us(other, node))
+                    .unwrap_or(0)
+            };
+            let mut round_trips_us: SmallVec<[_; MAX_MEMBERS]> =
+                candidates.iter().map(get_round_trip_us).collect();
+            round_trips_us.sort_unstable();
+            let Some(&majority_us) = round_trips_us.get(quorum_size - 1) else { break };
+            let is_named = self.named_members.contains(index);
+            if majority_us > if is_named { DISTANT_ROUND_TRIP_US } else { RETURN_ROUND_TRIP_US } {
+                distant.insert(index);
+            }
+            near_count += usize::from(majority_us < NEAR_ROUND_TRIP_US);
+            let peer = context.links.find_peer(node);
+            if peer.map_or(node == context.get_own_id() && context.is_slow(), |peer| {
+                peer.get_assessment().is_slow
+            }) {
+                impaired.insert(index);
+            }
+        }
+        if near_count >= quorum_size {
+            impaired.iter().chain(distant.iter()).collect()
+        } else {
+            impaired
+        }
+    }
+
+    /// Returns the largest set of members that hold the epoch and all reach each other. It has no slow or distant member
+    /// if the others are a majority.
     ///
     /// Among equal sets it keeps the members that are already named, so that a single broken link does not make its two
     /// ends replace each other in turn.
@@ -59,7 +118,7 @@ impl RangeData {
         epoch: &Epoch,
         reporters: MemberSet,
         context: &NodeContext,
-    ) -> MemberSet {
+    ) -> Selection {
         let running = self.get_running_members(epoch, context);
         let is_opening = context.get_time_us() < self.supervision.opened_at_us + OPENING_GRACE_US;
         let mut candidates = if is_opening { running } else { MemberSet::default() };
@@ -87,14 +146,23 @@ impl RangeData {
         let is_clique = |set: &MemberSet| {
             set.iter().all(|index| suspects[usize::from(index)].intersect(*set).is_empty())
         };
-        if is_clique(&candidates) {
-            return candidates;
-        }
-        let subsets = (0..=candidates.0).map(MemberSet).filter(|set| candidates.contains_all(*set));
-        let get_sort_key = |set: &MemberSet| {
+        let get_merit = |set: &MemberSet| {
             (set.len(), Reverse(set.intersect(silent).len()), set.intersect(running).len())
         };
-        subsets.filter(is_clique).max_by_key(get_sort_key).unwrap_or_default()
+        let find_clique = |members: MemberSet| {
+            if is_clique(&members) {
+                return members;
+            }
+            let subsets = (0..=members.0).map(MemberSet).filter(|set| members.contains_all(*set));
+            subsets.filter(is_clique).max_by_key(get_merit).unwrap_or_default()
+        };
+        let quorum_size = epoch.get_quorum_size();
+        let impaired = self.find_impaired_members(candidates, quorum_size, context);
+        let preferred = find_clique(candidates.subtract(impaired));
+        match preferred.len() >= quorum_size {
+            true => Selection { members: preferred, impaired },
+            false => Selection { members: find_clique(candidates), impaired: MemberSet::default() },
+        }
     }
 
     /// Returns the round trips between the members, and whether all those between `members` were measured.

@@ -139,7 +139,7 @@ impl RangeData {
         reporters: MemberSet,
         context: &NodeContext,
     ) -> Vec<Member> {
-        let mut named = self.select_members(epoch, reporters, context);
+        let mut named = self.select_members(epoch, reporters, context).members;
         if named.is_empty() {
             named = reporters;
         }

@@ -7,13 +7,15 @@ use epochkv_consensus::{Cause, MemberIndex, MemberSet, NodeId};
 use epochkv_control::Change;
 
 use super::Range;
-use super::membership::OPENING_GRACE_US;
+use super::membership::{OPENING_GRACE_US, Selection};
 use super::successors::Intent;
 use crate::context::NodeContext;
 use crate::format::PeerMessage;
 
 /// The wait of each rank after the previous one. It exceeds a one-way delay, so that the first seal arrives in time.
 const RANK_DELAY_US: u64 = 400_000;
+/// The rank of a slow or distant member, whose own delays look like failures of the others.
+const IMPAIRED_RANK: u64 = 12;
 /// Round trips are rounded down to this, so that members with slightly different measurements agree on the ranks.
 const RANK_RESOLUTION_US: u32 = 20_000;
 /// The time without a switch message after which the first rank starts a new ballot.
@@ -80,6 +82,14 @@ impl Supervision {
 struct RecoveryTrigger {
     delay_us: u64,
     reason: String,
+    /// The epoch is stalled by a failure that every survivor learns of at about the same time, so none waits for the seal.
+    is_confirmed: bool,
+}
+
+impl RecoveryTrigger {
+    fn new(delay_us: u64, reason: String) -> Self {
+        Self { delay_us, reason, is_confirmed: false }
+    }
 }
 
 impl Range {
@@ -90,7 +100,8 @@ impl Range {
     pub fn supervise_epoch(&mut self, due_at_us: u64, context: &mut NodeContext) -> bool {
         let Some(own_index) = self.replica.get_own_index() else { return false };
         let epoch = self.replica.get_log().get_epoch();
-        let selected = self.data.select_members(epoch, MemberSet::default(), context);
+        let selection = self.data.select_members(epoch, MemberSet::default(), context);
+        let selected = selection.members;
         let suspected_count = self
             .iter_other_nodes(epoch.get_named_members())
             .filter(|&node| context.links.is_suspected(node))
@@ -99,17 +110,28 @@ impl Range {
         let is_cut_off = has_missed_switch
             || epoch.get_named_members().len() - suspected_count < epoch.get_quorum_size();
         let can_close = selected.len() >= epoch.get_quorum_size();
-        let trigger = self.find_recovery_trigger(selected, context);
+        let trigger = self.find_recovery_trigger(selection, context);
         self.data.supervision.is_cut_off = is_cut_off;
         if (trigger.is_some() && !can_close) || own_index == epoch.coordinator {
             self.query_holders(selected, context);
         }
 
         if let Some(trigger) = trigger.filter(|_| can_close) {
-            let rank = self.get_rank(own_index, selected, context);
+            let sealers = self.rank_sealers(selected, context);
+            let rank = match sealers.iter().position(|&member| member == own_index) {
+                _ if context.is_leaving() && own_index == self.get_epoch().coordinator => 0,
+                _ if self.replica.is_expected_to_seal() => 0,
+                None if selection.impaired.contains(own_index) => IMPAIRED_RANK,
+                position => position.unwrap_or(sealers.len()) as u64,
+            };
             let supervision = &mut self.data.supervision;
             supervision.triggered_at_us.get_or_insert(due_at_us.max(supervision.opened_at_us));
-            self.start_recovery_if_due(trigger, rank, context);
+            if rank > 0 && trigger.is_confirmed && !supervision.is_superseded {
+                supervision.last_switch_message_us = context.get_time_us();
+                self.run(context, |replica, host| replica.anticipate_seal(sealers[0], host));
+            } else {
+                self.start_recovery_if_due(trigger, rank, context);
+            }
             return false;
         }
         self.data.supervision.triggered_at_us = None;
@@ -204,10 +226,10 @@ impl Range {
         });
     }
 
-    /// Returns the reason, if any, to replace the epoch by one that names the `selected` members.
+    /// Returns the reason, if any, to replace the epoch by one that names the selected members.
     fn find_recovery_trigger(
         &self,
-        selected: MemberSet,
+        Selection { members: selected, impaired }: Selection,
         context: &NodeContext,
     ) -> Option<RecoveryTrigger> {
         let epoch = self.get_epoch();
@@ -229,9 +251,8 @@ impl Range {
             let is_needed = self.replica.get_own_index().is_some_and(|index| named.contains(index))
                 || !has_voter;
             let delay_us = if has_voter { DEBOUNCE_DELAY_US } else { 0 };
-            return is_needed.then(|| RecoveryTrigger {
-                delay_us,
-                reason: self.describe_event(named, "stopped voting"),
+            return is_needed.then(|| {
+                RecoveryTrigger::new(delay_us, self.describe_event(named, "stopped voting"))
             });
         }
         if !failed.is_empty() {
@@ -240,14 +261,25 @@ impl Range {
             let is_urgent = is_stalled || context.is_leaving();
             return Some(RecoveryTrigger {
                 delay_us: if is_urgent { 0 } else { DEBOUNCE_DELAY_US },
-                reason: self.describe_failure(failed),
+                reason: match impaired.contains_all(failed) {
+                    true => self.describe_event(failed, "is slow or distant"),
+                    false => self.describe_failure(failed),
+                },
+                is_confirmed: self.iter_other_nodes(failed.intersect(self.get_proposers())).any(
+                    |node| {
+                        context
+                            .links
+                            .find_peer(node)
+                            .is_some_and(|peer| peer.get_assessment().is_failure_confirmed)
+                    },
+                ),
             });
         }
         if !returned.is_empty() {
-            return Some(RecoveryTrigger {
-                delay_us: DEBOUNCE_DELAY_US / 3,
-                reason: self.describe_event(returned, "caught up"),
-            });
+            return Some(RecoveryTrigger::new(
+                DEBOUNCE_DELAY_US / 3,
+                self.describe_event(returned, "caught up"),
+            ));
         }
         self.check_log_limits(context)
     }
@@ -263,8 +295,10 @@ impl Range {
         } else {
             self.describe_failure(failed)
         };
-        let can_finish = is_sealer_alive && !self.must_abandon_handover(failed, context);
-        RecoveryTrigger { delay_us: if can_finish { SWITCH_TIMEOUT_US } else { 0 }, reason }
+        let can_wait = is_sealer_alive
+            && !self.must_abandon_handover(failed, context)
+            && !self.replica.is_expected_to_seal();
+        RecoveryTrigger::new(if can_wait { SWITCH_TIMEOUT_US } else { 0 }, reason)
     }
 
     fn describe_failure(&self, failed: MemberSet) -> String {
@@ -283,44 +317,34 @@ impl Range {
     fn check_log_limits(&self, context: &NodeContext) -> Option<RecoveryTrigger> {
         let backlog_age_us = self.get_backlog_age_us(context.get_time_us());
         if backlog_age_us > MAX_BACKLOG_AGE_US {
-            return Some(RecoveryTrigger {
-                delay_us: 0,
-                reason: format!("a command was stuck for {} ms", backlog_age_us / 1000),
-            });
+            return Some(RecoveryTrigger::new(
+                0,
+                format!("a command was stuck for {} ms", backlog_age_us / 1000),
+            ));
         }
         let is_exhausted =
             self.replica.get_log().get_end().0.iter().any(|&index| index > MAX_LANE_INDEX);
-        is_exhausted.then(|| RecoveryTrigger {
-            delay_us: 0,
-            reason: format!("a lane passed index {MAX_LANE_INDEX}"),
-        })
+        is_exhausted
+            .then(|| RecoveryTrigger::new(0, format!("a lane passed index {MAX_LANE_INDEX}")))
     }
 
-    /// Returns how many members should get the chance to act before this one. The coordinator is first, and then the
+    /// Returns `selected` in the order in which its members get the chance to act. The coordinator is first, and then the
     /// members that reach a majority soonest.
-    fn get_rank(&self, own_index: MemberIndex, selected: MemberSet, context: &NodeContext) -> u64 {
+    fn rank_sealers(&self, selected: MemberSet, context: &NodeContext) -> Vec<MemberIndex> {
         let epoch = self.get_epoch();
-        if context.is_leaving() && own_index == epoch.coordinator {
-            return 0;
-        }
         let (round_trips, _) = self.data.get_round_trips(selected, context);
         let running = self.data.get_running_members(epoch, context);
-        let get_precedence = |member: MemberIndex| {
+        let get_precedence = |&member: &MemberIndex| {
             let mut delays_us: Vec<_> = selected
                 .iter()
                 .map(|other| round_trips[usize::from(member)][usize::from(other)])
                 .collect();
             delays_us.sort_unstable();
             let quorum_delay = delays_us[epoch.get_quorum_size() - 1] / RANK_RESOLUTION_US;
-            (
-                !selected.contains(member),
-                !running.contains(member),
-                member != epoch.coordinator,
-                quorum_delay,
-                member,
-            )
+            (!running.contains(member), member != epoch.coordinator, quorum_delay, member)
         };
-        selected.iter().filter(|&member| get_precedence(member) < get_precedence(own_index)).count()
-            as u64
+        let mut sealers: Vec<_> = selected.iter().collect();
+        sealers.sort_by_cached_key(get_precedence);
+        sealers
     }
 }

@@ -153,6 +153,9 @@ impl RequestRouter {
         pending.location = Location::Queued;
         if let Some(node) = self.select_target(&pending, local, context) {
             context.links.monitor_peer(node, context.get_time_us());
+            if context.get_region(node) == context.get_config().info.region {
+                context.links.request_local_echo(node, context.get_time_us());
+            }
             let forward =
                 PeerMessage::Forward { request_number, request: Box::new(pending.request.clone()) };
             match pending.caller {
@@ -207,6 +210,7 @@ impl RequestRouter {
             let attempt_count = pending.tried.iter().filter(|&&tried| tried == node).count();
             let is_slow = self.admission.is_slow_peer(node);
             (
+                context.links.is_unresponsive(node),
                 attempt_count,
                 leader != Some(node),
                 is_unnamed(node),

@@ -65,7 +65,16 @@ impl CatchUp {
             Some(range) => range.data.epoch_number < epoch.number || range.needs_donor(),
             None => ranges.is_after_removal(epoch, own_id),
         };
-        is_required && is_possible && !context.is_leaving()
+        // A slow node spends its time on forwarding its clients' requests, unless the voters are no majority.
+        let iter_voters = || {
+            epoch.members.iter().filter(|member| {
+                member.node != own_id
+                    && member.boot.is_some()
+                    && !context.links.is_suspected(member.node)
+            })
+        };
+        let is_postponed = context.is_slow() && iter_voters().count() >= epoch.get_quorum_size();
+        is_required && is_possible && !context.is_leaving() && !is_postponed
     }
 
     /// Returns whether the stream's donor has failed, or has left the replica `range` behind.

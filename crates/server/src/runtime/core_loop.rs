@@ -56,6 +56,7 @@ impl CoreLoop {
     pub fn run_cycles(mut self) -> Result<(), ServerError> {
         let convert_error = |cause| ServerError::System { action: "wait for events", cause };
         let mut cycle = Cycle::default();
+        let mut thread_cpu_us = get_thread_cpu_us();
         loop {
             let start_us = get_monotonic_us();
             let plan = self.thread_policy.plan_cycle(start_us, get_thread_cpu_us);
@@ -66,6 +67,8 @@ impl CoreLoop {
             if let Some(error) = self.fatal_frame_error.take() {
                 return Err(ServerError::Frame(error));
             }
+            let previous_us = std::mem::replace(&mut thread_cpu_us, get_thread_cpu_us());
+            self.node.add_processor_time(thread_cpu_us - previous_us);
             let outputs = self.node.flush();
             let starts_sync = outputs.batch.is_some();
             self.release_outputs(outputs, &mut cycle);

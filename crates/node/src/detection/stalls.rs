@@ -1,0 +1,111 @@
+//! Decides whether this node stalls so much more than its peers that its ranges are faster without it.
+//!
+//! The node judges itself, so all members act on the same decision and cannot name and remove it in turn.
+
+use crate::format::StallNotice;
+
+/// A shorter stall is ordinary scheduling.
+const MIN_STALL_US: u64 = 40_000;
+/// One stall counts for at most this, so that a single pause is a failure and no reason for a hold.
+const MAX_STALL_US: u64 = 1_000_000;
+/// The share of the time for which a node may stall.
+const TOLERATED_PERCENT: u64 = 15;
+/// From this excess over the tolerated share, a node tells its peers that they are not the only ones to stall.
+const NOTICE_EXCESS_US: u64 = 300_000;
+/// From this excess it is slow.
+const SLOW_EXCESS_US: u64 = 1_200_000;
+/// How long a node stays slow after the last such excess. The hold doubles with each relapse.
+const MIN_HOLD_US: u64 = 10_000_000;
+const MAX_HOLD_US: u64 = 320_000_000;
+/// A node that becomes slow within this time after a hold has relapsed.
+const RELAPSE_WINDOW_US: u64 = 120_000_000;
+const NOTICE_INTERVAL_US: u64 = 1_000_000;
+
+/// A leaky bucket of the time for which this node did not run, or waited for a slow sync.
+#[derive(Debug, Default)]
+pub(super) struct StallMeter {
+    excess_us: u64,
+    hold_us: u64,
+    slow_until_us: u64,
+    next_notice_us: u64,
+}
+
+impl StallMeter {
+    pub fn is_slow(&self, now_us: u64) -> bool {
+        now_us < self.slow_until_us
+    }
+
+    /// Records `elapsed_us` between two flushes, in which the node did not run for `stall_us`.
+    pub fn record_interval(&mut self, elapsed_us: u64, stall_us: u64, has_slow_sync: bool) {
+        let stall_us = match stall_us {
+            _ if has_slow_sync => elapsed_us,
+            MIN_STALL_US.. => stall_us,
+            _ => 0,
+        };
+        let counted_us = stall_us.min(MAX_STALL_US);
+        let tolerated_us = (elapsed_us - stall_us + counted_us) * TOLERATED_PERCENT / 100;
+        self.excess_us =
+            (self.excess_us + counted_us).saturating_sub(tolerated_us).min(SLOW_EXCESS_US);
+    }
+
+    /// Starts or extends the hold, if the node is at the limit and `is_exception` among its peers.
+    pub fn update_hold(&mut self, now_us: u64, is_exception: impl FnOnce() -> bool) {
+        if self.excess_us < SLOW_EXCESS_US || !is_exception() {
+            return;
+        }
+        if !self.is_slow(now_us) {
+            let is_relapse = now_us < self.slow_until_us + RELAPSE_WINDOW_US;
+            let hold_us = if is_relapse { 2 * self.hold_us } else { 0 };
+            (self.hold_us, self.next_notice_us) = (hold_us.clamp(MIN_HOLD_US, MAX_HOLD_US), 0);
+        }
+        self.slow_until_us = now_us + self.hold_us;
+    }
+
+    /// Returns the notice for the peers, if one is due.
+    pub fn take_notice(&mut self, now_us: u64) -> Option<StallNotice> {
+        let is_needed = self.excess_us >= NOTICE_EXCESS_US || self.is_slow(now_us);
+        (is_needed && now_us >= self.next_notice_us).then(|| {
+            self.next_notice_us = now_us + NOTICE_INTERVAL_US;
+            let stalled_until_us = now_us + self.excess_us * 100 / TOLERATED_PERCENT;
+            StallNotice { stalled_until_us, slow_until_us: self.slow_until_us }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Stalls for 75 of every 100 ms from `start_us` on, and returns the time at which the node is slow.
+    fn stall_until_slow(meter: &mut StallMeter, start_us: u64) -> u64 {
+        let is_slow_at = |&now_us: &u64| {
+            meter.record_interval(100_000, 75_000, false);
+            meter.update_hold(now_us, || true);
+            meter.is_slow(now_us)
+        };
+        (start_us..).step_by(100_000).find(is_slow_at).unwrap()
+    }
+
+    #[test]
+    fn hold_doubles_after_a_relapse_and_returns_to_the_minimum() {
+        let mut meter = StallMeter::default();
+        let holds_s = [0, 1, 1, RELAPSE_WINDOW_US].map(|pause_us| {
+            let start_us = meter.slow_until_us + pause_us;
+            let now_us = stall_until_slow(&mut meter, start_us);
+            (meter.slow_until_us - now_us) / 1_000_000
+        });
+        assert_eq!(holds_s, [10, 20, 40, 10]);
+    }
+
+    #[test]
+    fn one_long_pause_and_stalls_shared_with_the_peers_start_no_hold() {
+        let mut meter = StallMeter::default();
+        meter.record_interval(60_000_000, 60_000_000, false);
+        meter.update_hold(1, || true);
+        meter.record_interval(1_000_000, 1_000_000, false);
+        meter.update_hold(1, || false);
+        assert!(!meter.is_slow(1));
+        meter.update_hold(1, || true);
+        assert!(meter.is_slow(1));
+    }
+}
