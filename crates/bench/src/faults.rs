@@ -28,6 +28,8 @@ pub struct FaultState {
     pub loss_percents: BTreeMap<(String, String), f64>,
     /// The duration of each sync of the nodes with a slow disk.
     pub syncs_ms: BTreeMap<usize, f64>,
+    /// The share of the time for which the nodes with a CPU quota, and no fault in `processes`, are stopped.
+    pub stopped_percents: BTreeMap<usize, f64>,
 }
 
 /// A period in which a fault has one effect.
@@ -57,6 +59,7 @@ pub(crate) fn compute_timeline(
         let active =
             episodes.iter().filter(|episode| (episode.start_s..episode.end_s).contains(&time_s));
         active.for_each(|episode| state.add_episode(episode, node_regions));
+        state.stopped_percents.retain(|node, _| !state.processes.contains_key(node));
         (time_s, state)
     };
     times_s.into_iter().map(compute_state).collect()
@@ -103,6 +106,10 @@ impl FaultState {
             }
             FaultAction::Loss => {
                 return raise_values(&mut self.loss_percents, links, fault.loss_percent);
+            }
+            FaultAction::CpuQuota => {
+                let stopped_percent = fault.cpu_percent.map(|cpu_percent| 100.0 - cpu_percent);
+                return raise_values(&mut self.stopped_percents, nodes, stopped_percent);
             }
             FaultAction::SlowDisk => return raise_values(&mut self.syncs_ms, nodes, fault.sync_ms),
         };
@@ -158,12 +165,15 @@ mod tests {
                 { at_s = 0, duration_s = 4, action = "loss", loss_percent = 2, region = "c", peer_region = "a" },
                 { at_s = 0, duration_s = 4, action = "loss", loss_percent = 0.1 },
                 { at_s = 0, duration_s = 4, action = "slow_disk", sync_ms = 100, region = "b" },
+                { at_s = 0, duration_s = 4, action = "cpu_quota", cpu_percent = 50, region = "c" },
+                { at_s = 0, duration_s = 4, action = "cpu_quota", cpu_percent = 25, region = "c" },
             ]"#;
         let timeline =
             compute_timeline(&Workload::parse(text).unwrap(), &["a", "b", "c"].map(String::from));
         let state = &timeline[0].1;
         assert_eq!(state.loss_percents.values().collect::<Vec<_>>(), [&0.1, &2.0, &0.1]);
         assert_eq!(state.syncs_ms, [(1, 100.0)].into());
+        assert_eq!(state.stopped_percents, [(2, 75.0)].into());
     }
 
     #[test]

@@ -16,7 +16,7 @@ use crate::initialize::{MAX_CONCURRENT_CALLS, retry_call};
 use crate::node_config::render_config;
 use crate::process::{Process, ProcessState, create_exit_error};
 use crate::state::{ClusterState, POLL_INTERVAL, acquire_lock, remove_path};
-use crate::{Layout, Topology};
+use crate::{CpuQuota, Layout, Topology};
 
 /// The time that a node has to recover its data and answer.
 pub const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -147,6 +147,18 @@ impl ClusterController {
         let (_lock, state) = self.lock_state(nodes).await?;
         signal_nodes(&state, nodes, &[Signal::CONT], |state| state != ProcessState::Paused).await?;
         self.send_rules(&state, nodes).await
+    }
+
+    /// Lets the running process of `node` run for `cpu_percent` of the time, until the result is dropped.
+    pub async fn limit_cpu_time(&self, node: NodeId, cpu_percent: f64) -> Result<CpuQuota> {
+        let (_lock, state) = self.lock_state(&[node]).await?;
+        let process = state
+            .processes
+            .get(&node)
+            .filter(|process| process.get_state() == ProcessState::Running);
+        let process =
+            process.ok_or_else(|| Error::Precondition(format!("node {node} is not running")))?;
+        CpuQuota::new(*process, cpu_percent)
     }
 
     /// Sends SIGHUP, which makes `nodes` read their certificates and tokens again. It does not wait.

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod controller;
+mod cpu_quota;
 mod error;
 mod initialize;
 mod layout;
@@ -18,6 +19,7 @@ mod topology;
 
 pub use cluster::{ClusterOptions, LocalCluster};
 pub use controller::ClusterController;
+pub use cpu_quota::CpuQuota;
 pub use error::{Error, Result};
 pub use initialize::{initialize_cluster, retry_call, wait_until_ready};
 pub use layout::Layout;

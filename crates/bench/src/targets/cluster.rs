@@ -11,7 +11,7 @@ use epochkv_api::{Epoch, KeyInterval, NodeId, NodeState, Pin, ProtocolKind};
 use epochkv_client::{
     AdminClient, Client, ClientOptions, CompletionSink, NodeClient, ProcessUsage, Submission,
 };
-use epochkv_local_cluster::ClusterController;
+use epochkv_local_cluster::{ClusterController, CpuQuota};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
@@ -29,6 +29,7 @@ pub struct ClusterTarget {
     node_regions: Vec<String>,
     node_clients: Vec<NodeClient>,
     controller: Option<ClusterController>,
+    cpu_quotas: tokio::sync::Mutex<BTreeMap<usize, CpuQuota>>,
 }
 
 impl ClusterTarget {
@@ -50,6 +51,7 @@ impl ClusterTarget {
             node_regions: nodes.into_iter().map(|node| node.region).collect(),
             admin,
             controller,
+            cpu_quotas: Default::default(),
         })
     }
 
@@ -241,7 +243,23 @@ impl Target for ClusterTarget {
         async move {
             self.change_network(current, next).await?;
             self.change_disks(current, next).await?;
-            self.change_processes(current, next).await
+            // A quota ends before a pause, which its next period would undo, and starts after a restart.
+            let changes: Vec<_> =
+                iter_changes(&current.stopped_percents, &next.stopped_percents).collect();
+            let mut quotas = self.cpu_quotas.lock().await;
+            for (node, _) in &changes {
+                quotas.remove(node).map_or(Ok(()), |mut quota| quota.end_quota())?;
+            }
+            self.change_processes(current, next).await?;
+            for (&node, stopped_percent) in changes {
+                if let Some(stopped_percent) = stopped_percent {
+                    let quota = self
+                        .get_controller()?
+                        .limit_cpu_time(self.node_ids[node], 100.0 - stopped_percent);
+                    quotas.insert(node, quota.await?);
+                }
+            }
+            Ok(())
         }
         .boxed()
     }

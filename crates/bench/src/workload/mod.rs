@@ -189,6 +189,8 @@ pub struct Fault {
     pub loss_percent: Option<f64>,
     /// For a slow disk: the duration of each sync.
     pub sync_ms: Option<f64>,
+    /// For a CPU quota: the share of the time for which the processes run.
+    pub cpu_percent: Option<f64>,
 }
 
 /// The kind of a [`Fault`].
@@ -210,6 +212,9 @@ pub enum FaultAction {
     /// Makes each sync of the nodes take a given time.
     #[serde(rename = "slow_disk")]
     SlowDisk,
+    /// Stops the processes for a share of every 100 ms.
+    #[serde(rename = "cpu_quota")]
+    CpuQuota,
 }
 
 /// Changes to a workload from the command line.

@@ -156,6 +156,13 @@ fn validate_fault(fault: &Fault) -> Result<(), String> {
     if fault.action == FaultAction::SlowDisk {
         require_positive("sync_ms", fault.sync_ms.ok_or("action \"slow_disk\" requires sync_ms")?)?;
     }
+    if fault.action == FaultAction::CpuQuota {
+        let cpu_percent = fault.cpu_percent.ok_or("action \"cpu_quota\" requires cpu_percent")?;
+        require!(
+            cpu_percent > 0.0 && cpu_percent < 100.0,
+            "cpu_percent {cpu_percent} must be between 0 and 100"
+        );
+    }
     if fault.action == FaultAction::Loss {
         let loss_percent = fault.loss_percent.ok_or("action \"loss\" requires loss_percent")?;
         require!(

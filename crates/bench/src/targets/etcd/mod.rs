@@ -177,7 +177,9 @@ impl Target for EtcdTarget {
             FaultAction::Wipe => {
                 bail!("an etcd member cannot restart with an empty data directory")
             }
-            FaultAction::Loss | FaultAction::SlowDisk => bail!("the etcd target has no such fault"),
+            FaultAction::Loss | FaultAction::SlowDisk | FaultAction::CpuQuota => {
+                bail!("the etcd target has no such fault")
+            }
             _ => Ok(()),
         }
     }
