@@ -8,8 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ballot, Closing, Effects, Entry, Epoch, Frontier, Instance, InstanceId, MAX_MEMBERS, Status,
-    SwitchMessage, iter_lanes,
+    Ballot, Closing, Effects, Entry, Epoch, Frontier, Instance, InstanceId, MAX_MEMBERS, MemberSet,
+    Status, SwitchMessage, iter_lanes,
 };
 
 /// One change to an [`EpochLog`].
@@ -204,6 +204,18 @@ impl EpochLog {
     ) -> impl Iterator<Item = SwitchMessage> {
         let ids = start.join(self.header.collected).iter_until(end.meet(self.end));
         ids.map(|id| SwitchMessage::Supply(id, self.get_entry(id).instance.clone()))
+    }
+
+    /// Returns the end of the log without the instances of `lanes` that arrived within `duration_us` before their last one.
+    pub(crate) fn find_tail_start(&self, lanes: MemberSet, duration_us: u64) -> Frontier {
+        let mut start = self.end;
+        for lane in lanes.iter() {
+            let times_us = self.lanes[usize::from(lane)].iter().map(|entry| entry.received_at_us);
+            let latest_us = times_us.clone().max().unwrap_or(0);
+            let earlier = times_us.take_while(|&time_us| time_us + duration_us < latest_us);
+            start[lane] = self.header.collected[lane] + earlier.count() as u32;
+        }
+        start
     }
 
     /// Returns whether `id` is the next instance of its lane.

@@ -11,6 +11,9 @@ use crate::{
     SwitchMessage,
 };
 
+/// How far back a survivor shares a failed member's lane. The others have its earlier instances, unless packets were lost.
+const SHARED_TAIL_US: u64 = 150_000;
+
 /// When a replica needs its next [`Replica::poll`], besides after any input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Wakeup {
@@ -263,6 +266,19 @@ impl Replica {
         let ballot = Ballot::find_first(self.log.get_epoch(), sealer);
         if let Some(ballot) = ballot.filter(|_| is_first && self.get_own_index() != Some(sealer)) {
             self.handle_message(sealer, Message::Switch(SwitchMessage::Seal(ballot)), host);
+        }
+    }
+
+    /// Sends the last instances of the `failed` members' lanes to the other named members, which seals those.
+    ///
+    /// A process can fail between its sends to two peers. The sealer would then fetch those instances from a reporter, and
+    /// each acceptor from the sealer, which takes two more round trips. A copy is no vote, so it is safe at any time.
+    pub fn share_failed_lanes(&mut self, failed: MemberSet, host: &mut dyn Host) {
+        let mut receivers = self.log.get_epoch().get_named_members().subtract(failed);
+        self.get_own_index().into_iter().for_each(|own_index| receivers.remove(own_index));
+        let start = self.log.find_tail_start(failed, SHARED_TAIL_US);
+        for supply in self.log.iter_supplies(start, self.log.get_end()) {
+            host.send_message(receivers, &Message::Switch(supply));
         }
     }
 

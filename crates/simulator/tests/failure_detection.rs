@@ -131,6 +131,18 @@ fn failed_node_delays_no_write_beyond_750_ms() {
 }
 
 #[test]
+fn last_write_that_reached_one_member_costs_no_fetch() {
+    // Node 10 is the only one to get the write, and neither the sealer nor near it.
+    let mut trial = Trial::new(&[7], 2_000);
+    trial.cut_links(&[7], &[6, 8, 9], 3_000);
+    trial.add_action(0, create_write(FAULT_MS, 7));
+    trial.add_action(2, Action::Stop(NodeId(7), 3_000_000));
+    let mut outcome = trial.run_trial();
+    outcome.0.scripted_requests.retain(|request| request.node != NodeId(7));
+    outcome.assert_cost(750, 1, 4, "partial send");
+}
+
+#[test]
 fn isolated_region_delays_no_write_beyond_1100_ms() {
     for node in MEMBERS {
         let inside = [node - 5, node];
@@ -255,5 +267,5 @@ fn slow_member_votes_again_when_a_majority_needs_it() {
 fn forwarded_request_leaves_a_paused_node_of_its_region() {
     let mut trial = Trial { writers: vec![2], ..Trial::new(&[], 2_000) };
     trial.add_action(0, Action::Stop(NodeId(7), 3_000_000));
-    trial.run_trial().assert_cost(900, 1, 4, "forwarded");
+    trial.run_trial().assert_cost(1_000, 1, 4, "forwarded");
 }

@@ -12,6 +12,7 @@
 //! | `seal MEMBER` | Starts a ballot. |
 //! | `handover DELAY` | Member 0 announces that the lanes end when the clocks have advanced by that much. |
 //! | `anticipate MEMBER SEALER` | Seals, and reports to the sealer before its `Seal` arrives. |
+//! | `share MEMBER FAILED` | Sends the end of the failed member's lane to the third one. |
 //! | `restart MEMBER` | Cuts the power, and starts from the synced records. |
 //! | `settle MEMBER...` | Syncs those members and delivers between them until nothing changes. |
 
@@ -66,6 +67,12 @@ impl Runner for Cluster {
                 let sealer = sealer.parse()?;
                 self.run_step(member.parse()?, |replica, host| {
                     replica.anticipate_seal(sealer, host)
+                });
+            }
+            ("share", [member, failed]) => {
+                let failed = MemberSet::from_member(failed.parse()?);
+                self.run_step(member.parse()?, |replica, host| {
+                    replica.share_failed_lanes(failed, host)
                 });
             }
             ("restart", [member]) => self.restart_member(member.parse()?),

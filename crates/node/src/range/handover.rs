@@ -1,6 +1,6 @@
 //! Decides whether a switch is a handover, and when its lanes end.
 
-use epochkv_consensus::{Cause, MemberSet};
+use epochkv_consensus::MemberSet;
 
 use super::Range;
 use crate::ClusterVersion;
@@ -10,14 +10,9 @@ use crate::context::NodeContext;
 const PLAN_MARGIN_US: u64 = 60_000;
 
 impl Range {
-    /// Returns the delay until the lanes end, if a switch for `cause` can be a handover.
-    ///
-    /// A handover waits for every proposer, so it does not suit a switch that reacts to a failure or to a backlog.
-    pub(super) fn plan_handover(&self, cause: Cause, context: &mut NodeContext) -> Option<u64> {
-        let is_planned = !matches!(cause, Cause::Recovery | Cause::Escape);
-        if !is_planned
-            || context.get_cluster_version() < ClusterVersion::V2
-            || !self.replica.can_start_handover()
+    /// Returns the delay until the lanes end, if the epoch permits a handover.
+    pub(super) fn plan_handover(&self, context: &mut NodeContext) -> Option<u64> {
+        if context.get_cluster_version() < ClusterVersion::V2 || !self.replica.can_start_handover()
         {
             return None;
         }

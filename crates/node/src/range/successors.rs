@@ -17,12 +17,15 @@ pub(crate) struct Intent {
     /// The protocol to run if the named members stay the same. Otherwise the policy chooses.
     pub protocol: Option<ProtocolKind>,
     pub planned: Option<PlannedChange>,
+    /// A handover waits for every proposer, so it does not suit a switch that reacts to a failure or to a backlog.
+    pub allows_handover: bool,
 }
 
 impl Intent {
     /// Returns the intent of a switch that leaves the state as it is.
     pub fn new(cause: Cause, reason: String) -> Self {
-        Self { cause, reason, protocol: None, planned: None }
+        let allows_handover = !matches!(cause, Cause::Recovery | Cause::Escape);
+        Self { cause, reason, protocol: None, planned: None, allows_handover }
     }
 
     /// Returns the intent of a switch whose closing makes `transition`.
@@ -38,7 +41,8 @@ impl Intent {
             Change::Move { .. } => (Cause::Move, None),
             Change::Verify => (Transition::Verification.into_cause(), None),
         };
-        Self { cause, reason: planned.reason.clone(), protocol, planned: Some(planned) }
+        let intent = Self::new(cause, planned.reason.clone());
+        Self { protocol, planned: Some(planned), ..intent }
     }
 }
 

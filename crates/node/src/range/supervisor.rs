@@ -50,6 +50,7 @@ pub(crate) struct Supervision {
     /// The proposer for this replica's commands.
     pub proposer: Option<MemberIndex>,
     queried_at_us: u64,
+    has_answered_failure: bool,
     triggered_at_us: Option<u64>,
     /// When this replica last started a switch.
     sealed_at_us: u64,
@@ -82,13 +83,13 @@ impl Supervision {
 struct RecoveryTrigger {
     delay_us: u64,
     reason: String,
-    /// The epoch is stalled by a failure that every survivor learns of at about the same time, so none waits for the seal.
-    is_confirmed: bool,
+    /// Every member works, so the switch can be a handover.
+    allows_handover: bool,
 }
 
 impl RecoveryTrigger {
     fn new(delay_us: u64, reason: String) -> Self {
-        Self { delay_us, reason, is_confirmed: false }
+        Self { delay_us, reason, allows_handover: false }
     }
 }
 
@@ -126,10 +127,7 @@ impl Range {
             };
             let supervision = &mut self.data.supervision;
             supervision.triggered_at_us.get_or_insert(due_at_us.max(supervision.opened_at_us));
-            if rank > 0 && trigger.is_confirmed && !supervision.is_superseded {
-                supervision.last_switch_message_us = context.get_time_us();
-                self.run(context, |replica, host| replica.anticipate_seal(sealers[0], host));
-            } else {
+            if !self.answer_confirmed_failure(&trigger, rank, sealers[0], context) {
                 self.start_recovery_if_due(trigger, rank, context);
             }
             return false;
@@ -142,6 +140,40 @@ impl Range {
         let is_complete = self.replica.get_connected_members() == self.data.named_members;
         let is_idle = own_index != self.get_epoch().coordinator || self.coordinate_epoch(context);
         is_idle && is_complete
+    }
+
+    /// Acts at once on a failure that every survivor learns of at about the same time. Returns whether it has, which it
+    /// does once per epoch: the member of rank 0 starts its ballot, and the others report to that `sealer` unasked.
+    fn answer_confirmed_failure(
+        &mut self,
+        trigger: &RecoveryTrigger,
+        rank: u64,
+        sealer: MemberIndex,
+        context: &mut NodeContext,
+    ) -> bool {
+        let is_confirmed = |&member: &MemberIndex| {
+            let peer = context.links.find_peer(self.data.nodes[usize::from(member)]);
+            peer.is_some_and(|peer| peer.get_assessment().is_failure_confirmed)
+        };
+        let failed: MemberSet = self.get_proposers().iter().filter(is_confirmed).collect();
+        let has_ballot = self.replica.get_log().get_header().promised.is_some();
+        if failed.is_empty()
+            || has_ballot
+            || self.data.supervision.is_superseded
+            || self.get_role().find_named_index().is_none()
+            || std::mem::replace(&mut self.data.supervision.has_answered_failure, true)
+        {
+            return false;
+        }
+        self.run(context, |replica, host| replica.share_failed_lanes(failed, host));
+        if rank == 0 {
+            context.count_event("switch_recovery");
+            self.start_switch(Intent::new(Cause::Recovery, trigger.reason.clone()), context);
+        } else {
+            self.data.supervision.last_switch_message_us = context.get_time_us();
+            self.run(context, |replica, host| replica.anticipate_seal(sealer, host));
+        }
+        true
     }
 
     /// Seals the epoch once `trigger` has lasted for its own delay and that of `rank`, which double after a failed attempt.
@@ -166,7 +198,10 @@ impl Range {
         context.count_event(if is_takeover { "switch_takeover" } else { "switch_recovery" });
         let intent = supervision.intent.take().filter(|_| is_takeover);
         self.start_switch(
-            intent.unwrap_or_else(|| Intent::new(Cause::Recovery, trigger.reason)),
+            intent.unwrap_or_else(|| Intent {
+                allows_handover: trigger.allows_handover,
+                ..Intent::new(Cause::Recovery, trigger.reason)
+            }),
             context,
         );
     }
@@ -214,12 +249,12 @@ impl Range {
             reason = intent.reason,
             "sealing"
         );
-        let (supervision, cause) = (&mut self.data.supervision, intent.cause);
+        let (supervision, allows_handover) = (&mut self.data.supervision, intent.allows_handover);
         supervision.attempt_count += u32::from(supervision.last_switch_message_us > 0);
         (supervision.intent, supervision.last_switch_message_us) =
             (Some(intent), context.get_time_us());
         supervision.sealed_at_us = context.get_time_us();
-        let handover_delay_us = self.plan_handover(cause, context);
+        let handover_delay_us = allows_handover.then(|| self.plan_handover(context)).flatten();
         self.run(context, |replica, host| match handover_delay_us {
             Some(delay_us) => replica.start_handover(delay_us, host),
             None => replica.start_switch(host.context.get_boot(), host),
@@ -259,27 +294,22 @@ impl Range {
             let is_stalled = !working.contains_all(self.get_proposers())
                 || working.len() < epoch.get_quorum_size();
             let is_urgent = is_stalled || context.is_leaving();
-            return Some(RecoveryTrigger {
-                delay_us: if is_urgent { 0 } else { DEBOUNCE_DELAY_US },
-                reason: match impaired.contains_all(failed) {
-                    true => self.describe_event(failed, "is slow or distant"),
-                    false => self.describe_failure(failed),
-                },
-                is_confirmed: self.iter_other_nodes(failed.intersect(self.get_proposers())).any(
-                    |node| {
-                        context
-                            .links
-                            .find_peer(node)
-                            .is_some_and(|peer| peer.get_assessment().is_failure_confirmed)
-                    },
-                ),
-            });
+            let reason = match impaired.contains_all(failed) {
+                true => self.describe_event(failed, "is slow or distant"),
+                false => self.describe_failure(failed),
+            };
+            return Some(RecoveryTrigger::new(
+                if is_urgent { 0 } else { DEBOUNCE_DELAY_US },
+                reason,
+            ));
         }
         if !returned.is_empty() {
-            return Some(RecoveryTrigger::new(
-                DEBOUNCE_DELAY_US / 3,
-                self.describe_event(returned, "caught up"),
-            ));
+            let reason = self.describe_event(returned, "caught up");
+            return Some(RecoveryTrigger {
+                delay_us: DEBOUNCE_DELAY_US / 3,
+                reason,
+                allows_handover: true,
+            });
         }
         self.check_log_limits(context)
     }
