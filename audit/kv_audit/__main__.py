@@ -13,10 +13,10 @@ from pathlib import Path
 from kv_audit.bulk_data import BackupReader, Importer
 from kv_audit.checker import check_history
 from kv_audit.clients import Clients, connect_node
-from kv_audit.command_line import CommandLine, start_cluster
+from kv_audit.command_line import CommandLine, check_node_logs, start_cluster
 from kv_audit.faults import PROTOCOLS, FaultSchedule, Operator
 from kv_audit.history import Attempt, load_history, save_history
-from kv_audit.metrics import DatagramMonitor
+from kv_audit.metrics import EventMonitor
 
 COVERAGE_TIMEOUT_S = 90
 
@@ -91,7 +91,7 @@ async def audit_local_cluster(options: argparse.Namespace, directory: Path) -> N
         schedule = FaultSchedule(cli, clients, path, options.seed)
         operator = Operator(cli, clients, options.seed)
         importer, backups = Importer(cli, clients, directory), BackupReader(cli, clients, directory)
-        monitor = DatagramMonitor([node["http"] for node in nodes])
+        monitor = EventMonitor([node["http"] for node in nodes])
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(clients.run_clients())
@@ -106,9 +106,10 @@ async def audit_local_cluster(options: argparse.Namespace, directory: Path) -> N
                 clients.is_running = False
                 scrape_task.cancel()
             await finish_run(cli, clients)
+            check_node_logs(directory / "cluster")
             await importer.check_records()
             await backups.record_backups()
-            print(f"datagrams: {dict(sorted(monitor.totals.items()))}")
+            print(f"events: {dict(sorted(monitor.totals.items()))}")
             if "runtime.use_datagrams=false" not in options.set:
                 monitor.require_events(["source_sent", "recovered", "retransmitted", "fallback"])
         finally:

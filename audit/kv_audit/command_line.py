@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import subprocess
 import time
 from collections.abc import AsyncIterator
@@ -9,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 START_TIMEOUT_S = 120
+FAILURE_PATTERN = re.compile(r"^.*(?:panicked| ERROR ).*\n?.*", re.MULTILINE)
 
 
 class CommandError(RuntimeError):
@@ -50,6 +52,19 @@ class CommandLine:
     async def wait_until_healthy(self) -> None:
         """Waits until every replica votes."""
         await self.run_command("cluster", "status", "--wait", "90s")
+
+
+def check_node_logs(directory: Path) -> None:
+    """Raises an error if a node in `directory` has logged a panic or an error.
+
+    The faults restart nodes, which would otherwise hide a failed assertion.
+    """
+    paths = list(directory.glob("node-*/node.log"))
+    if not paths:
+        raise FileNotFoundError(f"{directory} has no node-*/node.log")
+    for path in paths:
+        if match := FAILURE_PATTERN.search(path.read_text()):
+            raise RuntimeError(f"{path} has a failure: {match[0]}")
 
 
 @contextlib.asynccontextmanager

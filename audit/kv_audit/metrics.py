@@ -1,11 +1,13 @@
-"""Counts the nodes' datagram events, which show that a run has used the UDP transport."""
+"""Counts the nodes' events, which show the code that a run has reached."""
 
 import asyncio
 import http.client
 import re
 from collections import Counter
 
-EVENT_PATTERN = re.compile(r'^epochkv_datagrams_total\{event="(\w+)"\} ([0-9]+)$', re.MULTILINE)
+EVENT_PATTERN = re.compile(
+    r'^epochkv_(?:datagrams|events)_total\{event="(\w+)"\} ([0-9]+)$', re.MULTILINE
+)
 SCRAPE_INTERVAL_S = 1
 
 
@@ -22,7 +24,7 @@ def fetch_event_counts(endpoint: str) -> Counter[str] | None:
     return Counter({event: int(count) for event, count in EVENT_PATTERN.findall(text)}) or None
 
 
-class DatagramMonitor:
+class EventMonitor:
     """A lower bound on the events of all nodes: a process's last second is missed."""
 
     def __init__(self, endpoints: list[str]) -> None:
@@ -47,4 +49,4 @@ class DatagramMonitor:
     def require_events(self, events: list[str]) -> None:
         """Raises an error unless each of `events` has occurred."""
         if missing_events := [event for event in events if not self.totals[event]]:
-            raise RuntimeError(f"epochkv_datagrams_total did not rise for {missing_events}")
+            raise RuntimeError(f"no node has counted the events {missing_events}")
