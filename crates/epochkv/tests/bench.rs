@@ -55,6 +55,10 @@ async fn bench_passes_with_faults_and_check_rejects_an_added_stale_read() {
     assert_eq!(report["check"], "ok");
     assert!(report["phases"][0]["write"]["count"].as_u64().unwrap() > 1000, "{report}");
     assert!(report["phases"][0]["server_cpu_cores"].as_f64().unwrap() > 0.0, "{report}");
+    assert!(
+        report["phases"][0]["inter_region_bytes_per_write"].as_f64().unwrap() > 0.0,
+        "{report}"
+    );
     run_command("check run.history", 0);
 
     let mut stale = History::new();

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 use epochkv_client::Client;
 use epochkv_local_cluster::{ClusterController, ClusterOptions, LocalCluster, Topology};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 /// The path of the `epochkv` executable.
 pub const BINARY: &str = env!("CARGO_BIN_EXE_epochkv");
@@ -74,4 +76,12 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
         assert!(Instant::now() < deadline, "not true after {TIMEOUT:?}: {description}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
+}
+
+/// Returns the HTTP response to a scrape of the node at `address`.
+pub async fn fetch_metrics(address: &str) -> String {
+    let (mut socket, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
 }

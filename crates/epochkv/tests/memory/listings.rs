@@ -3,23 +3,14 @@
 use epochkv_api::OperatorCommand;
 use epochkv_client::{ClientOptions, NodeClient};
 use futures::future::join_all;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
-use crate::common::wait_until;
+use crate::common::{fetch_metrics, wait_until};
 use crate::{MAX_DATA_BYTES, MAX_READ_ONLY_BYTES, assert_memory_bound, list_nodes, start_cluster};
 
 const SPLIT_KEY_COUNT: usize = 8_000;
 const CLIENT_COUNT: usize = 128;
 /// The fixed cost of a range and of its entries in the lists in progress.
 const MAX_BYTES_PER_RANGE: u64 = 16 << 10;
-
-async fn fetch_metrics(address: &str) -> String {
-    let (mut socket, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
-    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
-    socket.read_to_string(&mut response).await.unwrap();
-    response
-}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn simultaneous_requests_for_lists_of_ranges_are_answered_within_the_bound() {
