@@ -1,12 +1,12 @@
 # Example alerts. They assume that Prometheus scrapes the nodes of one cluster as job "epochkv".
-# docs/monitoring.md describes the metrics.
+# docs/monitoring.md describes the metrics, and docs/troubleshooting.md has a section for each `kind`.
 groups:
   - name: epochkv
     rules:
       - alert: EpochkvNodeDown
         expr: up{job="epochkv"} == 0
         for: 1m
-        labels: { severity: warning }
+        labels: { severity: warning, kind: node-down }
         annotations:
           summary: "{{ $labels.instance }} does not answer, or its disk has stalled"
           description: Run `epochkv cluster can-stop` before you stop any other node.
@@ -19,13 +19,118 @@ groups:
           summary: "{{ $labels.instance }} does not vote in all its ranges"
           description: It is catching up, or is not initialized. Its /readyz gives the reason.
 
+      # A node without a majority names the peers that it cannot reach. If those are ready, only that node is cut off.
       - alert: EpochkvRangeStalled
-        expr: epochkv_replicas{state="sealed"} > 0 and on (instance) sum by (instance) (rate(epochkv_request_failures_total{reason=~"unavailable|unknown"}[1m])) > 0
-        for: 1m
-        labels: { severity: critical }
+        expr: |
+          max by (node) (epochkv_problem{kind="no-majority"})
+            unless on (node) (epochkv_node_info and on (instance) epochkv_ready == 1)
+        for: 30s
+        labels: { severity: critical, kind: no-majority }
         annotations:
-          summary: "Requests fail on {{ $labels.instance }} while a switch is unfinished"
-          description: "`epochkv cluster status` names the nodes that the range waits for."
+          summary: "Ranges have lost their majority and serve no request; missing node: {{ $labels.node }}"
+          description: Run `epochkv cluster status`, and start the nodes that it names. Empty no data directory.
+
+      - alert: EpochkvNodeCutOff
+        expr: |
+          max by (node) (epochkv_node_info and on (instance) (
+            epochkv_problem{kind="no-majority"} and on (node) (epochkv_node_info and on (instance) epochkv_ready == 1)
+          ))
+        for: 1m
+        labels: { severity: warning, kind: partition }
+        annotations:
+          summary: "Node {{ $labels.node }} is cut off from the majority, and fails its requests"
+          description: Check its network and its peer certificate. Its clients must use other nodes.
+
+      - alert: EpochkvOneWayPartition
+        expr: max by (node) (epochkv_problem{kind="one-way-partition"})
+        for: 1m
+        labels: { severity: warning, kind: one-way-partition }
+        annotations:
+          summary: "A link of node {{ $labels.node }} works in only one direction"
+          description: Run `epochkv cluster status` for the direction, and check the firewall and the route.
+
+      - alert: EpochkvDiskFull
+        expr: max by (node) (epochkv_problem{kind="disk-full"})
+        labels: { severity: critical, kind: disk-full }
+        annotations:
+          summary: "The disk of node {{ $labels.node }} is full, so its ranges refuse new data"
+          description: Free space or enlarge the disk. Delete no file inside data_directory.
+
+      - alert: EpochkvDataLimitReached
+        expr: max by (node) (epochkv_problem{kind="data-limit"})
+        labels: { severity: critical, kind: data-limit }
+        annotations:
+          summary: "Node {{ $labels.node }} is above max_data_bytes, so its ranges refuse new data"
+          description: Delete keys, add nodes, or raise max_data_bytes.
+
+      - alert: EpochkvNodeOverloaded
+        expr: max by (node) (epochkv_problem{kind="overloaded"})
+        for: 2m
+        labels: { severity: warning, kind: overloaded }
+        annotations:
+          summary: "Node {{ $labels.node }} refuses requests as overloaded"
+          description: Reduce the load or add nodes.
+
+      - alert: EpochkvDiskSlow
+        expr: max by (node) (epochkv_problem{kind="slow-disk"})
+        for: 5m
+        labels: { severity: warning, kind: slow-disk }
+        annotations:
+          summary: "The disk of node {{ $labels.node }} takes 100 ms or more per sync"
+          description: Stop other users of the disk, or replace it.
+
+      - alert: EpochkvLinkLossy
+        expr: max by (node) (epochkv_problem{kind="lossy-link"})
+        for: 5m
+        labels: { severity: warning, kind: lossy-link }
+        annotations:
+          summary: "A link of node {{ $labels.node }} loses packets"
+          description: Run `epochkv cluster status` for both ends, and check the network between them.
+
+      - alert: EpochkvClockWrong
+        expr: max by (node) (epochkv_problem{kind="wrong-clock"})
+        for: 1m
+        labels: { severity: warning, kind: wrong-clock }
+        annotations:
+          summary: "The clock of node {{ $labels.node }} is over 5 s from its peers' clocks"
+          description: Correct the clock, and check the machine's time synchronization.
+
+      - alert: EpochkvCertificateExpiring
+        expr: max by (node) (epochkv_problem{kind="certificate-expiry"})
+        labels: { severity: warning, kind: certificate-expiry }
+        annotations:
+          summary: "A certificate of node {{ $labels.node }} expires within 30 days, or has expired"
+          description: Install a renewed certificate, and send the node SIGHUP.
+
+      - alert: EpochkvReloadFailed
+        expr: max by (node) (epochkv_problem{kind="reload-failed"})
+        labels: { severity: warning, kind: reload-failed }
+        annotations:
+          summary: "Node {{ $labels.node }} refused a certificate or the token file, and could not restart"
+          description: Correct the file that the node's log names, and send SIGHUP again.
+
+      - alert: EpochkvFilesDamaged
+        expr: max by (node) (epochkv_problem{kind="damaged-files"})
+        labels: { severity: warning, kind: damaged-files }
+        annotations:
+          summary: "Node {{ $labels.node }} has found damaged files"
+          description: The node repairs them. Replace the disk if this recurs.
+
+      - alert: EpochkvDuplicateProcess
+        expr: max by (node) (epochkv_problem{kind="duplicate-process"})
+        for: 1m
+        labels: { severity: warning, kind: duplicate-process }
+        annotations:
+          summary: "A second process runs with the ID of node {{ $labels.node }}"
+          description: Run `epochkv cluster status` for its address, and stop it.
+
+      - alert: EpochkvAuthenticationFailing
+        expr: sum by (instance) (increase(epochkv_authentication_failures_total[5m])) > 20
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing missing or wrong tokens"
+          description: Find the client that has a revoked token, or that should not reach the node.
 
       - alert: EpochkvRequestsFailing
         expr: |
@@ -61,7 +166,7 @@ groups:
           description: Start or replace the node that `epochkv cluster status` names.
 
       - alert: EpochkvPeerUnreachable
-        expr: count by (peer) (epochkv_peer_reachable == 0) > 0
+        expr: count by (peer) (epochkv_peer_reachable == 0 unless on (instance) epochkv_stalled_replicas > 0) > 0
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -6,15 +6,19 @@
 
 mod command;
 mod genesis;
+mod health;
 mod query;
 mod recent_latency;
 mod refusal;
 mod status;
+mod text;
 
 pub use command::OperatorCommand;
 pub use epochkv_types::*;
 pub use genesis::{Genesis, InvalidGenesis};
+pub use health::{Finding, Health, NodeHealth, Problem, ProblemKind};
 pub use query::*;
 pub use recent_latency::RecentLatency;
 pub use refusal::Refusal;
 pub use status::*;
+pub use text::{format_count, format_nodes, join_items};

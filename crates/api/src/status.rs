@@ -6,6 +6,8 @@ use bytes::Bytes;
 use epochkv_types::{BootId, ClusterVersion, DiskTrust, Epoch, EpochNumber, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
+use crate::NodeHealth;
+
 /// The state of one node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -33,8 +35,17 @@ pub struct NodeStatus {
     pub replica_count: u32,
     /// The count of replicas that propose and vote.
     pub voting_replica_count: u32,
+    /// The count of replicas whose range has no majority, as far as this node knows.
+    #[serde(default)]
+    pub stalled_replica_count: u32,
     /// The memory that the replicas' keys, values, tombstones and request records use.
     pub data_bytes: u64,
+    /// The value of `data_bytes` above which growth is refused.
+    #[serde(default)]
+    pub max_data_bytes: u64,
+    /// Whether growth is refused for lack of disk space.
+    #[serde(default)]
+    pub is_disk_full: bool,
     /// The keys and values in unanswered requests, and in the commands that the replicas' logs retain.
     #[serde(default)]
     pub in_flight_bytes: u64,
@@ -49,6 +60,12 @@ pub struct NodeStatus {
     pub duplicate_processes: Vec<DuplicateProcess>,
     /// How often each named event has happened since the boot.
     pub counters: BTreeMap<String, u64>,
+    /// The result of the latest check. The server adds it.
+    #[serde(default)]
+    pub health: NodeHealth,
+    /// The port of the HTTP listener. The server adds it.
+    #[serde(default)]
+    pub http_port: Option<u16>,
 }
 
 /// A second process with the ID of a running node.
@@ -61,7 +78,7 @@ pub struct DuplicateProcess {
 }
 
 /// The link to one peer.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PeerStatus {
     /// The peer.
     pub node: NodeId,
@@ -69,6 +86,12 @@ pub struct PeerStatus {
     pub is_reachable: bool,
     /// The recent median round-trip time.
     pub round_trip_us: u64,
+    /// Whether the peer's frames arrive, and show that this node's do not.
+    #[serde(default)]
+    pub is_one_way: bool,
+    /// The peer's wall clock minus this node's, if a recent reading exists.
+    #[serde(default)]
+    pub clock_offset_ms: Option<i64>,
 }
 
 /// What a replica is doing.

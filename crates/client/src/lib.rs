@@ -20,6 +20,7 @@ mod admin;
 mod client;
 mod cluster_file;
 mod cluster_identity;
+mod diagnosis;
 mod dispatcher;
 mod error;
 mod node_client;
@@ -33,6 +34,9 @@ mod transport;
 pub use admin::AdminClient;
 pub use client::{Client, WriteBuilder};
 pub use cluster_file::{ClusterFile, ClusterNode};
+pub use diagnosis::{
+    Diagnosis, RangeHealth, ReplicaObservation, describe_ranges, find_unverified_disks,
+};
 pub use epochkv_api::RecentLatency;
 pub use epochkv_kv::{
     Command, Condition, Operation, ReadResult, Scan, ScanEntry, ScanPage, WriteResult, WriteStatus,

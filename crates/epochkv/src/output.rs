@@ -4,6 +4,7 @@ use std::fmt::{Display, Write as _};
 use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
 
+pub use epochkv_api::{format_count, join_items};
 use epochkv_bulk_data::format::encode_json_field;
 use serde_json::Value;
 use tabwriter::TabWriter;
@@ -45,17 +46,6 @@ pub fn escape_bytes(bytes: &[u8]) -> String {
         text.extend(chunk.invalid().escape_ascii().map(char::from));
     }
     text
-}
-
-/// Returns `items` with `separator` between them.
-pub fn join_items(items: impl IntoIterator<Item = impl Display>, separator: &str) -> String {
-    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(separator)
-}
-
-/// Returns `count` with the singular or the plural of `noun`.
-pub fn format_count(count: impl Display, noun: &str) -> String {
-    let count = count.to_string();
-    format!("{count} {noun}{}", if count == "1" { "" } else { "s" })
 }
 
 /// Returns a Unix time in RFC 3339 form, in UTC.

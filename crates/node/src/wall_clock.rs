@@ -5,7 +5,7 @@
 
 use crate::Time;
 use crate::memory::Fullness;
-use crate::network::Links;
+use crate::network::{Links, Peer};
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 const MAX_DRIFT_MS: i64 = 15_000;
@@ -32,10 +32,8 @@ impl WallClock {
     /// Runs at each tick, with the node's own clocks at `now`.
     pub fn handle_tick(&mut self, links: &Links, now: Time, settling_ms: u64, fullness: Fullness) {
         let now_ms = now.monotonic_us / 1000;
-        let offsets_ms = links.iter_range_peers().filter_map(|(_, peer)| {
-            let (offset_ms, received_at_ms) = peer.find_wall_offset()?;
-            (now_ms as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
-        });
+        let offsets_ms =
+            links.iter_range_peers().filter_map(|(_, peer)| find_offset_ms(peer, now_ms));
         let own_offset_ms = (now.wall_ms as i64).wrapping_sub(now_ms as i64);
         let offsets_ms = offsets_ms.chain([own_offset_ms]).collect();
         let max_settling_ms =
@@ -101,6 +99,12 @@ impl WallClock {
         let (offset_ms, jumped_at_ms) = self.last_jump.filter(|_| self.is_settled)?;
         Some(convert_to_unix_s(jumped_at_ms, offset_ms))
     }
+}
+
+/// Returns the offset of `peer`'s clock, if its reading is recent.
+pub(crate) fn find_offset_ms(peer: &Peer, now_ms: u64) -> Option<i64> {
+    let (offset_ms, received_at_ms) = peer.find_wall_offset()?;
+    (now_ms as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
 }
 
 /// The highest result is below the expiry of permanent request IDs.

@@ -5,14 +5,30 @@ interface ClusterView {
   time_ms: number;
   refresh_interval_ms: number;
   warning: string | null;
+  health: Health;
+  findings: Finding[];
+  finding_count: number;
+  failures_per_s: number;
   range_count: number;
-  switch_count: number;
+  stalled_range_count: number;
+  degraded_range_count: number;
+  switch_count: number | null;
   protocol_counts: Record<string, number>;
   regions: RegionView[];
   ranges: RangeView[];
   ranges_per_cell: number;
   hot_keys: HotKeyView[];
   switches: SwitchView[];
+}
+
+type Health = "healthy" | "degraded" | "stalled";
+
+interface Finding {
+  kind: string;
+  nodes: number[];
+  message: string;
+  severity: "warning" | "degraded" | "stalled";
+  advice: string;
 }
 
 interface RegionView {
@@ -27,6 +43,7 @@ interface NodeView {
   id: number;
   health: "ready" | "not-ready" | "draining" | "unreachable" | "lost" | "unknown";
   details: string;
+  http_address: string | null;
 }
 
 interface LatencyView {
@@ -37,7 +54,7 @@ interface LatencyView {
 
 interface EpochView {
   range_id: number;
-  epoch: number;
+  epoch: number | null;
   start: string;
   end: string | null;
   protocol: string;
@@ -46,6 +63,9 @@ interface EpochView {
 }
 
 interface RangeView extends EpochView {
+  health: Health;
+  awaited_nodes: number[];
+  members: number[];
   reads_per_s: number;
   writes_per_s: number;
 }

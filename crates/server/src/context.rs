@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::NodeHandle;
 use crate::frontend::FrontendThreads;
+use crate::health::LatestHealth;
 use crate::security::{Authenticator, ReloadHistory, Tls};
 
 /// The limits that every client interface enforces.
@@ -71,6 +72,10 @@ pub struct FrontendContext {
     pub tls: Option<Tls>,
     /// The outcomes of the credentials' reloads.
     pub reloads: Arc<ReloadHistory>,
+    /// The result of the node's latest check of itself.
+    pub health: Arc<LatestHealth>,
+    /// The port of the HTTP listener.
+    pub http_port: u16,
     /// The limits on clients.
     pub limits: Limits,
     /// Whether the Redis protocol accepts a counter update outside `ONCE`.

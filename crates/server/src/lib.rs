@@ -9,6 +9,7 @@ mod context;
 mod control_group;
 mod descriptor_budget;
 pub mod frontend;
+mod health;
 pub mod machine;
 pub mod request_metrics;
 pub mod runtime;

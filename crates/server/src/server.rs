@@ -138,6 +138,8 @@ fn start_server(
         authenticator,
         tls,
         reloads: credentials.reloads.clone(),
+        health: Arc::default(),
+        http_port: config.listen.http.port(),
         limits: config.limits.clone(),
         allows_counters_without_id: config.allow_counters_without_id,
         max_data_bytes: config.settings.max_data_bytes,
@@ -147,6 +149,7 @@ fn start_server(
     frontends.spawn(frontend::resp::serve(resp, context.clone()));
     frontends.spawn(frontend::grpc::serve(grpc, context.clone()));
     frontends.spawn(frontend::http::serve(http, context.clone()));
+    frontends.spawn(crate::health::run_checks(context.clone()));
     tracing::info!(
         id = config.id.0,
         region = config.region,

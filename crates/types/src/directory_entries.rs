@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EpochNumber, KeyInterval, NodeId, RangeId};
+use crate::{Epoch, EpochNumber, KeyInterval, NodeId, RangeId};
 
 /// A node's location and addresses, from its configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,10 +46,22 @@ pub struct NodeEntry {
 pub struct Route {
     /// The range.
     pub range: RangeId,
-    /// [`crate::Epoch::route_number`]. Where routes overlap, the higher number is the newer one.
+    /// [`Epoch::route_number`]. Where routes overlap, the higher number is the newer one.
     pub number: EpochNumber,
     /// The keys.
     pub interval: KeyInterval,
     /// The members' nodes.
     pub nodes: Vec<NodeId>,
+}
+
+impl Route {
+    /// Returns the route that leads to the members of `epoch`.
+    pub fn from_epoch(epoch: &Epoch) -> Self {
+        Self {
+            range: epoch.range,
+            number: epoch.route_number,
+            interval: epoch.interval.clone(),
+            nodes: epoch.members.iter().map(|member| member.node).collect(),
+        }
+    }
 }

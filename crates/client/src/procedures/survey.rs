@@ -9,6 +9,7 @@ use epochkv_api::{
 };
 use futures::{StreamExt, stream};
 
+use crate::diagnosis::{Diagnosis, RangeHealth, ReplicaObservation, find_largest_clique};
 use crate::proto::decode_json;
 use crate::{AdminClient, Error, NodeClient, Refusal, RefusalReason};
 
@@ -59,14 +60,23 @@ impl Survey {
             let index = self.nodes.binary_search_by_key(&source, |node| node.entry.info.id);
             let status = index.ok().and_then(|index| self.nodes[index].status.as_ref().ok());
             let mut peers = status.into_iter().flat_map(|status| &status.peers);
-            source == target || peers.any(|peer| peer.node == target && peer.is_reachable)
+            peers.any(|peer| peer.node == target && peer.is_reachable)
         };
-        let mut subsets = (0..1_u32 << voters.len())
-            .filter(|subset| subset.count_ones() as usize == range.get_quorum_size());
-        subsets.any(|subset| {
-            let members = || (0..).zip(&voters).filter(|(bit, _)| subset >> bit & 1 == 1);
-            members().all(|(_, &source)| members().all(|(_, &target)| reaches(source, target)))
-        })
+        let is_connected = |first, second| reaches(first, second) && reaches(second, first);
+        find_largest_clique(&voters, is_connected).len() >= range.get_quorum_size()
+    }
+
+    /// Returns the diagnosis of the nodes, and the health of each of [`Self::ranges`].
+    pub fn assess_ranges(&self) -> (Diagnosis, Vec<RangeHealth>) {
+        let nodes = self.nodes.iter();
+        let diagnosis = Diagnosis::new(
+            nodes.map(|node| (&node.entry, node.status.as_ref().map_err(Error::to_string))),
+        );
+        let assess_range = |range: &RangeReport| {
+            diagnosis.assess_range(&range.route.nodes, &range.list_observations())
+        };
+        let ranges = self.ranges.iter().map(assess_range).collect();
+        (diagnosis, ranges)
     }
 }
 
@@ -83,20 +93,27 @@ impl RangeReport {
 
     /// Returns the members that vote in the latest epoch.
     pub fn list_voters(&self) -> Vec<NodeId> {
-        let latest_number = self.get_latest_epoch().map(|epoch| epoch.number);
-        let is_voting = |replica: &ReplicaStatus| {
-            replica.state == ReplicaState::Voting && Some(replica.epoch.number) == latest_number
-        };
-        self.replicas.iter().filter(|(_, replica)| is_voting(replica)).map(|(&id, _)| id).collect()
+        let replicas = self.list_observations().into_iter();
+        replicas.filter(|replica| replica.state == ReplicaState::Voting).map(|r| r.node).collect()
     }
 
-    /// Returns the members that have no replica, that catch up, or whose answer a switch lacks.
-    pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
-        let is_absent = |node: &&NodeId| {
-            self.replicas.get(node).is_none_or(|replica| replica.state == ReplicaState::CatchingUp)
-        };
-        let awaited = self.replicas.values().flat_map(|replica| &replica.awaited_nodes);
-        self.route.nodes.iter().filter(is_absent).chain(awaited).copied().collect()
+    /// A replica that votes in an earlier epoch counts as catching up.
+    fn list_observations(&self) -> Vec<ReplicaObservation<'_>> {
+        let latest_number = self.get_latest_epoch().map(|epoch| epoch.number);
+        let observations = self.replicas.iter().map(|(&node, replica)| {
+            let is_behind = Some(replica.epoch.number) < latest_number;
+            let state = match replica.state {
+                ReplicaState::Voting if is_behind => ReplicaState::CatchingUp,
+                state => state,
+            };
+            ReplicaObservation {
+                node,
+                state,
+                trust: replica.trust,
+                awaited_nodes: &replica.awaited_nodes,
+            }
+        });
+        observations.collect()
     }
 }
 
@@ -184,12 +201,7 @@ fn group_replicas(
 ) -> Vec<RangeReport> {
     let known_routes = directory.get_configuration_route().into_iter();
     let known_routes = known_routes.chain(directory.iter_routes()).cloned();
-    let reported_routes = replicas.values().map(|ReplicaStatus { epoch, .. }| Route {
-        range: epoch.range,
-        number: epoch.route_number,
-        interval: epoch.interval.clone(),
-        nodes: epoch.members.iter().map(|member| member.node).collect(),
-    });
+    let reported_routes = replicas.values().map(|replica| Route::from_epoch(&replica.epoch));
     let (mut configuration_routes, mut key_routes) = <(IntervalMap<_>, IntervalMap<_>)>::default();
     for route in known_routes.chain(reported_routes) {
         if route.range == RangeId::CONFIGURATION {

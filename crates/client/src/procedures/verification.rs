@@ -37,7 +37,7 @@ pub enum VerificationFailure {
         hashes: BTreeMap<NodeId, u128>,
     },
     /// Some members reported no hash in time.
-    #[error("range {range} has no hash from node {}", format_nodes(.nodes))]
+    #[error("range {range} has no hash from node {}", epochkv_api::join_items(.nodes, ", "))]
     Missing {
         /// The range.
         range: RangeId,
@@ -155,10 +155,6 @@ fn compare_digests(
 fn format_hashes(hashes: &BTreeMap<NodeId, u128>) -> String {
     let entries = hashes.iter().map(|(node, hash)| format!("node {node} has {hash:032x}"));
     entries.collect::<Vec<_>>().join(", ")
-}
-
-fn format_nodes(nodes: &[NodeId]) -> String {
-    nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
 }
 
 #[cfg(test)]

@@ -1,7 +1,9 @@
 //! `cluster`. `.ci/suites/operations` covers `init`, and `add` of a new node.
 
-use serde_json::json;
+use epochkv_api::Problem;
+use serde_json::{Value, json};
 
+use crate::common::wait_until;
 use crate::runner::Runner;
 
 #[tokio::test]
@@ -72,4 +74,38 @@ async fn membership_changes_keep_the_data() {
     runner.run_line("cluster status --wait 1m", 0);
     runner.run_line("cluster verify", 0);
     assert_eq!(runner.run_line("get c", 0).get_text(), "1");
+}
+
+#[tokio::test]
+async fn status_names_an_isolated_node_and_none_of_its_peers() {
+    let runner = Runner::start(5).await;
+    runner.run_line("fault isolate 1", 0);
+    let expected = [
+        "node 1 cannot reach nodes 2, 3, 4, 5",
+        "2 ranges degraded (the configuration log, 1), waiting for node 1",
+    ];
+    wait_until("the status names node 1", async || {
+        let output = runner.create_command("--json cluster status --region sydney").output();
+        let status: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        status["problems"] == json!(expected) && status["health"] == "degraded"
+    })
+    .await;
+    runner.run_line("fault heal", 0);
+    runner.run_line("cluster status --wait 1m", 0);
+}
+
+#[tokio::test]
+async fn status_is_stalled_while_a_reachable_majority_has_lost_its_disks() {
+    let runner = Runner::start(3).await;
+    runner.run_line("fault wipe 2 3", 0);
+    runner.run_line("fault start 2 3", 0);
+    let admin = runner.cluster.create_admin_client().unwrap();
+    wait_until("node 1 finds that it has no majority", async || {
+        let status = admin.get_endpoints()[0].get_status().await.unwrap();
+        let is_expected = |problem: &Problem| problem.message.ends_with("have usable replicas");
+        !status.is_ready && status.health.problems.iter().any(is_expected)
+    })
+    .await;
+    let finding = &runner.run_json("cluster status", 1)["findings"][0];
+    assert_eq!((&finding["kind"], &finding["nodes"]), (&json!("no-majority"), &json!([2, 3])));
 }

@@ -17,12 +17,12 @@ fn node_is_healthy_at_once_and_ready_after_initialization() {
 }
 
 #[test]
-fn only_health_checks_are_served_without_a_token() {
+fn only_health_checks_and_static_files_are_served_without_a_token() {
     let node = TestNode::start(REQUIRE_TOKENS);
-    for path in ["/healthz", "/readyz"] {
+    for path in ["/healthz", "/readyz", "/", "/main.js"] {
         assert_eq!(node.get_http(path, None).status, 200, "{path}");
     }
-    for path in ["/", "/main.js", "/metrics", "/api/cluster"] {
+    for path in ["/metrics", "/api/cluster", "/api/range?key=a"] {
         for token in [READ_TOKEN, WRITE_TOKEN, ADMIN_TOKEN] {
             assert_eq!(node.get_http(path, Some(&format!("Bearer {token}"))).status, 200, "{path}");
         }

@@ -51,6 +51,10 @@ impl Capacity {
         self.fullness == Fullness::Exhausted || !self.exhausted_until_us.is_empty()
     }
 
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full
+    }
+
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.is_disk_full = is_full;
     }

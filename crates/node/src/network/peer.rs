@@ -136,6 +136,15 @@ impl Peer {
             != (assessment.is_failure_confirmed, assessment.is_slow)
     }
 
+    /// Returns whether the peer's heartbeats have kept arriving, without an echo, for longer than a late one could.
+    pub fn is_one_way(&self, now_us: u64) -> bool {
+        let silence_us = self.get_silence_us(now_us);
+        let is_recent = |at_us| now_us - at_us < MAX_EXTRA_ECHO_AGE_US.min(silence_us / 2);
+        self.is_suspected
+            && silence_us > MAX_EXTRA_ECHO_AGE_US
+            && self.received.is_some_and(|(_, at_us)| is_recent(at_us))
+    }
+
     pub fn get_silence_us(&self, now_us: u64) -> u64 {
         now_us.saturating_sub(self.answered_at_us)
     }

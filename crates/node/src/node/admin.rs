@@ -8,6 +8,7 @@ use crate::durability::TrustAssessor;
 use crate::format::LogRecord;
 use crate::range::{DurableState, Range, Role, SnapshotTarget, VolatileState};
 use crate::state_machine::{Contents, StateMachine};
+use crate::wall_clock::find_offset_ms;
 use crate::{Node, NodeStatus, PeerStatus, ReplicaState, ReplicaStatus};
 
 /// How far the time of a genesis may be ahead of a node's clock. It becomes the first horizon.
@@ -175,12 +176,16 @@ impl Node {
     /// Returns the state of the node.
     pub fn get_status(&self) -> NodeStatus {
         let context = &self.context;
-        let peers = context.links.iter_range_peers();
+        let (peers, now_us) = (context.links.iter_range_peers(), context.get_time_us());
+        let own_offset_ms = (context.get_wall_ms() as i64).wrapping_sub((now_us / 1000) as i64);
         let mut peers: Vec<_> = peers
             .map(|(node, peer)| PeerStatus {
                 node,
                 is_reachable: peer.is_reachable(),
                 round_trip_us: peer.get_round_trip_us().unwrap_or(0),
+                is_one_way: peer.is_one_way(now_us),
+                clock_offset_ms: find_offset_ms(peer, now_us / 1000)
+                    .map(|offset_ms| offset_ms.wrapping_sub(own_offset_ms)),
             })
             .collect();
         peers.sort_by_key(|peer| peer.node);
@@ -196,7 +201,12 @@ impl Node {
             is_ready: self.is_ready(),
             replica_count: totals.replica_count as u32,
             voting_replica_count: totals.voting_count as u32,
+            stalled_replica_count: totals.stalled_count as u32,
             data_bytes: totals.data_bytes,
+            max_data_bytes: context.get_settings().max_data_bytes,
+            is_disk_full: context.get_capacity().is_disk_full(),
+            health: Default::default(),
+            http_port: None,
             in_flight_bytes: totals.log_bytes + self.requests.get_bytes() as u64,
             log_bytes: context.log.get_retained_bytes(),
             pending_request_count: self.requests.get_count() as u64,
@@ -215,6 +225,7 @@ impl Node {
         self.context.get_directory().get_version() > 0
             && !self.context.is_leaving()
             && self.ranges.get_totals().unready_count == 0
+            && self.ranges.get_totals().stalled_count == 0
             && self.configuration.holds_assigned_ranges(&self.ranges, &self.context)
     }
 

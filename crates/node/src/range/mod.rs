@@ -17,6 +17,7 @@ mod role;
 mod slack;
 mod snapshot;
 
+mod stall;
 mod successors;
 mod supervisor;
 mod table;

@@ -8,6 +8,7 @@ use epochkv_control::Change;
 
 use super::Range;
 use super::membership::{OPENING_GRACE_US, Selection};
+use super::stall::StallTimer;
 use super::successors::Intent;
 use crate::context::NodeContext;
 use crate::format::PeerMessage;
@@ -45,6 +46,7 @@ pub(crate) struct Supervision {
     pub is_cut_off: bool,
     /// Some node holds a later epoch, so this one is closed.
     pub is_superseded: bool,
+    pub stall_timer: StallTimer,
     pub last_switch_message_us: u64,
     pub intent: Option<Intent>,
     /// The proposer for this replica's commands.
@@ -116,6 +118,7 @@ impl Range {
         if (trigger.is_some() && !can_close) || own_index == epoch.coordinator {
             self.query_holders(selected, context);
         }
+        self.update_stall_timer(can_close, context.get_time_us());
 
         if let Some(trigger) = trigger.filter(|_| can_close) {
             let sealers = self.rank_sealers(selected, context);

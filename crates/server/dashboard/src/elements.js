@@ -50,6 +50,75 @@ export function getElement(id) {
 }
 
 /**
+ * @param {string} id
+ * @returns {HTMLInputElement}
+ */
+export function getInput(id) {
+  return /** @type {HTMLInputElement} */ (getElement(id));
+}
+
+/**
+ * Makes the children of `parent` equal to `children`. It keeps the existing nodes, and so the focus,
+ * the scroll positions and the selection of unchanged text.
+ * @param {Element} parent
+ * @param {(Node | string)[]} children
+ * @returns {void}
+ */
+export function patchChildren(parent, children) {
+  const oldNodes = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const node = typeof child === "string" ? new Text(child) : child;
+    const old = oldNodes[index];
+    if (old === undefined) parent.append(node);
+    else if (old instanceof Element && node instanceof Element && old.tagName === node.tagName)
+      patchElement(old, node);
+    else if (!old.isEqualNode(node)) old.replaceWith(node);
+  });
+  oldNodes.slice(children.length).forEach((node) => node.remove());
+}
+
+/**
+ * @param {Element} element
+ * @param {Element} model
+ * @returns {void}
+ */
+function patchElement(element, model) {
+  if (element.isEqualNode(model)) return;
+  for (const name of element.getAttributeNames())
+    if (!model.hasAttribute(name)) element.removeAttribute(name);
+  for (const { name, value } of model.attributes) {
+    // The content security policy permits styles only through the CSS object model.
+    if (name === "style" && element instanceof HTMLElement) element.style.cssText = value;
+    else element.setAttribute(name, value);
+  }
+  patchChildren(element, [...model.childNodes]);
+}
+
+/**
+ * Like `patchChildren`, for content that changes order. It waits while text in `parent` is selected.
+ * @param {Element} parent
+ * @param {(Node | string)[]} children
+ * @returns {void}
+ */
+export function patchUnselectedChildren(parent, children) {
+  const selection = getSelection();
+  const isSelected = selection?.isCollapsed === false && selection.containsNode(parent, true);
+  parent.classList.toggle("paused", isSelected);
+  if (!isSelected) patchChildren(parent, children);
+}
+
+/**
+ * Creates a link to a node's own dashboard, if its address is known.
+ * @param {NodeView} node
+ * @param {string} text
+ * @returns {HTMLElement | string}
+ */
+export function createNodeLink({ http_address }, text) {
+  if (http_address === null) return text;
+  return createElement("a", { href: `${location.protocol}//${http_address}/` }, text);
+}
+
+/**
  * Creates one entry of a description list.
  * @param {string} name
  * @param {string} value

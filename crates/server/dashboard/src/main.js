@@ -1,27 +1,32 @@
 /** @file Polls the node that served the page, and renders the cluster. */
 
-import { createStatistic, formatNumber, getElement } from "./elements.js";
+import { fetchJson } from "./api.js";
+import {
+  createNodeLink,
+  createStatistic,
+  formatNumber,
+  getElement,
+  patchChildren,
+} from "./elements.js";
+import { renderHealth } from "./health.js";
 import { renderHotKeys, renderRanges } from "./ranges.js";
 import { renderRegions } from "./regions.js";
 import { renderSwitches } from "./switches.js";
 
-const REQUEST_TIMEOUT_MS = 10_000;
 const RETRY_INTERVAL_MS = 2_000;
 
-/** @returns {Promise<ClusterView>} */
-async function fetchCluster() {
-  // `fetch` rejects a relative URL when the page's own URL holds credentials.
-  const url = new URL("api/cluster", location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(`HTTP ${response.status}: ${await response.text()}`);
-  return response.json();
-}
+/**
+ * A node of each region, for the case that this one stops answering.
+ * @type {NodeView[]}
+ */
+let alternativeNodes = [];
 
 /**
  * @param {ClusterView} cluster
  * @returns {void}
  */
-function renderHeader({ node_id, regions, range_count, switch_count }) {
+function renderHeader(cluster) {
+  const { node_id, regions, range_count, switch_count, failures_per_s } = cluster;
   const nodes = regions.flatMap((region) => region.nodes);
   const readyCount = nodes.filter(
     ({ health }) => health === "ready" || health === "draining",
@@ -29,45 +34,62 @@ function renderHeader({ node_id, regions, range_count, switch_count }) {
   const unpolledCount = nodes.filter(({ health }) => health === "unknown").length;
   const writeRate = regions.reduce((sum, region) => sum + region.writes.per_s, 0);
   const readRate = regions.reduce((sum, region) => sum + region.reads.per_s, 0);
-  getElement("identity").textContent = `the cluster as node ${node_id} sees it`;
-  getElement("totals").replaceChildren(
+  patchChildren(getElement("identity"), [`the cluster as node ${node_id} sees it`]);
+  patchChildren(getElement("totals"), [
     createStatistic(
       "nodes ready",
       `${readyCount} of ${nodes.length}`,
       readyCount + unpolledCount < nodes.length ? "error" : "",
     ),
-    createStatistic("ranges", formatNumber(range_count)),
+    createStatistic("ranges", range_count === 0 ? "–" : formatNumber(range_count)),
     createStatistic("writes/s", formatNumber(writeRate)),
     createStatistic("reads/s", formatNumber(readRate)),
-    createStatistic("switches", formatNumber(switch_count)),
-  );
+    createStatistic("failures/s", formatNumber(failures_per_s), failures_per_s > 0 ? "error" : ""),
+    createStatistic("switches", switch_count === null ? "–" : formatNumber(switch_count)),
+  ]);
 }
 
 /**
- * @param {string | null} message
- * @param {boolean} isStale Whether the whole page shows an earlier state.
+ * @param {(Node | string)[]} content Why the page shows an earlier state; empty if it is current.
  * @returns {void}
  */
-function renderWarning(message, isStale) {
+function renderWarning(content) {
   const warning = getElement("warning");
-  warning.hidden = message === null;
-  if (warning.textContent !== message) warning.textContent = message;
-  document.body.classList.toggle("stale", isStale);
+  warning.hidden = content.length === 0;
+  patchChildren(warning, content);
+  document.body.classList.toggle("stale", content.length > 0);
 }
 
 /** @returns {Promise<number>} The time until the next refresh, in milliseconds. */
 async function refreshPage() {
   try {
-    const cluster = await fetchCluster();
+    /** @type {ClusterView} */
+    const cluster = await fetchJson("api/cluster");
+    alternativeNodes = cluster.regions.flatMap(
+      ({ nodes }) =>
+        nodes.find(
+          ({ id, health }) =>
+            id !== cluster.node_id &&
+            health !== "unreachable" &&
+            health !== "lost" &&
+            health !== "unknown",
+        ) ?? [],
+    );
+    getElement("content").hidden = false;
+    renderHealth(cluster);
     renderHeader(cluster);
-    renderRegions(cluster.regions);
+    renderRegions(cluster);
     renderRanges(cluster);
     renderHotKeys(cluster.hot_keys);
     renderSwitches(cluster);
-    renderWarning(cluster.warning, false);
+    renderWarning([]);
     return cluster.refresh_interval_ms;
   } catch (error) {
-    renderWarning(`This node does not answer (${error}). Every node serves this page.`, true);
+    const links = alternativeNodes.flatMap((node) => [
+      " ",
+      createNodeLink(node, `node ${node.id}`),
+    ]);
+    renderWarning([`This node does not answer (${error}). Every node serves this page.`, ...links]);
     return RETRY_INTERVAL_MS;
   }
 }

@@ -1,12 +1,17 @@
-/** @file The map of ranges, and the list of hot keys. */
+/** @file The map of ranges, the key lookup, and the list of hot keys. */
 
+import { fetchJson } from "./api.js";
 import {
   PROTOCOLS,
   createElement,
   createProtocolLabel,
   formatNumber,
   getElement,
+  getInput,
+  patchChildren,
+  patchUnselectedChildren,
 } from "./elements.js";
+import { abbreviateRegions } from "./regions.js";
 
 /** The area that the cells share, in square pixels. */
 const MAP_AREA = 170_000;
@@ -15,44 +20,72 @@ const MAX_CELL_SIZE = 52;
 /** The smallest cell that shows its leader's region. */
 const MIN_LABELLED_CELL_SIZE = 26;
 
+const HEALTH_ORDER = ["healthy", "degraded", "stalled"];
+
+const map = getElement("range-map");
+
+/** @type {RangeView[]} */
+let shownRanges = [];
 /**
- * The range under the pointer. Without one, the details show the busiest range.
- * @type {number | null}
+ * The range under the pointer, and the one that a click or a key has selected. Without either,
+ * the details show the least healthy range, or else the busiest.
+ * @type {{hovered: number | null, selected: number | null}}
  */
-let hoveredRangeId = null;
+const rangeIds = { hovered: null, selected: null };
+
+map.addEventListener("pointerover", ({ target, pointerType }) => {
+  if (pointerType === "mouse" && target !== map) setRange("hovered", target);
+});
+map.addEventListener("pointerleave", () => setRange("hovered", null));
+map.addEventListener("click", ({ target }) => setRange("selected", target));
+map.addEventListener("focusin", ({ target }) => setRange("selected", target));
+map.addEventListener("keydown", moveFocus);
+getElement("key-form").addEventListener("submit", lookUpKey);
 
 /**
  * @param {ClusterView} cluster
  * @returns {void}
  */
-export function renderRanges({ ranges, ranges_per_cell, protocol_counts }) {
-  const legend = PROTOCOLS.map((protocol) => {
-    const count = createElement("b", {}, formatNumber(protocol_counts[protocol] ?? 0));
-    return createElement("li", {}, createProtocolLabel(protocol), " ", count);
-  });
-  const note = ranges_per_cell > 1 ? `a cell is the busiest of ${ranges_per_cell} ranges` : "";
-  getElement("protocol-legend").replaceChildren(
-    ...legend,
-    createElement("li", { class: "note" }, note),
-  );
-
-  const fittingSize = Math.floor(Math.sqrt(MAP_AREA / ranges.length)) - 3;
+export function renderRanges(cluster) {
+  const { ranges } = cluster;
+  renderLegend(cluster);
+  const area = Math.min(MAP_AREA, map.clientWidth ** 2);
+  const fittingSize = Math.floor(Math.sqrt(area / ranges.length)) - 3;
   const cellSize = Math.max(MIN_CELL_SIZE, Math.min(MAX_CELL_SIZE, fittingSize));
   const maxRate = Math.max(10, ...ranges.map(getRequestRate));
-  const cells = ranges.map((range) => createCell(range, maxRate, cellSize));
-  const map = getElement("range-map");
+  const labels = abbreviateRegions(cellSize >= MIN_LABELLED_CELL_SIZE ? cluster.regions : []);
   map.style.setProperty("--cell-size", `${cellSize}px`);
-  map.replaceChildren(...cells);
-  map.onpointerover = ({ target }) => {
-    if (target === map) return;
-    hoveredRangeId = ranges[cells.findIndex((cell) => cell === target)]?.range_id ?? null;
-    renderSelection(ranges, cells);
-  };
-  map.onpointerleave = () => {
-    hoveredRangeId = null;
-    renderSelection(ranges, cells);
-  };
-  renderSelection(ranges, cells);
+  shownRanges = ranges;
+  patchChildren(
+    map,
+    ranges.map((range) => createCell(range, maxRate, labels)),
+  );
+  renderSelection();
+}
+
+/**
+ * @param {ClusterView} cluster
+ * @returns {void}
+ */
+function renderLegend(cluster) {
+  const { protocol_counts, ranges_per_cell } = cluster;
+  /** @type {(label: HTMLElement, count: number) => HTMLElement} */
+  const createItem = (label, count) =>
+    createElement("li", {}, label, " ", createElement("b", {}, formatNumber(count)));
+  const items = PROTOCOLS.map((name) =>
+    createItem(createProtocolLabel(name), protocol_counts[name] ?? 0),
+  );
+  const counts = { degraded: cluster.degraded_range_count, stalled: cluster.stalled_range_count };
+  for (const [health, count] of Object.entries(counts).filter(([, count]) => count > 0))
+    items.push(
+      createItem(
+        createElement("span", { class: "protocol", "data-range-health": health }, health),
+        count,
+      ),
+    );
+  const note = `a cell is the least healthy or the busiest of ${ranges_per_cell} ranges`;
+  if (ranges_per_cell > 1) items.push(createElement("li", { class: "note" }, note));
+  patchChildren(getElement("protocol-legend"), items);
 }
 
 /**
@@ -66,37 +99,84 @@ function getRequestRate(range) {
 /**
  * @param {RangeView} range
  * @param {number} maxRate
- * @param {number} cellSize
+ * @param {Map<string, string>} labels The label of each region.
  * @returns {HTMLElement}
  */
-function createCell(range, maxRate, cellSize) {
+function createCell(range, maxRate, labels) {
   const load = Math.sqrt(getRequestRate(range) / maxRate);
-  const label = cellSize >= MIN_LABELLED_CELL_SIZE ? (range.leader_region ?? "").slice(0, 3) : "";
-  const cell = createElement(
-    "div",
-    { "data-protocol": range.protocol, class: load > 0.5 ? "busy" : "" },
-    label,
-  );
+  const attributes = {
+    "data-protocol": range.protocol,
+    "data-range-health": range.health,
+    "aria-label": `Range ${range.range_id}, ${range.health}, ${range.protocol}`,
+    class: load > 0.5 ? "busy" : "",
+  };
+  const cell = createElement("button", attributes, labels.get(range.leader_region ?? "") ?? "");
   cell.style.setProperty("--intensity", `${35 + 65 * load}%`);
   return cell;
 }
 
 /**
- * @param {RangeView[]} ranges
- * @param {HTMLElement[]} cells
+ * @param {"hovered" | "selected"} role
+ * @param {EventTarget | null} cell
  * @returns {void}
  */
-function renderSelection(ranges, cells) {
-  const hovered = ranges.find((range) => range.range_id === hoveredRangeId);
-  const selected = hovered ?? ranges.toSorted((a, b) => getRequestRate(b) - getRequestRate(a))[0];
-  if (selected === undefined) return;
-  cells.forEach((cell, index) => cell.classList.toggle("selected", ranges[index] === selected));
-  const { range_id, epoch, start, end, writes_per_s, reads_per_s } = selected;
-  getElement("range-details").replaceChildren(
+function setRange(role, cell) {
+  rangeIds.hovered = null;
+  rangeIds[role] =
+    shownRanges[[...map.children].findIndex((child) => child === cell)]?.range_id ?? null;
+  renderSelection();
+}
+
+/**
+ * @param {KeyboardEvent} event
+ * @returns {void}
+ */
+function moveFocus(event) {
+  const cells = [...map.querySelectorAll("button")];
+  const columnCount = getComputedStyle(map).gridTemplateColumns.split(" ").length;
+  /** @type {Record<string, number>} */
+  const steps = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount };
+  const step = steps[event.key];
+  if (step === undefined) return;
+  event.preventDefault();
+  cells[cells.findIndex((cell) => cell === event.target) + step]?.focus();
+}
+
+/** @returns {void} */
+function renderSelection() {
+  const chosen = shownRanges.find(
+    ({ range_id }) => range_id === (rangeIds.hovered ?? rangeIds.selected),
+  );
+  /** @type {(first: RangeView, second: RangeView) => number} */
+  const compareRanges = (first, second) =>
+    HEALTH_ORDER.indexOf(second.health) - HEALTH_ORDER.indexOf(first.health) ||
+    getRequestRate(second) - getRequestRate(first);
+  const range = chosen ?? shownRanges.toSorted(compareRanges)[0];
+  if (range === undefined) return;
+  // Only one cell is a tab stop, since there may be a thousand.
+  map.querySelectorAll("button").forEach((cell, index) => {
+    cell.classList.toggle("selected", shownRanges[index] === range);
+    cell.tabIndex = shownRanges[index] === range ? 0 : -1;
+  });
+  const note = chosen === undefined && range.health === "healthy" ? " (busiest)" : "";
+  patchUnselectedChildren(getElement("range-details"), describeRange(range, note));
+}
+
+/**
+ * @param {RangeView} range
+ * @param {string} note What follows the range's name.
+ * @returns {(Node | string)[]}
+ */
+function describeRange(range, note) {
+  const { range_id, epoch, start, end, health, awaited_nodes, writes_per_s, reads_per_s } = range;
+  const cause = awaited_nodes.length > 0 ? `, waiting for node ${awaited_nodes.join(", ")}` : "";
+  return [
     createElement("b", {}, `Range ${range_id}`),
-    `${hovered ? "" : " (busiest)"} · epoch ${epoch} · `,
-    createProtocolLabel(selected.protocol, selected.leader_region),
-    selected.is_pinned ? " · pinned" : "",
+    `${note} · `,
+    createElement("span", { "data-health": health }, health + cause),
+    ` · epoch ${epoch ?? "unknown"} · `,
+    createProtocolLabel(range.protocol, range.leader_region),
+    range.is_pinned ? " · pinned" : "",
     ` · ${formatNumber(writes_per_s)} writes/s · ${formatNumber(reads_per_s)} reads/s`,
     createElement(
       "span",
@@ -106,8 +186,29 @@ function renderSelection(ranges, cells) {
       start === "" ? "the first key" : createElement("code", {}, start),
       " to ",
       end === null ? "the last key" : createElement("code", {}, end),
+      `, on node ${range.members.join(", ")}`,
     ),
-  );
+  ];
+}
+
+/**
+ * @param {Event} event
+ * @returns {Promise<void>}
+ */
+async function lookUpKey(event) {
+  event.preventDefault();
+  const result = getElement("key-result");
+  const time = new Date().toLocaleTimeString("en-GB");
+  try {
+    /** @type {RangeView | null} */
+    const range = await fetchJson(`api/range?key=${encodeURIComponent(getInput("key").value)}`);
+    if (range === null) throw new Error("no reachable node knows the range of this key");
+    result.replaceChildren(...describeRange(range, ` held this key at ${time}`));
+    rangeIds.selected = range.range_id;
+    renderSelection();
+  } catch (error) {
+    result.replaceChildren(createElement("span", { class: "error" }, `${error}`));
+  }
 }
 
 /**
@@ -128,5 +229,5 @@ export function renderHotKeys(hotKeys) {
   });
   if (items.length === 0)
     items.push(createElement("li", { class: "note" }, "No key is written often."));
-  getElement("hot-keys").replaceChildren(...items);
+  patchUnselectedChildren(getElement("hot-keys"), items);
 }

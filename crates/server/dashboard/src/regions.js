@@ -2,11 +2,13 @@
 
 import {
   createElement,
+  createNodeLink,
   createStatistic,
   createSvgElement,
   formatLatency,
   formatNumber,
   getElement,
+  patchChildren,
 } from "./elements.js";
 
 const MAX_SAMPLE_COUNT = 180;
@@ -21,13 +23,39 @@ const MIN_CHART_SAMPLE_COUNT = 30;
 const samplesByRegion = new Map();
 
 /**
- * @param {RegionView[]} regions
+ * @param {ClusterView} cluster
  * @returns {void}
  */
-export function renderRegions(regions) {
+export function renderRegions({ regions, findings }) {
   regions.forEach(recordSample);
   const maxMs = computeChartLimitMs(regions);
-  getElement("regions").replaceChildren(...regions.map((region) => createCard(region, maxMs)));
+  const labels = abbreviateRegions(regions);
+  const cards = regions.map((region) =>
+    createCard(region, labels.get(region.name) ?? "", findings, maxMs),
+  );
+  patchChildren(getElement("regions"), cards);
+}
+
+/**
+ * Returns a distinct label of a few characters for each region.
+ * @param {RegionView[]} regions
+ * @returns {Map<string, string>}
+ */
+export function abbreviateRegions(regions) {
+  const words = regions.map(({ name }) => name.toLowerCase().match(/\p{L}+|\d+/gu) ?? []);
+  const candidates = [
+    words.map((parts) => parts.join("").slice(0, 3)),
+    words.map((parts) =>
+      parts
+        .map((part) => part[0])
+        .join("")
+        .slice(0, 3),
+    ),
+  ];
+  const labels =
+    candidates.find((names) => new Set(names).size === names.length) ??
+    words.map((parts, index) => `${parts.join("").slice(0, 2)}${index + 1}`);
+  return new Map(regions.map(({ name }, index) => [name, labels[index] ?? ""]));
 }
 
 /**
@@ -62,10 +90,12 @@ function recordSample({ name, writes, floor_ms }) {
 
 /**
  * @param {RegionView} region
+ * @param {string} label
+ * @param {Finding[]} findings
  * @param {number} maxMs
  * @returns {HTMLElement}
  */
-function createCard({ name, nodes, floor_ms, reads, writes }, maxMs) {
+function createCard({ name, nodes, floor_ms, reads, writes }, label, findings, maxMs) {
   const rates = `${formatNumber(writes.per_s)} writes/s · ${formatNumber(reads.per_s)} reads/s`;
   const floor = createStatistic("floor", formatLatency(floor_ms), "floor");
   floor.title = "The measured round trip to a majority of replicas. No write can be faster.";
@@ -75,7 +105,12 @@ function createCard({ name, nodes, floor_ms, reads, writes }, maxMs) {
     createElement(
       "div",
       {},
-      createElement("h2", {}, name),
+      createElement(
+        "div",
+        { class: "row" },
+        createElement("h2", {}, name),
+        createElement("abbr", { class: "note", title: "The label on the map of ranges" }, label),
+      ),
       createElement("p", { class: "note" }, rates),
     ),
     createElement(
@@ -97,17 +132,29 @@ function createCard({ name, nodes, floor_ms, reads, writes }, maxMs) {
       createElement("span", { class: "note" }, "read p50 / p99"),
       `${formatLatency(reads.p50_ms)} / ${formatLatency(reads.p99_ms)}`,
     ),
-    createElement("ul", { class: "nodes", "aria-label": "Nodes" }, ...nodes.map(createNodeItem)),
+    createElement(
+      "ul",
+      { class: "nodes", "aria-label": "Nodes" },
+      ...nodes.map((node) => createNodeItem(node, findings)),
+    ),
   );
 }
 
 /**
  * @param {NodeView} node
+ * @param {Finding[]} findings
  * @returns {HTMLElement}
  */
-function createNodeItem({ id, health, details }) {
-  const text = health === "ready" || health === "unknown" ? `${id}` : `${id} ${health}`;
-  return createElement("li", { "data-health": health, title: `node ${id}: ${details}` }, text);
+function createNodeItem(node, findings) {
+  const { id, details } = node;
+  const finding = findings.find(({ nodes }) => node.health === "ready" && nodes.includes(id));
+  const state = finding?.kind ?? node.health;
+  const text = state === "ready" || state === "unknown" ? `${id}` : `${id} ${state}`;
+  const attributes = {
+    "data-health": finding?.severity ?? node.health,
+    title: `node ${id}: ${details}`,
+  };
+  return createElement("li", attributes, createNodeLink(node, text));
 }
 
 /**

@@ -6,24 +6,25 @@ import {
   createProtocolLabel,
   formatTime,
   getElement,
+  patchChildren,
+  patchUnselectedChildren,
 } from "./elements.js";
 
 const MIN_TIMELINE_MS = 60_000;
 const AXIS_LABEL_COUNT = 5;
 
-/** The table is rebuilt only when it changes, so that a text selection survives a refresh. */
-let renderedSwitches = "";
-
 /**
  * @param {ClusterView} cluster
  * @returns {void}
  */
-export function renderSwitches({ switches, time_ms }) {
+export function renderSwitches({ switches, time_ms, warning }) {
+  getElement("switch-warning").hidden = warning === null;
+  patchChildren(getElement("switch-warning"), [warning ?? ""]);
   renderTimeline(switches, time_ms);
-  const serialized = JSON.stringify(switches);
-  if (serialized === renderedSwitches) return;
-  renderedSwitches = serialized;
-  getElement("switches").replaceChildren(...switches.map((entry) => createRow(entry, time_ms)));
+  patchUnselectedChildren(
+    getElement("switches"),
+    switches.map((entry) => createRow(entry, time_ms)),
+  );
 }
 
 /**
@@ -48,7 +49,7 @@ function renderTimeline(switches, nowMs) {
     return createElement("span", {}, formatTime(timeMs, nowMs));
   });
   const axis = createElement("div", { class: "axis row note" }, ...labels);
-  getElement("timeline").replaceChildren(...lanes, axis);
+  patchChildren(getElement("timeline"), [...lanes, axis]);
 }
 
 /**

@@ -1,53 +1,35 @@
 /** @file Tests the page in headless Chromium. `.ci/suites/dashboard` starts a five-region cluster with TLS. */
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
-import { after, test } from "node:test";
-import { promisify } from "node:util";
+import { test } from "node:test";
 
-import { chromium } from "playwright-core";
+import { READ_TOKEN, getOrigin, openPage, runCli, saveScreenshot, signIn } from "./support.js";
 
 const MARKUP_KEY = "<img src=x onerror=alert(1)>";
 const WRITER_COUNT = 8;
-
-/** @type {{nodes: [{http: string}]}} */
-const cluster = JSON.parse(readFileSync(process.env.EPOCHKV_CLUSTER ?? "", "utf8"));
-const origin = `https://${cluster.nodes[0].http}`;
-
-const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
-after(() => browser.close());
+const PHONE = { viewport: { width: 390, height: 844 }, hasTouch: true, isMobile: true };
 
 /**
- * @param {string[]} commandArguments
+ * Makes `page` get the node's real answers after `change` has modified them.
+ * @param {import("playwright-core").Page} page
+ * @param {(cluster: ClusterView) => void} change
  * @returns {Promise<void>}
  */
-async function runCli(...commandArguments) {
-  await promisify(execFile)(process.env.EPOCHKV ?? "epochkv", commandArguments);
+async function modifyAnswers(page, change) {
+  await page.route("**/api/cluster", async (route) => {
+    const json = await (await route.fetch()).json();
+    change(json);
+    await route.fulfill({ json });
+  });
 }
 
 /**
- * Opens the dashboard. The test fails if the page throws, opens a dialog or uses another origin.
- * @param {import("node:test").TestContext} context
- * @returns {Promise<import("playwright-core").Page>}
+ * Returns once `page` has rendered at least two further answers.
+ * @param {import("playwright-core").Page} page
+ * @returns {Promise<void>}
  */
-async function openPage(context) {
-  const page = await browser.newPage({
-    httpCredentials: { username: "viewer", password: process.env.READ_TOKEN ?? "" },
-    // The browser does not know the cluster's temporary certificate authority.
-    ignoreHTTPSErrors: true,
-  });
-  /** @type {string[]} */
-  const problems = [];
-  page.on("pageerror", (error) => problems.push(error.message));
-  page.on("dialog", (dialog) => problems.push(`dialog: ${dialog.message()}`));
-  page.on("request", (request) => request.url().startsWith(origin) || problems.push(request.url()));
-  context.after(async () => {
-    await page.close();
-    assert.deepEqual(problems, []);
-  });
-  await page.goto(origin);
-  return page;
+async function waitForRefreshes(page) {
+  for (let count = 0; count < 3; count++) await page.waitForResponse("**/api/cluster");
 }
 
 test("shows every region with its nodes and its floor", async (context) => {
@@ -107,6 +89,106 @@ test("marks the page as stale while its node does not answer", async (context) =
   const page = await openPage(context);
   await page.route("**/api/cluster", (route) => route.abort());
   await page.locator(".stale #warning", { hasText: "does not answer" }).waitFor();
+  assert.equal(
+    await page.getByRole("link", { name: "node 2" }).getAttribute("href"),
+    `${getOrigin(2)}/`,
+  );
   await page.unrouteAll();
   await page.locator("#warning").waitFor({ state: "hidden" });
+});
+
+test("says that a token is wrong, and keeps a right one", async (context) => {
+  const page = await openPage(context, {}, "wrong-t\u014dken");
+  await page.locator("#token-error", { hasText: "refused this token" }).waitFor();
+  assert.ok(await page.locator("main").isHidden());
+  await saveScreenshot(page, "wrong-token");
+  await signIn(page, READ_TOKEN);
+  await page.locator("#token-form").waitFor({ state: "hidden" });
+  await page.reload();
+  await page.locator("#totals", { hasText: "5 of 5" }).waitFor();
+});
+
+test("links to the page of another node", async (context) => {
+  const page = await openPage(context);
+  await page.locator(".nodes a", { hasText: "4" }).click();
+  await page.waitForURL(`${getOrigin(4)}/`);
+  await signIn(page, READ_TOKEN);
+  await page.locator("#identity", { hasText: "node 4" }).waitFor();
+});
+
+test("selects ranges by tap and by keyboard, and looks up a key", async (context) => {
+  await runCli("range", "split", "m &", "t");
+  const page = await openPage(context, PHONE);
+  const [cells, details] = [page.locator("#range-map button"), page.locator("#range-details")];
+  await page.getByLabel("Key", { exact: true }).fill("m &");
+  await waitForRefreshes(page);
+  await page.keyboard.press("Enter");
+  await page.locator("#key-result", { hasText: /healthy.*from m & to t, on node/ }).waitFor();
+
+  await cells.last().tap();
+  await details.getByText("from t to the last key").waitFor();
+  await page.getByLabel("Key", { exact: true }).focus();
+  await page.keyboard.press("Shift+Tab");
+  await waitForRefreshes(page);
+  await page.keyboard.press("ArrowLeft");
+  await details.getByText("from m & to t").waitFor();
+});
+
+test("fits a phone and a desktop, also with a long hot key", async (context) => {
+  for (const options of [PHONE, { viewport: { width: 1280, height: 800 } }]) {
+    const page = await openPage(context, options);
+    await modifyAnswers(page, (cluster) => {
+      cluster.hot_keys = [
+        { key: "W".repeat(96), range_id: 1, protocol: "leaderless", writes_per_s: 9 },
+      ];
+    });
+    await page.locator("#hot-keys code", { hasText: "WWW" }).waitFor();
+    const widths = await page.evaluate(() => {
+      const panels = [...document.querySelectorAll(".panel")];
+      const overflows = panels.map((panel) => panel.scrollWidth - panel.clientWidth);
+      return [document.documentElement.scrollWidth, Math.max(...overflows)];
+    });
+    await saveScreenshot(page, `width-${options.viewport.width}`);
+    assert.deepEqual(widths, [options.viewport.width, 0]);
+  }
+});
+
+test("keeps selected text across refreshes", async (context) => {
+  const page = await openPage(context);
+  let answerCount = 0;
+  await modifyAnswers(page, (cluster) => {
+    answerCount++;
+    cluster.hot_keys = [
+      { key: `key-${answerCount}`, range_id: 1, protocol: "leaderless", writes_per_s: 9 },
+    ];
+    for (const region of cluster.regions) region.writes.per_s = answerCount;
+  });
+  for (const selector of ["#hot-keys code", ".region h2"]) {
+    await page.locator(selector).first().selectText();
+    const getSelectedText = () => page.evaluate(() => `${getSelection()}`);
+    const [selected, totals] = [await getSelectedText(), await page.textContent("#totals")];
+    assert.notEqual(selected, "");
+    await waitForRefreshes(page);
+    assert.equal(await getSelectedText(), selected);
+    assert.notEqual(await page.textContent("#totals"), totals);
+  }
+});
+
+test("labels regions with similar names differently", async (context) => {
+  for (const [first, second, expected] of /** @type {const} */ ([
+    ["us-east-1", "us-west-2", ["use", "usw"]],
+    ["us-east-1", "us-east-2", ["ue1", "ue2"]],
+    ["ap-south-1", "ap-southeast-1", ["ap1", "ap2"]],
+  ])) {
+    const page = await openPage(context);
+    await modifyAnswers(page, (cluster) => {
+      const [region, range] = [cluster.regions[0], cluster.ranges[0]];
+      assert.ok(region && range);
+      cluster.regions = [first, second].map((name) => ({ ...region, name }));
+      cluster.ranges = [first, second].map((leader_region) => ({ ...range, leader_region }));
+    });
+    await page.locator(".region h2", { hasText: second }).waitFor();
+    assert.deepEqual(await page.locator("#range-map button").allTextContents(), expected);
+    assert.deepEqual(await page.locator(".region abbr").allTextContents(), expected);
+  }
 });

@@ -3,14 +3,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use epochkv_api::{DiskTrust, NodeId};
-use epochkv_client::{AdminClient, RangeReport, Survey};
-use epochkv_node::{ClusterVersion, NodeStatus};
+use epochkv_api::{ClusterVersion, NodeId, NodeStatus, Problem};
+use epochkv_client::{AdminClient, find_unverified_disks};
 use serde_json::json;
 
-use super::health::Health;
 use crate::exit_status::ExitStatus;
-use crate::output::{format_count, join_items, print_outcome};
+use crate::output::{format_count, print_outcome};
 
 /// The arguments of `cluster confirm-disks`.
 #[derive(Debug, clap::Args)]
@@ -21,46 +19,6 @@ pub struct ConfirmDisksArguments {
     /// State that these nodes' data directories, and no others, were restored from an older copy
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     restored: Vec<u32>,
-}
-
-/// The stalled ranges that would serve if their rebooted members were trusted.
-pub(super) struct UnverifiedStall {
-    range_count: usize,
-    /// Their members with an unverified replica.
-    nodes: BTreeSet<NodeId>,
-}
-
-impl UnverifiedStall {
-    /// Returns `None` if no range stalls in this way.
-    pub fn from_survey(survey: &Survey) -> Option<Self> {
-        let mut stall = Self { range_count: 0, nodes: BTreeSet::new() };
-        for range in &survey.ranges {
-            let unverified = list_members(range, DiskTrust::Unverified);
-            let usable_count = unverified.len() + list_members(range, DiskTrust::Trusted).len();
-            if Health::from_range(range) == Health::Stalled
-                && !unverified.is_empty()
-                && usable_count >= range.get_quorum_size()
-            {
-                stall.range_count += 1;
-                stall.nodes.extend(unverified);
-            }
-        }
-        (stall.range_count > 0).then_some(stall)
-    }
-
-    /// Returns the cause, as one clause.
-    pub fn describe_cause(&self) -> String {
-        format!(
-            "the disks of node {} are unverified after a reboot, which stalls {}",
-            join_items(&self.nodes, ", "),
-            format_count(self.range_count, "range")
-        )
-    }
-}
-
-fn list_members(range: &RangeReport, trust: DiskTrust) -> Vec<NodeId> {
-    let replicas = range.replicas.iter().filter(|(_, replica)| replica.trust == trust);
-    replicas.map(|(&node, _)| node).collect()
 }
 
 pub(super) async fn run_confirm_disks(
@@ -74,7 +32,7 @@ pub(super) async fn run_confirm_disks(
     if let Some(node) = restored.iter().find(is_unknown) {
         return Err(ExitStatus::Usage.into_error(format!("node {node} is not in the cluster")));
     }
-    let Some(stall) = UnverifiedStall::from_survey(&survey) else {
+    let Some(stall) = find_unverified_disks(survey.assess_ranges().1.iter()) else {
         let document = json!({"confirmed": [], "restored": []});
         print_outcome(is_json, document, "no range waits for a disk to be confirmed")?;
         return Ok(ExitStatus::Success);
@@ -108,7 +66,7 @@ pub(super) async fn run_confirm_disks(
 }
 
 /// Returns what the operator must find out, and the command for each answer.
-fn format_question(stall: &UnverifiedStall, statuses: &[&NodeStatus]) -> String {
+fn format_question(stall: &Problem, statuses: &[&NodeStatus]) -> String {
     let suspects = statuses.iter().filter(|node| node.counters.contains_key("marker_distrusted"));
     let suspects = suspects.map(|node| {
         format!("\nNode {} has run on other data than its directory holds.", node.info.id)
@@ -120,7 +78,7 @@ fn format_question(stall: &UnverifiedStall, statuses: &[&NodeStatus]) -> String 
          can lose acknowledged writes.{}\n  \
          None was:   epochkv cluster confirm-disks --none-restored\n  \
          Node N was: epochkv cluster confirm-disks --restored N",
-        stall.describe_cause(),
+        stall.message,
         suspects.collect::<String>()
     )
 }

@@ -1,107 +1,77 @@
-//! Judges the health of ranges and of the cluster from the nodes' own reports.
+//! Presents the health of a survey's ranges, and the cluster's problems.
 
-use std::collections::BTreeMap;
+use std::io;
 
-use epochkv_api::{NodeState, RangeId};
-use epochkv_client::{NodeReport, RangeReport, Survey};
+use epochkv_api::{Health, Problem, ProblemKind};
+use epochkv_client::{RangeHealth, RangeReport, Survey};
+use serde_json::{Value, json};
 
-use super::confirm_disks::UnverifiedStall;
-use crate::output::{format_count, join_items};
+use crate::output::{format_count, print_line};
 
-/// How well a range or the cluster serves. Ordered from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Health {
-    /// Every member votes.
-    Healthy,
-    /// A majority votes.
-    Degraded,
-    /// No majority votes, so requests get no result.
-    Stalled,
+/// The largest count of problems of one kind that the text output lists. JSON lists all.
+const MAX_LISTED_COUNT: usize = 8;
+
+/// A survey with its diagnosis.
+pub struct Assessment {
+    pub survey: Survey,
+    /// The health of each of the survey's ranges.
+    ranges: Vec<RangeHealth>,
+    /// Worst first.
+    pub problems: Vec<Problem>,
 }
 
-impl Health {
-    /// Judges `range` by the count of its voters.
-    pub fn from_range(range: &RangeReport) -> Self {
-        match range.list_voters().len() {
-            count if count == range.route.nodes.len() => Self::Healthy,
-            count if count >= range.get_quorum_size() => Self::Degraded,
-            _ => Self::Stalled,
+impl Assessment {
+    /// `own_problem` is one that the survey does not show.
+    pub fn new(survey: Survey, own_problem: Option<Problem>) -> Self {
+        let (diagnosis, ranges) = survey.assess_ranges();
+        let ids = survey.ranges.iter().map(|range| range.route.range);
+        let problems = diagnosis.list_problems(ids.zip(&ranges), own_problem);
+        Self { survey, ranges, problems }
+    }
+
+    pub fn get_health(&self) -> Health {
+        Health::from_problems(&self.problems)
+    }
+
+    pub fn iter_ranges(&self) -> impl Iterator<Item = (&RangeReport, &RangeHealth)> {
+        self.survey.ranges.iter().zip(&self.ranges)
+    }
+
+    /// Returns what follows "the cluster is".
+    pub fn describe_health(&self) -> String {
+        use ProblemKind::{DataLimit, DiskFull};
+        let mut text = self.get_health().get_name().to_owned();
+        if self.problems.iter().any(|problem| matches!(problem.kind, DataLimit | DiskFull)) {
+            text += ", and refuses writes";
+        }
+        match self.problems.iter().filter(|problem| problem.is_warning()).count() {
+            0 => text,
+            count => format!("{text}, with {}", format_count(count, "warning")),
         }
     }
 
-    /// Returns the worst health of any range. A node with a problem also degrades the cluster.
-    pub fn from_survey(survey: &Survey) -> Self {
-        let has_node_problem = survey.nodes.iter().any(|node| describe_node(node).is_some());
-        let node_health = if has_node_problem { Self::Degraded } else { Self::Healthy };
-        survey.ranges.iter().map(Self::from_range).fold(node_health, Self::max)
-    }
-
-    /// Returns the name that the output uses.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Healthy => "healthy",
-            Self::Degraded => "degraded",
-            Self::Stalled => "stalled",
+    /// Prints the problems by kind, each kind with its advice.
+    pub fn print_problems(&self) -> io::Result<()> {
+        for problems in self.problems.chunk_by(|first, second| first.kind == second.kind) {
+            let kind = problems[0].kind;
+            for problem in problems.iter().take(MAX_LISTED_COUNT) {
+                print_line(format!("  {}: {}", kind.get_name(), problem.message))?;
+            }
+            if let count @ 1.. = problems.len().saturating_sub(MAX_LISTED_COUNT) {
+                print_line(format!("  {}: and {count} more; --json lists all", kind.get_name()))?;
+            }
+            print_line(format!("    {}", kind.get_advice()))?;
         }
+        Ok(())
     }
 }
 
-/// Lists the nodes' problems, then the ranges' problems, worst first.
-pub fn list_problems(survey: &Survey) -> Vec<String> {
-    let mut problems: Vec<_> = survey.nodes.iter().filter_map(describe_node).collect();
-    if survey.ranges.iter().all(|range| range.route.range == RangeId::CONFIGURATION) {
-        problems.push("no reachable node knows a key range".into());
-    }
-    for health in [Health::Stalled, Health::Degraded] {
-        let ranges = survey.ranges.iter().filter(|range| Health::from_range(range) == health);
-        problems.extend(describe_ranges(ranges, health.get_name()));
-    }
-    problems.extend(UnverifiedStall::from_survey(survey).map(|stall| {
-        format!("{}; if that lasts, run `cluster confirm-disks`", stall.describe_cause())
-    }));
-    problems
-}
-
-/// Describes `ranges` in one line per set of awaited nodes.
-pub fn describe_ranges<'a>(
-    ranges: impl Iterator<Item = &'a RangeReport>,
-    state: &str,
-) -> impl Iterator<Item = String> {
-    const MAX_LISTED_RANGE_COUNT: usize = 8;
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for range in ranges {
-        groups.entry(range.list_awaited_nodes()).or_default().push(range.route.range);
-    }
-    groups.into_iter().map(move |(nodes, ranges)| {
-        let names = ranges.iter().take(MAX_LISTED_RANGE_COUNT).map(|&range| match range {
-            RangeId::CONFIGURATION => "the configuration log".into(),
-            _ => range.to_string(),
-        });
-        let ellipsis = (ranges.len() > MAX_LISTED_RANGE_COUNT).then(|| "...".into());
-        let names = join_items(names.chain(ellipsis), ", ");
-        let cause = match nodes.len() {
-            0 => String::new(),
-            1 => format!(", waiting for node {}", join_items(nodes, "")),
-            _ => format!(", waiting for nodes {}", join_items(nodes, ", ")),
-        };
-        format!("{} {state} ({names}){cause}", format_count(ranges.len(), "range"))
+pub fn convert_range((range, health): (&RangeReport, &RangeHealth)) -> Value {
+    json!({
+        "range_id": range.route.range,
+        "health": health.health,
+        "members": range.route.nodes,
+        "voters": range.list_voters(),
+        "awaited_nodes": health.awaited_nodes,
     })
-}
-
-fn describe_node(node: &NodeReport) -> Option<String> {
-    let id = node.entry.info.id;
-    match &node.status {
-        _ if node.entry.state == NodeState::Lost => None,
-        Err(error) => Some(format!("node {id} is unreachable: {error}")),
-        Ok(status) if status.cluster_id.is_none() => Some(format!("node {id} has not joined")),
-        Ok(status) if !status.duplicate_processes.is_empty() => Some(format!(
-            "node {id} rejects a second process with ID {}, at {}; stop that process",
-            status.duplicate_processes[0].node, status.duplicate_processes[0].peer_address
-        )),
-        Ok(status) => {
-            let peers = status.peers.iter().filter(|peer| !peer.is_reachable);
-            let peers = join_items(peers.map(|peer| peer.node), ", ");
-            (!peers.is_empty()).then(|| format!("node {id} cannot reach node {peers}"))
-        }
-    }
 }

@@ -5,13 +5,15 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use epochkv_api::{ClusterSummary, ClusterVersion, NodeId, RangeId};
-use epochkv_client::{AdminClient, NodeReport, RangeReport, Survey};
-use epochkv_node::NodeStatus;
+use epochkv_api::{
+    ClusterSummary, ClusterVersion, Finding, Health, NodeId, NodeStatus, Problem, ProblemKind,
+    RangeId,
+};
+use epochkv_client::{AdminClient, NodeReport, RangeHealth, RangeReport, describe_ranges};
 use indicatif::BinaryBytes;
 use serde_json::{Value, json};
 
-use super::health::{Health, describe_ranges, list_problems};
+use super::health::{Assessment, convert_range};
 use super::print_problems;
 use crate::commands::request_id::sum_permanent_ids;
 use crate::exit_status::ExitStatus;
@@ -43,11 +45,11 @@ pub struct CanStopArguments {
 async fn survey_until(
     admin: &AdminClient,
     timeout: Duration,
-    is_final: impl Fn(&Survey) -> bool,
-) -> Result<Survey> {
+    is_final: impl Fn(&Assessment) -> bool,
+) -> Result<Assessment> {
     let started_at = Instant::now();
     loop {
-        let outcome = admin.survey_cluster().await;
+        let outcome = admin.survey_cluster().await.map(|survey| Assessment::new(survey, None));
         let is_done = outcome.as_ref().map_or_else(|error| !error.is_retryable(), &is_final);
         if is_done || started_at.elapsed() >= timeout {
             return Ok(outcome?);
@@ -62,8 +64,8 @@ pub(super) async fn run_status(
     is_json: bool,
 ) -> Result<ExitStatus> {
     let started_at = Instant::now();
-    let survey =
-        survey_until(admin, arguments.wait, |survey| list_problems(survey).is_empty()).await?;
+    let is_healthy = |assessment: &Assessment| assessment.get_health() == Health::Healthy;
+    let mut assessment = survey_until(admin, arguments.wait, is_healthy).await?;
     let summary_timeout =
         arguments.wait.saturating_sub(started_at.elapsed()).max(MIN_SUMMARY_TIMEOUT);
     let get_summary = async {
@@ -76,46 +78,45 @@ pub(super) async fn run_status(
     };
     let summary = tokio::time::timeout(summary_timeout, get_summary).await;
     let summary = summary.ok().and_then(Result::ok);
-    let (mut health, mut problems) = (Health::from_survey(&survey), list_problems(&survey));
     if summary.is_none() {
-        problems
-            .insert(0, format!("the configuration log did not answer in {summary_timeout:.0?}"));
+        let message = format!("the configuration log did not answer in {summary_timeout:.0?}");
+        let problem = Problem::new(ProblemKind::ConfigurationUnavailable, [], message);
+        assessment = Assessment::new(assessment.survey, Some(problem));
     }
-    if !problems.is_empty() {
-        health = health.max(Health::Degraded);
-    }
-    let report = StatusReport { survey, summary, health, problems };
+    let report = StatusReport { assessment, summary };
     if is_json { print_json(&report.convert_report()) } else { report.print_report() }?;
-    Ok(ExitStatus::from_check(health == Health::Healthy))
+    Ok(ExitStatus::from_check(is_healthy(&report.assessment)))
 }
 
 struct StatusReport {
-    survey: Survey,
+    assessment: Assessment,
     summary: Option<ClusterSummary>,
-    health: Health,
-    problems: Vec<String>,
 }
 
 impl StatusReport {
     fn iter_key_ranges(&self) -> impl Iterator<Item = &RangeReport> {
-        self.survey.ranges.iter().filter(|range| range.route.range != RangeId::CONFIGURATION)
+        self.assessment
+            .survey
+            .ranges
+            .iter()
+            .filter(|range| range.route.range != RangeId::CONFIGURATION)
     }
 
     fn find_cluster_id(&self) -> Option<u64> {
-        let mut statuses = self.survey.nodes.iter().flat_map(|node| &node.status);
+        let mut statuses = self.assessment.survey.nodes.iter().flat_map(|node| &node.status);
         statuses.find_map(|status| status.cluster_id)
     }
 
     /// Returns the highest cluster version that a node reports.
     fn find_cluster_version(&self) -> Option<ClusterVersion> {
-        let statuses = self.survey.nodes.iter().flat_map(|node| &node.status);
+        let statuses = self.assessment.survey.nodes.iter().flat_map(|node| &node.status);
         statuses.map(|status| status.cluster_version).max()
     }
 
     /// Describes the cluster version, and the nodes whose release is older than another node's.
     fn describe_versions(&self) -> Option<String> {
         let version = self.find_cluster_version()?;
-        let statuses = || self.survey.nodes.iter().flat_map(|node| &node.status);
+        let statuses = || self.assessment.survey.nodes.iter().flat_map(|node| &node.status);
         let newest = statuses().map(|status| status.supported_version).max()?;
         let outdated = statuses().filter(|status| status.supported_version < newest);
         let outdated = join_items(outdated.map(|status| status.info.id), ", ");
@@ -144,11 +145,12 @@ impl StatusReport {
     }
 
     fn convert_report(&self) -> Value {
-        let ranges = self.survey.ranges.iter();
-        let unhealthy = ranges.filter(|range| Health::from_range(range) != Health::Healthy);
-        let (permanent_id_count, permanent_id_bytes) = sum_permanent_ids(&self.survey);
+        let (ranges, problems) = (self.assessment.iter_ranges(), &self.assessment.problems);
+        let unhealthy = ranges.filter(|(_, range)| range.health != Health::Healthy);
+        let messages = problems.iter().filter(|p| !p.is_warning()).map(|problem| &problem.message);
+        let (permanent_id_count, permanent_id_bytes) = sum_permanent_ids(&self.assessment.survey);
         json!({
-            "health": self.health.get_name(),
+            "health": self.assessment.get_health(),
             "cluster_id": self.find_cluster_id(),
             "cluster_version": self.find_cluster_version(),
             "range_count": self.iter_key_ranges().count(),
@@ -162,15 +164,16 @@ impl StatusReport {
                 "switch_count": summary.switch_count,
                 "unfinished_change_count": summary.unfinished_change_count,
             })),
-            "nodes": self.survey.nodes.iter().map(convert_node).collect::<Value>(),
+            "nodes": self.assessment.survey.nodes.iter().map(convert_node).collect::<Value>(),
             "unhealthy_ranges": unhealthy.map(convert_range).collect::<Value>(),
-            "problems": self.problems,
+            "problems": messages.collect::<Vec<_>>(),
+            "findings": problems.iter().cloned().map(Finding::from).collect::<Vec<_>>(),
         })
     }
 
     fn print_report(&self) -> io::Result<()> {
         let header = ["NODE", "REGION", "ADDRESS", "STATE", "STATUS", "VOTING", "DATA", "LOG"];
-        print_table(header, self.survey.nodes.iter().map(format_node_row))?;
+        print_table(header, self.assessment.survey.nodes.iter().map(format_node_row))?;
         print_line("")?;
         let protocols = self.count_protocols();
         print_line(format!(
@@ -179,7 +182,7 @@ impl StatusReport {
             format_count(self.iter_key_ranges().count(), "range"),
             join_items(protocols.iter().map(|(name, count)| format!("{count} {name}")), ", "),
         ))?;
-        if let (count @ 1.., bytes) = sum_permanent_ids(&self.survey) {
+        if let (count @ 1.., bytes) = sum_permanent_ids(&self.assessment.survey) {
             print_line(format!("Permanent request IDs: {count} ({}).", BinaryBytes(bytes)))?;
         }
         if let Some(summary) = &self.summary {
@@ -190,8 +193,8 @@ impl StatusReport {
         }
         self.describe_versions().map(print_line).transpose()?;
         let cluster_id = self.find_cluster_id().map_or("(unknown)".into(), |id| id.to_string());
-        print_line(format!("Cluster {cluster_id} is {}", self.health.get_name()))?;
-        print_problems(&self.problems)
+        print_line(format!("Cluster {cluster_id} is {}", self.assessment.describe_health()))?;
+        self.assessment.print_problems()
     }
 }
 
@@ -240,29 +243,20 @@ fn convert_node(node: &NodeReport) -> Value {
     })
 }
 
-fn convert_range(range: &RangeReport) -> Value {
-    json!({
-        "range_id": range.route.range,
-        "health": Health::from_range(range).get_name(),
-        "members": range.route.nodes,
-        "voters": range.list_voters(),
-        "awaited_nodes": range.list_awaited_nodes(),
-    })
-}
-
 pub(super) async fn run_can_stop(
     arguments: CanStopArguments,
     admin: &AdminClient,
     is_json: bool,
 ) -> Result<ExitStatus> {
     let nodes: Vec<_> = arguments.nodes.into_iter().map(NodeId).collect();
-    let is_safe = |survey: &Survey| list_endangered_ranges(survey, &nodes).is_empty();
-    let survey = survey_until(admin, arguments.status.wait, is_safe).await?;
+    let is_safe = |assessment: &Assessment| list_endangered_ranges(assessment, &nodes).is_empty();
+    let assessment = survey_until(admin, arguments.status.wait, is_safe).await?;
+    let survey = &assessment.survey;
     let is_listed = |id: &NodeId| survey.nodes.iter().any(|node| node.entry.info.id == *id);
     if let Some(id) = nodes.iter().find(|id| !is_listed(id)) {
         return Err(ExitStatus::Usage.into_error(format!("node {id} is not in the cluster")));
     }
-    let ranges = list_endangered_ranges(&survey, &nodes);
+    let ranges = list_endangered_ranges(&assessment, &nodes);
     let names = join_items(&nodes, ", ");
     if is_json {
         let endangered: Value = ranges.iter().copied().map(convert_range).collect();
@@ -271,17 +265,21 @@ pub(super) async fn run_can_stop(
         print_line(format!("yes: every range keeps a voting majority without node {names}"))?;
     } else {
         print_line(format!("no: do not stop node {names}"))?;
-        let problems = describe_ranges(ranges.iter().copied(), "would have no voting majority");
-        print_problems(&problems.collect::<Vec<_>>())?;
+        let healths = ranges.iter().map(|&(range, health)| (range.route.range, health));
+        let groups = describe_ranges(healths, "would have no voting majority");
+        print_problems(&groups.map(|(_, message)| message).collect::<Vec<_>>())?;
     }
     Ok(ExitStatus::from_check(ranges.is_empty()))
 }
 
 /// Returns the ranges that have a member in `nodes`, and no voting majority without them.
-fn list_endangered_ranges<'a>(survey: &'a Survey, nodes: &[NodeId]) -> Vec<&'a RangeReport> {
-    let is_endangered = |range: &&RangeReport| {
+fn list_endangered_ranges<'a>(
+    assessment: &'a Assessment,
+    nodes: &[NodeId],
+) -> Vec<(&'a RangeReport, &'a RangeHealth)> {
+    let is_endangered = |range: &RangeReport| {
         range.route.nodes.iter().any(|node| nodes.contains(node))
-            && !survey.has_connected_majority(range, nodes)
+            && !assessment.survey.has_connected_majority(range, nodes)
     };
-    survey.ranges.iter().filter(is_endangered).collect()
+    assessment.iter_ranges().filter(|(range, _)| is_endangered(range)).collect()
 }

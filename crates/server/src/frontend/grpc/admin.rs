@@ -128,9 +128,10 @@ impl Admin for AdminService {
 
     async fn get_node_status(&self, request: Request<Empty>) -> CallResult<Document<NodeStatus>> {
         self.admit_node_call(request, Role::Read).await?;
-        Ok(Response::new(Document::from_value(
-            &self.get_node().call(|node| node.get_status()).await,
-        )))
+        let status = self.get_node().call(|node| node.get_status()).await;
+        let context = &self.gate.context;
+        let (health, http_port) = (context.health.get_health(), Some(context.http_port));
+        Ok(Response::new(Document::from_value(&NodeStatus { health, http_port, ..status })))
     }
 
     async fn get_replica_statuses(

@@ -39,8 +39,10 @@ pub async fn require_read_role(
 ) -> Response {
     let token = BearerToken::from_headers(request.headers());
     if let Err(error) = token.authorize_read(&context.authenticator) {
-        // The challenge makes a browser ask for the token, as the password.
-        let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="epochkv""#)];
+        // `Basic` makes a browser show its own prompt, which cannot say that a token was wrong. The dashboard has a form.
+        let is_dashboard = request.headers().contains_key("x-requested-with");
+        let scheme = if is_dashboard { "Bearer" } else { r#"Basic realm="epochkv""# };
+        let challenge = [(WWW_AUTHENTICATE, scheme)];
         let message = format!("{error}: send it as a bearer token, or as any user's password\n");
         return (StatusCode::UNAUTHORIZED, challenge, message).into_response();
     }

@@ -15,11 +15,13 @@ macro_rules! include_asset {
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The path, content type and content of each file.
-const ASSETS: [(&str, &str, &str); 8] = [
+const ASSETS: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_asset!("index.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_asset!("dashboard.css")),
     ("/icon.svg", "image/svg+xml", include_asset!("icon.svg")),
+    ("/api.js", JAVASCRIPT, include_asset!("api.js")),
     ("/elements.js", JAVASCRIPT, include_asset!("elements.js")),
+    ("/health.js", JAVASCRIPT, include_asset!("health.js")),
     ("/main.js", JAVASCRIPT, include_asset!("main.js")),
     ("/ranges.js", JAVASCRIPT, include_asset!("ranges.js")),
     ("/regions.js", JAVASCRIPT, include_asset!("regions.js")),

@@ -1,11 +1,13 @@
 //! `/metrics`. No label holds a key or a range ID, so the series count does not grow with the data.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use epochkv_api::Problem;
 use epochkv_consensus::{DiskTrust, MemberSet, ProtocolKind, RangeId};
 use epochkv_node::{NodeStatus, ReplicaState, ReplicaStatus};
 use hdrhistogram::Histogram;
@@ -56,8 +58,9 @@ struct Snapshot {
 pub async fn get_metrics(
     State((context, budget)): State<(FrontendContext, ListingBudget)>,
 ) -> Result<impl IntoResponse, HttpError> {
-    let (node, processing_delay_ms) =
+    let (mut node, processing_delay_ms) =
         read_node(&context, |node| (node.get_status(), node.get_max_processing_delay_ms())).await?;
+    node.health = context.health.get_health();
     let _permit = budget.reserve_listing(&context.node).await;
     let replicas = context.node.list_replica_statuses().await;
     let requests = context.node.get_request_metrics().get_totals();
@@ -83,6 +86,7 @@ pub async fn get_metrics(
 impl Collector for Snapshot {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_node(&mut encoder)?;
+        self.encode_problems(&mut encoder)?;
         self.encode_process(&mut encoder)?;
         self.encode_peers(&mut encoder)?;
         self.encode_replicas(&mut encoder)?;
@@ -138,6 +142,21 @@ impl Snapshot {
         let events =
             events.chain([("client_evicted", self.client_memory.get_eviction_count() as u64)]);
         encode_counter_family(encoder, "events", "Events since the start.", "event", events)
+    }
+
+    fn encode_problems(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let mut series = BTreeSet::new();
+        for Problem { kind, nodes, .. } in &self.node.health.problems {
+            let names = nodes.iter().map(ToString::to_string);
+            let names = names.chain(nodes.is_empty().then(|| "unknown".to_owned()));
+            series.extend(names.map(|node| [("kind", kind.get_name().to_owned()), ("node", node)]));
+        }
+        let help = "1 for each problem that this node finds, and each node that causes it.";
+        let mut family = encoder.encode_descriptor("problem", help, None, MetricType::Gauge)?;
+        series.iter().try_for_each(|labels| family.encode_family(labels)?.encode_gauge(&1))?;
+        let (help, count) =
+            ("Replicas whose range has no majority.", self.node.stalled_replica_count);
+        encode_gauges(encoder, [("stalled_replicas", help, count.into())])
     }
 
     fn encode_process(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {

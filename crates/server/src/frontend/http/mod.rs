@@ -1,10 +1,12 @@
 //! Health checks, Prometheus metrics and the dashboard.
 //!
-//! `/healthz` and `/readyz` need no token. Every other path needs the read role, and none changes anything.
+//! `/healthz`, `/readyz` and the dashboard's static files need no token. Every other path needs the read role, and none
+//! changes anything.
 
 mod access;
 mod assets;
 mod credential_metrics;
+mod known_ranges;
 mod metrics;
 mod poller;
 mod report;
@@ -15,12 +17,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::StatusCode;
 use axum::http::header::{self, HeaderName, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router, middleware};
+use epochkv_api::{NodeStatus, format_nodes};
 use epochkv_node::Node;
 use futures::TryFutureExt;
 use http_body_util::BodyExt;
@@ -38,10 +41,9 @@ use self::poller::ClusterPoller;
 use crate::frontend::ConnectionActivity;
 use crate::frontend::charged_body::charge_frame;
 use crate::frontend::listing_budget::ListingBudget;
+use crate::health::{CORE_TIMEOUT, find_lost_majority};
 use crate::{FrontendContext, Interface};
 
-/// The time after which a core thread that does not answer counts as stalled.
-const CORE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time after which an idle connection, or one with an incomplete request, is closed.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The age at which a connection is closed, also one whose client does not read.
@@ -99,13 +101,15 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
 
 fn create_router(context: &FrontendContext) -> Router {
     let poller = Arc::new(ClusterPoller::new(context.clone()));
-    assets::create_router()
-        .route("/api/cluster", get(get_cluster_view).with_state(poller))
+    Router::new()
+        .route("/api/cluster", get(get_cluster_view).with_state(poller.clone()))
+        .route("/api/range", get(get_range_view).with_state(poller))
         .route(
             "/metrics",
             get(metrics::get_metrics).with_state((context.clone(), ListingBudget::default())),
         )
         .route_layer(middleware::from_fn_with_state(context.clone(), access::require_read_role))
+        .merge(assets::create_router())
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(get_readiness))
         .layer(middleware::map_response(add_security_headers))
@@ -119,18 +123,40 @@ async fn add_security_headers(mut response: Response) -> Response {
     response
 }
 
-async fn get_readiness(State(context): State<FrontendContext>) -> Result<&'static str, HttpError> {
+/// The first line is the verdict. Each further one has a problem's kind and nodes, and no details, since it needs no token.
+async fn get_readiness(
+    State(context): State<FrontendContext>,
+) -> Result<(StatusCode, String), HttpError> {
     let status = read_node(&context, Node::get_status).await?;
-    let reason = if context.shutdown.is_cancelled() {
+    let (code, mut body) = match find_unready_reason(&status, &context) {
+        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
+        None => (StatusCode::OK, "ready\n".to_owned()),
+    };
+    for problem in context.health.get_health().problems {
+        body += problem.kind.get_name();
+        if !problem.nodes.is_empty() {
+            body += &format!(": {}", format_nodes(&problem.nodes));
+        }
+        body.push('\n');
+    }
+    Ok((code, body))
+}
+
+fn find_unready_reason(status: &NodeStatus, context: &FrontendContext) -> Option<String> {
+    let NodeStatus { voting_replica_count, replica_count, .. } = status;
+    Some(if context.shutdown.is_cancelled() {
         "the node is shutting down".to_owned()
     } else if status.cluster_id.is_none() {
         "the node is not part of an initialized cluster".to_owned()
-    } else if !status.is_ready {
-        format!("{} of {} replicas vote", status.voting_replica_count, status.replica_count)
+    } else if status.is_ready {
+        return None;
+    } else if let Some(problem) = find_lost_majority(status) {
+        problem.message
+    } else if voting_replica_count < replica_count {
+        format!("{voting_replica_count} of {replica_count} replicas vote")
     } else {
-        return Ok("ready\n");
-    };
-    Err((StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")))
+        "the node is catching up".to_owned()
+    })
 }
 
 async fn get_cluster_view(
@@ -138,6 +164,17 @@ async fn get_cluster_view(
     Extension(token): Extension<BearerToken>,
 ) -> Result<impl IntoResponse, HttpError> {
     Ok(([(header::CONTENT_TYPE, "application/json")], poller.get_view_json(token).await?))
+}
+
+async fn get_range_view(
+    State(poller): State<Arc<ClusterPoller>>,
+    Extension(token): Extension<BearerToken>,
+    RawQuery(query): RawQuery,
+) -> Result<impl IntoResponse, HttpError> {
+    let key = query.as_deref().and_then(|query| query.strip_prefix("key="));
+    let key = key.ok_or((StatusCode::BAD_REQUEST, "the query must be key=KEY\n".to_owned()))?;
+    let key: Vec<u8> = percent_encoding::percent_decode_str(key).collect();
+    Ok(([(header::CONTENT_TYPE, "application/json")], poller.get_range_json(&key, token).await?))
 }
 
 /// Runs `read` on the core thread, and fails if that thread or its disk has stalled.

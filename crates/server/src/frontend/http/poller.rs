@@ -9,16 +9,17 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use epochkv_client::{AdminClient, ClientOptions, NodeClient, TlsOptions};
-use epochkv_consensus::{Epoch, NodeId};
-use epochkv_control::{ConfigAnswer, ConfigQuery, HistoryEntry, NodeEntry, NodeState};
+use epochkv_consensus::{Epoch, NodeId, RangeId};
+use epochkv_control::{ConfigAnswer, ConfigQuery, HistoryEntry, NodeEntry, NodeState, Route};
 use epochkv_node::Response;
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::access::BearerToken;
+use super::known_ranges::{KnownRange, merge_ranges};
 use super::report::NodeReport;
-use super::view::ClusterView;
+use super::view::{ClusterView, find_range_view};
 use super::{HttpError, read_node};
 use crate::FrontendContext;
 use crate::security::PEER_SERVER_NAME;
@@ -53,11 +54,12 @@ struct Cache {
 pub struct ClusterState {
     pub nodes: BTreeMap<NodeId, PolledNode>,
     /// In key order.
-    pub ranges: Vec<Epoch>,
+    pub ranges: Vec<KnownRange>,
+    pub configuration_route: Option<Route>,
     /// Oldest first.
     pub switches: Vec<HistoryEntry>,
-    pub switch_count: u64,
-    /// Why `ranges` and `switches` are not current.
+    pub switch_count: Option<u64>,
+    /// Why `switches` are not current, and `ranges` come from the nodes' own replicas and routes.
     pub configuration_error: Option<String>,
 }
 
@@ -66,6 +68,8 @@ pub struct PolledNode {
     pub entry: NodeEntry,
     /// `None` until the node is polled.
     pub report: Option<Result<NodeReport, String>>,
+    /// The `host:port` of its dashboard, kept while it does not answer.
+    pub http_address: Option<String>,
     polled_at: Option<Instant>,
     /// Kept open only in a cluster that is polled whole.
     client: Option<NodeClient>,
@@ -79,7 +83,25 @@ impl ClusterPoller {
 
     /// Returns the [`ClusterView`] as JSON. It polls the cluster if the cached view has expired.
     pub async fn get_view_json(&self, token: BearerToken) -> Result<Bytes, HttpError> {
+        self.refresh_cache(&mut *self.cache.lock().await, token).await
+    }
+
+    /// Returns the view of the range that holds `key` as JSON, or `null` if no node knows it.
+    pub async fn get_range_json(
+        &self,
+        key: &[u8],
+        token: BearerToken,
+    ) -> Result<Vec<u8>, HttpError> {
         let cache = &mut *self.cache.lock().await;
+        self.refresh_cache(cache, token).await?;
+        serde_json::to_vec(&find_range_view(&cache.state, key)).map_err(create_internal_error)
+    }
+
+    async fn refresh_cache(
+        &self,
+        cache: &mut Cache,
+        token: BearerToken,
+    ) -> Result<Bytes, HttpError> {
         if let Some((json, expires_at)) = &cache.view
             && Instant::now() < *expires_at
         {
@@ -87,12 +109,22 @@ impl ClusterPoller {
         }
         let admin = self.get_admin_client(cache, token).map_err(create_internal_error)?;
         let state = &mut cache.state;
-        let entries = read_node(&self.context, |node| {
-            node.get_directory().iter_nodes().cloned().collect::<Vec<_>>()
-        });
-        state.set_nodes(entries.await?);
-        let (answers, ()) = tokio::join!(self.query_configuration(), state.poll_nodes(&admin));
+        let copy_directory = |node: &epochkv_node::Node| node.get_directory().without_key_routes();
+        let directory = read_node(&self.context, copy_directory).await?;
+        state.set_nodes(directory.iter_nodes().cloned().collect());
+        state.configuration_route = directory.get_configuration_route().cloned();
+        let (answers, epochs) = tokio::join!(self.query_configuration(), state.poll_nodes(&admin));
         state.set_configuration(answers);
+        if state.configuration_error.is_some() {
+            let delta = timeout(POLL_TIMEOUT, self.context.node.get_directory_delta(0))
+                .await
+                .unwrap_or_default();
+            let routes = delta.iter_routes().filter(|route| route.range != RangeId::CONFIGURATION);
+            let reported = epochs.into_iter().flatten().map(KnownRange::from_epoch);
+            let known = std::mem::take(&mut state.ranges);
+            let routes = routes.cloned().map(KnownRange::from_route);
+            state.ranges = merge_ranges(routes.chain(known).chain(reported));
+        }
 
         let interval =
             MIN_REFRESH_INTERVAL + REFRESH_INTERVAL_PER_RANGE * state.ranges.len() as u32;
@@ -134,7 +166,7 @@ impl ClusterPoller {
         let route_count =
             read_node(&self.context, count_routes).await.map_err(|(_, error)| error)?;
         let duration = POLL_TIMEOUT + REFRESH_INTERVAL_PER_RANGE * route_count as u32;
-        timeout(duration, responses).await.map_err(|_| format!("no answer within {duration:?}"))
+        timeout(duration, responses).await.map_err(|_| format!("no answer within {duration:.0?}"))
     }
 }
 
@@ -144,12 +176,19 @@ impl ClusterState {
         for entry in entries.into_iter().filter(|entry| entry.state != NodeState::Removed) {
             let id = entry.info.id;
             let unchanged = previous_nodes.remove(&id).filter(|node| node.entry == entry);
-            let node = PolledNode { entry, report: None, polled_at: None, client: None };
+            let node = PolledNode {
+                entry,
+                report: None,
+                http_address: None,
+                polled_at: None,
+                client: None,
+            };
             self.nodes.insert(id, unchanged.unwrap_or(node));
         }
     }
 
-    async fn poll_nodes(&mut self, admin: &AdminClient) {
+    /// Returns the epochs of each polled node's replicas.
+    async fn poll_nodes(&mut self, admin: &AdminClient) -> Vec<Vec<Epoch>> {
         let mut nodes: Vec<_> =
             self.nodes.values_mut().filter(|node| node.entry.state != NodeState::Lost).collect();
         let keeps_connections = nodes.len() <= MAX_POLLED_NODE_COUNT;
@@ -157,13 +196,22 @@ impl ClusterState {
         let polls = nodes.into_iter().take(MAX_POLLED_NODE_COUNT).map(async |node| {
             let address = &node.entry.info.grpc_address;
             let client = node.client.take().unwrap_or_else(|| admin.get_node(address));
-            let report =
-                NodeReport::fetch(&client, POLL_TIMEOUT).await.map_err(|error| error.to_string());
-            node.client = (keeps_connections && report.is_ok()).then_some(client);
-            node.report = Some(report);
+            let answer = NodeReport::fetch(&client, POLL_TIMEOUT).await;
+            node.client = (keeps_connections && answer.is_ok()).then_some(client);
             node.polled_at = Some(Instant::now());
+            let (report, epochs) = match answer {
+                Ok((report, epochs)) => {
+                    let host_and_port = address.rsplit_once(':').zip(report.status.http_port);
+                    node.http_address =
+                        host_and_port.map(|((host, _), port)| format!("{host}:{port}"));
+                    (Ok(report), epochs)
+                }
+                Err(error) => (Err(error.to_string()), Vec::new()),
+            };
+            node.report = Some(report);
+            epochs
         });
-        join_all(polls.collect::<Vec<_>>()).await;
+        join_all(polls.collect::<Vec<_>>()).await
     }
 
     fn set_configuration(&mut self, responses: Result<Vec<Response>, String>) {
@@ -171,8 +219,12 @@ impl ClusterState {
         for response in responses.unwrap_or_default() {
             match response {
                 Response::Query(answer) => match *answer {
-                    ConfigAnswer::Summary(summary) => self.switch_count = summary.switch_count,
-                    ConfigAnswer::Ranges(ranges) => self.ranges = ranges,
+                    ConfigAnswer::Summary(summary) => {
+                        self.switch_count = Some(summary.switch_count)
+                    }
+                    ConfigAnswer::Ranges(ranges) => {
+                        self.ranges = ranges.into_iter().map(KnownRange::from_epoch).collect()
+                    }
                     ConfigAnswer::Epochs(switches) => self.switches = switches,
                 },
                 Response::Refused(refusal) => self.configuration_error = Some(refusal.to_string()),

@@ -1,10 +1,11 @@
 //! What the dashboard keeps of one node's answers.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochkv_client::{Error, NodeClient, RecentLatency};
-use epochkv_consensus::{Epoch, NodeId, RangeId};
+use epochkv_client::{Error, NodeClient, RecentLatency, ReplicaObservation};
+use epochkv_consensus::{DiskTrust, Epoch, NodeId, RangeId};
 use epochkv_node::{NodeStatus, ReplicaState, ReplicaStatus};
 
 /// The recent state of one node.
@@ -16,6 +17,9 @@ pub struct NodeReport {
     pub floor_us: Option<u64>,
     /// The ranges that the node coordinates, so that the cluster reports each range once.
     pub loads: Vec<RangeLoad>,
+    /// Empty for a ready node, which votes in all its ranges. So a report does not grow with the count of healthy ranges,
+    /// and stays valid across a split.
+    replicas: HashMap<RangeId, (ReplicaState, DiskTrust, Vec<NodeId>)>,
 }
 
 /// The recent traffic of one range.
@@ -30,17 +34,23 @@ pub struct RangeLoad {
 
 impl NodeReport {
     /// Asks the node behind `client`. See [`NodeClient::get_statuses`] for `timeout`.
-    pub async fn fetch(client: &NodeClient, timeout: Duration) -> Result<Self, Error> {
+    ///
+    /// Also returns the epochs of its key ranges, which stand in for an unavailable configuration log.
+    pub async fn fetch(
+        client: &NodeClient,
+        timeout: Duration,
+    ) -> Result<(Self, Vec<Epoch>), Error> {
         let ((status, mut replicas), latency) =
             tokio::try_join!(client.get_statuses(timeout), client.get_recent_latency())?;
-        replicas.retain(|replica| {
-            replica.state == ReplicaState::Voting && replica.epoch.range != RangeId::CONFIGURATION
+        let unready = replicas.iter().filter(|_| !status.is_ready).map(|replica| {
+            (replica.epoch.range, (replica.state, replica.trust, replica.awaited_nodes.clone()))
         });
-        let floors =
-            replicas.iter().filter_map(|replica| compute_floor_us(&status, &replica.epoch));
+        let unready = unready.collect();
+        replicas.retain(|replica| replica.epoch.range != RangeId::CONFIGURATION);
+        let voting = || replicas.iter().filter(|replica| replica.state == ReplicaState::Voting);
+        let floors = voting().filter_map(|replica| compute_floor_us(&status, &replica.epoch));
         let floor_us = find_median(floors.collect());
-        let loads = replicas
-            .into_iter()
+        let loads = voting()
             .filter(|ReplicaStatus { epoch, .. }| {
                 epoch.find_member(status.info.id) == Some(epoch.coordinator)
             })
@@ -49,10 +59,21 @@ impl NodeReport {
                 protocol: replica.epoch.protocol.get_name(),
                 reads_per_s: replica.reads_per_s,
                 writes_per_s: replica.writes_per_s,
-                hot_keys: replica.hot_keys,
+                hot_keys: replica.hot_keys.clone(),
             })
             .collect();
-        Ok(Self { status, latency, floor_us, loads })
+        let epochs = replicas.into_iter().map(|replica| replica.epoch).collect();
+        Ok((Self { status, latency, floor_us, loads, replicas: unready }, epochs))
+    }
+
+    /// Returns the state of the node's replica of `range`, which its route assigns to it.
+    pub fn find_replica(&self, range: RangeId) -> Option<ReplicaObservation<'_>> {
+        let node = self.status.info.id;
+        if self.status.is_ready {
+            return Some(ReplicaObservation::from_voter(node));
+        }
+        let &(state, trust, ref awaited_nodes) = self.replicas.get(&range)?;
+        Some(ReplicaObservation { node, state, trust, awaited_nodes })
     }
 }
 

@@ -3,16 +3,19 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, SystemTime};
 
-use epochkv_client::RecentLatency;
+use epochkv_api::{Finding, Health, Problem, ProblemKind, Route};
+use epochkv_client::{Diagnosis, RangeHealth, RecentLatency, ReplicaObservation};
 use epochkv_consensus::{Epoch, NodeId, ProtocolKind, RangeId};
 use epochkv_control::NodeState;
 use serde::Serialize;
 
+use super::known_ranges::KnownRange;
 use super::poller::{ClusterState, PolledNode};
 use super::report::{NodeReport, RangeLoad, find_median};
 
 /// The most cells of the range map.
 const MAX_CELL_COUNT: usize = 1000;
+const MAX_FINDING_COUNT: usize = 50;
 const HOT_KEY_COUNT: usize = 9;
 /// The longest part of a key that is shown, in bytes.
 const MAX_DISPLAYED_KEY_SIZE: usize = 96;
@@ -24,11 +27,18 @@ pub struct ClusterView {
     time_ms: u128,
     refresh_interval_ms: u128,
     warning: Option<String>,
+    health: Health,
+    /// Worst first.
+    findings: Vec<Finding>,
+    finding_count: usize,
+    failures_per_s: f64,
     range_count: usize,
-    switch_count: u64,
+    stalled_range_count: usize,
+    degraded_range_count: usize,
+    switch_count: Option<u64>,
     protocol_counts: BTreeMap<&'static str, usize>,
     regions: Vec<RegionView>,
-    /// In key order: the busiest of each `ranges_per_cell` adjacent ranges.
+    /// In key order: the least healthy, and then the busiest, of each `ranges_per_cell` adjacent ranges.
     ranges: Vec<RangeView>,
     ranges_per_cell: usize,
     hot_keys: Vec<HotKeyView>,
@@ -50,6 +60,7 @@ struct NodeView {
     id: NodeId,
     health: &'static str,
     details: String,
+    http_address: Option<String>,
 }
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -62,7 +73,7 @@ struct LatencyView {
 #[derive(Debug, Serialize)]
 struct EpochView {
     range_id: RangeId,
-    epoch: u64,
+    epoch: Option<u64>,
     start: String,
     end: Option<String>,
     protocol: &'static str,
@@ -71,9 +82,12 @@ struct EpochView {
 }
 
 #[derive(Debug, Serialize)]
-struct RangeView {
+pub struct RangeView {
     #[serde(flatten)]
     epoch: EpochView,
+    #[serde(flatten)]
+    health: RangeHealth,
+    members: Vec<NodeId>,
     reads_per_s: f64,
     writes_per_s: f64,
 }
@@ -98,34 +112,94 @@ struct SwitchView {
 impl ClusterView {
     /// Summarizes `state`, which the node `node_id` has collected.
     pub fn new(state: &ClusterState, node_id: NodeId, refresh_interval: Duration) -> Self {
-        let loads: HashMap<RangeId, &RangeLoad> = iter_reports(state.nodes.values())
-            .flat_map(|report| &report.loads)
-            .map(|load| (load.range, load))
-            .collect();
+        let (loads, diagnosis) = (collect_loads(state), diagnose_nodes(state));
         let mut protocol_counts = BTreeMap::new();
-        for epoch in &state.ranges {
+        for epoch in state.ranges.iter().flat_map(|range| &range.epoch) {
             *protocol_counts.entry(epoch.protocol.get_name()).or_default() += 1;
         }
-        let ranges_per_cell = state.ranges.len().div_ceil(MAX_CELL_COUNT).max(1);
-        let cells = state.ranges.chunks(ranges_per_cell);
+        let ranges: Vec<_> = (state.ranges.iter())
+            .map(|range| (range, assess_route(state, &diagnosis, &range.route)))
+            .collect();
+        let count_ranges =
+            |health| ranges.iter().filter(|(_, range)| range.health == health).count();
+        let problems = list_problems(state, &diagnosis, &ranges);
+        let ranges_per_cell = ranges.len().div_ceil(MAX_CELL_COUNT).max(1);
+        let cells = ranges.chunks(ranges_per_cell);
+        let reports = iter_reports(state.nodes.values());
         let switches = state.switches.iter().rev();
         Self {
             node_id,
             time_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis(),
             refresh_interval_ms: refresh_interval.as_millis(),
-            warning: state.configuration_error.as_ref().map(|error| {
-                format!("Ranges and switches are not current. The configuration log: {error}.")
+            warning: state.configuration_error.as_ref().map(|_| {
+                "This list is not current, because the configuration log does not answer."
+                    .to_owned()
             }),
-            range_count: state.ranges.len(),
+            health: Health::from_problems(&problems),
+            finding_count: problems.len(),
+            findings: problems.into_iter().take(MAX_FINDING_COUNT).map(Finding::from).collect(),
+            failures_per_s: reports
+                .fold(0.0, |sum, report| sum + report.status.health.failures_per_s),
+            range_count: ranges.len(),
+            stalled_range_count: count_ranges(Health::Stalled),
+            degraded_range_count: count_ranges(Health::Degraded),
             switch_count: state.switch_count,
             protocol_counts,
             regions: summarize_regions(state),
-            ranges: cells.filter_map(|cell| find_busiest_range(state, cell, &loads)).collect(),
+            ranges: cells.filter_map(|cell| select_cell_range(state, cell, &loads)).collect(),
             ranges_per_cell,
             hot_keys: find_hot_keys(loads.into_values()),
             switches: switches.map(|entry| SwitchView::new(state, &entry.epoch)).collect(),
         }
     }
+}
+
+/// Returns the view of the range that holds `key`.
+pub fn find_range_view(state: &ClusterState, key: &[u8]) -> Option<RangeView> {
+    let index = state.ranges.partition_point(|range| !range.route.interval.ends_after(key));
+    let range = state.ranges.get(index).filter(|range| range.route.interval.contains(key))?;
+    let health = assess_route(state, &diagnose_nodes(state), &range.route);
+    select_cell_range(state, &[(range, health)], &collect_loads(state))
+}
+
+fn collect_loads(state: &ClusterState) -> HashMap<RangeId, &RangeLoad> {
+    let loads = iter_reports(state.nodes.values()).flat_map(|report| &report.loads);
+    loads.map(|load| (load.range, load)).collect()
+}
+
+fn diagnose_nodes(state: &ClusterState) -> Diagnosis {
+    Diagnosis::new(state.nodes.values().filter_map(|node| {
+        let report = node.report.as_ref()?.as_ref();
+        Some((&node.entry, report.map(|report| &report.status).map_err(String::clone)))
+    }))
+}
+
+/// A member that the rotation has not polled yet counts as voting.
+fn assess_route(state: &ClusterState, diagnosis: &Diagnosis, route: &Route) -> RangeHealth {
+    let replicas = route.nodes.iter().filter_map(|&id| {
+        let node = state.nodes.get(&id).filter(|node| node.entry.state != NodeState::Lost)?;
+        match &node.report {
+            Some(report) => report.as_ref().ok()?.find_replica(route.range),
+            None => Some(ReplicaObservation::from_voter(id)),
+        }
+    });
+    diagnosis.assess_range(&route.nodes, &replicas.collect::<Vec<_>>())
+}
+
+fn list_problems(
+    state: &ClusterState,
+    diagnosis: &Diagnosis,
+    ranges: &[(&KnownRange, RangeHealth)],
+) -> Vec<Problem> {
+    let route = state.configuration_route.as_ref();
+    let configuration = route.map(|route| assess_route(state, diagnosis, route));
+    let configuration = configuration.iter().map(|health| (RangeId::CONFIGURATION, health));
+    let ranges = ranges.iter().map(|(range, health)| (range.route.range, health));
+    let failure = state.configuration_error.as_ref().map(|error| {
+        let message = format!("the configuration log did not answer this node: {error}");
+        Problem::new(ProblemKind::ConfigurationUnavailable, [], message)
+    });
+    diagnosis.list_problems(configuration.chain(ranges), failure)
 }
 
 fn iter_reports<'a>(
@@ -180,7 +254,7 @@ impl NodeView {
                 (health, details)
             }
         };
-        Self { id: node.entry.info.id, health, details }
+        Self { id: node.entry.info.id, health, details, http_address: node.http_address.clone() }
     }
 }
 
@@ -210,19 +284,19 @@ impl LatencyView {
 }
 
 impl EpochView {
-    fn new(state: &ClusterState, epoch: &Epoch) -> Self {
-        let leader = match epoch.protocol {
+    fn new(state: &ClusterState, route: &Route, epoch: Option<&Epoch>) -> Self {
+        let leader = epoch.and_then(|epoch| match epoch.protocol {
             ProtocolKind::MultiPaxos { leader } => state.nodes.get(&epoch.get_member(leader).node),
             ProtocolKind::Dependency | ProtocolKind::Timestamp { .. } => None,
-        };
+        });
         Self {
-            range_id: epoch.range,
-            epoch: epoch.number.0,
-            start: format_key(&epoch.interval.start),
-            end: epoch.interval.end.as_deref().map(format_key),
-            protocol: epoch.protocol.get_name(),
+            range_id: route.range,
+            epoch: epoch.map(|epoch| epoch.number.0),
+            start: format_key(&route.interval.start),
+            end: route.interval.end.as_deref().map(format_key),
+            protocol: epoch.map_or("unknown", |epoch| epoch.protocol.get_name()),
             leader_region: leader.map(|node| node.entry.info.region.clone()),
-            is_pinned: epoch.pin.is_some(),
+            is_pinned: epoch.is_some_and(|epoch| epoch.pin.is_some()),
         }
     }
 }
@@ -230,7 +304,7 @@ impl EpochView {
 impl SwitchView {
     fn new(state: &ClusterState, epoch: &Epoch) -> Self {
         Self {
-            epoch: EpochView::new(state, epoch),
+            epoch: EpochView::new(state, &Route::from_epoch(epoch), Some(epoch)),
             opened_at_ms: epoch.opened_at_ms,
             cause: format!("{:?}", epoch.cause).to_lowercase(),
             reason: epoch.reason.clone(),
@@ -238,18 +312,28 @@ impl SwitchView {
     }
 }
 
-fn find_busiest_range(
+/// Returns the view of the least healthy of `ranges`, and among those of the busiest.
+fn select_cell_range(
     state: &ClusterState,
-    ranges: &[Epoch],
+    ranges: &[(&KnownRange, RangeHealth)],
     loads: &HashMap<RangeId, &RangeLoad>,
 ) -> Option<RangeView> {
-    let rates = ranges.iter().map(|epoch| match loads.get(&epoch.range) {
-        Some(load) => (epoch, load.reads_per_s, load.writes_per_s),
-        None => (epoch, 0.0, 0.0),
-    });
-    let (epoch, reads_per_s, writes_per_s) =
-        rates.max_by_key(|(_, reads_per_s, writes_per_s)| (reads_per_s + writes_per_s) as u64)?;
-    Some(RangeView { epoch: EpochView::new(state, epoch), reads_per_s, writes_per_s })
+    let get_rates = |range: &KnownRange| {
+        let load = loads.get(&range.route.range);
+        load.map_or((0.0, 0.0), |load| (load.reads_per_s, load.writes_per_s))
+    };
+    let (range, health) = ranges.iter().max_by_key(|(range, health)| {
+        let (reads_per_s, writes_per_s) = get_rates(range);
+        (health.health, (reads_per_s + writes_per_s) as u64)
+    })?;
+    let (reads_per_s, writes_per_s) = get_rates(range);
+    Some(RangeView {
+        epoch: EpochView::new(state, &range.route, range.epoch.as_ref()),
+        health: health.clone(),
+        members: range.route.nodes.clone(),
+        reads_per_s,
+        writes_per_s,
+    })
 }
 
 fn find_hot_keys<'a>(loads: impl Iterator<Item = &'a RangeLoad>) -> Vec<HotKeyView> {
