@@ -183,10 +183,20 @@ impl Replica {
     }
 
     /// Starts a read of one key, or of all keys for `None`. The replica must be voting. A seal abandons the read.
-    pub fn start_read(&mut self, request_number: u64, key_hash: Option<u64>, host: &mut dyn Host) {
+    ///
+    /// `arrived_at_us` is when the request reached this node. It may precede the epoch: a read that waited for a switch
+    /// then needs no further round trip, because a member's echo since that time counts as soon as its `Opened` arrives.
+    pub fn start_read(
+        &mut self,
+        request_number: u64,
+        key_hash: Option<u64>,
+        arrived_at_us: u64,
+        host: &mut dyn Host,
+    ) {
         self.role.find_voter_mut().expect("only a voter takes reads").start_read(
             request_number,
             key_hash,
+            arrived_at_us,
             &mut self.log,
             host,
         );

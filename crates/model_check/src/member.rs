@@ -100,7 +100,7 @@ impl Member {
             Input::Write(_) | Input::Read if !replica.is_voting() => {}
             Input::Write(command) => self.submit_command(command),
             Input::Read => {
-                replica.start_read(0, Some(READ_KEY_HASH), host);
+                replica.start_read(0, Some(READ_KEY_HASH), TIME_US, host);
                 host.outbox.push((peers, Input::Ping));
             }
             Input::AdvanceClock(timestamp) => {

@@ -105,6 +105,7 @@ impl Protocol for DependencyOrder {
         index: u32,
         context: &mut Context,
     ) {
+        // The closing of a handover has the decisions that preceded the end of the lane. A slow path may still commit one.
         if lane == context.votes.own_index && !context.votes.is_lane_ended {
             (previous_index + 1..=index)
                 .for_each(|index| self.count_votes(InstanceId { lane, index }, context));
@@ -136,7 +137,6 @@ impl Protocol for DependencyOrder {
                 let reply = Message::Dependency(DependencyMessage::Accepted { index });
                 context.host.send_message(MemberSet::from_member(sender), &reply);
             }
-            DependencyMessage::Accepted { .. } if context.votes.is_lane_ended => {}
             DependencyMessage::Accepted { index } => {
                 let Some(tally) = self.tallies.get_mut(&index) else { return };
                 tally.accepted.insert(sender);

@@ -106,11 +106,17 @@ impl Voter {
         &mut self,
         request_number: u64,
         key_hash: Option<u64>,
+        arrived_at_us: u64,
         log: &mut EpochLog,
         host: &mut dyn Host,
     ) {
         self.progress.read_count += 1;
-        self.reads.start_read(request_number, key_hash, &Context { log, votes: &self.votes, host });
+        self.reads.start_read(
+            request_number,
+            key_hash,
+            arrived_at_us,
+            &Context { log, votes: &self.votes, host },
+        );
     }
 
     /// Handles a voting message from a connected member.

@@ -23,7 +23,7 @@ struct Read {
 /// The unanswered reads of one voter.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
-    /// In order of arrival. The first `confirmed_count` have their final position.
+    /// In the order of their starts. The first `confirmed_count` have their final position.
     queue: VecDeque<Read>,
     confirmed_count: usize,
     blocked: FxHashMap<InstanceId, Vec<Read>>,
@@ -46,16 +46,17 @@ impl Reads {
         !self.queue.is_empty()
     }
 
-    pub fn start_read(&mut self, request_number: u64, key_hash: Option<u64>, context: &Context) {
-        self.unconfirmed_since_us.get_or_insert(context.host.get_time_us());
+    pub fn start_read(
+        &mut self,
+        request_number: u64,
+        key_hash: Option<u64>,
+        arrived_at_us: u64,
+        context: &Context,
+    ) {
+        self.unconfirmed_since_us.get_or_insert(arrived_at_us);
         let position =
             ReadPosition { frontier: context.log.get_end(), clock: context.host.get_clock() };
-        self.queue.push_back(Read {
-            request_number,
-            key_hash,
-            arrived_at_us: context.host.get_time_us(),
-            position,
-        });
+        self.queue.push_back(Read { request_number, key_hash, arrived_at_us, position });
     }
 
     /// Answers the reads that need nothing but the instances executed so far, `executed` included.

@@ -42,9 +42,9 @@ impl Runner for Cluster {
         match (command.name.as_str(), arguments.as_slice()) {
             ("open", [protocol]) => self.open_epoch(protocol)?,
             ("write", [member, value]) => self.submit_write(member.parse()?, value),
-            ("read", [member]) => {
-                self.run_step(member.parse()?, |replica, host| replica.start_read(0, Some(0), host))
-            }
+            ("read", [member]) => self.run_step(member.parse()?, |replica, host| {
+                replica.start_read(0, Some(0), host.time_us, host)
+            }),
             ("sync", [member]) => self.run_step(member.parse()?, |_, host| host.sync_records()),
             ("deliver", [sender, receiver]) => {
                 self.deliver_messages(sender.parse()?, receiver.parse()?)

@@ -6,7 +6,7 @@ use epochkv_consensus::{
 
 use super::{
     Bound, FINAL_TIMESTAMP, LEADER, MULTI_PAXOS, Method, ORIGIN, READER, Script, add_read,
-    build_writes, select_collection_route, select_dependency_collection_route,
+    build_write, build_writes, select_collection_route, select_dependency_collection_route,
     select_dependency_route, select_ordered_route,
 };
 use crate::choice::select_switch_route;
@@ -36,8 +36,9 @@ fn list_choice_bounds() -> Vec<Bound> {
             "handover-dependency-2",
             ProtocolKind::Dependency,
             &[build_writes(&[0, 1]), vec![START]],
-            select_three_voter_route,
-        ),
+            select_four_voter_route,
+        )
+        .without_symmetry(),
         build_bound(
             "handover-dependency-1-collection",
             ProtocolKind::Dependency,
@@ -47,7 +48,7 @@ fn list_choice_bounds() -> Vec<Bound> {
         build_bound(
             "handover-timestamp-2",
             timestamp,
-            &[build_writes(&[0, READER]), later_start],
+            &[build_writes(&[COORDINATOR]), later_start, vec![(READER, build_write(1))]],
             |receiver, input| select_route(receiver, input, select_ordered_route),
         ),
         build_bound(
@@ -112,12 +113,12 @@ fn select_route(
     }
 }
 
-/// Members 3 and 4 end their lanes, but get nothing besides the plan.
-fn select_three_voter_route(receiver: MemberIndex, input: &Input) -> Route {
+/// Member 4 ends its lane, but gets nothing besides the plan.
+fn select_four_voter_route(receiver: MemberIndex, input: &Input) -> Route {
     match input {
         Input::Message(Message::Handover(HandoverMessage::Plan(_))) => Route::Ordered,
         Input::Message(Message::Switch(_)) => select_switch_route(receiver, input),
-        _ if receiver >= 3 => Route::Dropped,
+        _ if receiver == 4 => Route::Dropped,
         _ => select_dependency_route(receiver, input),
     }
 }
@@ -133,7 +134,9 @@ fn select_voteless_route(receiver: MemberIndex, input: &Input) -> Route {
 /// The reader gets no echo, so only a closing can answer it, and it alone learns what is chosen.
 fn select_learner_route(receiver: MemberIndex, input: &Input) -> Route {
     match input {
-        Input::Ping | Input::Message(Message::Sealed) => Route::Dropped,
+        // The search notes the arrival of a read only if that sends something.
+        Input::Ping => Route::Withheld,
+        Input::Message(Message::Sealed) => Route::Dropped,
         Input::Message(Message::Switch(SwitchMessage::Accepted { .. })) if receiver != READER => {
             Route::Dropped
         }

@@ -91,6 +91,12 @@ impl Bound {
         self
     }
 
+    /// Makes no members interchangeable, for a network that treats them differently.
+    fn without_symmetry(mut self) -> Self {
+        self.scenario.interchangeable = MemberSet::default();
+        self
+    }
+
     /// Lets `member` run ahead of its disk, which syncs `sync_count` times at any moments after its other inputs.
     fn with_slow_disk(mut self, member: MemberIndex, sync_count: usize) -> Self {
         let scenario = &mut self.scenario;

@@ -48,13 +48,16 @@ impl Range {
         &mut self,
         request_number: u64,
         key_hash: Option<u64>,
+        arrived_at_us: u64,
         context: &mut NodeContext,
     ) {
         if context.get_settings().reads == ReadMode::Lease && self.is_leader() {
             context.links.request_probe(context.get_time_us());
         }
         self.has_new_reads = true;
-        self.run(context, |replica, host| replica.start_read(request_number, key_hash, host));
+        self.run(context, |replica, host| {
+            replica.start_read(request_number, key_hash, arrived_at_us, host)
+        });
     }
 }
 

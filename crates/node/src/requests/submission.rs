@@ -70,16 +70,30 @@ impl RequestRouter {
                 // was applied. A linearizable read of the key finds that attempt's result.
                 Err(refusal @ (Refusal::Full(_) | Refusal::Invalid(_))) => {
                     pending.deferred_refusal = Some(Box::new(refusal));
-                    return start_read(range, request_number, Some(xxh3_64(&command.key)), context);
+                    return start_read(
+                        range,
+                        request_number,
+                        Some(xxh3_64(&command.key)),
+                        pending.arrived_at_us,
+                        context,
+                    );
                 }
                 Err(refusal) => return Err(refusal),
             },
             Request::Configure(_) => self.configuration_entries.add_request(request_number),
-            Request::Get(key) => start_read(range, request_number, Some(xxh3_64(key)), context)?,
+            Request::Get(key) => start_read(
+                range,
+                request_number,
+                Some(xxh3_64(key)),
+                pending.arrived_at_us,
+                context,
+            )?,
             Request::Scan(_) | Request::Query(_) => {
-                start_read(range, request_number, None, context)?
+                start_read(range, request_number, None, pending.arrived_at_us, context)?
             }
-            Request::Copy(_) => start_read(range, request_number, None, context)?,
+            Request::Copy(_) => {
+                start_read(range, request_number, None, pending.arrived_at_us, context)?
+            }
         }
         pending.open_attempt_count += 1;
         Ok(())
@@ -174,12 +188,13 @@ fn start_read(
     range: &mut Range,
     request_number: u64,
     key_hash: Option<u64>,
+    arrived_at_us: u64,
     context: &mut NodeContext,
 ) -> Result<(), Refusal> {
     if !Admission::admits_read(range.replica.get_read_count(), context.get_settings()) {
         return Err(Refusal::Overloaded);
     }
-    range.start_read(request_number, key_hash, context);
+    range.start_read(request_number, key_hash, arrived_at_us, context);
     Ok(())
 }
 
