@@ -6,8 +6,8 @@ use epochkv_consensus::{
 
 use super::{
     Bound, FINAL_TIMESTAMP, LEADER, MULTI_PAXOS, Method, ORIGIN, READER, Script, add_read,
-    build_write, build_writes, select_collection_route, select_dependency_collection_route,
-    select_dependency_route, select_ordered_route,
+    build_write, build_writes, select_dependency_collection_route, select_dependency_route,
+    select_ordered_route,
 };
 use crate::choice::select_switch_route;
 use crate::member::Input;
@@ -55,7 +55,7 @@ fn list_choice_bounds() -> Vec<Bound> {
             "handover-multi-paxos-2",
             MULTI_PAXOS,
             &[build_writes(&[LEADER, 1]), vec![START]],
-            |receiver, input| select_route(receiver, input, select_collection_route),
+            |receiver, input| select_route(receiver, input, select_ordered_route),
         ),
         build_bound(
             "handover-takeover",
@@ -113,12 +113,18 @@ fn select_route(
     }
 }
 
-/// Member 4 ends its lane, but gets nothing besides the plan.
+/// Members 3 and 4 end their lanes, but accept nothing. Member 3 votes on the second write alone.
 fn select_four_voter_route(receiver: MemberIndex, input: &Input) -> Route {
     match input {
         Input::Message(Message::Handover(HandoverMessage::Plan(_))) => Route::Ordered,
         Input::Message(Message::Switch(_)) => select_switch_route(receiver, input),
-        _ if receiver == 4 => Route::Dropped,
+        Input::Message(Message::Propose { instance, .. })
+            if receiver == 3 && instance.proposal.origin == 1 =>
+        {
+            Route::Ordered
+        }
+        Input::Message(Message::Sealed) => Route::Dropped,
+        _ if receiver >= 3 => Route::Dropped,
         _ => select_dependency_route(receiver, input),
     }
 }

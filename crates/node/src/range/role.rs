@@ -127,6 +127,14 @@ impl Range {
             && !self.data.supervision.is_cut_off
     }
 
+    /// Returns whether a request that a peer has forwarded should wait here for the end of a move.
+    ///
+    /// A peer forwards only to members, so it has opened the successor, and the closing is on its way from the donor. A
+    /// redirect would send the request to another region.
+    pub fn is_about_to_join(&self) -> bool {
+        self.data.role == Role::Learner && self.data.supervision.is_caught_up
+    }
+
     /// Returns whether this replica makes its node unready. A planned switch does not.
     pub fn is_unready(&self) -> bool {
         match self.data.role {

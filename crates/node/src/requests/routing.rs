@@ -112,8 +112,10 @@ impl RequestRouter {
             return self.forward_request(request_number, pending, ranges, context);
         };
 
-        let is_about_to_serve =
-            range.is_about_to_serve() && now_us < pending.arrived_at_us + ATTEMPT_TIMEOUT_US;
+        let is_forwarded = matches!(pending.caller, Caller::Peer { .. });
+        let is_about_to_serve = (range.is_about_to_serve()
+            || (is_forwarded && range.is_about_to_join()))
+            && now_us < pending.arrived_at_us + ATTEMPT_TIMEOUT_US;
         if range.is_serving()
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))
         {
