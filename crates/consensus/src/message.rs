@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ballot, Closing, DiskTrust, Frontier, HandoverMessage, Instance, InstanceId, Proposal, Report,
+    Ballot, BootId, Closing, DiskTrust, Frontier, HandoverMessage, Instance, InstanceId, Proposal,
+    Report,
 };
 
 /// A message within one epoch. Between two members, messages arrive in order and without gaps, or the receiver is told
@@ -50,6 +51,13 @@ pub enum Message {
     },
     /// The part of a handover that precedes its Paxos phase 2.
     Handover(HandoverMessage),
+    /// A `Submit` from before the sender has opened the epoch. It expects the successor that a handover has planned.
+    SubmitEarly {
+        /// The sender's boot, whose request numbers the command uses.
+        boot: BootId,
+        /// The command.
+        proposal: Proposal,
+    },
 }
 
 /// A vote or decision on the instance at `index` of the origin's lane.

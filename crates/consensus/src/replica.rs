@@ -6,9 +6,9 @@ use crate::epoch::{Handover, Switch, SwitchContext};
 use crate::role::Role;
 use crate::voter::Voter;
 use crate::{
-    Ballot, BootId, Closing, DiskTrust, Entry, EpochLog, HandoverMessage, HandoverPlan, Host,
-    Instance, InstanceId, MemberIndex, MemberSet, Message, Proposal, ProtocolKind, Record, Status,
-    SwitchMessage,
+    Ballot, BootId, Closing, DiskTrust, Entry, Epoch, EpochLog, HandoverMessage, HandoverPlan,
+    Host, Instance, InstanceId, MemberIndex, MemberSet, Message, Proposal, ProtocolKind, Record,
+    Status, SwitchMessage,
 };
 
 /// How far back a survivor shares a failed member's lane. The others have its earlier instances, unless packets were lost.
@@ -110,6 +110,12 @@ impl Replica {
     /// Returns whether the switch is a handover, which needs every proposer, and no other ballot has reached the replica.
     pub fn is_handing_over(&self) -> bool {
         self.handover.is_some() && self.log.get_header().promised.is_none_or(Ballot::is_handover)
+    }
+
+    /// Returns the successors that a running handover has planned. Another ballot may still choose others.
+    pub fn list_planned_successors(&self) -> &[Epoch] {
+        let plan = self.handover.as_ref().and_then(|handover| handover.find_plan());
+        plan.filter(|_| self.is_handing_over()).map_or(&[], |plan| &plan.successors)
     }
 
     /// Returns the members known to be voting, with no gap in their messages. It includes a voter itself.
@@ -225,6 +231,16 @@ impl Replica {
                 self.disconnect_member(sender);
             }
             (Message::Opened, Role::Voter(voter)) => voter.votes.connected.insert(sender),
+            // Another ballot may have chosen a successor with another leader, or with another boot at the origin's index.
+            // That boot would take the command's result for the answer to a request of its own.
+            (Message::SubmitEarly { boot, proposal }, Role::Voter(voter)) => {
+                let epoch = self.log.get_epoch();
+                if epoch.get_proposers().contains(voter.votes.own_index)
+                    && epoch.get_member(sender).boot == Some(boot)
+                {
+                    voter.propose(Proposal { origin: sender, ..proposal }, &mut self.log, host);
+                }
+            }
             // After a gap, the local lane of `sender` may be shorter than the one that it has ended.
             (Message::Handover(message), Role::Voter(voter))
                 if voter.votes.connected.contains(sender) =>
@@ -335,7 +351,10 @@ impl Replica {
             match handover.find_remaining_us(host.get_clock()) {
                 None => return wakeup,
                 Some(0) => handover.earlier_reads = voter.end_lane(),
-                Some(_) => return Wakeup { on_link_change: true, ..wakeup },
+                Some(remaining_us) => {
+                    let at_us = Some(host.get_time_us() + remaining_us);
+                    return Wakeup { on_link_change: true, at_us, ..wakeup };
+                }
             }
             let collected = self.log.get_header().collected;
             self.broadcast_handover_message(HandoverMessage::LaneEnd { collected }, host);

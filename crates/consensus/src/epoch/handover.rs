@@ -62,6 +62,10 @@ impl Handover {
         }
     }
 
+    pub fn find_plan(&self) -> Option<&HandoverPlan> {
+        self.plan.as_deref()
+    }
+
     /// Keeps `message` until the seal. Sealing for it would discard the rest of the slowest lane.
     pub fn defer_message(&mut self, sender: MemberIndex, message: SwitchMessage) {
         self.deferred_messages.push((sender, message));

@@ -149,7 +149,11 @@ impl Voter {
                 self.progress.record_report(sender, executed, horizon_s);
                 host.observe_reads(sender, read_count);
             }
-            Message::Opened | Message::Sealed | Message::Switch(_) | Message::Handover(_) => {
+            Message::Opened
+            | Message::Sealed
+            | Message::Switch(_)
+            | Message::Handover(_)
+            | Message::SubmitEarly { .. } => {
                 unreachable!("the replica handles {message:?}")
             }
         }

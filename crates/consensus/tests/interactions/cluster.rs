@@ -11,6 +11,7 @@
 //! | `clock MEMBER TIMESTAMP` | Advances the member's clock. |
 //! | `seal MEMBER` | Starts a ballot. |
 //! | `handover DELAY` | Member 0 announces that the lanes end when the clocks have advanced by that much. |
+//! | `submit-early SENDER RECEIVER BOOT VALUE` | Delivers a write that this boot of the sender sent before it opened the epoch. |
 //! | `anticipate MEMBER SEALER` | Seals, and reports to the sealer before its `Seal` arrives. |
 //! | `share MEMBER FAILED` | Sends the end of the failed member's lane to the third one. |
 //! | `restart MEMBER` | Cuts the power, and starts from the synced records. |
@@ -62,6 +63,14 @@ impl Runner for Cluster {
             ("handover", [delay]) => {
                 let delay_us = delay.parse()?;
                 self.run_step(0, |replica, host| replica.start_handover(delay_us, host));
+            }
+            ("submit-early", [sender, receiver, boot, value]) => {
+                let proposal = create_proposal(0, value);
+                let message = Message::SubmitEarly { boot: BootId(boot.parse()?), proposal };
+                let sender = sender.parse()?;
+                self.run_step(receiver.parse()?, |replica, host| {
+                    replica.handle_message(sender, message, host)
+                });
             }
             ("anticipate", [member, sealer]) => {
                 let sealer = sealer.parse()?;
@@ -119,13 +128,7 @@ impl Cluster {
                 ProtocolKind::MultiPaxos { leader } => leader,
                 ProtocolKind::Dependency | ProtocolKind::Timestamp { .. } => origin,
             };
-            let proposal = Proposal {
-                key_hash: 0,
-                origin,
-                request_number: 0,
-                payload: value.to_owned().into(),
-            };
-            replica.submit_command(proposal, proposer, host);
+            replica.submit_command(create_proposal(origin, value), proposer, host);
         });
     }
 
@@ -204,6 +207,10 @@ impl Cluster {
         }
         self.output.extend(host.events.drain(..).map(|event| format!("{member} {event}\n")));
     }
+}
+
+fn create_proposal(origin: MemberIndex, value: &str) -> Proposal {
+    Proposal { key_hash: 0, origin, request_number: 0, payload: value.to_owned().into() }
 }
 
 fn describe_message(message: &Message) -> String {

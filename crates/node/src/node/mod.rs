@@ -62,6 +62,8 @@ pub struct Node {
     sync_started_at_us: u64,
     /// A sync has ended since the last flush.
     has_new_sync: bool,
+    /// When the next lane ends for a handover.
+    next_lane_end_us: u64,
 }
 
 /// Recovers a node from `data`. Replicas whose files are damaged are unusable until peers have rebuilt them.
@@ -106,6 +108,7 @@ impl Node {
             tick_count: 0,
             sync_started_at_us: 0,
             has_new_sync: false,
+            next_lane_end_us: u64::MAX,
         }
     }
 
@@ -153,6 +156,7 @@ impl Node {
             .min(self.context.log.get_sync_deadline_us())
             .min(self.get_next_slice_us())
             .min(self.failure_detector.get_deadline_us())
+            .min(self.next_lane_end_us)
             .min(self.donor.get_next_deadline_us());
         let has_outputs = self.executor.needs_flush() || self.context.outbox.has_outputs();
         if self.has_new_sync || has_outputs { 0 } else { deadline_us }
@@ -347,6 +351,7 @@ impl Node {
 
     /// Polls each scheduled voter.
     fn poll_voters(&mut self) {
+        self.next_lane_end_us = u64::MAX;
         for id in self.ranges.take_scheduled(|range| range.get_role().is_voter()) {
             let range = self.ranges.find_mut(id).expect("the ID was just listed");
             let wakeup = range.run(&mut self.context, |replica, host| replica.poll(host));
@@ -361,6 +366,9 @@ impl Node {
                         needs_echo && !(range.is_leader() && links.has_fresh_grant(node, now_us));
                     self.context.links.request_heartbeats(node, needs_echo, needs_promises);
                 }
+            }
+            if let Some(at_us) = wakeup.at_us.filter(|_| range.replica.is_handing_over()) {
+                self.next_lane_end_us = self.next_lane_end_us.min(at_us);
             }
             if wakeup.after_sync || wakeup.on_link_change {
                 self.ranges.schedule(id);

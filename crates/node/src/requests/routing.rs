@@ -123,7 +123,9 @@ impl RequestRouter {
             {
                 return self.refuse_request(pending, refusal, context);
             }
-        } else if !is_about_to_serve {
+        } else if is_about_to_serve {
+            self.submit_to_next_leader(range, request_number, &mut pending, context);
+        } else {
             return self.forward_request(request_number, pending, ranges, context);
         }
         pending.location = Location::Local(range.data.id);

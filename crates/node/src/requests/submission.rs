@@ -50,16 +50,14 @@ impl RequestRouter {
         if !self.charge_write(pending, range, context) {
             return Err(Refusal::Overloaded);
         }
+        let arrived_at_us = pending.arrived_at_us;
+        let read = |range, key_hash, context| {
+            start_read(range, request_number, key_hash, arrived_at_us, context)
+        };
         match &pending.request {
             Request::Write(command) => match self.check_write(range, command, context) {
                 Ok(()) => {
-                    let payload = encode_write(
-                        command,
-                        context
-                            .get_wall_clock()
-                            .get_command_time_s(context.get_wall_ms(), context.get_time_us()),
-                        context.get_cluster_version(),
-                    );
+                    let payload = encode_payload(command, context);
                     range.submit_payload(request_number, xxh3_64(&command.key), payload, context);
                     let proposer = range.data.supervision.proposer;
                     if let Some(node) = proposer.map(|index| range.data.nodes[usize::from(index)]) {
@@ -70,33 +68,37 @@ impl RequestRouter {
                 // was applied. A linearizable read of the key finds that attempt's result.
                 Err(refusal @ (Refusal::Full(_) | Refusal::Invalid(_))) => {
                     pending.deferred_refusal = Some(Box::new(refusal));
-                    return start_read(
-                        range,
-                        request_number,
-                        Some(xxh3_64(&command.key)),
-                        pending.arrived_at_us,
-                        context,
-                    );
+                    return read(range, Some(xxh3_64(&command.key)), context);
                 }
                 Err(refusal) => return Err(refusal),
             },
             Request::Configure(_) => self.configuration_entries.add_request(request_number),
-            Request::Get(key) => start_read(
-                range,
-                request_number,
-                Some(xxh3_64(key)),
-                pending.arrived_at_us,
-                context,
-            )?,
-            Request::Scan(_) | Request::Query(_) => {
-                start_read(range, request_number, None, pending.arrived_at_us, context)?
-            }
-            Request::Copy(_) => {
-                start_read(range, request_number, None, pending.arrived_at_us, context)?
-            }
+            Request::Get(key) => read(range, Some(xxh3_64(key)), context)?,
+            Request::Scan(_) | Request::Query(_) => read(range, None, context)?,
+            Request::Copy(_) => read(range, None, context)?,
         }
         pending.open_attempt_count += 1;
         Ok(())
+    }
+
+    /// Sends a write that waits for a handover to the next leader, so that it travels while the closing is being chosen.
+    /// It is submitted again after the closing, which decides about any refusal.
+    pub(super) fn submit_to_next_leader(
+        &self,
+        range: &Range,
+        request_number: u64,
+        pending: &mut PendingRequest,
+        context: &mut NodeContext,
+    ) {
+        if range.find_next_leader(context).is_some()
+            && self.charge_write(pending, range, context)
+            && let Request::Write(command) = &pending.request
+            && self.check_write(range, command, context).is_ok()
+        {
+            let payload = encode_payload(command, context);
+            range.submit_to_next_leader(request_number, xxh3_64(&command.key), payload, context);
+            pending.open_attempt_count += 1;
+        }
     }
 
     /// Checks what can differ between the attempts of `command`.
@@ -182,6 +184,12 @@ impl RequestRouter {
         };
         if is_accepted { Ok(()) } else { Err(Refusal::Full(format_reason())) }
     }
+}
+
+fn encode_payload(command: &Command, context: &NodeContext) -> bytes::Bytes {
+    let time_s =
+        context.get_wall_clock().get_command_time_s(context.get_wall_ms(), context.get_time_us());
+    encode_write(command, time_s, context.get_cluster_version())
 }
 
 fn start_read(
