@@ -19,7 +19,7 @@ mod replica;
 mod role;
 mod voter;
 
-pub use epoch::{Ballot, Closing, HandoverMessage, HandoverPlan, Report, ReportEntry};
+pub use epoch::{Ballot, Closing, CutoverMessage, CutoverPlan, Report, ReportEntry};
 pub use epochkv_types::{
     BootId, Cause, ClosingSummary, DiskTrust, Epoch, EpochNumber, KeyInterval, LogPosition,
     MAX_MEMBERS, Member, MemberIndex, MemberSet, NodeId, Pin, PinnedProtocol, ProtocolKind,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ballot, BootId, Closing, DiskTrust, Frontier, HandoverMessage, Instance, InstanceId, Proposal,
+    Ballot, BootId, Closing, CutoverMessage, DiskTrust, Frontier, Instance, InstanceId, Proposal,
     Report,
 };
 
@@ -49,9 +49,9 @@ pub enum Message {
         /// The command.
         instance: Instance,
     },
-    /// The part of a handover that precedes its Paxos phase 2.
-    Handover(HandoverMessage),
-    /// A `Submit` from before the sender has opened the epoch. It expects the successor that a handover has planned.
+    /// The part of a cutover that precedes its Paxos phase 2.
+    Cutover(CutoverMessage),
+    /// A `Submit` from before the sender has opened the epoch. It expects the successor that a cutover has planned.
     SubmitEarly {
         /// The sender's boot, whose request numbers the command uses.
         boot: BootId,
@@ -135,9 +135,9 @@ pub enum SwitchMessage {
 }
 
 impl SwitchMessage {
-    /// Returns whether this reports on the acceptance of a handover's closing.
-    pub(crate) fn is_handover_result(&self) -> bool {
-        matches!(self, Self::Accepted { ballot, .. } | Self::Chosen(ballot) if ballot.is_handover())
+    /// Returns whether this reports on the acceptance of a cutover's closing.
+    pub(crate) fn is_cutover_result(&self) -> bool {
+        matches!(self, Self::Accepted { ballot, .. } | Self::Chosen(ballot) if ballot.is_cutover())
     }
 
     /// Returns the answer of a member with an unusable disk.

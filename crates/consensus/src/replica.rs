@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use crate::epoch::{Handover, Switch, SwitchContext};
+use crate::epoch::{Cutover, Switch, SwitchContext};
 use crate::role::Role;
 use crate::voter::Voter;
 use crate::{
-    Ballot, BootId, Closing, DiskTrust, Entry, Epoch, EpochLog, HandoverMessage, HandoverPlan,
-    Host, Instance, InstanceId, MemberIndex, MemberSet, Message, Proposal, ProtocolKind, Record,
-    Status, SwitchMessage,
+    Ballot, BootId, Closing, CutoverMessage, CutoverPlan, DiskTrust, Entry, Epoch, EpochLog, Host,
+    Instance, InstanceId, MemberIndex, MemberSet, Message, Proposal, ProtocolKind, Record, Status,
+    SwitchMessage,
 };
 
 /// How far back a survivor shares a failed member's lane. The others have its earlier instances, unless packets were lost.
@@ -31,8 +31,8 @@ pub struct Replica {
     log: EpochLog,
     trust: DiskTrust,
     role: Role,
-    /// Present once a message of a handover has arrived while the replica was voting.
-    handover: Option<Box<Handover>>,
+    /// Present once a message of a cutover has arrived while the replica was voting.
+    cutover: Option<Box<Cutover>>,
     /// The end of every lease that this member may have granted in this epoch.
     grant_expiry_us: u64,
     has_leader_sealed: bool,
@@ -48,7 +48,7 @@ impl Replica {
         grant_expiry_us: u64,
     ) -> Self {
         let role = Role::new(own_index);
-        Self { log, trust, role, handover: None, grant_expiry_us, has_leader_sealed: false }
+        Self { log, trust, role, cutover: None, grant_expiry_us, has_leader_sealed: false }
     }
 
     /// Starts voting. The epoch must name the running boot, and the replica must be new and hold the state before it.
@@ -97,25 +97,25 @@ impl Replica {
         self.role.find_voter().is_some()
     }
 
-    /// Returns whether the replica is voting, and has not ended its lane for a handover.
+    /// Returns whether the replica is voting, and has not ended its lane for a cutover.
     pub fn takes_requests(&self) -> bool {
         self.role.find_voter().is_some_and(|voter| !voter.votes.is_lane_ended)
     }
 
-    /// Returns whether a switch of this epoch has reached the replica. In a handover it may still be voting.
+    /// Returns whether a switch of this epoch has reached the replica. In a cutover it may still be voting.
     pub fn is_switching(&self) -> bool {
-        self.role.find_switch().is_some() || self.handover.is_some()
+        self.role.find_switch().is_some() || self.cutover.is_some()
     }
 
-    /// Returns whether the switch is a handover, which needs every proposer, and no other ballot has reached the replica.
-    pub fn is_handing_over(&self) -> bool {
-        self.handover.is_some() && self.log.get_header().promised.is_none_or(Ballot::is_handover)
+    /// Returns whether the switch is a cutover, which needs every proposer, and no other ballot has reached the replica.
+    pub fn is_in_cutover(&self) -> bool {
+        self.cutover.is_some() && self.log.get_header().promised.is_none_or(Ballot::is_cutover)
     }
 
-    /// Returns the successors that a running handover has planned. Another ballot may still choose others.
+    /// Returns the successors that a running cutover has planned. Another ballot may still choose others.
     pub fn list_planned_successors(&self) -> &[Epoch] {
-        let plan = self.handover.as_ref().and_then(|handover| handover.find_plan());
-        plan.filter(|_| self.is_handing_over()).map_or(&[], |plan| &plan.successors)
+        let plan = self.cutover.as_ref().and_then(|cutover| cutover.find_plan());
+        plan.filter(|_| self.is_in_cutover()).map_or(&[], |plan| &plan.successors)
     }
 
     /// Returns the members known to be voting, with no gap in their messages. It includes a voter itself.
@@ -156,11 +156,11 @@ impl Replica {
 
     /// Returns the request numbers of the reads that the state at the end of the chosen closing may answer.
     ///
-    /// They arrived before this replica ended its lane. Nobody could accept the handover's ballot until then, so no
+    /// They arrived before this replica ended its lane. Nobody could accept the cutover's ballot until then, so no
     /// successor had executed anything. Under another ballot, the others may have moved on long before they arrived.
     pub fn list_closing_reads(&self) -> &[u64] {
-        let is_chosen = self.role.find_switch().is_some_and(Switch::is_handover_chosen);
-        self.handover.as_ref().filter(|_| is_chosen).map_or(&[], |handover| &handover.earlier_reads)
+        let is_chosen = self.role.find_switch().is_some_and(Switch::is_cutover_chosen);
+        self.cutover.as_ref().filter(|_| is_chosen).map_or(&[], |cutover| &cutover.earlier_reads)
     }
 
     /// Applies a record from the write-ahead log or from a donor. See [`EpochLog::apply`].
@@ -218,8 +218,8 @@ impl Replica {
     /// Handles a message from another member.
     pub fn handle_message(&mut self, sender: MemberIndex, message: Message, host: &mut dyn Host) {
         match (message, &mut self.role) {
-            (Message::Switch(message), Role::Voter(_)) if message.is_handover_result() => {
-                self.handover.get_or_insert_default().defer_message(sender, message);
+            (Message::Switch(message), Role::Voter(_)) if message.is_cutover_result() => {
+                self.cutover.get_or_insert_default().defer_message(sender, message);
             }
             (Message::Switch(message), _) => {
                 self.run_switch(host, |switch, context| {
@@ -242,10 +242,10 @@ impl Replica {
                 }
             }
             // After a gap, the local lane of `sender` may be shorter than the one that it has ended.
-            (Message::Handover(message), Role::Voter(voter))
+            (Message::Cutover(message), Role::Voter(voter))
                 if voter.votes.connected.contains(sender) =>
             {
-                self.handover.get_or_insert_default().handle_message(sender, message);
+                self.cutover.get_or_insert_default().handle_message(sender, message);
             }
             (message, Role::Voter(voter)) if voter.votes.connected.contains(sender) => {
                 voter.handle_message(sender, message, &mut self.log, host);
@@ -268,7 +268,7 @@ impl Replica {
     }
 
     /// Returns whether this replica is the coordinator, no switch has begun, and every named member is voting.
-    pub fn can_start_handover(&self) -> bool {
+    pub fn can_start_cutover(&self) -> bool {
         let epoch = self.log.get_epoch();
         self.get_own_index() == Some(epoch.coordinator)
             && !self.is_switching()
@@ -276,12 +276,12 @@ impl Replica {
     }
 
     /// Announces that the lanes end after `delay_us`, which should let the announcement reach every proposer.
-    pub fn start_handover(&mut self, delay_us: u64, host: &mut dyn Host) {
-        assert!(self.can_start_handover(), "a second plan would give round 0 two values");
+    pub fn start_cutover(&mut self, delay_us: u64, host: &mut dyn Host) {
+        assert!(self.can_start_cutover(), "a second plan would give round 0 two values");
         let epoch = self.log.get_epoch();
         let successors = host.plan_successors(epoch, epoch.get_named_members());
-        let plan = HandoverPlan { ends_at: host.get_clock() + delay_us, successors };
-        self.broadcast_handover_message(HandoverMessage::Plan(Arc::new(plan)), host);
+        let plan = CutoverPlan { ends_at: host.get_clock() + delay_us, successors };
+        self.broadcast_cutover_message(CutoverMessage::Plan(Arc::new(plan)), host);
     }
 
     /// Seals the epoch, and reports to the named member `sealer` as if the `Seal` of its first ballot had arrived.
@@ -318,7 +318,7 @@ impl Replica {
     pub fn poll(&mut self, host: &mut dyn Host) -> Wakeup {
         if let Some(voter) = self.role.find_voter_mut() {
             let wakeup = voter.poll(&mut self.log, host);
-            return self.advance_handover(wakeup, host);
+            return self.advance_cutover(wakeup, host);
         }
         if self.role.find_switch().is_none() {
             return Wakeup::default();
@@ -341,26 +341,25 @@ impl Replica {
     }
 
     /// Ends the own lane when that is due, and accepts the closing once all have ended. `wakeup` is the voter's.
-    fn advance_handover(&mut self, wakeup: Wakeup, host: &mut dyn Host) -> Wakeup {
-        let (Some(handover), Role::Voter(voter)) = (&mut self.handover, &mut self.role) else {
+    fn advance_cutover(&mut self, wakeup: Wakeup, host: &mut dyn Host) -> Wakeup {
+        let (Some(cutover), Role::Voter(voter)) = (&mut self.cutover, &mut self.role) else {
             return wakeup;
         };
         let (epoch, own_index) = (self.log.get_epoch(), voter.votes.own_index);
         let unnamed = epoch.get_all_members().subtract(epoch.get_named_members());
         if epoch.get_proposers().contains(own_index) && !voter.votes.is_lane_ended {
-            match handover.find_remaining_us(host.get_clock()) {
+            match cutover.find_remaining_us(host.get_clock()) {
                 None => return wakeup,
-                Some(0) => handover.earlier_reads = voter.end_lane(),
+                Some(0) => cutover.earlier_reads = voter.end_lane(),
                 Some(remaining_us) => {
                     let at_us = Some(host.get_time_us() + remaining_us);
                     return Wakeup { on_link_change: true, at_us, ..wakeup };
                 }
             }
             let collected = self.log.get_header().collected;
-            self.broadcast_handover_message(HandoverMessage::LaneEnd { collected }, host);
+            self.broadcast_cutover_message(CutoverMessage::LaneEnd { collected }, host);
         }
-        let closing =
-            self.handover.as_ref().and_then(|handover| handover.compute_closing(&self.log));
+        let closing = self.cutover.as_ref().and_then(|cutover| cutover.compute_closing(&self.log));
         let Some((ballot, closing)) = closing else { return wakeup };
         let proposal = SwitchMessage::Close { ballot, closing: Arc::new(closing) };
         if own_index == ballot.member {
@@ -379,10 +378,10 @@ impl Replica {
     }
 
     /// Sends `message` behind every proposal and decision of this voter, and handles it.
-    fn broadcast_handover_message(&mut self, message: HandoverMessage, host: &mut dyn Host) {
-        let votes = &self.role.find_voter().expect("only a voter sends handover messages").votes;
-        host.send_message(votes.peers, &Message::Handover(message.clone()));
-        self.handover.get_or_insert_default().handle_message(votes.own_index, message);
+    fn broadcast_cutover_message(&mut self, message: CutoverMessage, host: &mut dyn Host) {
+        let votes = &self.role.find_voter().expect("only a voter sends cutover messages").votes;
+        host.send_message(votes.peers, &Message::Cutover(message.clone()));
+        self.cutover.get_or_insert_default().handle_message(votes.own_index, message);
     }
 
     fn get_leader(&self) -> Option<MemberIndex> {
@@ -404,7 +403,7 @@ impl Replica {
         let Role::Sealed(own_index, switch) = &mut self.role else { return };
         let own_index = *own_index;
         let context = &mut SwitchContext { own_index, trust: self.trust, log: &mut self.log, host };
-        let deferred = self.handover.as_mut().map(|handover| handover.take_deferred_messages());
+        let deferred = self.cutover.as_mut().map(|cutover| cutover.take_deferred_messages());
         for (sender, message) in deferred.into_iter().flatten() {
             switch.handle_message(sender, message, context);
         }

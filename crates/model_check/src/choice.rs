@@ -32,7 +32,7 @@ struct Checker {
 pub fn select_switch_route(_receiver: MemberIndex, input: &Input) -> Route {
     match input {
         Input::Message(Message::Switch(message)) => match message {
-            SwitchMessage::Close { ballot, .. } if ballot.is_handover() => Route::Withheld,
+            SwitchMessage::Close { ballot, .. } if ballot.is_cutover() => Route::Withheld,
             SwitchMessage::Close { .. } => Route::UnorderedAndWithheld,
             SwitchMessage::Accepted { .. } => Route::Withheld,
             SwitchMessage::Chosen(_) | SwitchMessage::Reject(_) => Route::Dropped,

@@ -28,8 +28,8 @@ pub enum Input {
     /// Advances the clock to this timestamp, and promises it.
     AdvanceClock(Timestamp),
     StartSwitch,
-    /// Announces a handover whose lanes end after this delay, if the member can start one.
-    StartHandover(u64),
+    /// Announces a cutover whose lanes end after this delay, if the member can start one.
+    StartCutover(u64),
     /// Reports to this sealer before its first `Seal` arrives.
     AnticipateSeal(MemberIndex),
     /// Grants this leader a lease that never ends.
@@ -109,8 +109,8 @@ impl Member {
             }
             Input::StartSwitch => replica.start_switch(BootId(host.boot_count), host),
             Input::AnticipateSeal(sealer) => replica.anticipate_seal(sealer, host),
-            Input::StartHandover(_) if !replica.can_start_handover() => {}
-            Input::StartHandover(delay_us) => replica.start_handover(delay_us, host),
+            Input::StartCutover(_) if !replica.can_start_cutover() => {}
+            Input::StartCutover(delay_us) => replica.start_cutover(delay_us, host),
             Input::GrantLease(leader) => host.links[usize::from(leader)].grant_expiry_us = u64::MAX,
             Input::SlowDisk => host.synced = Some(Box::new(host.observation.clone())),
             Input::Sync => host.sync_records(),
@@ -132,7 +132,7 @@ impl Member {
                 break;
             }
         }
-        self.observe_handover(was_voting);
+        self.observe_cutover(was_voting);
         std::mem::take(&mut self.host.outbox)
     }
 
@@ -141,12 +141,12 @@ impl Member {
         !self.replica.is_voting() && !self.host.is_holding(&Input::Message(Message::Sealed))
     }
 
-    /// Shows the checks the closing that the member has just computed in a handover, and the read that a closing answers.
-    fn observe_handover(&mut self, was_voting: bool) {
+    /// Shows the checks the closing that the member has just computed in a cutover, and the read that a closing answers.
+    fn observe_cutover(&mut self, was_voting: bool) {
         let Self { replica, host, .. } = self;
         let accepted = replica.get_log().get_header().accepted.clone();
         if let Some((ballot, closing)) =
-            accepted.filter(|(ballot, _)| was_voting && ballot.is_handover())
+            accepted.filter(|(ballot, _)| was_voting && ballot.is_cutover())
         {
             let proposal =
                 Input::Message(Message::Switch(SwitchMessage::Close { ballot, closing }));

@@ -49,10 +49,10 @@ fn one_closing_is_chosen_and_held() {
 }
 
 #[test]
-fn handover_has_one_closing_that_keeps_every_execution() {
+fn cutover_has_one_closing_that_keeps_every_execution() {
     assert_bounds_hold(&[
-        "handover-dependency-2",
-        "handover-takeover-rollback",
-        "handover-closing-read",
+        "cutover-dependency-2",
+        "cutover-takeover-rollback",
+        "cutover-closing-read",
     ]);
 }

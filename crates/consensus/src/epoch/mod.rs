@@ -2,12 +2,12 @@
 
 mod answers;
 mod closing;
+mod cutover;
 mod dependency_rule;
-mod handover;
 mod switch;
 
 pub use closing::{Closing, Report, ReportEntry};
-pub(crate) use handover::Handover;
-pub use handover::{HandoverMessage, HandoverPlan};
+pub(crate) use cutover::Cutover;
+pub use cutover::{CutoverMessage, CutoverPlan};
 pub use switch::Ballot;
 pub(crate) use switch::{Switch, SwitchContext};

@@ -27,8 +27,8 @@ pub struct Ballot {
 }
 
 impl Ballot {
-    /// Returns whether this is the ballot of a handover, which is below all others.
-    pub fn is_handover(self) -> bool {
+    /// Returns whether this is the ballot of a cutover, which is below all others.
+    pub fn is_cutover(self) -> bool {
         self.round == 0
     }
 
@@ -91,9 +91,9 @@ impl Switch {
         self.chosen.as_ref()
     }
 
-    /// Returns whether a quorum has accepted the closing of the handover at its own ballot.
-    pub fn is_handover_chosen(&self) -> bool {
-        self.chosen_ballot.is_some_and(Ballot::is_handover)
+    /// Returns whether a quorum has accepted the closing of the cutover at its own ballot.
+    pub fn is_cutover_chosen(&self) -> bool {
+        self.chosen_ballot.is_some_and(Ballot::is_cutover)
     }
 
     pub fn get_missing_base(&self) -> Option<Frontier> {

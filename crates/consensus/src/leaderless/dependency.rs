@@ -105,7 +105,7 @@ impl Protocol for DependencyOrder {
         index: u32,
         context: &mut Context,
     ) {
-        // The closing of a handover has the decisions that preceded the end of the lane. A slow path may still commit one.
+        // The closing of a cutover has the decisions that preceded the end of the lane. A slow path may still commit one.
         if lane == context.votes.own_index && !context.votes.is_lane_ended {
             (previous_index + 1..=index)
                 .for_each(|index| self.count_votes(InstanceId { lane, index }, context));

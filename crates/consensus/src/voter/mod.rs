@@ -62,7 +62,7 @@ impl Voter {
         self.reads.get_count()
     }
 
-    /// Ends the own lane for a handover, and returns the request numbers of the unanswered reads.
+    /// Ends the own lane for a cutover, and returns the request numbers of the unanswered reads.
     pub fn end_lane(&mut self) -> Vec<u64> {
         self.votes.is_lane_ended = true;
         self.reads.list_request_numbers()
@@ -152,7 +152,7 @@ impl Voter {
             Message::Opened
             | Message::Sealed
             | Message::Switch(_)
-            | Message::Handover(_)
+            | Message::Cutover(_)
             | Message::SubmitEarly { .. } => {
                 unreachable!("the replica handles {message:?}")
             }

@@ -57,7 +57,7 @@ impl Progress {
 
     /// Returns the [`Record::Collect`] that the reports since the last call permit.
     pub fn take_collection(&mut self, log: &EpochLog, votes: &Votes) -> Option<Record> {
-        // A handover's closing lists the entries above the prefix that each proposer had collected at the end of its lane.
+        // A cutover's closing lists the entries above the prefix that each proposer had collected at the end of its lane.
         if !std::mem::take(&mut self.has_new_report) || votes.is_lane_ended {
             return None;
         }

@@ -11,7 +11,7 @@ pub(crate) struct Votes {
     pub peers: MemberSet,
     /// This replica, and the members that have opened the epoch, not sealed it, and whose messages have no gap.
     pub connected: MemberSet,
-    /// Whether this replica has ended its lane for a handover. It then proposes, decides and collects nothing.
+    /// Whether this replica has ended its lane for a cutover. It then proposes, decides and collects nothing.
     pub is_lane_ended: bool,
     /// Each member's synced votes.
     frontiers: [Frontier; MAX_MEMBERS],

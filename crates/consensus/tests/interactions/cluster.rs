@@ -10,7 +10,7 @@
 //! | `drop SENDER RECEIVER` | Loses the messages that have left, and tells the receiver of the gap. |
 //! | `clock MEMBER TIMESTAMP` | Advances the member's clock. |
 //! | `seal MEMBER` | Starts a ballot. |
-//! | `handover DELAY` | Member 0 announces that the lanes end when the clocks have advanced by that much. |
+//! | `cutover DELAY` | Member 0 announces that the lanes end when the clocks have advanced by that much. |
 //! | `submit-early SENDER RECEIVER BOOT VALUE` | Delivers a write that this boot of the sender sent before it opened the epoch. |
 //! | `anticipate MEMBER SEALER` | Seals, and reports to the sealer before its `Seal` arrives. |
 //! | `share MEMBER FAILED` | Sends the end of the failed member's lane to the third one. |
@@ -60,9 +60,9 @@ impl Runner for Cluster {
             }
             ("seal", [member]) => self
                 .run_step(member.parse()?, |replica, host| replica.start_switch(BootId(1), host)),
-            ("handover", [delay]) => {
+            ("cutover", [delay]) => {
                 let delay_us = delay.parse()?;
-                self.run_step(0, |replica, host| replica.start_handover(delay_us, host));
+                self.run_step(0, |replica, host| replica.start_cutover(delay_us, host));
             }
             ("submit-early", [sender, receiver, boot, value]) => {
                 let proposal = create_proposal(0, value);
@@ -224,8 +224,8 @@ fn describe_message(message: &Message) -> String {
         }
         Message::Acknowledge(id) => format!("Acknowledge {}.{}", id.lane, id.index),
         Message::Dependency(message) => format!("{message:?}"),
-        Message::Handover(HandoverMessage::Plan(plan)) => format!("Plan ends at {}", plan.ends_at),
-        Message::Handover(HandoverMessage::LaneEnd { .. }) => "LaneEnd".to_owned(),
+        Message::Cutover(CutoverMessage::Plan(plan)) => format!("Plan ends at {}", plan.ends_at),
+        Message::Cutover(CutoverMessage::LaneEnd { .. }) => "LaneEnd".to_owned(),
         Message::Switch(message) => describe_switch_message(message),
         message => format!("{message:?}"),
     }

@@ -1,6 +1,6 @@
 //! The bounds that are exhausted.
 
-mod handover;
+mod cutover;
 
 use epochkv_consensus::{DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, Timestamp};
 
@@ -114,7 +114,7 @@ pub fn list_bounds() -> Vec<Bound> {
         list_timestamp_bounds(),
         list_multi_paxos_bounds(),
         list_choice_bounds(),
-        handover::list_bounds(),
+        cutover::list_bounds(),
     ];
     groups.into_iter().flatten().collect()
 }

@@ -138,7 +138,7 @@ impl VersionedContent for Message {
             Self::Switch(SwitchMessage::Close { closing, .. } | SwitchMessage::Closed(closing)) => {
                 closing.get_min_version()
             }
-            Self::ProposeEarly { .. } | Self::Handover(_) | Self::SubmitEarly { .. } => V2,
+            Self::ProposeEarly { .. } | Self::Cutover(_) | Self::SubmitEarly { .. } => V2,
             Self::Opened
             | Self::Submit(_)
             | Self::Propose { .. }

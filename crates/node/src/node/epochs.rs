@@ -45,7 +45,7 @@ impl Node {
         let Some(member) = range.data.find_member(sender) else { return };
         match message {
             Message::Opened => range.data.supervision.holders.insert(member),
-            Message::Switch(_) | Message::Handover(_) => {
+            Message::Switch(_) | Message::Cutover(_) => {
                 range.data.supervision.last_switch_message_us = self.context.get_time_us()
             }
             _ => {}

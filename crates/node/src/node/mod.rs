@@ -62,7 +62,7 @@ pub struct Node {
     sync_started_at_us: u64,
     /// A sync has ended since the last flush.
     has_new_sync: bool,
-    /// When the next lane ends for a handover.
+    /// When the next lane ends for a cutover.
     next_lane_end_us: u64,
 }
 
@@ -367,7 +367,7 @@ impl Node {
                     self.context.links.request_heartbeats(node, needs_echo, needs_promises);
                 }
             }
-            if let Some(at_us) = wakeup.at_us.filter(|_| range.replica.is_handing_over()) {
+            if let Some(at_us) = wakeup.at_us.filter(|_| range.replica.is_in_cutover()) {
                 self.next_lane_end_us = self.next_lane_end_us.min(at_us);
             }
             if wakeup.after_sync || wakeup.on_link_change {

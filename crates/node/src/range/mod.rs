@@ -3,8 +3,8 @@
 mod adjacent_epochs;
 mod commands;
 mod coordinator;
+mod cutover;
 mod followers;
-mod handover;
 mod horizon;
 mod host;
 mod lifecycle;

@@ -17,15 +17,15 @@ pub(crate) struct Intent {
     /// The protocol to run if the named members stay the same. Otherwise the policy chooses.
     pub protocol: Option<ProtocolKind>,
     pub planned: Option<PlannedChange>,
-    /// A handover waits for every proposer, so it does not suit a switch that reacts to a failure or to a backlog.
-    pub allows_handover: bool,
+    /// A cutover waits for every proposer, so it does not suit a switch that reacts to a failure or to a backlog.
+    pub allows_cutover: bool,
 }
 
 impl Intent {
     /// Returns the intent of a switch that leaves the state as it is.
     pub fn new(cause: Cause, reason: String) -> Self {
-        let allows_handover = !matches!(cause, Cause::Recovery | Cause::Escape);
-        Self { cause, reason, protocol: None, planned: None, allows_handover }
+        let allows_cutover = !matches!(cause, Cause::Recovery | Cause::Escape);
+        Self { cause, reason, protocol: None, planned: None, allows_cutover }
     }
 
     /// Returns the intent of a switch whose closing makes `transition`.

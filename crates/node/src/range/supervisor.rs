@@ -85,13 +85,13 @@ impl Supervision {
 struct RecoveryTrigger {
     delay_us: u64,
     reason: String,
-    /// Every member works, so the switch can be a handover.
-    allows_handover: bool,
+    /// Every member works, so the switch can be a cutover.
+    allows_cutover: bool,
 }
 
 impl RecoveryTrigger {
     fn new(delay_us: u64, reason: String) -> Self {
-        Self { delay_us, reason, allows_handover: false }
+        Self { delay_us, reason, allows_cutover: false }
     }
 }
 
@@ -202,7 +202,7 @@ impl Range {
         let intent = supervision.intent.take().filter(|_| is_takeover);
         self.start_switch(
             intent.unwrap_or_else(|| Intent {
-                allows_handover: trigger.allows_handover,
+                allows_cutover: trigger.allows_cutover,
                 ..Intent::new(Cause::Recovery, trigger.reason)
             }),
             context,
@@ -252,14 +252,14 @@ impl Range {
             reason = intent.reason,
             "sealing"
         );
-        let (supervision, allows_handover) = (&mut self.data.supervision, intent.allows_handover);
+        let (supervision, allows_cutover) = (&mut self.data.supervision, intent.allows_cutover);
         supervision.attempt_count += u32::from(supervision.last_switch_message_us > 0);
         (supervision.intent, supervision.last_switch_message_us) =
             (Some(intent), context.get_time_us());
         supervision.sealed_at_us = context.get_time_us();
-        let handover_delay_us = allows_handover.then(|| self.plan_handover(context)).flatten();
-        self.run(context, |replica, host| match handover_delay_us {
-            Some(delay_us) => replica.start_handover(delay_us, host),
+        let cutover_delay_us = allows_cutover.then(|| self.plan_cutover(context)).flatten();
+        self.run(context, |replica, host| match cutover_delay_us {
+            Some(delay_us) => replica.start_cutover(delay_us, host),
             None => replica.start_switch(host.context.get_boot(), host),
         });
     }
@@ -311,7 +311,7 @@ impl Range {
             return Some(RecoveryTrigger {
                 delay_us: DEBOUNCE_DELAY_US / 3,
                 reason,
-                allows_handover: true,
+                allows_cutover: true,
             });
         }
         self.check_log_limits(context)
@@ -329,7 +329,7 @@ impl Range {
             self.describe_failure(failed)
         };
         let can_wait = is_sealer_alive
-            && !self.must_abandon_handover(failed, context)
+            && !self.must_abandon_cutover(failed, context)
             && !self.replica.is_expected_to_seal();
         RecoveryTrigger::new(if can_wait { SWITCH_TIMEOUT_US } else { 0 }, reason)
     }

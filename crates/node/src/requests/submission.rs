@@ -81,7 +81,7 @@ impl RequestRouter {
         Ok(())
     }
 
-    /// Sends a write that waits for a handover to the next leader, so that it travels while the closing is being chosen.
+    /// Sends a write that waits for a cutover to the next leader, so that it travels while the closing is being chosen.
     /// It is submitted again after the closing, which decides about any refusal.
     pub(super) fn submit_to_next_leader(
         &self,

@@ -1,4 +1,4 @@
-//! The handover: a switch of a healthy epoch that needs no phase 1.
+//! The cutover: a switch of a healthy epoch that needs no phase 1.
 //!
 //! The coordinator announces the successors and a timestamp. At that timestamp each proposer ends its lane, and tells
 //! every member. A voter that has heard all proposers holds every command of the epoch, so it computes the closing itself
@@ -19,18 +19,18 @@ use crate::{
 
 /// The coordinator's announcement.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct HandoverPlan {
+pub struct CutoverPlan {
     /// When the proposers end their lanes. It affects latency only.
     pub ends_at: Timestamp,
     /// The successors of the closing.
     pub successors: Vec<Epoch>,
 }
 
-/// A voting message of a handover.
+/// A voting message of a cutover.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum HandoverMessage {
+pub enum CutoverMessage {
     /// From the coordinator, once per epoch.
-    Plan(Arc<HandoverPlan>),
+    Plan(Arc<CutoverPlan>),
     /// The sender proposes, decides and collects nothing more in this epoch.
     LaneEnd {
         /// The sender's collected prefix.
@@ -38,10 +38,10 @@ pub enum HandoverMessage {
     },
 }
 
-/// What one member knows about the handover of its epoch.
+/// What one member knows about the cutover of its epoch.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Handover {
-    plan: Option<Arc<HandoverPlan>>,
+pub(crate) struct Cutover {
+    plan: Option<Arc<CutoverPlan>>,
     ended_lanes: MemberSet,
     /// The join of the collected prefixes at the ends of those lanes.
     base: Frontier,
@@ -51,18 +51,18 @@ pub(crate) struct Handover {
     pub earlier_reads: Vec<u64>,
 }
 
-impl Handover {
-    pub fn handle_message(&mut self, sender: MemberIndex, message: HandoverMessage) {
+impl Cutover {
+    pub fn handle_message(&mut self, sender: MemberIndex, message: CutoverMessage) {
         match message {
-            HandoverMessage::Plan(plan) => self.plan = Some(plan),
-            HandoverMessage::LaneEnd { collected } => {
+            CutoverMessage::Plan(plan) => self.plan = Some(plan),
+            CutoverMessage::LaneEnd { collected } => {
                 self.ended_lanes.insert(sender);
                 self.base = self.base.join(collected);
             }
         }
     }
 
-    pub fn find_plan(&self) -> Option<&HandoverPlan> {
+    pub fn find_plan(&self) -> Option<&CutoverPlan> {
         self.plan.as_deref()
     }
 

@@ -1,7 +1,7 @@
-//! The bounds in which member 0, the coordinator, starts a handover.
+//! The bounds in which member 0, the coordinator, starts a cutover.
 
 use epochkv_consensus::{
-    DiskTrust, HandoverMessage, MemberIndex, MemberSet, Message, ProtocolKind, SwitchMessage,
+    CutoverMessage, DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, SwitchMessage,
 };
 
 use super::{
@@ -14,7 +14,7 @@ use crate::member::Input;
 use crate::scenario::Route;
 
 const COORDINATOR: MemberIndex = 0;
-const START: (MemberIndex, Input) = (COORDINATOR, Input::StartHandover(0));
+const START: (MemberIndex, Input) = (COORDINATOR, Input::StartCutover(0));
 
 pub(super) fn list_bounds() -> Vec<Bound> {
     [list_choice_bounds(), list_read_bounds()].into_iter().flatten().collect()
@@ -26,51 +26,51 @@ fn list_choice_bounds() -> Vec<Bound> {
     };
     let timestamp = ProtocolKind::Timestamp { proposers: MemberSet::from_iter([0, READER]) };
     let later_start = vec![
-        (COORDINATOR, Input::StartHandover(FINAL_TIMESTAMP.0 / 2)),
+        (COORDINATOR, Input::StartCutover(FINAL_TIMESTAMP.0 / 2)),
         (READER, Input::AdvanceClock(FINAL_TIMESTAMP)),
     ];
     let takeover = vec![START, (READER, Input::StartSwitch)];
     let faults = |inputs: &[Input]| inputs.iter().map(|input| (ORIGIN, input.clone())).collect();
     vec![
         build_bound(
-            "handover-dependency-2",
+            "cutover-dependency-2",
             ProtocolKind::Dependency,
             &[build_writes(&[0, 1]), vec![START]],
             select_four_voter_route,
         )
         .without_symmetry(),
         build_bound(
-            "handover-dependency-1-collection",
+            "cutover-dependency-1-collection",
             ProtocolKind::Dependency,
             &[build_writes(&[1]), vec![START]],
             |receiver, input| select_route(receiver, input, select_dependency_collection_route),
         ),
         build_bound(
-            "handover-timestamp-2",
+            "cutover-timestamp-2",
             timestamp,
             &[build_writes(&[COORDINATOR]), later_start, vec![(READER, build_write(1))]],
             |receiver, input| select_route(receiver, input, select_ordered_route),
         ),
         build_bound(
-            "handover-multi-paxos-2",
+            "cutover-multi-paxos-2",
             MULTI_PAXOS,
             &[build_writes(&[LEADER, 1]), vec![START]],
             |receiver, input| select_route(receiver, input, select_ordered_route),
         ),
         build_bound(
-            "handover-takeover",
+            "cutover-takeover",
             timestamp,
             &[build_writes(&[COORDINATOR]), takeover.clone()],
             select_voteless_route,
         ),
         build_bound(
-            "handover-takeover-rollback",
+            "cutover-takeover-rollback",
             MULTI_PAXOS,
             &[takeover.clone(), faults(&[Input::TakeBackup, Input::RestoreBackup])],
             select_voteless_route,
         ),
         build_bound(
-            "handover-takeover-empty-disk",
+            "cutover-takeover-empty-disk",
             MULTI_PAXOS,
             &[takeover, faults(&[Input::Restart(DiskTrust::Unusable)])],
             select_voteless_route,
@@ -84,14 +84,14 @@ fn list_read_bounds() -> Vec<Bound> {
     let slow_scripts = add_read([build_writes(&[LEADER]), vec![START]].concat(), READER);
     vec![
         Bound::new(
-            "handover-closing-read",
+            "cutover-closing-read",
             Method::Ordering,
             timestamp,
             scripts,
             select_learner_route,
         ),
         Bound::new(
-            "handover-slow-read",
+            "cutover-slow-read",
             Method::Ordering,
             MULTI_PAXOS,
             slow_scripts,
@@ -116,7 +116,7 @@ fn select_route(
 /// Members 3 and 4 end their lanes, but accept nothing. Member 3 votes on the second write alone.
 fn select_four_voter_route(receiver: MemberIndex, input: &Input) -> Route {
     match input {
-        Input::Message(Message::Handover(HandoverMessage::Plan(_))) => Route::Ordered,
+        Input::Message(Message::Cutover(CutoverMessage::Plan(_))) => Route::Ordered,
         Input::Message(Message::Switch(_)) => select_switch_route(receiver, input),
         Input::Message(Message::Propose { instance, .. })
             if receiver == 3 && instance.proposal.origin == 1 =>
@@ -147,7 +147,7 @@ fn select_learner_route(receiver: MemberIndex, input: &Input) -> Route {
             Route::Dropped
         }
         Input::Message(Message::Switch(message)) => match message {
-            SwitchMessage::Close { ballot, .. } if ballot.is_handover() => Route::Dropped,
+            SwitchMessage::Close { ballot, .. } if ballot.is_cutover() => Route::Dropped,
             // The reader keeps voting while the others close the epoch.
             SwitchMessage::Seal(_) if receiver == READER => Route::Dropped,
             _ => Route::Ordered,

@@ -1,4 +1,4 @@
-//! The node's part in a handover: when to start or abandon one, and the writes that wait for its successor.
+//! The node's part in a cutover: when to start or abandon one, and the writes that wait for its successor.
 
 use bytes::Bytes;
 use epochkv_consensus::{MemberSet, Message, NodeId, Proposal, ProtocolKind};
@@ -12,13 +12,12 @@ use crate::format::PeerMessage;
 const PLAN_MARGIN_US: u64 = 60_000;
 
 impl Range {
-    /// Returns the delay until the lanes end, if the epoch permits a handover.
-    pub(super) fn plan_handover(&self, context: &mut NodeContext) -> Option<u64> {
-        if context.get_cluster_version() < ClusterVersion::V2 || !self.replica.can_start_handover()
-        {
+    /// Returns the delay until the lanes end, if the epoch permits a cutover.
+    pub(super) fn plan_cutover(&self, context: &mut NodeContext) -> Option<u64> {
+        if context.get_cluster_version() < ClusterVersion::V2 || !self.replica.can_start_cutover() {
             return None;
         }
-        context.count_event("switch_handover");
+        context.count_event("switch_cutover");
         let get_delay_us = |node| {
             let round_trip_us = context.links.find_round_trip_us(context.get_own_id(), node);
             u64::from(round_trip_us.unwrap_or(0)) / 2 + PLAN_MARGIN_US
@@ -26,7 +25,7 @@ impl Range {
         Some(self.iter_other_nodes(self.get_proposers()).map(get_delay_us).max().unwrap_or(0))
     }
 
-    /// Returns the other node that will lead this range after a running handover, if that names this boot.
+    /// Returns the other node that will lead this range after a running cutover, if that names this boot.
     pub fn find_next_leader(&self, context: &NodeContext) -> Option<NodeId> {
         let [successor] = self.replica.list_planned_successors() else { return None };
         let ProtocolKind::MultiPaxos { leader } = successor.protocol else { return None };
@@ -53,11 +52,11 @@ impl Range {
             .send_early_message(leader, &PeerMessage::Consensus { range, epoch_number, message });
     }
 
-    /// Returns whether an ordinary ballot should replace a running handover at once. The handover cannot end without a
+    /// Returns whether an ordinary ballot should replace a running cutover at once. The cutover cannot end without a
     /// `failed` proposer, and its successors were planned while all its members and learners were running.
-    pub(super) fn must_abandon_handover(&self, failed: MemberSet, context: &NodeContext) -> bool {
+    pub(super) fn must_abandon_cutover(&self, failed: MemberSet, context: &NodeContext) -> bool {
         let intent = self.data.supervision.intent.as_ref();
-        self.replica.is_handing_over()
+        self.replica.is_in_cutover()
             && (!failed.is_empty()
                 || intent.is_some_and(|intent| self.data.has_failed_learner(intent, context)))
     }
