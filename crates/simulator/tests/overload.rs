@@ -1,7 +1,7 @@
 //! Clusters whose load is near or above their CPU time.
 
-use epochkv_consensus::PinnedProtocol;
-use epochkv_simulator::{Action, Counters, CpuCosts, Scenario, run_scenario};
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_simulator::{Action, Counters, CpuCosts, NodeFault, Scenario, run_scenario};
 
 const DURATION_US: u64 = 5_000_000;
 /// The time between two new operations at which the cluster is saturated. Its clients add reads and retries.
@@ -42,4 +42,25 @@ fn three_times_the_capacity_keeps_the_goodput_and_causes_no_recovery() {
     for name in ["request_timeout", "sim_response_unknown", "switch_recovery", "switch_escape"] {
         assert_eq!(overloaded.get_count(name), 0, "{name}");
     }
+}
+
+#[test]
+fn node_with_a_quarter_of_its_cpu_time_fails_no_request() {
+    let fault = Action::Fault(NodeId(3), NodeFault::SlowCpu, DURATION_US);
+    let counters = run_load(5 * SATURATING_INTERVAL_US, vec![(0, fault)]);
+    assert!(count_results(&counters) > DURATION_US / (5 * SATURATING_INTERVAL_US));
+    for outcome in ["saturated", "overloaded", "refused", "unknown"] {
+        assert_eq!(counters.get_count(&format!("sim_response_{outcome}")), 0, "{outcome}");
+    }
+}
+
+#[test]
+fn nodes_without_a_majority_neither_exchange_nor_accumulate_requests() {
+    let stop_node = |node| (0, Action::Fault(NodeId(node), NodeFault::Kill, DURATION_US));
+    let interval_us = 2 * SATURATING_INTERVAL_US;
+    let counters = run_load(interval_us, [1, 2, 3].map(stop_node).into());
+    let (redirect_count, request_count) =
+        (counters.get_count("redirect"), DURATION_US / interval_us);
+    assert!((1..request_count).contains(&redirect_count), "redirect_count {redirect_count}");
+    assert!(counters.get_count("refused_without_majority") > request_count / 2);
 }

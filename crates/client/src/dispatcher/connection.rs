@@ -77,6 +77,7 @@ pub(super) struct NodeConnection {
     /// Set while the node is suspected: the time of the next probe.
     probe_at: Option<Instant>,
     last_result_at: Option<Instant>,
+    last_response_at: Option<Instant>,
     reconnect_at: Option<Instant>,
 }
 
@@ -91,6 +92,7 @@ impl NodeConnection {
             window: SendWindow::default(),
             probe_at: None,
             last_result_at: None,
+            last_response_at: None,
             reconnect_at: None,
         }
     }
@@ -103,8 +105,14 @@ impl NodeConnection {
         self.probe_at.is_some()
     }
 
-    pub(super) fn record_response(&mut self) {
+    pub(super) fn record_response(&mut self, now: Instant) {
+        self.last_response_at = Some(now);
         self.unanswered_count = self.unanswered_count.saturating_sub(1);
+    }
+
+    /// Returns whether the node's process runs: it has answered a request or a probe recently, if only with a refusal.
+    pub(super) fn is_responding(&self, now: Instant) -> bool {
+        self.last_response_at.is_some_and(|response_at| now < response_at + 2 * PROBE_INTERVAL)
     }
 
     /// Records a refusal because the node's queue is full.

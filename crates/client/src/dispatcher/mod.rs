@@ -317,7 +317,7 @@ impl Dispatcher {
 
     fn handle_response(&mut self, index: ConnectionIndex, response: proto::Response) {
         let tag = response.tag;
-        self.router.connections[index].record_response();
+        self.router.connections[index].record_response(self.now);
         if let Some(Outcome::Refused(refusal)) = &response.outcome
             && refusal.is_node_saturated
         {
@@ -325,6 +325,9 @@ impl Dispatcher {
         }
         let reply = match Reply::try_from(response) {
             Ok(reply) => reply,
+            Err(error) if error.get_refusal_reason() == Some(RefusalReason::Unavailable) => {
+                return self.handle_unavailable(index, tag, error);
+            }
             Err(error) => return self.handle_failure(index, tag, error),
         };
         self.router.connections[index].record_result(self.now);
@@ -336,6 +339,24 @@ impl Dispatcher {
             | (Request::Scan(_), Reply::Scan(_)) => self.finish(tag, Ok(reply)),
             _ => self.handle_failure(index, tag, Error::unknown("the reply has the wrong type")),
         }
+    }
+
+    /// Handles a node's answer that it reaches no majority. If no other node has results either, a retry costs budget.
+    /// Otherwise a cluster would return from an outage to all the requests of the last `timeout`.
+    fn handle_unavailable(&mut self, index: ConnectionIndex, tag: u64, error: Error) {
+        let ClientOptions { timeout, hedge_delay, .. } = *self.connector.options;
+        self.router.connections[index].suspect_if_silent(self.now, hedge_delay.min(timeout));
+        let is_futile = self.router.connections[index].is_suspected()
+            && (self.choose_connection(tag))
+                .is_none_or(|next| self.router.connections[next].is_suspected());
+        let is_last_attempt = self.pending.get_mut(tag).is_some_and(|pending| {
+            !pending.request.is_resolve() && pending.iter_outstanding_connections().eq([index])
+        });
+        if !is_futile || !is_last_attempt || self.take_retry() {
+            return self.handle_failure(index, tag, error);
+        }
+        self.pending.get_mut(tag).expect("it has an attempt").record_failure(index, error);
+        self.finish_with_last_refusal(tag);
     }
 
     /// Fails the connection's attempts: as refused if they never left the client, otherwise as unknown.

@@ -93,7 +93,7 @@ impl Router {
         for index in neighbor.into_iter().chain(self.select_connection(0..self.connections.len())) {
             self.connections[index].send_probe(now, key);
         }
-        self.choose_fallback(key, home, attempts)
+        self.choose_fallback(now, key, home, attempts)
     }
 
     /// Returns a node that is neither saturated nor suspected: one of the region, or else a replica of `key`.
@@ -108,6 +108,7 @@ impl Router {
 
     fn choose_fallback(
         &self,
+        now: Instant,
         key: &[u8],
         home: Option<ConnectionIndex>,
         attempts: &[Attempt],
@@ -120,6 +121,7 @@ impl Router {
         let is_remote = |&index: &ConnectionIndex| !self.connections[index].is_local;
         let is_open = |&index: &ConnectionIndex| self.connections[index].is_open();
         let is_healthy = |&index: &ConnectionIndex| !self.connections[index].is_suspected();
+        let is_responding = |&index: &ConnectionIndex| self.connections[index].is_responding(now);
 
         let local_failure_count = attempts
             .iter()
@@ -144,6 +146,8 @@ impl Router {
         .or_else(|| self.select_connection(replicas))
         .or_else(|| self.select_connection(neighbors))
         .or_else(|| self.select_connection(all.clone().filter(is_healthy)))
+        // Requests would pile up in the socket of a paused node.
+        .or_else(|| self.select_connection(all.clone().filter(is_responding)))
         .or_else(|| self.select_connection(all))
     }
 

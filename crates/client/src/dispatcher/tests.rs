@@ -250,6 +250,20 @@ fn exhausted_retry_budget_permits_no_hedge_to_a_suspected_node() {
 }
 
 #[test]
+fn exhausted_retry_budget_makes_a_lost_majority_final_once_every_node_has_refused() {
+    let mut harness = Harness::new();
+    exhaust_retry_budget(&mut harness);
+    harness.submit(create_write());
+    let first = harness.expect_attempt(Duration::ZERO);
+    harness.respond(&first, epochkv_api::Refusal::Unavailable);
+    let second = harness.expect_attempt(Duration::ZERO);
+    assert_ne!(second.0, first.0);
+    harness.respond(&second, epochkv_api::Refusal::Unavailable);
+    let error = harness.take_completion().outcome.unwrap_err();
+    assert_eq!(error.get_refusal_reason(), Some(RefusalReason::Unavailable));
+}
+
+#[test]
 fn saturated_node_gets_further_requests_only_as_it_answers() {
     let mut harness = Harness::new();
     exhaust_retry_budget(&mut harness);

@@ -28,6 +28,10 @@ const MAX_RETRIES_PER_TICK: usize = 4_096;
 const MIN_RETRIES_PER_TICK: usize = 256;
 /// A request of this age has outlasted a recovery.
 const STALLED_AGE_US: u64 = 2_000_000;
+/// From this time after a majority was suspected, its clients have tried the other nodes.
+const LASTING_OUTAGE_US: u64 = 1_500_000;
+/// The most requests that wait for the end of such an outage. All of them are work for the cluster when it returns.
+const MAX_WAITING_COUNT: usize = 2_048;
 /// The most nodes to try without waiting for a tick in between, normally and while the window limits requests.
 const MAX_IMMEDIATE_ATTEMPTS: usize = 5;
 const MAX_LIMITED_ATTEMPTS: usize = 2;
@@ -201,6 +205,14 @@ impl Admission {
     /// client has sent it elsewhere by now, and it would keep newer requests from their retries.
     pub fn is_too_old_to_retry(&self, age_us: u64) -> bool {
         self.is_limiting() && age_us > STALLED_AGE_US
+    }
+
+    /// Returns whether `request`, which no replica can take, may join the `waiting_count` others like it. Its range has
+    /// had no majority for `outage_us`.
+    pub fn may_wait_for_route(request: &Request, outage_us: u64, waiting_count: usize) -> bool {
+        outage_us < LASTING_OUTAGE_US
+            || waiting_count < MAX_WAITING_COUNT
+            || request.is_administrative()
     }
 
     /// Returns how many nodes a request may try without waiting for a tick in between.

@@ -3,13 +3,14 @@
 //! A request may be tried several times, at one replica across a switch or at several. Its request ID makes that safe. A
 //! stale route costs a redirect and never a wrong answer, because only the voter of the key's current epoch can answer.
 
-use epochkv_consensus::{NodeId, ProtocolKind, RangeId, Release};
+use epochkv_consensus::{MAX_MEMBERS, NodeId, ProtocolKind, RangeId, Release};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::configuration_entries::ConfigurationEntries;
 use super::responses::reply_to_boot;
 use super::{Caller, Location, PendingRequest, RequestRouter};
+use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::PeerMessage;
 use crate::memory::WriteCharge;
@@ -41,6 +42,36 @@ fn find_leader_node(range: &Range) -> Option<NodeId> {
         ProtocolKind::MultiPaxos { leader } => Some(range.data.nodes[usize::from(leader)]),
         ProtocolKind::Dependency | ProtocolKind::Timestamp { .. } => None,
     }
+}
+
+/// Returns the nodes of the range of `request`, and its `local` replica unless the directory knows a later epoch.
+fn find_members<'a>(
+    request: &Request,
+    local: Option<&'a Range>,
+    context: &'a NodeContext,
+) -> Option<(&'a [NodeId], Option<&'a Range>)> {
+    let route = find_routing_key(request).map_or_else(
+        || context.get_directory().get_configuration_route(),
+        |key| context.get_directory().find_route(key),
+    );
+    let local = local
+        .filter(|range| route.is_none_or(|route| route.number <= range.get_epoch().route_number));
+    let nodes = local.map(|range| range.data.nodes.as_slice());
+    Some((nodes.or(route.map(|route| route.nodes.as_slice()))?, local))
+}
+
+fn lacks_majority(members: &[NodeId], context: &NodeContext) -> bool {
+    2 * members.iter().filter(|&&node| context.links.is_suspected(node)).count() >= members.len()
+}
+
+/// Returns for how long this node has reached no majority of `members`.
+fn get_majority_outage_us(members: &[NodeId], context: &NodeContext) -> u64 {
+    let get_outage_us = |&node: &NodeId| {
+        context.links.find_peer(node).map_or(0, |peer| peer.get_outage_us(context.get_time_us()))
+    };
+    let mut outages_us: SmallVec<[u64; MAX_MEMBERS]> = members.iter().map(get_outage_us).collect();
+    outages_us.sort_unstable();
+    outages_us[members.len() / 2]
 }
 
 impl PendingRequest {
@@ -155,7 +186,10 @@ impl RequestRouter {
             return reply_to_boot(node, boot, &redirect, Release::Immediately, &mut context.links);
         }
         pending.location = Location::Queued;
-        if let Some(node) = self.select_target(&pending, local, context) {
+        let members = find_members(&pending.request, local, context);
+        if let Some(node) =
+            members.and_then(|members| self.select_target(&pending, members, context))
+        {
             context.links.monitor_peer(node, context.get_time_us());
             if context.get_region(node) == context.get_config().info.region {
                 context.links.request_local_echo(node, context.get_time_us());
@@ -173,7 +207,12 @@ impl RequestRouter {
             pending.open_attempt_count += 1;
             pending.tried.push(node);
         } else {
+            let outage_us = members.map_or(0, |(nodes, _)| get_majority_outage_us(nodes, context));
             context.events.report_stale_directory();
+            if !Admission::may_wait_for_route(&pending.request, outage_us, self.queued.len()) {
+                context.count_event("refused_without_majority");
+                return self.refuse_request(pending, Refusal::Unavailable, context);
+            }
         }
         self.store_request(request_number, pending);
     }
@@ -182,20 +221,9 @@ impl RequestRouter {
     fn select_target(
         &self,
         pending: &PendingRequest,
-        local: Option<&Range>,
+        (nodes, local): (&[NodeId], Option<&Range>),
         context: &NodeContext,
     ) -> Option<NodeId> {
-        let key = find_routing_key(&pending.request);
-        let route = key.map_or_else(
-            || context.get_directory().get_configuration_route(),
-            |key| context.get_directory().find_route(key),
-        );
-        let local = local.filter(|range| {
-            route.is_none_or(|route| route.number <= range.get_epoch().route_number)
-        });
-        let nodes = local
-            .map(|range| range.data.nodes.as_slice())
-            .or(route.map(|route| route.nodes.as_slice()))?;
         let leader = local
             .filter(|range| range.is_serving())
             .and_then(find_leader_node)
@@ -222,9 +250,7 @@ impl RequestRouter {
                 context.get_distance(node),
             )
         };
-        let suspected_count =
-            nodes.iter().filter(|&&node| context.links.is_suspected(node)).count();
-        let lacks_majority = key.is_some() && 2 * suspected_count >= nodes.len();
+        let lacks_majority = !pending.request.is_administrative() && lacks_majority(nodes, context);
         let may_serve = |&node: &NodeId| {
             context.is_usable_peer(node)
                 && (!lacks_majority
