@@ -53,6 +53,8 @@ pub(crate) struct InputQueue {
     /// The inputs of the running step.
     taken: Option<Vec<Input>>,
     busy_until_us: u64,
+    /// The cost of `taken`. The rest of a slow step is spent waiting for the CPU.
+    cost_us: u64,
     /// The measurements since the last flush.
     cycle: Cycle,
 }
@@ -93,14 +95,15 @@ impl InputQueue {
         let cost_us: u64 = inputs.iter().map(|input| costs.get_cost_us(input)).sum();
         let slow_end_us = slow_until_us.min(now_us + cost_us * costs.slowdown_factor);
         (self.taken, self.busy_until_us) = (Some(inputs), slow_end_us.max(now_us + cost_us));
+        self.cost_us = cost_us;
         self.cycle.processing_us += self.busy_until_us - now_us;
         self.cycle.taken_count += request_count;
         self.cycle.queue_length = self.requests.len();
     }
 
-    /// Returns the inputs of the running step once their time has passed.
-    pub fn finish_step(&mut self, now_us: u64) -> Option<Vec<Input>> {
-        self.taken.take_if(|_| now_us >= self.busy_until_us)
+    /// Returns the inputs of the running step and their CPU time, once that step has ended.
+    pub fn finish_step(&mut self, now_us: u64) -> Option<(Vec<Input>, u64)> {
+        Some((self.taken.take_if(|_| now_us >= self.busy_until_us)?, self.cost_us))
     }
 
     /// Returns the measurements of the steps up to a flush at the machine's time `ended_at_us`.

@@ -162,7 +162,7 @@ impl Simulation {
             machine.slow_cpu_until_us,
             now_us,
         );
-        let Some(inputs) = process.inputs.finish_step(now_us) else {
+        let Some((inputs, cost_us)) = process.inputs.finish_step(now_us) else {
             let end_us = process.inputs.get_busy_until_us();
             process.step_at_us = Some(end_us);
             self.queue.schedule_event(end_us - now_us, Event::Step(index));
@@ -170,6 +170,7 @@ impl Simulation {
         };
         let time = machine.clock.read_time(now_us);
         process.node.set_time(time);
+        process.node.add_processor_time(cost_us);
         if let Err(error) = inputs.into_iter().try_for_each(|input| process.handle_input(input)) {
             return Err(self.create_failure(
                 FailureKind::NodeError,
