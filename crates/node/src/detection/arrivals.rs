@@ -2,18 +2,20 @@
 
 use epochkv_consensus::BootId;
 
-/// A [`RecentMaximum`] remembers a sample for one to two of these.
-const WINDOW_US: u64 = 15_000_000;
+/// The gaps of a bulk load or a catch-up must not delay the detection of a failure long afterwards.
+const SHORT_WINDOW_US: u64 = 4_000_000;
+/// The gaps that have caused a false suspicion, and those of the network, tend to recur.
+const LONG_WINDOW_US: u64 = 30_000_000;
 
 /// The largest sample of the current and the previous window.
 #[derive(Clone, Copy, Debug, Default)]
-struct RecentMaximum {
+struct RecentMaximum<const WINDOW_US: u64> {
     window: u64,
     current: u64,
     previous: u64,
 }
 
-impl RecentMaximum {
+impl<const WINDOW_US: u64> RecentMaximum<WINDOW_US> {
     fn record_sample(&mut self, sample: u64, now_us: u64) {
         let window = now_us / WINDOW_US;
         if window != self.window {
@@ -37,15 +39,27 @@ pub(super) struct Arrivals {
     arrived_at_us: u64,
     /// `arrived_at_us`, plus the time since then for which this node did not run.
     silent_since_us: u64,
-    gaps_us: RecentMaximum,
-    network_gaps_us: RecentMaximum,
+    /// Whether the current silence has led to a report or a suspicion.
+    is_flagged: bool,
+    gaps_us: RecentMaximum<SHORT_WINDOW_US>,
+    flagged_gaps_us: RecentMaximum<LONG_WINDOW_US>,
+    network_gaps_us: RecentMaximum<LONG_WINDOW_US>,
 }
 
 impl Arrivals {
     pub fn new(boot: BootId, sent_at_us: u64, now_us: u64) -> Self {
-        let (gaps_us, network_gaps_us) = Default::default();
+        let (is_flagged, gaps_us, flagged_gaps_us, network_gaps_us) = Default::default();
         let (arrived_at_us, silent_since_us) = (now_us, now_us);
-        Self { boot, sent_at_us, arrived_at_us, silent_since_us, gaps_us, network_gaps_us }
+        Self {
+            boot,
+            sent_at_us,
+            arrived_at_us,
+            silent_since_us,
+            is_flagged,
+            gaps_us,
+            flagged_gaps_us,
+            network_gaps_us,
+        }
     }
 
     pub fn get_boot(&self) -> BootId {
@@ -60,9 +74,18 @@ impl Arrivals {
         self.silent_since_us
     }
 
+    pub fn is_flagged(&self) -> bool {
+        self.is_flagged
+    }
+
+    /// Notes that the current silence has led to a report or a suspicion.
+    pub fn flag_silence(&mut self) {
+        self.is_flagged = true;
+    }
+
     /// Returns the longest recent time between two arrivals, whatever its cause.
     pub fn get_max_gap_us(&self) -> u64 {
-        self.gaps_us.get_value()
+        self.gaps_us.get_value().max(self.flagged_gaps_us.get_value())
     }
 
     /// Returns the longest recent gap that neither node caused, such as one before a retransmission.
@@ -77,6 +100,8 @@ impl Arrivals {
         let network_gap_us = (now_us - self.silent_since_us).saturating_sub(interval_us);
         let is_regular = gap_us <= max_gap_us;
         self.gaps_us.record_sample(if is_regular { gap_us } else { 0 }, now_us);
+        let was_false_flag = std::mem::take(&mut self.is_flagged) && is_regular;
+        self.flagged_gaps_us.record_sample(if was_false_flag { gap_us } else { 0 }, now_us);
         self.network_gaps_us.record_sample(if is_regular { network_gap_us } else { 0 }, now_us);
         (self.sent_at_us, self.arrived_at_us, self.silent_since_us) = (sent_at_us, now_us, now_us);
     }
@@ -103,14 +128,15 @@ mod tests {
     }
 
     #[test]
-    fn gap_is_forgotten_after_two_windows() {
-        let mut maximum = RecentMaximum::default();
-        let values = [(9, 0), (1, WINDOW_US), (2, 2 * WINDOW_US), (1, 9 * WINDOW_US)].map(
-            |(sample, now_us)| {
-                maximum.record_sample(sample, now_us);
-                maximum.get_value()
-            },
-        );
-        assert_eq!(values, [9, 9, 2, 1]);
+    fn gap_of_a_false_suspicion_is_remembered_longer_than_others() {
+        let mut arrivals = Arrivals::new(BootId(1), 0, 0);
+        arrivals.flag_silence();
+        arrivals.record_heartbeat(300, 300, MAX_GAP_US);
+        let gaps_us =
+            [800, SHORT_WINDOW_US, 2 * SHORT_WINDOW_US, 2 * LONG_WINDOW_US].map(|now_us| {
+                arrivals.record_heartbeat(now_us, now_us, MAX_GAP_US);
+                arrivals.get_max_gap_us()
+            });
+        assert_eq!(gaps_us, [500, 500, 300, 0]);
     }
 }

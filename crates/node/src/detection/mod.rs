@@ -37,6 +37,11 @@ const MAX_SYNC_US: u64 = 250_000;
 /// The time between the flushes with which a slow node, which has little work, measures its stalls.
 const STALL_PROBE_INTERVAL_US: u64 = 20_000;
 
+/// The timeouts that need a report grow by this multiple of a processing delay above [`NORMAL_DELAY_US`]. Under overload
+/// a node's cycles lengthen suddenly, and a needless switch would add to the load.
+const DELAY_FACTOR: u64 = 8;
+const NORMAL_DELAY_US: u64 = 10_000;
+
 /// What the node knows at the start of a flush.
 pub(crate) struct FlushState {
     /// A request or a command is unfinished, or a range has got an input.
@@ -61,6 +66,22 @@ struct Timeouts {
     max_link_us: u64,
 }
 
+impl Timeouts {
+    /// Returns the timeouts while the highest processing delay of this node and its peers is `processing_delay_ms`.
+    fn new(settings: &Settings, processing_delay_ms: u16) -> Self {
+        let failure_timeout_us = settings.failure_timeout_ms * 1000;
+        let extra_us =
+            DELAY_FACTOR * (1000 * u64::from(processing_delay_ms)).saturating_sub(NORMAL_DELAY_US);
+        Self {
+            watch_us: (failure_timeout_us * 3 / 16).max(MIN_WATCH_TIMEOUT_US) + extra_us,
+            shared_us: (failure_timeout_us / 2).max(2 * settings.heartbeat_interval_ms * 1000)
+                + extra_us,
+            min_link_us: failure_timeout_us,
+            max_link_us: 3 * failure_timeout_us,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct FailureDetector {
     timeouts: Timeouts,
@@ -81,16 +102,9 @@ pub(crate) struct FailureDetector {
 
 impl FailureDetector {
     pub fn new(settings: &Settings, now_us: u64) -> Self {
-        let failure_timeout_us = settings.failure_timeout_ms * 1000;
-        let timeouts = Timeouts {
-            watch_us: (failure_timeout_us * 3 / 16).max(MIN_WATCH_TIMEOUT_US),
-            shared_us: (failure_timeout_us / 2).max(2 * settings.heartbeat_interval_ms * 1000),
-            min_link_us: failure_timeout_us,
-            max_link_us: 3 * failure_timeout_us,
-        };
         let (watch_client, watcher, peers, outbox) = Default::default();
         Self {
-            timeouts,
+            timeouts: Timeouts::new(settings, 0),
             watch_client,
             watcher,
             peers,
@@ -112,7 +126,7 @@ impl FailureDetector {
             .then_some(self.read_at_us + STALL_PROBE_INTERVAL_US);
         (self.next_check_us)
             .min(probe_at_us.unwrap_or(u64::MAX))
-            .min(self.watch_client.get_deadline_us(self.timeouts.watch_us))
+            .min(self.watch_client.get_deadline_us())
             .min(self.watcher.get_deadline_us(self.read_at_us))
     }
 
@@ -183,6 +197,10 @@ impl FailureDetector {
             is_measuring && state.sync_age_us > MAX_SYNC_US,
         );
         let mut has_changed = self.update_own_speed(context);
+        if state.is_tick_due {
+            let delay_ms = context.links.get_max_processing_delay_ms(now_us);
+            self.timeouts = Timeouts::new(context.get_settings(), delay_ms);
+        }
 
         if state.has_work && context.get_cluster_version() >= ClusterVersion::V2 {
             self.active_until_us = now_us + ACTIVE_DURATION_US;

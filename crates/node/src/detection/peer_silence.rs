@@ -81,13 +81,17 @@ impl PeerSilence {
 
     /// Returns the results for a silence up to `read_at_us`.
     pub fn assess_peer(
-        &self,
+        &mut self,
         read_at_us: u64,
         timeouts: Timeouts,
         context: &NodeContext,
     ) -> Assessment {
+        // The flag lasts until the next heartbeat, also if the recovery's load lengthens the timeouts.
+        if self.is_confirmed(read_at_us, timeouts, context) {
+            self.arrivals.flag_silence();
+        }
         Assessment {
-            is_failure_confirmed: self.is_confirmed(read_at_us, timeouts, context),
+            is_failure_confirmed: self.arrivals.is_flagged(),
             is_slow: self.arrivals.get_sent_at_us() < self.stall_notice.slow_until_us,
             timeout_us: self.get_link_timeout_us(timeouts),
         }

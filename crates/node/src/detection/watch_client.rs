@@ -19,11 +19,13 @@ pub(super) struct WatchClient {
     next_confirmation_us: u64,
     /// When the latest heartbeat left, if the watcher expects another one.
     sent_at_us: Option<u64>,
+    /// The interval that follows from the timeout in that heartbeat.
+    interval_us: u64,
 }
 
 impl WatchClient {
-    pub fn get_deadline_us(&self, timeout_us: u64) -> u64 {
-        self.sent_at_us.map_or(u64::MAX, |at_us| at_us + timeout_us / HEARTBEATS_PER_TIMEOUT)
+    pub fn get_deadline_us(&self) -> u64 {
+        self.sent_at_us.map_or(u64::MAX, |at_us| at_us + self.interval_us)
     }
 
     pub fn record_confirmation(&mut self, sender: NodeId, now_us: u64) {
@@ -42,8 +44,7 @@ impl WatchClient {
 
     /// Sends a heartbeat from half of the interval on, so that a node with frequent flushes needs no timer for it.
     pub fn send_heartbeat(&mut self, timeout_us: u64, context: &NodeContext, outbox: &mut Outbox) {
-        let (now_us, min_interval_us) =
-            (context.get_time_us(), timeout_us / HEARTBEATS_PER_TIMEOUT / 2);
+        let (now_us, min_interval_us) = (context.get_time_us(), self.interval_us / 2);
         if self.sent_at_us.is_some_and(|at_us| now_us < at_us + min_interval_us) {
             return;
         }
@@ -65,7 +66,7 @@ impl WatchClient {
             peers: super::iter_range_peers(context).collect(),
         };
         outbox.push((watcher, DetectionMessage::Heartbeat(heartbeat)));
-        self.sent_at_us = Some(now_us);
+        (self.sent_at_us, self.interval_us) = (Some(now_us), timeout_us / HEARTBEATS_PER_TIMEOUT);
     }
 }
 

@@ -17,13 +17,13 @@ struct WatchedNode {
     peers: Vec<NodeId>,
     /// `None` while no heartbeat is expected.
     min_timeout_us: Option<u64>,
-    is_reported: bool,
+
     next_keepalive_us: u64,
 }
 
 impl WatchedNode {
     fn find_timeout_us(&self) -> Option<u64> {
-        let min_timeout_us = self.min_timeout_us.filter(|_| !self.is_reported)?;
+        let min_timeout_us = self.min_timeout_us.filter(|_| !self.arrivals.is_flagged())?;
         Some(min_timeout_us.max(GAP_FACTOR * self.arrivals.get_max_gap_us()))
     }
 }
@@ -58,7 +58,7 @@ impl Watcher {
             arrivals: create_arrivals(),
             peers: Vec::new(),
             min_timeout_us: None,
-            is_reported: false,
+
             next_keepalive_us: 0,
         });
         if watched.arrivals.get_boot() != boot {
@@ -72,7 +72,7 @@ impl Watcher {
             watched.next_keepalive_us = now_us + KEEPALIVE_INTERVAL_US;
             outbox.extend(peers.iter().map(|&peer| (peer, DetectionMessage::Keepalive)));
         }
-        (watched.peers, watched.is_reported) = (peers, false);
+        watched.peers = peers;
         outbox.extend(needs_confirmation.then_some((sender, DetectionMessage::Watching)));
     }
 
@@ -103,7 +103,12 @@ impl Watcher {
             let report = SilenceReport { node, boot: arrivals.get_boot(), stopped_by_us };
             let message = DetectionMessage::WatcherReport(report);
             outbox.extend(watched.peers.iter().map(|&peer| (peer, message.clone())));
-            watched.is_reported = true;
+            watched.arrivals.flag_silence();
+            tracing::info!(
+                peer = node.0,
+                timeout_ms = timeout_us / 1000,
+                "reporting a silent node of this region"
+            );
             report_count += 1;
         }
         report_count
