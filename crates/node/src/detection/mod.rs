@@ -67,8 +67,9 @@ struct Timeouts {
 }
 
 impl Timeouts {
-    /// Returns the timeouts while the highest processing delay of this node and its peers is `processing_delay_ms`.
-    fn new(settings: &Settings, processing_delay_ms: u16) -> Self {
+    /// Returns the timeouts for the highest processing delay of this node and its peers, and for the longest gap that
+    /// most peers have recently had. Both show that the cluster is short of CPU time, and not one node.
+    fn new(settings: &Settings, processing_delay_ms: u16, common_gap_us: u64) -> Self {
         let failure_timeout_us = settings.failure_timeout_ms * 1000;
         let extra_us =
             DELAY_FACTOR * (1000 * u64::from(processing_delay_ms)).saturating_sub(NORMAL_DELAY_US);
@@ -76,7 +77,7 @@ impl Timeouts {
             watch_us: (failure_timeout_us * 3 / 16).max(MIN_WATCH_TIMEOUT_US) + extra_us,
             shared_us: (failure_timeout_us / 2).max(2 * settings.heartbeat_interval_ms * 1000)
                 + extra_us,
-            min_link_us: failure_timeout_us,
+            min_link_us: (common_gap_us * 5 / 2).clamp(failure_timeout_us, 3 * failure_timeout_us),
             max_link_us: 3 * failure_timeout_us,
         }
     }
@@ -104,7 +105,7 @@ impl FailureDetector {
     pub fn new(settings: &Settings, now_us: u64) -> Self {
         let (watch_client, watcher, peers, outbox) = Default::default();
         Self {
-            timeouts: Timeouts::new(settings, 0),
+            timeouts: Timeouts::new(settings, 0, 0),
             watch_client,
             watcher,
             peers,
@@ -199,7 +200,8 @@ impl FailureDetector {
         let mut has_changed = self.update_own_speed(context);
         if state.is_tick_due {
             let delay_ms = context.links.get_max_processing_delay_ms(now_us);
-            self.timeouts = Timeouts::new(context.get_settings(), delay_ms);
+            self.timeouts =
+                Timeouts::new(context.get_settings(), delay_ms, self.get_common_gap_us(context));
         }
 
         if state.has_work && context.get_cluster_version() >= ClusterVersion::V2 {
@@ -219,6 +221,15 @@ impl FailureDetector {
         }
         self.send_messages(context);
         has_changed
+    }
+
+    /// Returns the median of the longest recent gaps of the peers that are not suspected.
+    fn get_common_gap_us(&self, context: &NodeContext) -> u64 {
+        let nodes = iter_range_peers(context).filter(|&node| !context.links.is_suspected(node));
+        let peers = nodes.filter_map(|node| self.peers.get(&node));
+        let mut gaps_us: Vec<_> = peers.map(|peer| peer.arrivals.get_max_gap_us()).collect();
+        gaps_us.sort_unstable();
+        gaps_us.get(gaps_us.len().saturating_sub(1) / 2).copied().unwrap_or(0)
     }
 
     fn discount_own_pause(&mut self, duration_us: u64, now_us: u64) {
