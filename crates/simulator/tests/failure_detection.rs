@@ -166,6 +166,34 @@ fn failed_leader_with_a_lease_delays_no_write_beyond_1500_ms() {
 }
 
 #[test]
+fn returning_majority_excludes_no_member() {
+    for is_paused in [false, true] {
+        let mut trial = Trial::new(&[6, 7, 10], 7_000);
+        for node in [6, 7, 10] {
+            if is_paused {
+                trial.add_action(0, Action::Stop(NodeId(node), 3_000_000));
+            } else {
+                trial.cut_links(&[node], &MEMBERS, 3_000);
+                trial.cut_links(&MEMBERS, &[node], 3_000);
+            }
+        }
+        let mut outcome = trial.run_trial();
+        outcome.0.scripted_requests.retain(|request| request.time_us >= (FAULT_MS + 3_000) * 1000);
+        // The watchers report paused nodes one by one, so a survivor has sealed the epoch.
+        outcome.assert_cost(1_500, is_paused.into(), 5, &format!("is_paused {is_paused}"));
+    }
+}
+
+#[test]
+fn member_with_a_stalled_disk_leaves_before_it_stops() {
+    let mut trial = Trial::new(&[8], 8_000);
+    for offset_ms in (0..8_000).step_by(1_600) {
+        trial.add_action(offset_ms, Action::Fault(NodeId(8), NodeFault::DiskStall, 1_500_000));
+    }
+    trial.run_trial().assert_cost(900, 1, 4, "stalled disk");
+}
+
+#[test]
 fn watcher_that_is_cut_off_paused_or_killed_causes_no_switch() {
     let mut trial = Trial::new(&[], 4_000);
     trial.cut_links(&[6], &[1], 3_000);

@@ -34,6 +34,9 @@ const MIN_WATCH_TIMEOUT_US: u64 = 100_000;
 
 /// A sync delays the opening of an epoch twice, so the time of a sync beyond this counts as a stall.
 const MAX_SYNC_US: u64 = 250_000;
+/// A sync of this age makes a node slow at once. It still runs then, so it can tell its peers, and leave by an ordinary
+/// switch.
+const STALLED_SYNC_US: u64 = 800_000;
 /// The time between the flushes with which a slow node, which has little work, measures its stalls.
 const STALL_PROBE_INTERVAL_US: u64 = 20_000;
 
@@ -197,6 +200,9 @@ impl FailureDetector {
             if is_measuring { stall_us } else { 0 },
             is_measuring && state.sync_age_us > MAX_SYNC_US,
         );
+        if is_measuring && state.sync_age_us > STALLED_SYNC_US {
+            self.stall_meter.record_stalled_sync();
+        }
         let mut has_changed = self.update_own_speed(context);
         if state.is_tick_due {
             let delay_ms = context.links.get_max_processing_delay_ms(now_us);

@@ -48,6 +48,10 @@ impl StallMeter {
             (self.excess_us + counted_us).saturating_sub(tolerated_us).min(SLOW_EXCESS_US);
     }
 
+    pub fn record_stalled_sync(&mut self) {
+        self.excess_us = SLOW_EXCESS_US;
+    }
+
     /// Starts or extends the hold, if the node is at the limit and `is_exception` among its peers.
     pub fn update_hold(&mut self, now_us: u64, is_exception: impl FnOnce() -> bool) {
         if self.excess_us < SLOW_EXCESS_US || !is_exception() {

@@ -85,6 +85,7 @@ pub(crate) struct Links {
     /// This node's own, for its heartbeats.
     processing_delay_ms: u16,
     gossip: GossipSchedule,
+    resumed_at_us: Option<u64>,
     /// A buffer for a message that goes to several peers.
     scratch: Vec<u8>,
 }
@@ -110,6 +111,7 @@ impl Links {
             next_frame_us: u64::MAX,
             processing_delay_ms: 0,
             gossip: GossipSchedule::default(),
+            resumed_at_us: None,
             scratch: Vec::new(),
         }
     }
@@ -417,8 +419,16 @@ impl Links {
     }
 
     /// Discounts the time for which this node itself did not run, so that it does not suspect its peers for it.
-    pub fn discount_own_pause(&mut self, duration_us: u64) {
-        self.peers.values_mut().for_each(|peer| peer.discount_own_pause(duration_us));
+    pub fn discount_own_pause(&mut self, duration_us: u64, now_us: u64) {
+        if duration_us >= self.failure_timeout_us / 2 {
+            self.resumed_at_us = Some(now_us);
+        }
+        self.peers.values_mut().for_each(|peer| peer.discount_own_pause(duration_us, now_us));
+    }
+
+    /// Returns the end of this node's latest pause, if its peers may have suspected it during one.
+    pub fn find_resume_time_us(&self) -> Option<u64> {
+        self.resumed_at_us
     }
 
     /// Detects failures, bounds the buffers and schedules heartbeats.

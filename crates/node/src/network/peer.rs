@@ -45,6 +45,8 @@ pub(crate) struct Peer {
     latest_echo_us: u64,
     /// When the echo last advanced, or monitoring began.
     answered_at_us: u64,
+    /// The end of this node's latest pause. An echo of an earlier time is late through no fault of the peer.
+    resumed_at_us: u64,
     /// When the peer was first suspected after its last answer. Unlike the silence, it spans gaps in the monitoring.
     first_suspected_at_us: Option<u64>,
     /// While the buffers exceed their limit: their state at the last comparison.
@@ -178,7 +180,8 @@ impl Peer {
     }
 
     /// Discounts the time for which this node itself did not run.
-    pub(super) fn discount_own_pause(&mut self, duration_us: u64) {
+    pub(super) fn discount_own_pause(&mut self, duration_us: u64, now_us: u64) {
+        self.resumed_at_us = now_us;
         self.answered_at_us += duration_us;
         if !self.is_unresponsive {
             self.echo_requested_at_us = None;
@@ -206,8 +209,9 @@ impl Peer {
     pub(super) fn detect_failure(&mut self, now_us: u64, failure_timeout_us: u64) -> bool {
         let before = (self.is_suspected, self.is_reachable());
         let failure_timeout_us = failure_timeout_us.max(self.assessment.timeout_us);
-        let is_late = self.answered_at_us.saturating_sub(self.latest_echo_us)
-            > failure_timeout_us + MAX_EXTRA_ECHO_AGE_US;
+        let is_late =
+            self.answered_at_us.saturating_sub(self.latest_echo_us.max(self.resumed_at_us))
+                > failure_timeout_us + MAX_EXTRA_ECHO_AGE_US;
         let has_answered = self.latest_echo_us > 0 && self.answered_at_us <= now_us;
         let has_timed_out =
             self.get_silence_us(now_us) > failure_timeout_us || (has_answered && is_late);

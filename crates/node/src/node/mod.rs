@@ -116,7 +116,7 @@ impl Node {
     pub fn set_time(&mut self, now: Time) {
         let elapsed_us = now.monotonic_us.saturating_sub(self.context.get_time_us());
         if elapsed_us > 3 * TICK_US {
-            self.context.links.discount_own_pause(elapsed_us - TICK_US);
+            self.context.links.discount_own_pause(elapsed_us - TICK_US, now.monotonic_us);
         }
         self.context.advance_time(elapsed_us, now.wall_ms);
     }

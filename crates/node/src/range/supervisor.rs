@@ -23,6 +23,9 @@ const RANK_RESOLUTION_US: u32 = 20_000;
 const SWITCH_TIMEOUT_US: u64 = 1_200_000;
 /// The wait before a change that only frees memory or restores redundancy, in case it reverts.
 const DEBOUNCE_DELAY_US: u64 = 1_500_000;
+/// How long an epoch waits for its other members after a majority has returned. They usually return together,
+/// and are heard one after the other; their gossip from before takes a further round trip to be replaced.
+const RETURN_GRACE_US: u64 = 1_200_000;
 /// The time between two queries of the members that are not known to hold the epoch.
 const QUERY_INTERVAL_US: u64 = 2_000_000;
 /// The wait before closing an epoch again that is known to be closed, in case the only holder of its successor is lost.
@@ -51,6 +54,8 @@ pub(crate) struct Supervision {
     pub intent: Option<Intent>,
     /// The proposer for this replica's commands.
     pub proposer: Option<MemberIndex>,
+    /// The end of [`RETURN_GRACE_US`] after the last visit without a majority.
+    grace_until_us: u64,
     queried_at_us: u64,
     has_answered_failure: bool,
     triggered_at_us: Option<u64>,
@@ -120,6 +125,12 @@ impl Range {
         }
         self.update_stall_timer(can_close, context.get_time_us());
 
+        if !can_close {
+            self.data.supervision.grace_until_us = context.get_time_us() + RETURN_GRACE_US;
+        } else if trigger.is_some() && self.awaits_returning_member(selected, context) {
+            return false;
+        }
+
         if let Some(trigger) = trigger.filter(|_| can_close) {
             let sealers = self.rank_sealers(selected, context);
             let rank = match sealers.iter().position(|&member| member == own_index) {
@@ -143,6 +154,23 @@ impl Range {
         let is_complete = self.replica.get_connected_members() == self.data.named_members;
         let is_idle = own_index != self.get_epoch().coordinator || self.coordinate_epoch(context);
         is_idle && is_complete
+    }
+
+    /// Returns whether a majority, or this node, has just returned, and a named boot outside `selected` may follow.
+    fn awaits_returning_member(&self, selected: MemberSet, context: &NodeContext) -> bool {
+        let resumed_at_us = context.links.find_resume_time_us();
+        let end_us = resumed_at_us
+            .map_or(0, |at_us| at_us + RETURN_GRACE_US)
+            .max(self.data.supervision.grace_until_us);
+        let may_return = |index| {
+            let member = self.get_epoch().get_member(index);
+            let peer =
+                context.links.find_peer(member.node).filter(|_| !context.is_lost(member.node));
+            peer.is_some_and(|peer| peer.get_boot() == member.boot)
+        };
+        context.get_time_us() < end_us
+            && !context.is_leaving()
+            && self.data.named_members.subtract(selected).iter().any(may_return)
     }
 
     /// Acts at once on a failure that every survivor learns of at about the same time. Returns whether it has, which it
