@@ -79,6 +79,22 @@ groups:
           summary: "The disk of node {{ $labels.node }} takes 100 ms or more per sync"
           description: Stop other users of the disk, or replace it.
 
+      - alert: EpochkvNodeSlow
+        expr: max by (node) (epochkv_problem{kind="slow-node"})
+        for: 5m
+        labels: { severity: warning, kind: slow-node }
+        annotations:
+          summary: "Node {{ $labels.node }} stalls so often that its ranges serve without it"
+          description: Check the machine's CPU, swap and disk.
+
+      - alert: EpochkvLinkSlow
+        expr: max by (node) (epochkv_problem{kind="slow-link"})
+        for: 5m
+        labels: { severity: warning, kind: slow-link }
+        annotations:
+          summary: "A link of node {{ $labels.node }} has a round trip of 600 ms or more"
+          description: Run `epochkv cluster status` for both ends, and check the network between them.
+
       - alert: EpochkvLinkLossy
         expr: max by (node) (epochkv_problem{kind="lossy-link"})
         for: 5m

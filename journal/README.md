@@ -43,6 +43,8 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Scans that read ahead](scan-read-ahead.md)
 - [Redis pipelines over a wide-area network](redis-pipelining.md)
 - [What the code assumes about its platform](platform-assumptions.md)
+- [Reporting problems](health.md)
+- [The client's dependencies and the admin messages](api-crate.md)
 
 ## Testing
 

@@ -46,6 +46,9 @@ pub struct NodeStatus {
     /// Whether growth is refused for lack of disk space.
     #[serde(default)]
     pub is_disk_full: bool,
+    /// Whether the node stalls so much that its ranges leave it out where they can.
+    #[serde(default)]
+    pub is_slow: bool,
     /// The keys and values in unanswered requests, and in the commands that the replicas' logs retain.
     #[serde(default)]
     pub in_flight_bytes: u64,

@@ -205,6 +205,7 @@ impl Node {
             data_bytes: totals.data_bytes,
             max_data_bytes: context.get_settings().max_data_bytes,
             is_disk_full: context.get_capacity().is_disk_full(),
+            is_slow: context.is_slow(),
             health: Default::default(),
             http_port: None,
             in_flight_bytes: totals.log_bytes + self.requests.get_bytes() as u64,

@@ -301,6 +301,39 @@ test("slow disk", async (context) => {
   });
 });
 
+test("node that is short of CPU", async (context) => {
+  const node = await replaceNode(context, (config) => config);
+  await runCli("cluster", "status", "--wait", "1m");
+  // An idle node does not measure its stalls.
+  startWriters(context, 1, 4);
+  const pauses = setInterval(() => {
+    node.kill("SIGSTOP");
+    setTimeout(75).then(() => node.kill("SIGCONT"));
+  }, 100);
+  try {
+    await expectProblem(context, {
+      kind: "slow-node",
+      nodes: [3],
+      health: "degraded",
+      message: /^node 3 stalls on its CPU or its disk/,
+      alert: "EpochkvNodeSlow",
+    });
+  } finally {
+    clearInterval(pauses);
+  }
+});
+
+test("slow link", async (context) => {
+  await runCli("fault", "delay", "frankfurt", "sydney", "700");
+  await expectProblem(context, {
+    kind: "slow-link",
+    nodes: [2, 5],
+    health: "healthy",
+    message: /^the link between nodes 2 and 5 has a round trip of 7\d\d ms/,
+    alert: "EpochkvLinkSlow",
+  });
+});
+
 test("lossy link", async (context) => {
   await runCli("fault", "loss", "frankfurt", "sydney", "5");
   startWriters(context, 2, 4);

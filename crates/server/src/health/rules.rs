@@ -14,6 +14,8 @@ const SLOW_SYNC_US: u64 = 100_000;
 /// A single long sync is no slow disk.
 const MIN_SYNC_COUNT: u64 = 3;
 const MIN_OVERLOADED_PERCENT: f64 = 1.0;
+/// No route between two regions is this long.
+const SLOW_ROUND_TRIP_US: u64 = 600_000;
 const MIN_LOSS_PERCENT: f64 = 0.5;
 /// Fewer lost packets or refused requests than this say little about their share.
 const MIN_EVENT_COUNT: u64 = 5;
@@ -40,6 +42,7 @@ pub fn list_problems(
         (ProblemKind::DiskFull, describe_full_disk(status)),
         (ProblemKind::DataLimit, describe_data_limit(status)),
         (ProblemKind::Overloaded, describe_overload(history)),
+        (ProblemKind::SlowNode, describe_slow_node(status)),
         (ProblemKind::SlowDisk, describe_slow_disk(history)),
         (ProblemKind::WrongClock, describe_wrong_clock(&status.peers)),
         (ProblemKind::CertificateExpiry, describe_expiry(credentials)),
@@ -52,6 +55,7 @@ pub fn list_problems(
     });
     (own_problems.chain(find_lost_majority(status)))
         .chain(iter_partitions(status))
+        .chain(iter_slow_links(status))
         .chain(iter_lossy_links(id, history))
         .chain(iter_duplicate_processes(status))
         .collect()
@@ -96,16 +100,27 @@ fn iter_partitions(status: &NodeStatus) -> impl Iterator<Item = Problem> {
     })
 }
 
+fn iter_slow_links(status: &NodeStatus) -> impl Iterator<Item = Problem> {
+    let peers = status.peers.iter();
+    peers.filter(|peer| peer.is_reachable && peer.round_trip_us >= SLOW_ROUND_TRIP_US).map(|peer| {
+        let symptom = format!("has a round trip of {} ms", peer.round_trip_us / 1000);
+        describe_link(ProblemKind::SlowLink, [status.info.id, peer.node], &symptom)
+    })
+}
+
+fn describe_link(kind: ProblemKind, mut nodes: [NodeId; 2], symptom: &str) -> Problem {
+    nodes.sort_unstable();
+    let [first, second] = nodes;
+    Problem::new(kind, nodes, format!("the link between nodes {first} and {second} {symptom}"))
+}
+
 fn iter_lossy_links(id: NodeId, history: &History) -> impl Iterator<Item = Problem> {
     let losses = history.iter_losses().filter(|(_, loss)| {
         loss.count >= MIN_EVENT_COUNT && loss.get_percent() >= MIN_LOSS_PERCENT
     });
     losses.map(move |(peer, loss)| {
-        let (first, second, percent) = (id.min(peer), id.max(peer), loss.get_percent());
-        let message = format!(
-            "the link between nodes {first} and {second} loses {percent:.1}% of its packets"
-        );
-        Problem::new(ProblemKind::LossyLink, [id, peer], message)
+        let symptom = format!("loses {:.1}% of its packets", loss.get_percent());
+        describe_link(ProblemKind::LossyLink, [id, peer], &symptom)
     })
 }
 
@@ -135,6 +150,11 @@ fn describe_overload(history: &History) -> Option<String> {
     let share = history.get_overloaded_share();
     (share.count >= MIN_EVENT_COUNT && share.get_percent() >= MIN_OVERLOADED_PERCENT)
         .then(|| format!("refuses {:.0}% of its requests as overloaded", share.get_percent()))
+}
+
+fn describe_slow_node(status: &NodeStatus) -> Option<String> {
+    let symptom = "stalls on its CPU or its disk, so its ranges serve without it where they can";
+    status.is_slow.then(|| symptom.to_owned())
 }
 
 fn describe_slow_disk(history: &History) -> Option<String> {

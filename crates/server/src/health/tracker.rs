@@ -52,14 +52,17 @@ impl ProblemTracker {
 
 impl Entry {
     fn log_if_due(&mut self, now: Instant) {
-        use ProblemKind::{NoMajority, OneWayPartition, Overloaded, Partition, WrongClock};
+        use ProblemKind::{
+            NoMajority, OneWayPartition, Overloaded, Partition, SlowLink, WrongClock,
+        };
         let Problem { kind, nodes, message } = &self.problem;
         let due_at = match (self.logged_at, kind) {
             (Some(at), _) if self.problem.is_warning() => at + WARNING_REMINDER_INTERVAL,
             (Some(at), _) => at + REMINDER_INTERVAL,
-            (None, NoMajority | OneWayPartition | Overloaded | Partition | WrongClock) => {
-                self.found_at + TRANSIENT_DURATION
-            }
+            (
+                None,
+                NoMajority | OneWayPartition | Overloaded | Partition | SlowLink | WrongClock,
+            ) => self.found_at + TRANSIENT_DURATION,
             (None, _) => now,
         };
         if now < due_at {
