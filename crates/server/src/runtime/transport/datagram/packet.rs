@@ -123,6 +123,8 @@ pub struct Acknowledgement {
     pub number: u64,
     pub echo_us: u32,
     pub received_count: u64,
+    /// The count of datagrams that repair datagrams have rebuilt.
+    pub recovered_count: u64,
     /// The stream is complete up to here.
     pub offset: u64,
     /// The first missing ranges of the stream. The last of all ends at `u64::MAX`.

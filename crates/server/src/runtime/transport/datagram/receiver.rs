@@ -76,6 +76,7 @@ pub struct DatagramReceiver {
     waiting_bytes: usize,
     highest_number: u64,
     received_count: u64,
+    recovered_count: u64,
     /// The time of the datagram that the next acknowledgement answers, if one is due.
     due_echo_us: Option<u32>,
     acknowledged_at_us: u64,
@@ -99,7 +100,7 @@ impl DatagramReceiver {
 
     /// Takes a datagram, and returns the count of lost ones that it recovers.
     ///
-    /// A replayed datagram has no effect: its bytes have an offset, and only the highest number is acknowledged.
+    /// A replayed datagram delivers nothing: its bytes have an offset, and only the highest number is acknowledged.
     pub fn handle_datagram(
         &mut self,
         datagram: Datagram,
@@ -114,6 +115,7 @@ impl DatagramReceiver {
             Kind::Probe | Kind::Acknowledgement => (None, Vec::new()),
         };
         let recovered_count = recovered.len() as u64;
+        self.recovered_count += recovered_count;
         for symbol in received.into_iter().chain(recovered) {
             let (offset, chunk) = decode_symbol(symbol).ok_or(ConnectionError::Chunk)?;
             self.reassembler.insert_chunk(offset, chunk);
@@ -187,6 +189,7 @@ impl DatagramReceiver {
             region: region.to_owned(),
             number: self.highest_number,
             received_count: self.received_count,
+            recovered_count: self.recovered_count,
             offset: self.reassembler.offset,
             gaps: self.reassembler.list_gaps(),
             buffer_bytes,

@@ -22,6 +22,15 @@ const BURST_INTERVAL_US: i64 = 40_000;
 /// single large value would be, and would take several round trips of TCP's slow start.
 const MAX_QUEUE_DELAY_US: u64 = 120_000;
 
+/// Frames of this size come from large values. As datagrams, a stream of them costs more CPU time and overflows the
+/// receiver's buffer, so on a path without random loss they get only this fraction of the rate.
+const LARGE_FRAME_BYTES: usize = 256 << 10;
+const LARGE_FRAME_RATE_DIVISOR: i64 = 8;
+/// The time for which all frames use TCP once the large ones exceed that rate, which keeps its window open.
+const LARGE_FRAME_HOLD_US: u64 = 3_000_000;
+/// A path has random loss if two acknowledgements within this time have reported newly rebuilt datagrams.
+const RANDOM_LOSS_DURATION_US: u64 = 10_000_000;
+
 /// On a shorter path TCP repairs a loss sooner than a repair datagram would.
 const MIN_ROUND_TRIP_US: u64 = 8_000;
 
@@ -88,7 +97,12 @@ pub struct CarrierSelector {
     max_backlog_bytes: i64,
     /// The frames of both carriers drain it, so that a sustained high rate stays on TCP.
     admission: TokenBucket,
+    large_frame_admission: TokenBucket,
+    stream_until_us: u64,
     pacer: TokenBucket,
+    recovered_count: u64,
+    /// When the last two increases of `recovered_count` cease to indicate random loss, latest first.
+    recovery_expiries_us: [u64; 2],
     sample: LossSample,
     loss_rate: f64,
     congested_count: u32,
@@ -109,10 +123,25 @@ impl CarrierSelector {
         let available_bytes =
             self.admission.refill_tokens(self.burst_bytes, self.max_backlog_bytes, now_us);
         self.admission.token_bytes = (available_bytes - size as i64).max(-self.max_backlog_bytes);
-        let is_within_rate = available_bytes > size as i64;
+        if size >= LARGE_FRAME_BYTES {
+            self.record_large_frame(size, now_us);
+        }
+        let is_within_rate = available_bytes > size as i64 && now_us >= self.stream_until_us;
         match is_within_rate && self.confirmed_at_us.is_some() && now_us < self.busy_until_us {
             true => Carrier::Datagrams,
             false => Carrier::Stream,
+        }
+    }
+
+    fn record_large_frame(&mut self, size: usize, now_us: u64) {
+        let burst_bytes = self.burst_bytes / LARGE_FRAME_RATE_DIVISOR;
+        // Twice the backlog, so that a few values in close succession are no stream.
+        let max_bytes = 2 * self.max_backlog_bytes;
+        let available_bytes =
+            self.large_frame_admission.refill_tokens(burst_bytes, max_bytes, now_us);
+        self.large_frame_admission.token_bytes = (available_bytes - size as i64).max(0);
+        if available_bytes < size as i64 && now_us >= self.recovery_expiries_us[1] {
+            self.stream_until_us = now_us + LARGE_FRAME_HOLD_US;
         }
     }
 
@@ -150,6 +179,11 @@ impl CarrierSelector {
         let queue_delay_us = (round_trip_us / 2).min(MAX_QUEUE_DELAY_US) as i64;
         self.max_backlog_bytes =
             self.burst_bytes + self.burst_bytes * queue_delay_us / BURST_INTERVAL_US;
+        if acknowledgement.recovered_count > self.recovered_count {
+            self.recovered_count = acknowledgement.recovered_count;
+            self.recovery_expiries_us =
+                [now_us + RANDOM_LOSS_DURATION_US, self.recovery_expiries_us[0]];
+        }
         if round_trip_us < MIN_ROUND_TRIP_US {
             self.confirmed_at_us = None;
             return PacketCounts::default();

@@ -331,6 +331,21 @@ fn large_value_is_paced_and_needs_no_tcp() {
 }
 
 #[test]
+fn stream_of_large_values_uses_datagrams_only_on_a_lossy_path() {
+    for (loss_rate, expected_carrier) in [(0.0, Carrier::Stream), (0.002, Carrier::Datagrams)] {
+        let mut simulation = Simulation::start_busy(11);
+        simulation.faults.loss_rate = loss_rate;
+        for _ in 0..40 {
+            simulation.send_frame(1 << 20);
+            simulation.send_frames(1_000, 100_000);
+        }
+        simulation.deliver_all();
+        let uses_stream = simulation.stream_bytes > simulation.frame_bytes / 2;
+        assert_eq!(uses_stream, expected_carrier == Carrier::Stream, "loss_rate {loss_rate}");
+    }
+}
+
+#[test]
 fn frames_arrive_once_and_in_order_under_any_faults() {
     for seed in 0..30 {
         let mut simulation = Simulation::start_busy(seed);
