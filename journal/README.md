@@ -7,6 +7,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 - [One log structure for three protocols](shared-lanes.md)
 - [EPaxos recovery and reconfiguration](epaxos-recovery-and-reconfiguration.md)
+- [A planned switch without phase 1](planned-switch.md)
 - [What a marker may prove](markers-and-rollbacks.md)
 
 ## Policy and placement

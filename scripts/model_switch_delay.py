@@ -27,7 +27,9 @@ def load_delays(path: Path) -> tuple[list[str], list[Times]]:
 
 def broadcast_messages(delays: list[Times], sent_at: Times, count: int) -> Times:
     """Returns when each member has `count` of the messages that all members send at `sent_at`."""
-    return [sorted(map(sum, zip(sent_at, row, strict=True)))[count - 1] for row in delays]
+    return [
+        sorted(map(sum, zip(sent_at, row, strict=True)))[count - 1] for row in delays
+    ]
 
 
 def subtract_times(ends: Times, starts: Times) -> Times:
@@ -40,7 +42,9 @@ def compute_stalls(delays: list[Times]) -> dict[str, Times]:
     # When each member has a majority's votes on a message of each sender.
     learned = [broadcast_messages(delays, row, majority) for row in delays]
     reporters = sorted(range(size), key=lambda member: coordinator[member])[:majority]
-    last_writes = [max(coordinator[member] - row[member] for member in reporters) for row in delays]
+    last_writes = [
+        max(coordinator[member] - row[member] for member in reporters) for row in delays
+    ]
     phase_2 = [learned[0][0] + time for time in learned[0]]
 
     def cut_over(lane_ends: Times) -> Times:
@@ -51,8 +55,12 @@ def compute_stalls(delays: list[Times]) -> dict[str, Times]:
         "two phases": subtract_times(phase_2, last_writes),
         "cutover, lanes end when the plan arrives": cut_over(coordinator),
         "cutover, lanes end together": cut_over(zero),
-        "cutover of Multi-Paxos": subtract_times(learned[0], [-time for time in coordinator]),
-        "each lane's end is chosen separately": [max(row) for row in zip(*learned, strict=True)],
+        "cutover of Multi-Paxos": subtract_times(
+            learned[0], [-time for time in coordinator]
+        ),
+        "each lane's end is chosen separately": [
+            max(row) for row in zip(*learned, strict=True)
+        ],
     }
 
 
