@@ -730,3 +730,34 @@ fn late_report_of_an_emptied_disk_does_not_reject_the_rebuilt_log() {
     scenario.duration_us = 12_000_000;
     assert_eq!(assert_passes(scenario).get_count("rollback_detected_by_peer"), 0);
 }
+
+#[test]
+fn move_under_load_fetches_no_command_and_redirects_no_client_request() {
+    for protocol in [LEADER, PinnedProtocol::Dependency, PinnedProtocol::Timestamp] {
+        // The requests at node 1 wait for the closing, and then go to node 6, which gets that from its donor.
+        let script = [
+            create_script(START_MS, Action::AddNode),
+            drain_node(3_000, 1),
+            send_reads(3_000..6_000, 1),
+            (3_000..6_000).step_by(40).flat_map(|time_ms| send_puts(time_ms, &[1, 3], 8)).collect(),
+        ];
+        let scenario = Scenario {
+            machine_regions: vec![0, 1, 2, 3, 4, 0],
+            delays_us: std::array::from_fn(|source| {
+                std::array::from_fn(|target| if source == target { 200 } else { 100_000 })
+            }),
+            max_sync_us: 10_000,
+            ..create_idle_scenario(protocol.clone(), &script)
+        };
+        let report = run_scenario(scenario, false);
+        assert_eq!(report.failure, None);
+        let names = ["sim_cause_move", "closing_fetch", "switch_takeover"];
+        assert_eq!(
+            names.map(|name| report.load_counters.get_count(name)),
+            [2, 0, 0],
+            "{protocol:?}"
+        );
+        // The configuration log moves too, and its old leader redirects the records of the two epochs.
+        assert!(report.load_counters.get_count("redirect") <= 2, "{protocol:?}");
+    }
+}
