@@ -35,7 +35,24 @@ The stall lasts from the last moment at which a region's write enters the epoch 
 
 ## Measurements
 
-RESULTS
+On one 8-core virtual machine, release builds without LTO. No request failed, and every check passed.
+
+    DEV_ARGUMENTS="--nodes 15" scripts/benchmark-switches
+
+The slowest request in ms, with the script's added delay in brackets where it was already printed. Each cell has the normal phase and then the one with a paused configuration log.
+
+| Switch to | Two phases | The cutover alone | With the reads' arrival and the writes to the next leader |
+|---|---|---|---|
+| `multi-paxos` | 660 (453); 663 (457) | 501; 499 | 418 (230); 466 (270) |
+| `leaderless-timestamp` | 630 (418); 643 (431) | 503; 503 | 488 (277); 483 (275) |
+| `leaderless` | 640 (435); 791 (584) | 602; 681 | 517 (327); 726 (537) |
+
+The target is missed for a switch to `leaderless`. Its 99.9th percentile gains 270 to 294 ms, like the others, but a write that waited and then conflicts pays
+a second round trip on top.
+
+The hot range was measured with `opening-contiguous` reduced to fit that machine: 15 nodes, 20,000 hot writes/s, 30,000 hot reads/s, a twentieth
+of the other streams and `--max-keys 300000`. The write p99 of the worst second was 782 ms with two phases, 541 with the cutover, and 503 once the target of a
+move held forwarded requests. Four later runs of that and a later build gave 594 to 851 ms. The generator then lagged by 13 to 37 ms instead of 3, so they lacked CPU time.
 
 ## Wrong guesses
 
