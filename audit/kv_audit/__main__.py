@@ -19,6 +19,7 @@ from kv_audit.history import Attempt, load_history, save_history
 from kv_audit.metrics import EventMonitor
 
 COVERAGE_TIMEOUT_S = 90
+THREAD_SETTING = "runtime.thread_toggle_ms=700"
 
 
 def parse_options() -> argparse.Namespace:
@@ -77,20 +78,33 @@ async def finish_run(cli: CommandLine, clients: Clients) -> None:
     print(f"cluster verify passed; epochs: {dict(sorted((await count_epochs(cli)).items()))}")
 
 
+def list_settings(options: argparse.Namespace) -> list[str]:
+    """Returns the nodes' settings. An odd seed adds threads that this load would seldom start."""
+    return [THREAD_SETTING, *options.set] if options.seed % 2 else list(options.set)
+
+
+def list_required_events(options: argparse.Namespace) -> list[str]:
+    """Returns the events without which a local run has not reached the code that it is for."""
+    settings = list_settings(options)
+    has_datagrams = options.topology != "none" and "runtime.use_datagrams=false" not in settings
+    events = ["source_sent", "recovered", "retransmitted", "fallback"] if has_datagrams else []
+    return [*events, "execution_task"] if THREAD_SETTING in settings else events
+
+
 async def audit_local_cluster(options: argparse.Namespace, directory: Path) -> None:
     """Starts 10 nodes, and records `directory/history.jsonl` during the faults."""
     # The variable overrides `--cluster`, and would send splits and drains to another cluster.
     os.environ.pop("EPOCHKV_ENDPOINTS", None)
     dev_options = ["--nodes", "10", "--topology", options.topology]
-    dev_options += [f"--set={setting}" for setting in options.set]
+    dev_options += [f"--set={setting}" for setting in list_settings(options)]
     async with start_cluster(options.executable, directory / "cluster", dev_options) as path:
         cli = CommandLine(options.executable, ["--cluster", str(path)], directory / "commands.log")
         nodes = json.loads(path.read_text())["nodes"]
         endpoints = [f"{node['grpc']}/{node['resp'].rpartition(':')[2]}" for node in nodes]
         clients = await create_clients(cli, endpoints, options.seed)
-        schedule = FaultSchedule(cli, clients, path, options.seed)
         operator = Operator(cli, clients, options.seed)
         importer, backups = Importer(cli, clients, directory), BackupReader(cli, clients, directory)
+        schedule = FaultSchedule(cli, clients, backups, path, options.seed)
         monitor = EventMonitor([node["http"] for node in nodes])
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -110,8 +124,7 @@ async def audit_local_cluster(options: argparse.Namespace, directory: Path) -> N
             await importer.check_records()
             await backups.record_backups()
             print(f"events: {dict(sorted(monitor.totals.items()))}")
-            if "runtime.use_datagrams=false" not in options.set:
-                monitor.require_events(["source_sent", "recovered", "retransmitted", "fallback"])
+            monitor.require_events(list_required_events(options))
         finally:
             save_history(clients.history, directory / "history.jsonl")
 

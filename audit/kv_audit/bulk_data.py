@@ -13,7 +13,7 @@ from kv_audit.history import Attempt, Request
 IMPORT_RECORD_COUNT = 25_000
 """Enough that the import splits its ranges first."""
 IMPORT_INTERVAL_S = 15
-BACKUP_INTERVAL_S = 20
+BACKUP_INTERVAL_S = 30
 MAX_RESOLVE_COUNT = 2_000
 
 
@@ -70,15 +70,17 @@ class BackupReader:
         self.backups: list[Backup] = []
 
     async def take_backups(self) -> None:
-        """Takes a backup at intervals. A fault may make it fail."""
+        """Takes a backup at intervals."""
         while self.clients.is_running:
-            await self.clients.sleep_while_running(self.clients.rng.uniform(0, BACKUP_INTERVAL_S))
-            start_s = time.monotonic()
-            path = self.directory / f"backup-{start_s:.3f}"
-            region = self.clients.rng.choice(self.clients.workload.regions)
-            if await self.cli.try_command("backup", path, "--region", region):
-                self.backups.append(Backup(path, start_s, time.monotonic()))
-                await self.clients.sleep_while_running(BACKUP_INTERVAL_S / 2)
+            await self.clients.sleep_while_running(BACKUP_INTERVAL_S)
+            await self.take_backup(self.clients.rng.choice(self.clients.workload.regions))
+
+    async def take_backup(self, region: str) -> None:
+        """Takes a backup that prefers the replicas in `region`. A fault may make it fail."""
+        start_s = time.monotonic()
+        path = self.directory / f"backup-{start_s:.6f}"
+        if await self.cli.try_command("backup", path, "--region", region):
+            self.backups.append(Backup(path, start_s, time.monotonic()))
 
     async def record_backups(self) -> None:
         """Restores each backup into a new cluster of one node, and records what that answers."""

@@ -7,8 +7,10 @@ import shutil
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+from kv_audit.bulk_data import BackupReader
 from kv_audit.clients import Clients
 from kv_audit.command_line import CommandLine
+from kv_audit.leases import LeaseProbe
 
 PROTOCOLS = ["multi-paxos", "leaderless", "leaderless-timestamp"]
 
@@ -16,9 +18,16 @@ PROTOCOLS = ["multi-paxos", "leaderless", "leaderless-timestamp"]
 class FaultSchedule:
     """Injects every kind of fault once per round, in a seeded order."""
 
-    def __init__(self, cli: CommandLine, clients: Clients, cluster_file: Path, seed: int) -> None:
+    def __init__(
+        self,
+        cli: CommandLine,
+        clients: Clients,
+        backups: BackupReader,
+        cluster_file: Path,
+        seed: int,
+    ) -> None:
         """Reads the nodes from `cluster_file`."""
-        self.cli, self.clients = cli, clients
+        self.cli, self.clients, self.backups = cli, clients, backups
         self.rng = random.Random(seed)
         self.regions = clients.workload.regions
         nodes = json.loads(cluster_file.read_text())["nodes"]
@@ -30,6 +39,7 @@ class FaultSchedule:
         faults: list[Callable[[], Awaitable[None]]] = [
             self.kill_two_regions,
             self.kill_all_nodes,
+            self.kill_all_nodes_during_syncs,
             lambda: self.interrupt_nodes("kill", "start", self.choose_nodes(5)),
             lambda: self.interrupt_nodes("stop", "start", self.choose_nodes(2)),
             lambda: self.interrupt_nodes("pause", "resume", self.choose_regions(1)),
@@ -38,6 +48,7 @@ class FaultSchedule:
             lambda: self.isolate_regions(2),
             self.overlap_interruptions,
             self.pause_nodes_briefly,
+            self.replace_leaders,
             self.wipe_nodes,
             self.roll_back_node,
         ]
@@ -120,10 +131,27 @@ class FaultSchedule:
         """Kills and restarts the whole cluster."""
         await self.interrupt_nodes("kill", "start", self.node_ids)
 
+    async def kill_all_nodes_during_syncs(self) -> None:
+        """Kills the cluster while every node holds records that wait behind a slow sync."""
+        await self.restore_health()
+        for region in self.regions:
+            await self.cli.run_command("fault", "slow-disk", region, 700)
+        await asyncio.sleep(3)
+        await self.cli.run_command("fault", "kill", *self.node_ids)
+        await self.cli.run_command("fault", "heal")
+        await self.cli.run_command("fault", "start", *self.node_ids)
+
     async def isolate_regions(self, count: int) -> None:
         """Isolates `count` regions for long enough that the others move on, or for a moment."""
         await self.cli.run_command("fault", "isolate", *self.choose_regions(count))
         await asyncio.sleep(self.rng.uniform(1, 6))
+
+    async def replace_leaders(self) -> None:
+        """Cuts off leaders that hold a lease, and asks each for reads and for a backup."""
+        for region, has_pause in zip(self.choose_regions(2), (False, True), strict=True):
+            await self.restore_health()
+            await LeaseProbe(self.cli, self.clients, region).probe_leader(has_pause)
+            await self.backups.take_backup(region)
 
     async def wipe_nodes(self) -> None:
         """Empties the data directories of one or two nodes."""

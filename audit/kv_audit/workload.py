@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from kv_audit.history import Attempt, Request
 
-GROUP_SIZES = {"hot": 2, "pinned": 24, "plain": 8, "policy": 2000, "spread": 400}
+GROUP_SIZES = {"hot": 2, "leased": 80, "pinned": 24, "plain": 8, "policy": 2000, "spread": 400}
 """`plain` keys are written without request IDs. Traffic on `policy` keys changes in phases."""
 POLICY_PHASE_S = 15
 SHORT_ID_LIFETIME_S = 20
@@ -69,6 +69,10 @@ class Workload:
         )
         request_id = self.rng.choice([f"booking-{serial_number}", create_uuid7(self.rng)])
         return replace(write, request_id=request_id)
+
+    def create_put(self, key: str) -> Request:
+        """Returns an unconditional put of a new value, with a request ID."""
+        return Request("put", key, create_uuid7(self.rng), f"v{next(self.serial_numbers)}")
 
     def create_reads(self) -> list[Request]:
         """Returns a read of every key."""
