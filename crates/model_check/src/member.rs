@@ -32,6 +32,8 @@ pub enum Input {
     StartCutover(u64),
     /// Reports to this sealer before its first `Seal` arrives.
     AnticipateSeal(MemberIndex),
+    /// Sends the end of this member's lane to the others, unasked.
+    ShareLane(MemberIndex),
     /// Grants this leader a lease that never ends.
     GrantLease(MemberIndex),
     /// From now on, records are synced only by [`Input::Sync`].
@@ -111,6 +113,9 @@ impl Member {
             Input::AnticipateSeal(sealer) => replica.anticipate_seal(sealer, host),
             Input::StartCutover(_) if !replica.can_start_cutover() => {}
             Input::StartCutover(delay_us) => replica.start_cutover(delay_us, host),
+            Input::ShareLane(lane) => {
+                replica.share_failed_lanes(MemberSet::from_member(lane), host)
+            }
             Input::GrantLease(leader) => host.links[usize::from(leader)].grant_expiry_us = u64::MAX,
             Input::SlowDisk => host.synced = Some(Box::new(host.observation.clone())),
             Input::Sync => host.sync_records(),

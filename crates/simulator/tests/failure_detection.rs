@@ -262,10 +262,19 @@ fn three_members_serve_beside_a_mute_one_and_a_distant_one() {
 }
 
 #[test]
+fn member_with_short_stalls_stays_named() {
+    let mut trial = Trial::new(&[], 6_000);
+    for offset_ms in (0..6_000).step_by(100) {
+        trial.add_action(offset_ms, Action::Stop(NodeId(8), 75_000));
+    }
+    trial.run_trial().assert_cost(350, 0, 5, "quarter of the CPU time");
+}
+
+#[test]
 fn slow_member_stays_unnamed_until_it_has_recovered() {
     // The first of the rare stalls is an ordinary failure with a return.
     for (period_ms, stop_ms, max_switch_count) in
-        [(100, 75, 2), (1_600, 1_500, 2), (3_000, 1_200, 4)]
+        [(400, 300, 2), (1_600, 1_500, 2), (3_000, 1_200, 4)]
     {
         let mut trial = Trial::new(&[8], 26_000);
         for offset_ms in (0..12_000).step_by(period_ms) {
@@ -282,13 +291,15 @@ fn slow_member_stays_unnamed_until_it_has_recovered() {
 #[test]
 fn slow_member_votes_again_when_a_majority_needs_it() {
     let mut trial = Trial::new(&[8, 9, 10], 12_000);
-    for offset_ms in (0..12_000).step_by(100) {
-        trial.add_action(offset_ms, Action::Stop(NodeId(8), 75_000));
+    for offset_ms in (0..12_000).step_by(400) {
+        trial.add_action(offset_ms, Action::Stop(NodeId(8), 300_000));
     }
     for node in [9, 10] {
         trial.add_action(5_000, Action::Fault(NodeId(node), NodeFault::Kill, 8_000_000));
     }
-    trial.run_trial().assert_cost(3_000, 2, 3, "slow member and two failures");
+    let outcome = trial.run_trial();
+    outcome.assert_cost(3_000, 2, 3, "slow member and two failures");
+    assert_eq!(outcome.0.counters.get_count("node_slow"), 1);
 }
 
 #[test]

@@ -296,6 +296,12 @@ fn list_choice_bounds() -> Vec<Bound> {
         build_bound("choice-1-multi-paxos", &[0], &rollback).with_write(multi_paxos, majority),
         build_bound("choice-1-timestamp", &[0], &rollback)
             .with_write(ProtocolKind::Timestamp { proposers: origin }, majority),
+        build_bound(
+            "choice-1-shared-lane",
+            &[0],
+            &[(3, Input::ShareLane(ORIGIN)), (3, Input::AnticipateSeal(0))],
+        )
+        .with_write(ProtocolKind::Dependency, majority),
         build_bound("choice-2-fetch", &[0, ORIGIN], &[])
             .with_write(ProtocolKind::Dependency, majority),
         build_bound("choice-2", &[0, 1], &[]),

@@ -4,8 +4,8 @@
 
 use crate::format::StallNotice;
 
-/// A shorter stall is ordinary scheduling.
-const MIN_STALL_US: u64 = 40_000;
+/// A shorter stall costs less than the detour of this node's requests through another region.
+const MIN_STALL_US: u64 = 150_000;
 /// One stall counts for at most this, so that a single pause is a failure and no reason for a hold.
 const MAX_STALL_US: u64 = 1_000_000;
 /// The share of the time for which a node may stall.
@@ -80,14 +80,14 @@ impl StallMeter {
 mod tests {
     use super::*;
 
-    /// Stalls for 75 of every 100 ms from `start_us` on, and returns the time at which the node is slow.
+    /// Stalls for 300 of every 400 ms from `start_us` on, and returns the time at which the node is slow.
     fn stall_until_slow(meter: &mut StallMeter, start_us: u64) -> u64 {
         let is_slow_at = |&now_us: &u64| {
-            meter.record_interval(100_000, 75_000, false);
+            meter.record_interval(400_000, 300_000, false);
             meter.update_hold(now_us, || true);
             meter.is_slow(now_us)
         };
-        (start_us..).step_by(100_000).find(is_slow_at).unwrap()
+        (start_us..).step_by(400_000).find(is_slow_at).unwrap()
     }
 
     #[test]
