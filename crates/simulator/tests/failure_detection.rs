@@ -203,6 +203,16 @@ fn watcher_that_is_cut_off_paused_or_killed_causes_no_switch() {
 }
 
 #[test]
+fn idle_node_is_not_watched() {
+    let mut trial = Trial::new(&MEMBERS, 2_000);
+    for node in [1, 8] {
+        trial.add_action(0, Action::Stop(NodeId(node), 300_000));
+    }
+    let counters = trial.run_trial().0.load_counters;
+    assert_eq!(counters.get_count("watched_node_silent"), 0);
+}
+
+#[test]
 fn pauses_of_the_whole_machine_cause_no_switch() {
     let mut trial = Trial::new(&[], 12_000);
     let pauses_ms = [(0, 170), (2_000, 700)].into_iter();

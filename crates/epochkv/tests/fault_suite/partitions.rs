@@ -1,5 +1,7 @@
 //! Cut links, and random sequences of faults.
 
+use std::collections::BTreeSet;
+
 use epochkv_local_cluster::{ClusterOptions, Topology};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -37,6 +39,37 @@ async fn both_ends_of_a_cut_link_serve(protocol: Protocol) {
         cluster.heal_network().await.unwrap();
         common::wait_until_ready(&cluster).await;
     }
+    cluster.finish_load(load).await;
+}
+
+#[tokio::test]
+async fn three_members_serve_beside_a_mute_one_and_a_distant_one() {
+    let options =
+        ClusterOptions { topology: Some(Topology::create_delmora()), ..common::create_options(5) };
+    let (cluster, load) = TestCluster::start_loaded(options, Protocol::Timestamp).await;
+    let [mute, distant, healthy @ ..] = NODES;
+    for receiver in [distant].into_iter().chain(healthy) {
+        cluster.cut_link(mute, receiver).await.unwrap();
+    }
+    let others = REGIONS.iter().filter(|&&region| region != REGIONS[1]);
+    let delays: Vec<_> = others.map(|&region| (REGIONS[1], region, 2_000.0)).collect();
+    cluster.set_delays(&delays).await.unwrap();
+    common::wait_until("the epoch names only the healthy nodes", async || {
+        let epoch = cluster.find_replica(healthy[0]).await.unwrap().epoch;
+        let named = epoch.members.iter().filter(|member| member.boot.is_some());
+        named.map(|member| member.node).collect::<BTreeSet<_>>() == healthy.into()
+    })
+    .await;
+    for (round, node) in healthy.into_iter().cycle().take(15).enumerate() {
+        let (command, client) =
+            (create_add("key", format!("round-{round}"), 1), cluster.connect_node(node));
+        common::wait_until(&format!("node {node} serves"), async || {
+            client.write(load.get_recorder(), &command).await.is_some()
+        })
+        .await;
+    }
+    cluster.heal_network().await.unwrap();
+    common::wait_until_ready(&cluster).await;
     cluster.finish_load(load).await;
 }
 
