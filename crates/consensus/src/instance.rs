@@ -84,6 +84,7 @@ pub struct Proposal {
     /// The origin's identifier of the waiting request.
     pub request_number: u64,
     /// The state machine's command.
+    #[serde(deserialize_with = "crate::payload::deserialize_payload")]
     pub payload: Bytes,
 }
 

@@ -76,6 +76,16 @@ pub struct EpochLog {
     payload_bytes: usize,
 }
 
+/// Loads `entries` and the starts of their payloads into the cache, with the misses overlapping. The atomic update of a
+/// payload's reference count would wait for each miss in turn.
+pub(crate) fn load_entries<'a>(entries: impl Iterator<Item = &'a Entry>) {
+    let read_entry = |entry: &Entry| {
+        entry.instance.proposal.payload.first().map_or(0, |byte| *byte)
+            ^ u8::from(entry.is_executed)
+    };
+    std::hint::black_box(entries.map(read_entry).fold(0, u8::wrapping_add));
+}
+
 impl EpochLog {
     /// Returns the empty log of a new epoch, whose predecessors ended with the horizon `horizon_s`.
     pub fn new(epoch: Epoch, horizon_s: u32) -> Self {
@@ -314,6 +324,7 @@ impl EpochLog {
         );
         for (lane, entries) in iter_lanes().zip(&mut self.lanes) {
             let count = (prefix[lane] - self.header.collected[lane]) as usize;
+            load_entries(entries.range(..count));
             self.payload_bytes -= entries
                 .drain(..count)
                 .map(|entry| entry.instance.proposal.payload.len())

@@ -134,6 +134,8 @@ impl TaskContents {
                 }
             }
         }
+        // A key shares its reference count with other requests, which the node's thread is using.
+        operations.retain(|(_, operation)| matches!(operation, Operation::Get { .. }));
         results
     }
 }

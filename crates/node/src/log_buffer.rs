@@ -135,7 +135,7 @@ impl LogBuffer {
         }
         self.synced_position = Some(self.last_position);
         self.record_batch(self.get_next_position(), self.buffer.len());
-        let capacity = (2 * self.buffer.len()).min(256 << 10);
+        let capacity = (2 * self.buffer.len()).min(2 << 20);
         std::mem::replace(&mut self.buffer, Vec::with_capacity(capacity))
     }
 

@@ -205,6 +205,7 @@ impl Voter {
         // A single replica chooses a closing alone, so the state that it opens with may rest on unsynced records.
         let release = if is_opening_synced { protocol.get_release() } else { Release::AfterSync };
         protocol.take_ready(&mut self.ready, context);
+        crate::log::load_entries(self.ready.iter().map(|&id| context.log.get_entry(id)));
         for &id in &self.ready {
             let instance = context
                 .log

@@ -18,7 +18,7 @@ use self::window::Window;
 use crate::{Request, Settings};
 
 /// The most requests that one cycle takes, so that a burst does not make it long.
-const MAX_REQUESTS_PER_CYCLE: usize = 1_024;
+const MAX_REQUESTS_PER_CYCLE: usize = 2_048;
 /// The time between cycles while the window limits requests. A node that shares its CPU would otherwise spend each time
 /// slice on short cycles, whose fixed cost is what it cannot afford.
 const LIMITED_CYCLE_INTERVAL_US: u64 = 15_000;

@@ -169,7 +169,7 @@ impl ReliableChannel {
             self.bodies.push_back(Bytes::copy_from_slice(&self.open_body));
         }
         self.open_body.clear();
-        self.open_body.shrink_to(64 << 10);
+        self.open_body.shrink_to((2 * size).clamp(64 << 10, 512 << 10));
     }
 }
 

@@ -9,7 +9,8 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use epochkv_consensus::LogPosition;
-use epochkv_node::{FrameError, Job, Node, Outputs, SyncedBatch};
+use epochkv_kv::{Operation, prefetch_value};
+use epochkv_node::{FrameError, Job, Node, Outputs, Request, SyncedBatch};
 
 use super::clock::{get_monotonic_us, get_thread_cpu_us, get_time};
 use super::disk_monitor::DiskMonitor;
@@ -22,6 +23,9 @@ use super::peer_sockets::{Command, Inbox, PeerSockets};
 use super::responses::PendingRequests;
 use super::thread_policy::ThreadPolicy;
 use crate::ServerError;
+
+/// The count of requests between the one that the node handles and the one that is prefetched.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// What the core thread holds between taking an input and answering it.
 #[derive(Default)]
@@ -158,7 +162,11 @@ impl CoreLoop {
         self.memory_purger.record_cycle(sizes, self.node.get_large_record_bytes(), now_us);
         // A lease read is safe only if the clock is read after the request has arrived.
         self.deliver_frames();
-        for (request, caller) in inputs.requests.drain(..) {
+        let mut requests = inputs.requests.drain(..);
+        while let Some((request, caller)) = requests.next() {
+            if let Some((later_request, _)) = requests.as_slice().get(PREFETCH_DISTANCE) {
+                prefetch_request(later_request);
+            }
             self.node.handle_client_request(
                 caller.sink.get_client_id(),
                 pending.register(caller),
@@ -224,5 +232,20 @@ impl CoreLoop {
         }
         // The snapshot thread reports its own failure.
         jobs.into_iter().for_each(|job| drop(self.jobs.send(job)));
+    }
+}
+
+/// Starts to load the bytes of `request`, which are in the cache of a frontend's core.
+fn prefetch_request(request: &Request) {
+    match request {
+        Request::Get(key) => prefetch_value(&key[..]),
+        Request::Write(command) => {
+            prefetch_value(&command.key[..]);
+            prefetch_value(&command.request_id[..]);
+            if let Operation::Put { value, .. } = &command.operation {
+                prefetch_value(&value[..]);
+            }
+        }
+        _ => {}
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
+use epochkv_kv::prefetch_value;
 use epochkv_node::{Response, SMALL_PAYLOAD_BYTES};
 use parking_lot::Mutex;
 use slab::Slab;
@@ -142,6 +143,10 @@ impl PendingRequests {
         if responses.is_empty() {
             return;
         }
+        // The callers have left the cache during the round trip. In a loop of their own, the misses overlap.
+        responses
+            .iter()
+            .for_each(|(call_id, _)| prefetch_value(&self.callers[*call_id as u32 as usize]));
         let get_submission_time = |call_id: u64| self.callers[call_id as u32 as usize].submitted_at;
         let samples =
             responses.iter().map(|(call_id, response)| (response, get_submission_time(*call_id)));
