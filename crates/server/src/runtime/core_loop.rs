@@ -17,6 +17,7 @@ use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::handle::{Inputs, NodeHandle};
 use super::log_writer::LogWriter;
+use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
 use super::pacer::Pacer;
 use super::peer_sockets::{Command, Inbox, PeerSockets};
@@ -50,6 +51,7 @@ pub struct CoreLoop {
     pub jobs: Sender<Job>,
     pub pacer: Pacer,
     pub disk_monitor: DiskMonitor,
+    pub memory_prefaulter: MemoryPrefaulter,
     pub memory_purger: MemoryPurger,
     /// A frame has shown that the process must exit before its next flush.
     pub fatal_frame_error: Option<FrameError>,
@@ -67,6 +69,8 @@ impl CoreLoop {
             self.sockets.select_thread(plan.has_transport_thread).map_err(convert_error)?;
             self.executors.limit_threads(plan.parallelism.max_task_count);
             self.node.set_parallelism(plan.parallelism);
+            let prefaults = plan.has_prefaulter && !self.memory_purger.has_recent_purge(start_us);
+            self.memory_prefaulter.record_cycle(prefaults, start_us);
             let has_backlog = self.handle_inputs(&mut cycle);
             if let Some(error) = self.fatal_frame_error.take() {
                 return Err(ServerError::Frame(error));

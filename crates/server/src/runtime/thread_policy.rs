@@ -24,11 +24,14 @@ const MIN_TASK_SIZE: usize = 128;
 const MAX_EXECUTOR_COUNT: usize = 4;
 /// With fewer cores, the transport thread would take its time from the executors and the frontends.
 const MIN_TRANSPORT_CORE_COUNT: usize = 3;
+/// With fewer cores, the page faults would only move between threads that share a core.
+const MIN_PREFAULTER_CORE_COUNT: usize = 4;
 
 /// The threads that work for the core thread. The default is none.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ThreadPlan {
     pub has_transport_thread: bool,
+    pub has_prefaulter: bool,
     /// Each task has an executor thread.
     pub parallelism: Parallelism,
 }
@@ -64,6 +67,7 @@ impl ThreadPolicy {
         let max_task_count = (core_count / 2).min(MAX_EXECUTOR_COUNT);
         ThreadPlan {
             has_transport_thread: core_count >= MIN_TRANSPORT_CORE_COUNT,
+            has_prefaulter: core_count >= MIN_PREFAULTER_CORE_COUNT,
             parallelism: Parallelism { max_task_count, min_task_size },
         }
     }
@@ -90,7 +94,8 @@ impl ThreadPolicy {
 mod tests {
     use super::*;
 
-    /// Runs phases of 3 s, each with the interval and the CPU time of its cycles. Returns the most threads at each end.
+    /// Runs phases of 3 s, each with the interval and the CPU time of its cycles. Returns the most transport and
+    /// executor threads at each end.
     fn count_threads<const N: usize>(core_count: usize, phases: [(u64, u64); N]) -> [usize; N] {
         let (mut policy, mut now_us, mut cpu_us) = (ThreadPolicy::new(core_count, None), 0, 0);
         phases.map(|(interval_us, cycle_us)| {
