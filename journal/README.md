@@ -34,6 +34,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Hiding packet loss](packet-loss.md)
 - [Overload](overload.md)
 - [Detecting failed and slow members](failure-detection.md)
+- [A restart on all cores](restart.md)
 - [200,000 ranges on five nodes](many-ranges.md)
 - [One memory budget per node](memory-budget.md)
 - [The Rust client and the gRPC stream](client.md)

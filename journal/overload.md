@@ -2,72 +2,94 @@
 
 ## Problem
 
-At three times its capacity a cluster should keep 80% of its peak goodput, refuse the rest at once, and recover when the
-load falls. It fell to no results within 5 to 10 s and stayed there, also at half of its capacity. The counters of one such
-run: 130 million refusals, 7.4 million redirects, 3.2 million timeouts and 2,242 recoveries, with no node failed.
+At three times its capacity a cluster should keep 90% of its goodput, refuse the rest at once, and start no switch because of the load.
+Recovery from a failure is load too, and must not make requests fail.
 
-All runs use 10 nodes on 3 cores and `workloads/overload.toml`; `docs/operations.md` has the commands. Other work kept the
-machine at a load average of 35 to 90 and used the same cores, so only large differences mean anything.
+The first release fell to no results within 5 to 10 s and stayed there: 130 million refusals, 7.4 million redirects and 2,242 recoveries in one
+run, with no node failed. A retry budget in the client, a limit on the rate, and the refusal of requests for stalled ranges ended that collapse.
+But the goodput then swung between 34,000 and 390,000 from second to second, and 3 of 9 runs kept only 50 to 78%. Those had the most switches. The rules were
+in a dozen files, and the simulator ran none.
 
-## Causes and changes
+Unless stated otherwise, the figures are from one quiet 8-core machine with ten nodes. `docs/component-benchmarks.md` has the commands and the final results.
 
-| Step | Cause | Change |
-|---|---|---|
-| 1 | The client retried every refusal until its timeout, and hedged every slow request. | A retry budget of 10% of the results. A hedge past a silent node is free, so failover does not depend on it. |
-| 1 | At `max_requests_per_connection` the node stops reading, and requests aged in socket buffers, where nobody can refuse them. | The client keeps them in its own queue, and refuses them after 250 ms. |
-| 1 | A node's queue shows only its own speed, but its writes are work for all replicas. The slowest one fell behind until it was suspected. | Heartbeats carry the cycle duration, and a node admits 2,048 requests per cycle of its slowest peer (`throttle.rs`). |
-| 2 | After a starved interval, up to 940,000 requests waited for switching ranges, were redirected 400,000 times per second, and then stalled the ranges that had recovered. | While requests stall and CPU is short, requests for stalled ranges are refused (`congestion.rs`). |
-| 2 | Step 1 had exempted resolves from every limit, and there were 800,000 unknown writes. | Resolves take tokens, before other requests, and back off to 2 s without budget. |
-| 3 | A generator that lagged by seconds sent every old arrival, in preference to reading answers. | Answers come first, and an arrival that lags by 2 s fails unsent. |
+## Why the rate oscillated
 
-The changes within one step were not measured separately.
+A node admitted 2,048 requests per cycle of its slowest peer. The metrics of each second showed delays between 2 and 400 ms, a node with four cycles in a
+second, and in the events "node 7 failed". So starved nodes were taken for failed, as had been suspected.
 
-## Measurements
+At full utilization the length of a cycle integrates the excess rate. Most of a request's work, its votes and its execution, arrives a round trip
+after its admission. An integrator behind a dead time of 200 ms is stable only if its delay is of that order, so the rule could not hold
+cycles at 40 ms. The earlier note that a rate without state cannot oscillate was wrong: the backlog is the state.
 
-Thousands of results per second. The phases offer 230, 690 and 115 thousand.
+A limit on the requests in flight counts that work in advance, and the delay becomes a static function of the limit. This option had been rejected
+because one range without a majority would fill the window. It does, but the node is then idle, and an idle node's window grows tenfold in 0.7 s.
 
-| Build | Peak | Overload | Recovery | Cores that the nodes got in overload |
-|---|---|---|---|---|
-| Before | 172 in second 0, 3 in second 5 | 0 | 0 | not recorded |
-| Step 1 | 208 | 184 | 115 | 3.0 |
-| Step 2 | 116 | 204 | 113 | 2.9 |
-| Step 2 | 203 | 103 | 30 | 1.8 |
-| Step 2 | 163 | 114 | 44 | 1.6 |
-| Step 2 | 160 | 67 | 28 | 1.9 |
-| Step 3 | 131 | 193 | 103 | 1.8 |
-| Step 3 | 170 | 197 | 113 | 2.8 |
-| Step 3 | 171 | 156 | 112 | 2.4 |
+## Design
 
-The bad runs of step 2 looked like another collapse of the nodes. In the one that was examined every replica voted and no
-recovery had run, but the generator's median lag was 3 s: it had lost its cores to other work.
-
-The best goodput of any phase was 228, with step 1 and 510 offered. Against that, step 3 keeps 68 to 86%; against the peak
-phase of the same run, 91% or more. On a host with priority for the machine, one run of `f951e91` kept 306 of 349.
-
-That figure did not repeat on another host, where `8f9086d` kept 109 to 203 of 1,050 offered. The memory purge was suspected, since bursts come near its threshold.
-Two alternating pairs of thin-LTO builds cleared it: `f951e91`, which has no purge, kept 206 and 145, and `8f9086d` 225 and 195. The three runs below 80% had 168 to 216
-switches in the overload phase and the others at most 105, which suggests that starved nodes are still taken for failed. That was not confirmed, and is not fixed.
-
-For starvation, a constant 130,000/s ran for 37 s, and after 5 s all nodes shared one core with 40 busy loops for 8 s.
-
-| Build | Time from the end of the starvation to the full rate |
+| Rule | Reason |
 |---|---|
-| Step 1 | not within the remaining 24 s, in two runs |
-| Step 2 | 2 s and 1 s; 6 s with 120 busy loops |
+| The node pulls from the queue, after its peers' frames. | Admitted work comes first, and the server needs no rule of its own. The simulator uses the same interface. |
+| The delay is the mean cycle weighted by time, and the lower of two intervals. | On a shared CPU most cycles fit in a time slice, so the shortest of three cycles was noise. |
+| A window starts above 30 ms, and adapts by 5% per tick. | Below that nothing is limited, whatever the machine's capacity. |
+| With a window, cycles are at least 15 ms apart. | See the table below. |
+| Peers count from the second slowest, and by half. The slowest counts if it orders or answers the node's requests. | A majority does without one slow node, but a leader that is overloaded by other regions must be able to slow them. |
+| The client keeps a window per saturated node, and sends the excess to another one. | A refusal takes CPU time from a node that lacks it. A field marks the refusal, because one stalled range must not close the window for all. |
+| A transfer is charged by the delay at either end. | Catch-up then takes what requests leave. |
 
-Every run from step 1 on passed its check.
+## What each change gains
+
+Thousands of results per second in the `overload` phase, with the nodes on two cores. Each row is one run. The machine's speed drifted by a
+quarter within the hour, so only the rows of one group are comparable.
+
+| Group | Build | Offered | Results | Range of the seconds | Switches |
+|---|---|---|---|---|---|
+| 1 | The limit on the rate | 600 | 130 | 34 to 390 | 75 |
+| 1 | The node's window and the client's | 600 | 140 | 113 to 163 | 0 |
+| 2 | Target 30 ms | 510 | 116 | 76 to 192 | 0 |
+| 2 | Target 30 ms, cycles 15 ms apart | 510 | 149 | 108 to 216 | 0 |
+| 2 | Target 60 ms | 510 | 150 | 106 to 192 | 0 |
+| 2 | Target 60 ms, cycles 15 ms apart | 510 | 145 | 88 to 229 | 0 |
+
+A low delay costs throughput only because it makes small batches. Spacing the cycles gives the batches of the higher target without its delay, so
+the target stayed at 30 ms, far from the failure timeouts. The two windows were not measured separately. With both, the nodes refused 15,000 to 57,000 requests/s
+instead of up to 470,000.
+
+## A majority returns
+
+Three of five regions are paused for 8 s at the opening's load, in the phase `majority` of `workloads/returns.toml`. Each row is one run, and adds to the one above.
+The first has `--max-keys 2000000`, the second half of that, and the others a quarter.
+
+| Build | Seconds from the return until no request fails | Seen during the outage |
+|---|---|---|
+| Before | 5 | 380,000 redirects/s; each survivor holds 100,000 requests |
+| Admission, and no forwards to a peer whose gossip shows no majority | 4 | 290,000 redirects/s: the survivors that forward to each other share no range, and so no gossip |
+| One probe per 100 ms to a peer that redirects, and no refusals for stalled ranges | 5 | 120 redirects/s; 120,000 requests held |
+| After 1.5 s only 2,048 requests wait, and the client's retries need budget | 1 | 2,000 requests held |
+
+I had taken the redirects for the cause, and removing them gained nothing. The cause was the backlog: every request of the last 5 s was alive at the
+return, and even refusing them filled the machine. The last row also has the faster detection and switches that were built meanwhile. Its price is that a client
+with more than 10,000 requests in a lasting outage sees most of them fail at once, although the majority might return before their timeout.
+
+When the same regions are killed, six nodes start at once on the eight cores, which takes up to 5 s. Requests stopped failing 14 s after the processes were started
+before these changes, with four times the keys, and 7 and 9 s after it with them. That is 2 and 4 s after the last node was up, so one of two runs misses the target of 3 s.
+
+## One slow node
+
+A node runs for 25 ms of every 100 ms, at the opening's load. No request failed, and its peers limited nothing. While it stayed a member, the write p99
+of each second was 290 to 380 ms, against 232. Since a slow node stops voting it is 430 to 530 ms, because its region's requests go to the next region. That misses the target of 30%.
 
 ## Options that were not built
 
 | Option | Why not |
 |---|---|
 | Infer queueing from round trips | A change of the network's delay looks the same. |
-| Additive increase, multiplicative decrease | The backlog already integrates the excess rate, and feedback takes 100 ms or more, so a second integrator should oscillate. A rate that is a function of the delay has no state. |
-| Limit the pending requests by the recent goodput | One range without a majority would fill the limit and stop the others. |
-| Refuse requests for a stalled range whatever the CPU does | An isolated node would answer "overloaded", and clients would stay with it. |
-| Suppress recoveries and escapes under load | With the throttle, the runs that got their cores had no recovery, and a real failure must still be repaired. |
+| Refuse the requests of a lasting outage as overloaded | Clients would stay with an isolated node. |
+| Suppress recoveries and escapes under load | With the window no run had one, and a real failure must still be repaired. |
+| Refuse by the age of the queue | It admits everything until the oldest request is too old, and then nothing until the queue is empty. A length is smooth. |
 
 ## Limits
 
-The throttle counts requests, not bytes or cost, and is not fair between clients. One node that is short of CPU slows its
-peers. The simulator has no processing delay, so it exercises neither the throttle nor the congestion rule.
+- The window counts requests, not their cost. Between greedy clients it is only as fair as their own windows.
+- Near the capacity, the start of the window costs a second of low goodput, while the queue that had built up drains and new requests are refused. So the `peak`
+  phase has less goodput than the `overload` phase. After the overload, single regions still fail requests for up to 3 s.
+- The Python client and Redis clients do not leave a saturated node. With few requests in flight they pass its queue.
