@@ -39,20 +39,27 @@ On one 8-core virtual machine, release builds without LTO. No request failed, an
 
     DEV_ARGUMENTS="--nodes 15" scripts/benchmark-switches
 
-The slowest request in ms, with the script's added delay in brackets where it was already printed. Each cell has the normal phase and then the one with a paused configuration log.
+Times are in ms, as the range over the normal phase and the one with a paused configuration log. Two phases had two runs, the cutover alone
+one, and the final design three. That adds the reads' time of arrival and the writes to the next leader.
 
-| Switch to | Two phases | The cutover alone | With the reads' arrival and the writes to the next leader |
-|---|---|---|---|
-| `multi-paxos` | 660 (453); 663 (457) | 501; 499 | 418 (230); 466 (270) |
-| `leaderless-timestamp` | 630 (418); 643 (431) | 503; 503 | 488 (277); 483 (275) |
-| `leaderless` | 640 (435); 791 (584) | 602; 681 | 517 (327); 726 (537) |
+| Switch to | Slowest request: two phases | The cutover alone | Final | Added delay: two phases | Final |
+|---|--:|--:|--:|--:|--:|
+| `multi-paxos` | 660 to 709 | 499 to 501 | 407 to 468 | 453 to 518 | 230 to 270 |
+| `leaderless-timestamp` | 630 to 643 | 503 | 483 to 507 | 418 to 432 | 275 to 294 |
+| `leaderless` | 635 to 791 | 602 to 681 | 509 to 731 | 434 to 584 | 317 to 543 |
+| No switch, in `leaderless` | 629 | | 553 to 627 | 416 | 361 to 414 |
 
-The target is missed for a switch to `leaderless`. Its 99.9th percentile gains 270 to 294 ms, like the others, but a write that waited and then conflicts pays
-a second round trip on top.
+The target is met for Multi-Paxos, and in four of six phases for timestamp order. It is missed for `leaderless`, whose conflicts exceed it without
+any switch. There the delay added to the 99.9th percentile fell from 412 to 426 ms to 263 to 298 ms.
 
-The hot range was measured with `opening-contiguous` reduced to fit that machine: 15 nodes, 20,000 hot writes/s, 30,000 hot reads/s, a twentieth
+    DEV_ARGUMENTS="--nodes 10" scripts/benchmark opening-contiguous --rate-scale 0.15 --max-keys 1000000 --time-scale 0.1
+
+In three alternating pairs, the write p99 of the worst second was 577, 623 and 603 ms before, and 438, 450 and 469 ms after. The later build also had
+unrelated changes to the node. The full rate does not fit that machine.
+
+Each step was measured with a hotter range: 15 nodes, 20,000 hot writes/s, 30,000 hot reads/s, a twentieth
 of the other streams and `--max-keys 300000`. The write p99 of the worst second was 782 ms with two phases, 541 with the cutover, and 503 once the target of a
-move held forwarded requests. Four later runs of that and a later build gave 594 to 851 ms. The generator then lagged by 13 to 37 ms instead of 3, so they lacked CPU time.
+move held forwarded requests. Four later runs of that and a later build gave 594 to 851 ms. The generator then lagged by 13 to 37 ms instead of 3, which suggests a lack of CPU time.
 
 ## Wrong guesses
 
