@@ -25,6 +25,11 @@ impl Outbox {
         self.batch.frames.push(frame);
     }
 
+    /// Sends `frame` with the next flush.
+    pub fn push_early_frame(&mut self, frame: OutgoingFrame) {
+        self.outputs.frames.push(frame);
+    }
+
     /// Starts `job` after the sync of the open batch.
     pub fn push_job(&mut self, job: Job) {
         self.batch.jobs.push(job);

@@ -185,6 +185,15 @@ fn returning_majority_excludes_no_member() {
 }
 
 #[test]
+fn heartbeats_to_the_watcher_wait_for_no_sync() {
+    let mut trial = Trial::new(&[], 2_000);
+    trial.add_action(0, Action::Fault(NodeId(8), NodeFault::DiskStall, 600_000));
+    let outcome = trial.run_trial();
+    outcome.assert_cost(400, 0, 5, "one slow sync");
+    assert_eq!(outcome.0.load_counters.get_count("watched_node_silent"), 0);
+}
+
+#[test]
 fn member_with_a_stalled_disk_leaves_before_it_stops() {
     let mut trial = Trial::new(&[8], 8_000);
     for offset_ms in (0..8_000).step_by(1_600) {

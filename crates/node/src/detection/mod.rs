@@ -305,7 +305,11 @@ impl FailureDetector {
                     node,
                     message,
                 );
-                context.outbox.push_frame(frame);
+                // Behind a sync, the heartbeats of a node with a slow disk would stop while its links run.
+                match context.links.is_pipelined() {
+                    true => context.outbox.push_early_frame(frame),
+                    false => context.outbox.push_frame(frame),
+                }
             }
         }
     }
