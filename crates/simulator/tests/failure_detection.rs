@@ -199,7 +199,7 @@ fn member_with_a_stalled_disk_leaves_before_it_stops() {
     for offset_ms in (0..8_000).step_by(1_600) {
         trial.add_action(offset_ms, Action::Fault(NodeId(8), NodeFault::DiskStall, 1_500_000));
     }
-    trial.run_trial().assert_cost(900, 1, 4, "stalled disk");
+    trial.run_trial().assert_cost(750, 1, 4, "stalled disk");
 }
 
 #[test]
