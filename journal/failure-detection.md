@@ -28,7 +28,8 @@ The slowest write from another region, in ms. The workload is `opening-imperfect
 - Reports without a seal gain about 100 ms when Singapore or Sydney fails, and lose 47 ms when Virginia does, because fewer writes are carried.
 - A process that fails between two sends cost two fetches, 875 ms in simulation. Sharing makes that 573 ms.
 - The cutover lowers the slowest write at a node's return from 706 to 600 ms.
-- Shorter runs that end each phase before the return gave 775 and 787 (pause), 761 and 796 (kill), and 863 and 915 (region).
+- Shorter runs that end each phase before the return gave 775 and 787 (pause), 761 and 796 (kill), and 863 and 915 (region),
+  against 1,526, 1,552 and 1,869 before.
 
 **The target of 750 ms for a node is missed by 10 to 60 ms, and faster detection would not help.** The slowest write is no longer one that waited for the
 detection. It arrives in São Paulo just too late for the closing, waits about 370 ms for the successor, and then takes 309 to 355 ms among four regions. Only
@@ -57,6 +58,7 @@ it stays if its peers stall too. `workloads/slow-members.toml` failed no request
 |---|---|---|
 | It runs for 25 of every 100 ms: write p99 of a second | 299 to 708 ms, no switch | 480 to 545 ms, and two seconds near 900 ms for the switches |
 | It runs for 8 of every 100 ms | 1,977 ms in the first second | 580 to 860 ms, with one switch per range |
+| Syncs of 1.5 s: slowest write from another region | 2,595 ms and 207 switches, while the notice came late | 801 ms and 100 switches. Its own clients wait up to 2.4 s whenever it stops. |
 | Syncs of 100 ms | 300 ms, which is Sydney's round trip to a majority without it | The same majority |
 
 So only stalls of 150 ms or more count. With a quarter of the CPU time the write p99 is not within 30% either way: the slow node's region must wait for it, or
