@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 START_TIMEOUT_S = 120
-FAILURE_PATTERN = re.compile(r"^.*(?:panicked| ERROR ).*\n?.*", re.MULTILINE)
+FAILURE_PATTERN = re.compile(r"^.*(?:panicked| ERROR (?!.* problem=)).*\n?.*", re.MULTILINE)
+"""An error with a `problem` field reports the cluster's health, such as a lost majority."""
 
 
 class CommandError(RuntimeError):

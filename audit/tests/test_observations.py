@@ -16,7 +16,7 @@ from kv_audit.metrics import EventMonitor
 def test_failure_before_a_restart_is_found(tmp_path: Path, line: str) -> None:
     log_path = tmp_path / "node-1" / "node.log"
     log_path.parent.mkdir()
-    log_path.write_text("12:00Z  INFO started\n")
+    log_path.write_text('12:00Z ERROR node 2 has lost the majority problem="no-majority"\n')
     check_node_logs(tmp_path)
     log_path.write_text(f"12:00Z  INFO started\n{line}\n12:01Z  INFO started\n")
     with pytest.raises(RuntimeError, match=line):
