@@ -95,6 +95,14 @@ Three ways to express it failed the trace tests:
 The credit therefore goes to timestamp order with all members. Its 11% is a judgement; it moves a range out of dependency order in
 about 20 s.
 
+## A switch in the middle of a move
+
+When all writers moved from Singapore to São Paulo, the range took timestamp order at an estimated share of 87%. The remaining 13 points
+were below the threshold of 20, so the policy blamed the delays for the new ranking, and dwelt for 86 s instead of 10
+(`leader_follows_the_writers_and_returns_after_a_restart` in `.ci/suites/faults`). But those points empty the slowest tenth, and halve the
+leader's cost. A change of the demand now also counts if it alone lets an option save 30%, a judgement. A lower threshold on the
+shares was not tried: at 25 samples their noise is about 6 points, and it would shorten the dwell time in both directions.
+
 ## Known limits
 
 The model predicts 0 ms for a lease read, also where the region has one host and the read needs a remote second clock.

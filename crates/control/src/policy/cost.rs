@@ -12,7 +12,11 @@ const TAIL_SHARE: f32 = 0.1;
 /// The mean time until a proposer sends its next promise.
 const PROMISE_DELAY_MS: f32 = 2.0;
 
+/// A gain of this share of the cost is too large for the noise of the demand estimate.
+const DECISIVE_GAIN_SHARE: f32 = 0.3;
+
 /// The inputs of a prediction.
+#[derive(Clone)]
 pub(super) struct CostModel {
     /// The delays, each with its share of the time.
     pub networks: Vec<(Network, f32)>,
@@ -77,6 +81,22 @@ impl CostModel {
         let costs =
             candidates.into_iter().map(|protocol| (protocol, self.compute_cost_ms(protocol)));
         costs.min_by(|a, b| a.1.total_cmp(&b.1))
+    }
+
+    /// Returns whether the change from `previous_demand` alone makes `candidate` decisively cheaper than `current`.
+    ///
+    /// The last tenth of a move of the traffic empties the slowest tenth, so a small change can halve a leader's cost.
+    pub fn is_gain_caused_by_demand(
+        &self,
+        current: ProtocolKind,
+        candidate: ProtocolKind,
+        previous_demand: &Demand,
+    ) -> bool {
+        let compute_gain_share =
+            |model: &Self| 1.0 - model.compute_cost_ms(candidate) / model.compute_cost_ms(current);
+        let previous_model = Self { demand: *previous_demand, ..self.clone() };
+        compute_gain_share(self) - compute_gain_share(&previous_model).max(0.0)
+            > DECISIVE_GAIN_SHARE
     }
 
     /// Returns the majority round trip, averaged over the named members and over time.

@@ -66,11 +66,17 @@ impl Damping {
     /// Returns whether the latest switch is too recent for another improvement.
     ///
     /// If the demand is as it was then, only the delays can have changed the ranking. The range then waits for a whole
-    /// window of round trips, which a new coordinator has yet to collect.
-    pub fn is_dwelling(&self, settings: &PolicySettings, now_us: u64, demand: &Demand) -> bool {
+    /// window of round trips, which a new coordinator has yet to collect. `has_demand_changed` gets the demand at
+    /// that switch.
+    pub fn is_dwelling(
+        &self,
+        settings: &PolicySettings,
+        now_us: u64,
+        has_demand_changed: impl FnOnce(&Demand) -> bool,
+    ) -> bool {
         self.last_switch.is_some_and(|last| {
             let min_dwell_us = u64::from(settings.min_dwell_ms) * 1_000;
-            let dwell_us = if demand.differs_from(&last.demand) {
+            let dwell_us = if has_demand_changed(&last.demand) {
                 min_dwell_us
             } else {
                 min_dwell_us.max(WINDOW_US)

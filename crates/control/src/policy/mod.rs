@@ -20,7 +20,7 @@ use self::candidates::{get_active_pin, list_candidates};
 use self::conflicts::ConflictDetector;
 use self::cost::CostModel;
 use self::damping::Damping;
-use self::demand::DemandEstimator;
+use self::demand::{Demand, DemandEstimator};
 pub use self::network::RoundTrips;
 use self::network::{Network, RoundTripWindow};
 pub use self::settings::PolicySettings;
@@ -264,8 +264,13 @@ impl RangePolicy {
         } else {
             (true, "protocol permitted only by a pin")
         };
+        let has_demand_changed = |previous: &Demand| {
+            model.demand.differs_from(previous)
+                || model.is_gain_caused_by_demand(epoch.protocol, protocol, previous)
+        };
         if !is_due
-            || settings.has_damping && self.damping.is_dwelling(settings, now_us, &model.demand)
+            || settings.has_damping
+                && self.damping.is_dwelling(settings, now_us, has_demand_changed)
         {
             return None;
         }

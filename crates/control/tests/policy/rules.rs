@@ -191,6 +191,20 @@ fn other_topologies_follow_the_same_rules() {
 }
 
 #[test]
+fn leader_follows_writers_whose_move_ends_after_a_switch() {
+    let create_traffic = |share: f64| Traffic::new(&[0.0, 0.0, 1.0 - share, share, 0.0]);
+    for share in [0.85, 0.9, 0.95, 1.0] {
+        let mut range = make_range(ALL_PROPOSERS);
+        let switches = range.run_traffic(&create_traffic(0.0), 30.0);
+        assert_one_switch(&switches, MultiPaxos { leader: 2 }, 20.0);
+        let mut switches = range.run_traffic(&create_traffic(share), 10.0);
+        switches.extend(range.run_traffic(&create_traffic(1.0), 15.0));
+        assert_eq!(range.epoch.protocol, MultiPaxos { leader: 3 }, "{share}: {switches:?}");
+        assert!(switches.len() <= 2, "{share}: {switches:?}");
+    }
+}
+
+#[test]
 fn negligible_gains_cause_no_switch() {
     let mut range = Range::new(5, [[300; 5]; 5], MultiPaxos { leader: 3 }, 3);
     assert_eq!(range.run_traffic(&make_opening(), 600.0), []);
