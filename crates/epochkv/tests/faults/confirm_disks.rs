@@ -2,17 +2,29 @@
 
 use std::process::Output;
 
-use epochkv_consensus::DiskTrust;
+use epochkv_client::{Command, WriteStatus};
+use epochkv_consensus::{DiskTrust, NodeId};
 
 use crate::common;
+use crate::markers::list_files;
 use crate::scenario::load::create_put;
 use crate::scenario::recorder::Recorder;
 use crate::scenario::{NODES, Protocol, TestCluster};
 
 const KEY: &str = "key";
+const UNACKNOWLEDGED_VALUES: [&str; 2] = ["value of the first pair", "value of the second pair"];
+
+/// Returns whether a segment of `node` contains `value`. The status shows a vote before the log thread has written it.
+fn has_logged_value(cluster: &TestCluster, node: NodeId, value: &str) -> bool {
+    list_files(&cluster.get_layout().get_data_directory(node))
+        .iter()
+        .filter(|path| path.extension().is_some_and(|extension| extension == "segment"))
+        .filter_map(|path| std::fs::read(path).ok())
+        .any(|segment| segment.windows(value.len()).any(|window| window == value.as_bytes()))
+}
 
 /// Leaves two writes of one key with two votes each, reboots those four nodes, and keeps node 5 down.
-async fn start_stalled_cluster() -> TestCluster {
+async fn start_stalled_cluster() -> (TestCluster, [Command; 2]) {
     let cluster = TestCluster::start(common::create_options(5)).await;
     cluster.pin_protocol(Protocol::Dependency).await;
     common::connect_client(&cluster, None).await.put(KEY, "acknowledged").await.unwrap();
@@ -20,17 +32,20 @@ async fn start_stalled_cluster() -> TestCluster {
     let (first_pair, second_pair) = (&NODES[..2], &NODES[2..4]);
     cluster.pause_nodes(&NODES[4..]).await.unwrap();
     cluster.isolate_nodes(first_pair).await.unwrap();
-    let write = async |pair: &[_], value: &'static str| {
-        let command = create_put(KEY, value);
-        cluster.connect_node(pair[0]).write(&Recorder::new(), &command).await
+    let commands = UNACKNOWLEDGED_VALUES.map(|value| create_put(KEY, value));
+    let write = async |pair: &[_], index: usize| {
+        cluster.connect_node(pair[0]).write(&Recorder::new(), &commands[index]).await
     };
-    let has_backlog = async |node| cluster.find_replica(node).await.unwrap().backlog_count > 0;
+    let has_vote = async |node, index: usize| {
+        cluster.find_replica(node).await.unwrap().backlog_count > 0
+            && has_logged_value(&cluster, node, UNACKNOWLEDGED_VALUES[index])
+    };
     tokio::select! {
-        results = futures::future::join(write(first_pair, "x"), write(second_pair, "y")) => {
+        results = futures::future::join(write(first_pair, 0), write(second_pair, 1)) => {
             panic!("the writes have ended with {results:?} before they had two votes each")
         }
         () = common::wait_until("both writes have two votes", async || {
-            has_backlog(first_pair[1]).await && has_backlog(second_pair[1]).await
+            has_vote(first_pair[1], 0).await && has_vote(second_pair[1], 1).await
         }) => {}
     }
     cluster.kill_nodes(&NODES).await.unwrap();
@@ -42,7 +57,7 @@ async fn start_stalled_cluster() -> TestCluster {
         futures::future::join_all(counts).await.iter().any(|&count| count > 0)
     })
     .await;
-    cluster
+    (cluster, commands)
 }
 
 fn run_cluster_command(cluster: &TestCluster, arguments: &[&str]) -> (Option<i32>, String) {
@@ -53,16 +68,32 @@ fn run_cluster_command(cluster: &TestCluster, arguments: &[&str]) -> (Option<i32
 }
 
 /// Asserts that the range serves without node 5, and that node 5 then agrees.
-async fn check_recovery(cluster: &TestCluster) {
-    let result = common::connect_client(cluster, None).await.get(KEY).await.unwrap();
-    assert_eq!(result.value, Some("acknowledged".into()));
+///
+/// The disks are confirmed one at a time. A ballot in between has a trusted report of one origin only, and carries the
+/// other origin's write. The unordered `commands` can never both be carried.
+async fn check_recovery(cluster: &TestCluster, commands: &[Command; 2]) {
+    let client = common::connect_client(cluster, None).await;
+    let result = client.get(KEY).await.unwrap();
+    let resolve =
+        async |index: usize| client.resolve(KEY, commands[index].request_id.clone()).await.unwrap();
+    let (first, second) = (resolve(0).await, resolve(1).await);
+    let (expected_value, expected_version) = match (first.status, second.status) {
+        (WriteStatus::Cancelled, WriteStatus::Cancelled) => ("acknowledged", 1),
+        (WriteStatus::Applied, WriteStatus::Cancelled) => (UNACKNOWLEDGED_VALUES[0], 2),
+        (WriteStatus::Cancelled, WriteStatus::Applied) => (UNACKNOWLEDGED_VALUES[1], 2),
+        statuses => panic!("the unordered writes have the statuses {statuses:?}"),
+    };
+    assert_eq!((result.value, result.version), (Some(expected_value.into()), expected_version));
+    for write in [first, second].into_iter().filter(|write| write.status == WriteStatus::Applied) {
+        assert_eq!(write.previous_value, Some("acknowledged".into()));
+    }
     cluster.restart_nodes(&NODES).await;
     cluster.verify_replicas().await;
 }
 
 #[tokio::test]
 async fn confirmed_disks_end_an_ambiguous_closing() {
-    let cluster = start_stalled_cluster().await;
+    let (cluster, commands) = start_stalled_cluster().await;
     let (_, output) = run_cluster_command(&cluster, &["status"]);
     assert!(output.contains("cluster confirm-disks"), "{output}");
     let (code, output) = run_cluster_command(&cluster, &["confirm-disks"]);
@@ -70,17 +101,17 @@ async fn confirmed_disks_end_an_ambiguous_closing() {
     assert_eq!(cluster.find_replica(NODES[0]).await.unwrap().trust, DiskTrust::Unverified);
     let (code, output) = run_cluster_command(&cluster, &["confirm-disks", "--none-restored"]);
     assert_eq!(code, Some(0), "{output}");
-    check_recovery(&cluster).await;
+    check_recovery(&cluster, &commands).await;
 }
 
 #[tokio::test]
 async fn disk_that_is_named_as_restored_does_not_count() {
-    let cluster = start_stalled_cluster().await;
+    let (cluster, commands) = start_stalled_cluster().await;
     let (code, output) = run_cluster_command(&cluster, &["confirm-disks", "--restored", "2"]);
     assert_eq!(code, Some(0), "{output}");
     common::wait_until("node 2 answers as unusable", async || {
         cluster.get_event_count(NODES[1], "answered_as_unusable").await > 0
     })
     .await;
-    check_recovery(&cluster).await;
+    check_recovery(&cluster, &commands).await;
 }

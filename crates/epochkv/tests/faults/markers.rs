@@ -12,7 +12,7 @@ use crate::scenario::{NODES, Protocol, TestCluster};
 
 const KEY: &str = "key";
 
-fn list_files(directory: &Path) -> Vec<PathBuf> {
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
 }
 
