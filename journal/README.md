@@ -29,6 +29,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 - [Splitting the node into parts](node-parts.md)
 - [Pacing the core thread's cycles](cycle-pacing.md)
+- [Using several cores](several-cores.md)
 - [Running ahead of the log's sync](pipelined-sync.md)
 - [The fixed cost of a cycle](fixed-cost.md)
 - [Hiding packet loss](packet-loss.md)
