@@ -52,8 +52,8 @@ nearest node, and `resumed_lease_leader_gives_no_stale_read_in_a_minority` gets 
 
 A burst is not enough: whether it is in flight at the seal depends on the machine's speed. Cut links make it certain, but links are
 ordered, so a sealer whose commands are held back also has its seal held back. The sealer therefore reaches one reporter, the kill
-comes when that reporter has sealed, and the configuration log is led by a fourth node. The tests raise the failure timeout to 9 s,
-so that the pin and not a recovery seals the epoch.
+comes when that reporter has sealed, and the configuration log is led by a fourth node. The tests delay the first suspicion to 9 s,
+half of their `failure_timeout_ms`, so that the pin and not a recovery seals the epoch.
 
 A node refuses requests that have queued for 100 ms, so on a loaded machine it refused 2,000 to 7,700 commands of the burst, and four
 tests missed their 60,000. The test sends those again, under new request IDs: with the same ID, a resend would hide an effect of the

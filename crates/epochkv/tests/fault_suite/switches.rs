@@ -8,8 +8,10 @@ use crate::large_switch::{Plan, run_large_switch};
 use crate::scenario::load::create_add;
 use crate::scenario::{NODES, Protocol, REGIONS, TestCluster, test_each_protocol};
 
-/// Leaves the time to put the commands in flight before a recovery starts.
-const LARGE_SWITCH_FAILURE_TIMEOUT_MS: u64 = 9_000;
+/// The time to put the commands in flight before a recovery starts.
+const LARGE_SWITCH_SETUP_MS: u64 = 9_000;
+/// A node is suspected after half of `failure_timeout_ms` if other regions report the same silence.
+const LARGE_SWITCH_FAILURE_TIMEOUT_MS: u64 = 2 * LARGE_SWITCH_SETUP_MS;
 
 async fn check_large_switch(source: Protocol, target: Protocol, kills_sealer: bool) {
     let failure_timeout_ms = Some(LARGE_SWITCH_FAILURE_TIMEOUT_MS);
