@@ -14,7 +14,7 @@ fourth reads the old value.
 | Add the node ID to the name | Fixes the containers only. |
 | Write no marker until the node has a usable replica | Fails in a larger cluster. Three nodes start empty, and each is rebuilt for a range that kept its majority. They then have markers, and the range that they share is lost when their volumes return. |
 | Take any other log ID as a reboot | Never harms, but misses a rollback to a copy from before the last reboot. |
-| Call a marker newer if the log does not list its boot | The list has 16 boots, and none from before an emptied disk, so an old marker looks new. |
+| Call a marker newer if the log does not list its boot | The list is bounded, and none from before an emptied disk, so an old marker looks new. |
 | One marker per lineage | Chosen. |
 
 A lineage is the low half of the log ID. It changes when a boot finds its directory empty or rolled back, and the high half changes after a

@@ -704,8 +704,13 @@ fn leader_cut_off_while_it_holds_a_grant_answers_no_stale_read() {
     }
 }
 
-// No script reproduces the next two schedules. Each seed failed before its fix, and may take another course after a
+// No script reproduces the next three schedules. Each seed failed before its fix, and may take another course after a
 // change to the messages.
+
+#[test]
+fn replica_stays_trusted_when_a_switch_outlasts_25_restarts() {
+    assert_passes(Scenario::from_seed(1_375));
+}
 
 #[test]
 fn idle_range_replaces_a_named_member_that_never_opens_its_epoch() {

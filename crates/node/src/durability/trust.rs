@@ -16,8 +16,11 @@ use crate::context::NodeContext;
 use crate::format::Metadata;
 use crate::range::{Range, RangeTable};
 
-/// The count of earlier boots whose trust levels are kept.
-const MAX_BOOT_COUNT: usize = 16;
+/// The count of earlier boots whose trust levels are kept. In a crash loop, a switch can take many boots to finish. A
+/// replica is unverified in a successor that names a dropped boot.
+const MAX_BOOT_COUNT: usize = 1_024;
+/// No release has dropped a boot from a list of at most this length. Release 1 keeps only as many earlier boots.
+const MAX_COMPLETE_BOOT_COUNT: usize = 16;
 
 /// The marker of the running log.
 pub(super) struct LogMarker<F: FileSystem> {
@@ -115,7 +118,7 @@ impl Metadata {
     /// Returns the trust level for an epoch that names `named_boot` or follows one that does, if that is one of the latest
     /// boots. Nothing that the node lost before that boot started can concern the epoch.
     fn find_trust(&self, named_boot: BootId) -> Option<DiskTrust> {
-        self.boots.iter().find(|&&(boot, _)| boot == named_boot).map(|&(_, trust)| trust)
+        self.boots.iter().rfind(|&&(boot, _)| boot == named_boot).map(|&(_, trust)| trust)
     }
 
     /// Applies the `trust` of the running `boot` to the node and to its earlier boots.
@@ -130,7 +133,7 @@ impl Metadata {
     /// Returns whether `boot`, which started after `earlier_boot`, certainly did not run on this directory. One that
     /// is merely missing from the list may have been dropped from it.
     fn is_foreign_boot(&self, boot: BootId, earlier_boot: Option<BootId>) -> bool {
-        let is_complete = self.boots.len() <= MAX_BOOT_COUNT
+        let is_complete = self.boots.len() <= MAX_COMPLETE_BOOT_COUNT
             || earlier_boot.is_some_and(|earlier| self.find_trust(earlier).is_some());
         is_complete && self.find_trust(boot).is_none()
     }
