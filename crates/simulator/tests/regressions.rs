@@ -704,6 +704,41 @@ fn leader_cut_off_while_it_holds_a_grant_answers_no_stale_read() {
     }
 }
 
+#[test]
+fn member_that_seals_during_a_slow_sync_renews_no_lease() {
+    for stall_ms in (3_100..4_600).step_by(150) {
+        // Node 3 reaches the leader until shortly before it can report to the sealer.
+        let cut_ms = stall_ms + 680;
+        let script = [
+            send_reads(START_MS..6_500, 1),
+            cut_links(3_000, &[1, 2], &[4, 5], 4_000),
+            cut_links(3_000, &[4, 5], &[1, 2], 4_000),
+            inject_fault(stall_ms, &[3], NodeFault::DiskStall, 700),
+            cut_links(cut_ms, &[1, 2], &[3], 2_000),
+            cut_links(cut_ms, &[3], &[1, 2], 2_000),
+            send_puts(stall_ms + 500, &[4], 1),
+        ];
+        let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+        (scenario.delays_us[0][1], scenario.delays_us[1][0]) = (1_000, 1_000);
+        assert_ne!(assert_passes(scenario).get_count("switch_recovery"), 0);
+    }
+}
+
+#[test]
+fn proposal_that_its_leader_has_not_logged_is_no_vote() {
+    // The first write occupies the leader's log thread, so the kill loses the second one.
+    let script = [
+        cut_links(3_000, &[1, 2, 3], &[4, 5], 400),
+        inject_fault(3_000, &[1], NodeFault::DiskStall, 400),
+        send_puts(3_010, &[1], 1),
+        send_puts(3_100, &[2], 2),
+        inject_fault(3_300, &[1], NodeFault::Kill, 200),
+        inject_fault(3_300, &[2, 3], NodeFault::Kill, 6_000),
+        send_reads(8_000..8_100, 4),
+    ];
+    assert_passes(create_idle_scenario(pin_leader_to_node_1(), &script));
+}
+
 // No script reproduces the next three schedules. Each seed failed before its fix, and may take another course after a
 // change to the messages.
 
