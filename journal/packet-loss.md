@@ -82,13 +82,19 @@ Five local nodes on the 8-core machine, pinned to timestamp order, take 5,000 sm
 | The same, directly after the loss | | 1,079 | 15,204 requests failed | 2,198 requests failed |
 
 A stream of 1 MB values overflowed the receiver's one socket buffer, which TCP's flow control prevents, and took a quarter more CPU time. Such a stream now
-uses TCP, unless the receiver has rebuilt datagrams in the last 10 s: on a lossy path TCP cannot carry it at all. The last row falls into those
-10 s, and is still worse than TCP. The datagrams have no flow control; a window that follows the receiver's free buffer would be the next step.
+uses TCP above 3.3 MB/s. At `2170ac6` that limit did not apply for 10 s after the receiver had rebuilt datagrams, since TCP is slow on a lossy path.
+The last row falls into those 10 s, and was worse than TCP. So a lossy path now has a limit too, of 8.7 MB/s, just above the 8 MB/s that datagrams
+carried in the table. The simulated link confirms that 16 MB/s then uses TCP; the last row was not measured again. Under lasting loss such a stream is as slow
+as any TCP connection. The datagrams have no flow control; a window that follows the receiver's free buffer would be the next step.
 
 ## What failed, and wrong guesses
 
 - **Jumbo datagrams.** The first version on separate machines used the whole MTU, so one datagram held a frame. A repair datagram is as large as the
   largest that it covers, and the bytes rose by 47%. Datagrams now grow with the rate, so that five fill one repair interval: 18%.
+- **2.3 times the bytes on 45 machines** was an error of the evaluation, which we first blamed on the MTU of 60,000. It divided the bytes of all nodes by the
+  writes of the three generators out of five that had left a report. In 20 s at 550,000 operations/s the kernels counted 3.96 GB between regions, equally from all five, against
+  2.90 GB for release 0.1.0: 1,319 and 965 bytes per write, or 37% more, in one run each. A simulated link with a frame of 0.5 to 4 kB every 3 to 6 ms sends 1.29 to 1.30 times
+  its frames' bytes at segment sizes from 1,472 to 59,948 (`cargo test -p epochkv-server --lib small_frames_cost -- --nocapture`).
 - **Eight-bit coefficients** took 1.4% of the nodes' CPU time, and the first version used about 5% more than TCP in all. Four bits halve the passes over the window.
   The gain was not measured apart from other changes.
 - **Repair only after a loss** was the plan, since it is free on a clean link. But the first loss on every link then costs a round trip. A write depends on four links, and

@@ -23,9 +23,10 @@ const BURST_INTERVAL_US: i64 = 40_000;
 const MAX_QUEUE_DELAY_US: u64 = 120_000;
 
 /// Frames of this size come from large values. As datagrams, a stream of them costs more CPU time and overflows the
-/// receiver's buffer, so on a path without random loss they get only this fraction of the rate.
+/// receiver's buffer, so they get only a fraction of the rate. It is larger on a path with random loss, which slows TCP.
 const LARGE_FRAME_BYTES: usize = 256 << 10;
-const LARGE_FRAME_RATE_DIVISOR: i64 = 8;
+const CLEAN_LARGE_FRAME_RATE_DIVISOR: i64 = 8;
+const LOSSY_LARGE_FRAME_RATE_DIVISOR: i64 = 3;
 /// The time for which all frames use TCP once the large ones exceed that rate, which keeps its window open.
 const LARGE_FRAME_HOLD_US: u64 = 3_000_000;
 /// A path has random loss if two acknowledgements within this time have reported newly rebuilt datagrams.
@@ -134,13 +135,17 @@ impl CarrierSelector {
     }
 
     fn record_large_frame(&mut self, size: usize, now_us: u64) {
-        let burst_bytes = self.burst_bytes / LARGE_FRAME_RATE_DIVISOR;
+        let rate_divisor = match now_us < self.recovery_expiries_us[1] {
+            true => LOSSY_LARGE_FRAME_RATE_DIVISOR,
+            false => CLEAN_LARGE_FRAME_RATE_DIVISOR,
+        };
+        let burst_bytes = self.burst_bytes / rate_divisor;
         // Twice the backlog, so that a few values in close succession are no stream.
         let max_bytes = 2 * self.max_backlog_bytes;
         let available_bytes =
             self.large_frame_admission.refill_tokens(burst_bytes, max_bytes, now_us);
         self.large_frame_admission.token_bytes = (available_bytes - size as i64).max(0);
-        if available_bytes < size as i64 && now_us >= self.recovery_expiries_us[1] {
+        if available_bytes < size as i64 {
             self.stream_until_us = now_us + LARGE_FRAME_HOLD_US;
         }
     }

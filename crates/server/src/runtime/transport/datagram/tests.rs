@@ -226,6 +226,25 @@ fn losses_are_repaired_within_a_few_cycles_for_less_than_half_more_bytes() {
 }
 
 #[test]
+fn small_frames_cost_less_than_half_more_bytes_at_any_segment_size() {
+    for segment_size in [ETHERNET_DATAGRAM_SIZE, 8_948, 59_948] {
+        let mut simulation = Simulation::with_segment_size(12, segment_size);
+        while simulation.now_us < 21 * SECOND_US {
+            let size = simulation.random.random_range(500..=4_000);
+            simulation.send_frame(size);
+            let interval_us = simulation.random.random_range(3..=6) * STEP_US;
+            simulation.advance_time(interval_us);
+        }
+        simulation.deliver_all();
+        let Simulation { frame_bytes, stream_bytes, datagram_bytes, .. } = simulation;
+        let byte_ratio = (stream_bytes + datagram_bytes) as f64 / frame_bytes as f64;
+        println!("segment_size {segment_size}: byte_ratio {byte_ratio:.3}");
+        assert!(stream_bytes < frame_bytes / 20, "segment_size {segment_size}");
+        assert!(byte_ratio < 1.4, "segment_size {segment_size}: byte_ratio {byte_ratio}");
+    }
+}
+
+#[test]
 fn loss_of_the_last_datagram_of_a_burst_is_repaired_without_a_round_trip() {
     let mut simulation = Simulation::start_busy(2);
     simulation.faults.loss_rate = 1.0;
@@ -331,17 +350,23 @@ fn large_value_is_paced_and_needs_no_tcp() {
 }
 
 #[test]
-fn stream_of_large_values_uses_datagrams_only_on_a_lossy_path() {
-    for (loss_rate, expected_carrier) in [(0.0, Carrier::Stream), (0.002, Carrier::Datagrams)] {
+fn stream_of_large_values_uses_datagrams_only_on_a_lossy_path_at_a_moderate_rate() {
+    // The intervals give 8 and 16 MB/s.
+    for (loss_rate, interval_us, expected_carrier) in [
+        (0.0, 132_000, Carrier::Stream),
+        (0.002, 132_000, Carrier::Datagrams),
+        (0.002, 66_000, Carrier::Stream),
+    ] {
         let mut simulation = Simulation::start_busy(11);
         simulation.faults.loss_rate = loss_rate;
         for _ in 0..40 {
             simulation.send_frame(1 << 20);
-            simulation.send_frames(1_000, 100_000);
+            simulation.send_frames(1_000, interval_us);
         }
         simulation.deliver_all();
         let uses_stream = simulation.stream_bytes > simulation.frame_bytes / 2;
-        assert_eq!(uses_stream, expected_carrier == Carrier::Stream, "loss_rate {loss_rate}");
+        let case = format!("loss_rate {loss_rate}, interval_us {interval_us}");
+        assert_eq!(uses_stream, expected_carrier == Carrier::Stream, "{case}");
     }
 }
 
