@@ -59,6 +59,9 @@ A node refuses requests that have queued for 100 ms, so on a loaded machine it r
 tests missed their 60,000. The test sends those again, under new request IDs: with the same ID, a resend would hide an effect of the
 refused attempt. It also waits until the victim has admitted both of its groups, because a command that is being resent is not in flight.
 
+With 24 of these tests at once on 32 busy cores, 7 failed: a recovery sealed the epoch before the pin, in the one run whose counters were
+read because a starved node had judged itself slow. With 12 at once all passed. The scenario needs that much CPU time.
+
 Only dependency order *drops* reported commands (10,002 to 15,002). The other closings carry everything reported, and lose the 10,000
 to 20,000 commands that no survivor has. The test counts both.
 

@@ -42,8 +42,8 @@ impl RequestRouter {
     }
 
     fn refuse_old_requests(&mut self, ranges: &RangeTable, context: &mut NodeContext) {
-        let old =
-            self.iter_old_requests(|age_us| self.admission.is_too_old_to_retry(age_us), context);
+        let is_old = |age_us| self.admission.is_too_old_to_retry(age_us, context.get_settings());
+        let old = self.iter_old_requests(is_old, context);
         let waiting = old.filter(|(_, pending)| {
             !pending.request.is_administrative()
                 && (pending.location == Location::Queued || is_stalled(pending, ranges, context))
