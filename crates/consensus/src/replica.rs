@@ -340,13 +340,6 @@ impl Replica {
         }
     }
 
-    /// Lets a sync that starts before the next [`Self::poll`] count for the instances received so far.
-    pub fn record_pending_votes(&mut self, host: &dyn Host) {
-        if let Some(voter) = self.role.find_voter_mut() {
-            voter.record_pending_votes(&self.log, host);
-        }
-    }
-
     /// Ends the own lane when that is due, and accepts the closing once all have ended. `wakeup` is the voter's.
     fn advance_cutover(&mut self, wakeup: Wakeup, host: &mut dyn Host) -> Wakeup {
         let (Some(cutover), Role::Voter(voter)) = (&mut self.cutover, &mut self.role) else {

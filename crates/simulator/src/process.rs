@@ -184,21 +184,13 @@ impl Simulation {
         let early_probability = if process.node.serves_lease_reads() { 0.6 } else { 0.2 };
         process.has_unflushed_inputs = self.random.draw_bool(early_probability);
         if process.has_unflushed_inputs {
-            let outputs = if self.scenario.syncs_early && self.random.draw_bool(0.7) {
-                process.node.start_sync()
-            } else {
-                process.node.flush_early()
-            };
+            let outputs = process.node.flush_early();
             let max_pause_us = if self.random.draw_bool(0.5) { MAX_FLUSH_PAUSE_US } else { 0 };
             let pause_us = self.random.draw_uniform(0..=max_pause_us);
             self.schedule_step(index, pause_us);
             return self.handle_outputs(index, outputs);
         }
-        let outputs = if self.scenario.syncs_early && self.random.draw_bool(0.5) {
-            process.node.flush_without_sync()
-        } else {
-            process.node.flush()
-        };
+        let outputs = process.node.flush();
         process.node.record_cycle(process.inputs.take_cycle(time.monotonic_us));
         self.trace_changes(index);
         self.schedule_next_step(index);

@@ -47,8 +47,6 @@ pub struct Scenario {
     pub max_job_us: u64,
     /// The most execution tasks of one flush.
     pub max_task_count: usize,
-    /// Whether nodes also start syncs between flushes, as a busy server does.
-    pub syncs_early: bool,
     /// The CPU time of inputs.
     pub cpu_costs: CpuCosts,
     /// The largest error of a monotonic clock's rate.
@@ -108,7 +106,6 @@ impl Scenario {
             max_sync_us: random.choose_item(&[500, 4_000, 30_000]),
             max_job_us: random.choose_item(&[2_000, 100_000, 1_500_000]),
             max_task_count: if seed % 3 == 2 { 3 } else { 0 },
-            syncs_early: seed % 4 == 3,
             cpu_costs: CpuCosts::default(),
             max_drift_ppm: if settings.reads == ReadMode::Quorum { 200_000 } else { 2_000 },
             max_skew_ms: random.choose_item(&[0, 5, 100, 900]),
@@ -152,7 +149,6 @@ impl Scenario {
             max_sync_us: 500,
             max_job_us: 2_000,
             max_task_count: 0,
-            syncs_early: false,
             cpu_costs: CpuCosts::default(),
             max_drift_ppm: 0,
             max_skew_ms: 0,

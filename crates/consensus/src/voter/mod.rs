@@ -167,7 +167,7 @@ impl Voter {
             }
         }
         self.count_synced_votes(log, host);
-        self.record_pending_votes(log, host);
+        self.own_votes.record_end(log.get_end(), host.get_log_position());
         self.execute_ready(log, host);
 
         let protocol = self.protocol.get_mut();
@@ -184,11 +184,6 @@ impl Voter {
             on_link_change: awaits_links,
             at_us: report_at_us,
         }
-    }
-
-    /// Notes that the sync of the present log position makes every received instance a vote.
-    pub fn record_pending_votes(&mut self, log: &EpochLog, host: &dyn Host) {
-        self.own_votes.record_end(log.get_end(), host.get_log_position());
     }
 
     /// Executes what is ready and answers reads, but gives no new vote.

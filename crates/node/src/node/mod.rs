@@ -173,33 +173,6 @@ impl Node {
 
     /// Does the work that the inputs since the last call permit. It must not be called while [`Self::must_wait_for_sync`].
     pub fn flush(&mut self) -> Outputs {
-        self.run_flush(true)
-    }
-
-    /// Is [`Self::flush`], but leaves new records to the next flush or [`Self::start_sync`].
-    pub fn flush_without_sync(&mut self) -> Outputs {
-        self.run_flush(!self.context.links.is_pipelined())
-    }
-
-    /// Starts the sync of the records so far without polling the voters, so that the next flush can already send their votes.
-    pub fn start_sync(&mut self) -> Outputs {
-        let NodeContext { log, links, .. } = &self.context;
-        if links.is_pipelined() && log.get_open_bytes() > 0 && self.is_batch_due() {
-            self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
-            self.advance_switches();
-            let context = &mut self.context;
-            self.ranges.visit_scheduled(|range| {
-                range.run(context, |replica, host| replica.record_pending_votes(host));
-            });
-            self.executor.start_executions(&mut self.ranges, &mut self.requests, context);
-            context.events.assert_executed();
-            self.close_batch();
-        }
-        let outputs = self.context.outbox.take_outputs();
-        self.finish_outputs(outputs)
-    }
-
-    fn run_flush(&mut self, may_sync: bool) -> Outputs {
         self.has_new_sync = false;
         self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
         self.detect_failures();
@@ -214,7 +187,7 @@ impl Node {
         self.donor.send_snapshots(&mut self.ranges, &mut self.context);
         self.ranges.refresh_totals();
         self.update_memory_use();
-        if self.is_batch_due() && (may_sync || self.context.log.get_open_bytes() == 0) {
+        if self.is_batch_due() {
             self.close_batch();
         }
         let context = &mut self.context;

@@ -1,8 +1,7 @@
 //! The core thread: the only owner of the node.
 //!
 //! A cycle reads all input, advances the node, gives its new log records to the log thread, and sends its outputs. What
-//! waits for those records leaves in the first cycle after their sync. A cycle that follows a pause syncs first instead,
-//! so that the votes on what arrived during the pause do not wait for another one.
+//! waits for those records leaves in the first cycle after their sync.
 
 use std::collections::VecDeque;
 use std::io;
@@ -64,7 +63,6 @@ impl CoreLoop {
         let convert_error = |cause| ServerError::System { action: "wait for events", cause };
         let mut cycle = Cycle::default();
         let mut thread_cpu_us = get_thread_cpu_us();
-        let mut has_paused = false;
         loop {
             let start_us = get_monotonic_us();
             let plan = self.thread_policy.plan_cycle(start_us, get_thread_cpu_us);
@@ -73,26 +71,19 @@ impl CoreLoop {
             self.node.set_parallelism(plan.parallelism);
             let prefaults = plan.has_prefaulter && !self.memory_purger.has_recent_purge(start_us);
             self.memory_prefaulter.record_cycle(prefaults, start_us);
-            let early_wait_us = if has_paused { self.sync_early(&mut cycle) } else { None };
-            if early_wait_us.is_some() {
-                self.wait_for_work(0).map_err(convert_error)?;
-            }
             let has_backlog = self.handle_inputs(&mut cycle);
             if let Some(error) = self.fatal_frame_error.take() {
                 return Err(ServerError::Frame(error));
             }
             let previous_us = std::mem::replace(&mut thread_cpu_us, get_thread_cpu_us());
             self.node.add_processor_time(thread_cpu_us - previous_us);
-            let outputs = match early_wait_us {
-                Some(_) => self.node.flush_without_sync(),
-                None => self.node.flush(),
-            };
-            let starts_sync = early_wait_us.is_some() || outputs.batch.is_some();
+            let outputs = self.node.flush();
+            let starts_sync = outputs.batch.is_some();
             self.release_outputs(outputs, &mut cycle);
             let end_us = get_monotonic_us();
             self.node.record_cycle(epochkv_node::Cycle {
                 ended_at_us: end_us,
-                processing_us: end_us - start_us - early_wait_us.unwrap_or(0),
+                processing_us: end_us - start_us,
                 ..std::mem::take(&mut cycle.measurements)
             });
             if self.node.must_wait_for_sync() {
@@ -106,34 +97,12 @@ impl CoreLoop {
                 .pacer
                 .record_cycle(start_us, end_us, starts_sync)
                 .max(next_start_us.saturating_sub(end_us));
-            has_paused = pause_us > 0 && !has_backlog;
-            let has_input = has_paused
+            let has_input = pause_us > 0
+                && !has_backlog
                 && self.run_pause(end_us + pause_us, &mut cycle).map_err(convert_error)?;
             let deadline_us = if has_input { 0 } else { self.node.get_next_deadline_us() };
             self.wait_for_work(deadline_us).map_err(convert_error)?;
         }
-    }
-
-    /// Starts the sync of the frames that have arrived, and waits for it unless the disk is slow. Returns the time of that
-    /// wait, or `None` if no sync has started.
-    fn sync_early(&mut self, cycle: &mut Cycle) -> Option<u64> {
-        if self.node.serves_lease_reads() {
-            return None;
-        }
-        self.deliver_frames();
-        if self.fatal_frame_error.is_some() {
-            return None;
-        }
-        let outputs = self.node.start_sync();
-        let starts_sync = outputs.batch.is_some();
-        self.release_outputs(outputs, cycle);
-        starts_sync.then(|| {
-            let start_us = get_monotonic_us();
-            if let Some(batch) = self.log_writer.take_synced(self.pacer.get_flush_interval()) {
-                self.finish_sync(batch);
-            }
-            get_monotonic_us() - start_us
-        })
     }
 
     /// Passes the time until `end_us`. Returns whether the node has got input meanwhile.
@@ -186,7 +155,7 @@ impl CoreLoop {
         let Cycle { inputs, pending, call_replies, measurements } = cycle;
         measurements.queue_length = self.handle.take_inputs(inputs, self.node.get_intake());
         measurements.taken_count += inputs.requests.len();
-        if let Some(batch) = self.log_writer.take_synced(Duration::ZERO) {
+        if let Some(batch) = self.log_writer.take_synced() {
             self.finish_sync(batch);
         }
         let now_us = get_monotonic_us();

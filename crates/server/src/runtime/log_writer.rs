@@ -1,7 +1,6 @@
 //! Syncs the write-ahead log on a thread of its own, so that a slow disk delays this node's votes and nothing else.
 
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
 
 use epochkv_node::{Batch, Storage, SyncedBatch};
 use epochkv_storage::OsFileSystem;
@@ -45,9 +44,9 @@ impl LogWriter {
         let _ = self.batches.send(batch);
     }
 
-    /// Returns the batch whose sync has ended, or ends within `timeout`.
-    pub fn take_synced(&self, timeout: Duration) -> Option<SyncedBatch> {
-        self.synced_batches.recv_timeout(timeout).ok()
+    /// Returns the batch whose sync has ended, if there is one.
+    pub fn take_synced(&self) -> Option<SyncedBatch> {
+        self.synced_batches.try_recv().ok()
     }
 
     /// Waits for the running sync. Returns `None` if the log has failed.

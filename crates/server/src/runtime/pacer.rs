@@ -3,8 +3,6 @@
 //! A cycle costs one `fdatasync` and one `write` per peer, and each frame wakes a peer into a cycle
 //! of its own. The options and the measurements are in `journal/cycle-pacing.md`.
 
-use std::time::Duration;
-
 /// A cycle is charged this multiple of its duration, up to the flush interval. Cheap cycles, such
 /// as those of a single client's reads, can therefore repeat much faster than the flush interval.
 const CHARGE_FACTOR: u64 = 16;
@@ -26,10 +24,6 @@ impl Pacer {
     /// Creates a pacer that delays no input by more than twice `flush_interval_us`.
     pub fn new(flush_interval_us: u64) -> Self {
         Self { flush_interval_us, next_cycle_us: 0 }
-    }
-
-    pub fn get_flush_interval(&self) -> Duration {
-        Duration::from_micros(self.flush_interval_us)
     }
 
     /// Restores the credit of an idle node, for when a pause would only delay the one waiting client.
