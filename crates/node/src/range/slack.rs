@@ -10,6 +10,9 @@ use epochkv_consensus::{Epoch, MAX_MEMBERS, MemberIndex, Message, ProtocolKind, 
 const MAX_SLACK_US: u64 = 40_000;
 /// A shorter wait would save no frame.
 const MIN_SLACK_US: u64 = 5_000;
+/// Votes to a follower below this round trip have no slack. With slack, the finished writes of one sequential client would
+/// stay unexecuted there, and that follower would pace its cycles as it does for many clients.
+const NEAR_ROUND_TRIP_US: u32 = 10_000;
 /// How long a follower counts as waiting for votes after its write has arrived here.
 const ORIGIN_DURATION_US: u64 = 200_000;
 const REFRESH_INTERVAL_US: u64 = 100_000;
@@ -22,6 +25,8 @@ pub(crate) struct Slack {
     quorum_size: usize,
     /// At the leader: the slack of its own writes on the way to each member. Its own entry is that of its disk.
     proposal_slacks_us: [u32; MAX_MEMBERS],
+    /// Whether the round trip to each member is below [`NEAR_ROUND_TRIP_US`].
+    is_near: [bool; MAX_MEMBERS],
     next_refresh_us: u64,
     /// For each follower, the time until which it may be waiting for votes on its write.
     origin_until_us: [u64; MAX_MEMBERS],
@@ -38,6 +43,7 @@ impl Slack {
             leader,
             quorum_size: epoch.get_quorum_size(),
             proposal_slacks_us,
+            is_near: [false; MAX_MEMBERS],
             next_refresh_us: 0,
             origin_until_us,
         }
@@ -53,11 +59,14 @@ impl Slack {
     ) {
         let Some(leader) = self.leader else { return };
         self.origin_until_us[usize::from(origin)] = now_us + ORIGIN_DURATION_US;
-        if own_index == Some(leader) && now_us >= self.next_refresh_us {
+        if now_us >= self.next_refresh_us {
             self.next_refresh_us = now_us + REFRESH_INTERVAL_US;
             let round_trips_us =
                 std::array::from_fn(|member| find_round_trip_us(member as MemberIndex));
-            self.proposal_slacks_us = compute_slacks_us(round_trips_us, self.quorum_size);
+            self.is_near = round_trips_us.map(|us| us.is_some_and(|us| us < NEAR_ROUND_TRIP_US));
+            if own_index == Some(leader) {
+                self.proposal_slacks_us = compute_slacks_us(round_trips_us, self.quorum_size);
+            }
         }
     }
 
@@ -74,7 +83,9 @@ impl Slack {
                 self.proposal_slacks_us[usize::from(receiver)].into()
             }
             Message::Acknowledge(_)
-                if receiver != leader && now_us >= self.origin_until_us[usize::from(receiver)] =>
+                if receiver != leader
+                    && !self.is_near[usize::from(receiver)]
+                    && now_us >= self.origin_until_us[usize::from(receiver)] =>
             {
                 MAX_SLACK_US
             }
@@ -128,6 +139,23 @@ mod tests {
             compute_slacks_ms([Some(0), Some(90), None, Some(236), Some(338)]),
             [40, 40, 0, 0, 40]
         );
+    }
+
+    #[test]
+    fn only_votes_to_distant_followers_have_slack() {
+        let mut slack = Slack {
+            leader: Some(0),
+            quorum_size: 3,
+            proposal_slacks_us: [0; MAX_MEMBERS],
+            is_near: [false; MAX_MEMBERS],
+            next_refresh_us: 0,
+            origin_until_us: [0; MAX_MEMBERS],
+        };
+        let round_trips_us = [Some(90_000), Some(0), Some(300), Some(90_000), None];
+        slack.record_write(0, Some(1), 1, |member| round_trips_us[usize::from(member)]);
+        let vote = Message::Acknowledge(epochkv_consensus::InstanceId { lane: 0, index: 1 });
+        let slacks_us = [0, 2, 3, 4].map(|member| slack.get_message_slack_us(&vote, member, 1));
+        assert_eq!(slacks_us, [0, 0, MAX_SLACK_US, MAX_SLACK_US]);
     }
 
     #[test]
