@@ -29,10 +29,37 @@ The three changes of the third row were not measured apart, except that zeroing 
 
 `perf record` over all nodes gives the core thread 47% in user mode and 17% in the kernel, the frontends 18% and the log thread 11%.
 The profile is flat, and its samples are on loads. Each cycle finds the ranges' state out of the cache, because the core has run other processes in between.
-So the warm unit costs of the roofline are not reached, and a longer interval gains little: most of the cost is per replicated write and cache miss.
-That was a wrong guess. The plan had been to remove a cost per cycle.
+So the warm unit costs of the roofline are not reached, and most of the cost is per replicated write and cache miss.
 
 Acknowledgements per link instead of per range would save about 8% by the profile. They change a safety rule, and were not built.
+
+## 45 nodes: a regression that ten nodes hid
+
+Ten nodes showed no rise, but 45 nodes on a 32-core machine did. They share one disk, and `d8188ae` charged a cycle for its sync, so its
+cycles stretched to about 5.5 ms. With the log thread they stay near 3 ms. Each group of rows ran on one machine, with
+`scripts/benchmark delmora-day --phases opening --pin leaderless-timestamp`, for 12 to 24 s on 1 to 3 million keys per keyset.
+
+| Build | Cores, per run | Write p50 | Write p99 of the median second |
+|---|---|---|---|
+| `d8188ae`, alternating with the next row | 15.2, 15.4, 14.5 | 214, 204, 197 | 260, 244, 233 |
+| `f6e281e` | 18.5, 18.6, 17.9 | 205, 198, 195 | 245, 237, 243 |
+| `5468427`, thin link-time optimization from here on | 18.4 | 205 | 243 |
+| The same without executor and transport threads, as in the next three rows | 18.7 | 201 | 239 |
+| `flush_interval_us = 4500` | 16.2, 15.8 | 203, 200 | 244, 250 |
+| The same without datagrams | 16.0 | 210 | 248 |
+| `flush_interval_us = 6000` | 15.4 | 207 | 250 |
+| `d8188ae`, alternating with the next row | 15.3, 15.1, 15.1 | 197, 197, 199 | 234, 233, 239 |
+| The sync before the cycle (`3d5ad49`) | 19.2, 19.2, 19.2 | 196, 196, 196 | 237, 236, 235 |
+
+So the interval does matter at this size: the figures fit 12.3 cores plus 18.6 divided by the interval in ms. No interval reaches 8 cores.
+Neither the threads nor the datagrams explain the rise.
+
+A vote now leaves one cycle after its proposal arrived, so a write waits about 2.5 intervals in all. `3d5ad49` started the sync at the end of the pause,
+waited for it, and sent the votes in the same cycle. That should have allowed cycles of 6 ms at the latency of 3 ms. The cycles stretched only to
+about 4 ms, judging by the log thread's wake-ups, and the second pass over the ranges cost more than that saved. `9047e1b` removed it.
+
+The default interval stays at 3 ms, because the write p99 comes first. The price is about a fifth more CPU time than `d8188ae` where many nodes share a disk.
+Payloads as slices of their frame were written but not measured.
 
 ## The night
 
