@@ -204,9 +204,12 @@ impl Admission {
     /// Returns whether a stalled request of `age_us` is refused, because the node has no capacity for its retry. Its
     /// client has sent it elsewhere by now, and it would keep newer requests from their retries.
     ///
-    /// A longer `request_timeout_ms` means that clients wait longer, so a request keeps at least half of it.
-    pub fn is_too_old_to_retry(&self, age_us: u64, settings: &Settings) -> bool {
-        self.is_limiting() && age_us > STALLED_AGE_US.max(settings.request_timeout_ms * 1000 / 2)
+    /// A longer `request_timeout_ms` means that clients wait longer, so a request keeps at least half of it. With a small
+    /// `load`, as when a large split causes the delay, each tick can retry every request.
+    pub fn is_too_old_to_retry(&self, age_us: u64, load: PendingLoad, settings: &Settings) -> bool {
+        self.is_limiting()
+            && load.count > MIN_RETRIES_PER_TICK
+            && age_us > STALLED_AGE_US.max(settings.request_timeout_ms * 1000 / 2)
     }
 
     /// Returns whether `request`, which no replica can take, may join the `waiting_count` others like it. Its range has

@@ -42,7 +42,8 @@ impl RequestRouter {
     }
 
     fn refuse_old_requests(&mut self, ranges: &RangeTable, context: &mut NodeContext) {
-        let is_old = |age_us| self.admission.is_too_old_to_retry(age_us, context.get_settings());
+        let (load, settings) = (self.get_load(), context.get_settings());
+        let is_old = |age_us| self.admission.is_too_old_to_retry(age_us, load, settings);
         let old = self.iter_old_requests(is_old, context);
         let waiting = old.filter(|(_, pending)| {
             !pending.request.is_administrative()
