@@ -70,6 +70,8 @@ pub(super) struct NodeConnection {
     pub(super) is_local: bool,
     /// Requests that have not left the client.
     pub(super) queue: VecDeque<proto::Request>,
+    /// Whether the last flush left requests in the queue of an open stream.
+    pub(super) is_congested: bool,
     state: State,
     /// The requests that were sent on the open stream and have no response.
     unanswered_count: usize,
@@ -87,6 +89,7 @@ impl NodeConnection {
             address,
             is_local: false,
             queue: VecDeque::new(),
+            is_congested: false,
             state: State::Closed,
             unanswered_count: 0,
             window: SendWindow::default(),
@@ -120,8 +123,13 @@ impl NodeConnection {
         self.window.record_refusal(self.unanswered_count, now);
     }
 
-    pub(super) fn is_saturated(&self, now: Instant) -> bool {
+    fn is_saturated(&self, now: Instant) -> bool {
         self.window.get_limit(now).is_some()
+    }
+
+    /// Returns whether neither the node nor its stream holds requests back.
+    pub(super) fn has_capacity(&self, now: Instant) -> bool {
+        !self.is_congested && !self.is_saturated(now)
     }
 
     /// Returns whether a further request would wait for the window of a saturated node.
@@ -156,9 +164,21 @@ impl NodeConnection {
     pub(super) fn send_probe(&mut self, now: Instant, key: &Bytes) {
         if self.probe_at.is_some_and(|probe_at| probe_at <= now) && !key.is_empty() {
             self.probe_at = Some(now + PROBE_INTERVAL);
-            let get = proto::request::Operation::Get(proto::GetRequest { key: key.clone() });
-            self.queue.push_back(proto::Request { tag: PROBE_TAG, operation: Some(get) });
+            self.queue_probe(key);
         }
+    }
+
+    /// Makes the next flush open an unused stream, with a read of `key`. A suspected node is left to its probes.
+    pub(super) fn open_stream(&mut self, key: &Bytes) {
+        let is_unused = matches!(self.state, State::Closed) && self.queue.is_empty();
+        if is_unused && !self.is_suspected() && !key.is_empty() {
+            self.queue_probe(key);
+        }
+    }
+
+    fn queue_probe(&mut self, key: &Bytes) {
+        let get = proto::request::Operation::Get(proto::GetRequest { key: key.clone() });
+        self.queue.push_back(proto::Request { tag: PROBE_TAG, operation: Some(get) });
     }
 
     pub(super) fn handle_opened(&mut self, sender: mpsc::Sender<RequestBatch>) {

@@ -400,7 +400,7 @@ impl Dispatcher {
         // Another node's spare capacity needs no backoff and no retry budget.
         if is_overloaded
             && pending.attempt_count < IMMEDIATE_ATTEMPT_COUNT
-            && self.router.connections[index].is_saturated(self.now)
+            && !self.router.connections[index].has_capacity(self.now)
             && let Some(detour) = self.router.choose_detour(self.now, pending.request.get_key())
         {
             return self.queue_attempt(tag, Some(detour));
@@ -443,8 +443,14 @@ impl Dispatcher {
         (self.flushed_at, self.needs_flush, self.is_congested) = (self.now, false, false);
         for index in 0..self.router.connections.len() {
             let connection = &mut self.router.connections[index];
-            if !connection.flush(index, self.limits, &self.connector, &self.event_sender, self.now)
-            {
+            connection.is_congested = !connection.flush(
+                index,
+                self.limits,
+                &self.connector,
+                &self.event_sender,
+                self.now,
+            );
+            if connection.is_congested {
                 self.is_congested = true;
                 self.trim_queue(index);
             }

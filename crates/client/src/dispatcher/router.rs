@@ -93,14 +93,27 @@ impl Router {
         for index in neighbor.into_iter().chain(self.select_connection(0..self.connections.len())) {
             self.connections[index].send_probe(now, key);
         }
-        self.choose_fallback(now, key, home, attempts)
+        let index = self.choose_fallback(now, key, home, attempts)?;
+        if !self.connections[index].is_local {
+            self.open_replica_streams(key);
+        }
+        Some(index)
     }
 
-    /// Returns a node that is neither saturated nor suspected: one of the region, or else a replica of `key`.
+    /// Starts to open the streams to the replicas of `key`. Until one is open, the user's endpoints are preferred, and
+    /// those few nodes cannot take the requests of a whole region.
+    fn open_replica_streams(&mut self, key: &Bytes) {
+        let Some(route) = self.directory.find_route(key) else { return };
+        for &index in route.nodes.iter().filter_map(|node| self.node_connections.get(node)) {
+            self.connections[index].open_stream(key);
+        }
+    }
+
+    /// Returns a node that has capacity and is not suspected: one of the region, or else a replica of `key`.
     pub(super) fn choose_detour(&mut self, now: Instant, key: &[u8]) -> Option<ConnectionIndex> {
         self.rotation = self.rotation.wrapping_add(1);
         let has_capacity = |&index: &ConnectionIndex| {
-            !self.connections[index].is_suspected() && !self.connections[index].is_saturated(now)
+            !self.connections[index].is_suspected() && self.connections[index].has_capacity(now)
         };
         self.select_connection(self.local_connections.iter().copied().filter(has_capacity))
             .or_else(|| self.select_connection(self.iter_replicas(key).filter(has_capacity)))
@@ -138,9 +151,11 @@ impl Router {
         // A remote replica whose address has never worked comes after the user's endpoints, unless
         // it is one of them: the advertised addresses may all be unreachable from here.
         let is_proven = |index: &ConnectionIndex| *index < self.endpoint_count || is_open(index);
+        let has_capacity = |&index: &ConnectionIndex| self.connections[index].has_capacity(now);
         self.select_connection(
             neighbors.clone().filter(|_| local_failure_count < MAX_LOCAL_FAILURES),
         )
+        .or_else(|| self.select_connection(replicas.clone().filter(is_open).filter(has_capacity)))
         .or_else(|| self.select_connection(replicas.clone().filter(is_proven)))
         .or_else(|| self.select_connection(endpoints))
         .or_else(|| self.select_connection(replicas))
@@ -165,14 +180,14 @@ impl Router {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use epochkv_api::{EpochNumber, RangeId};
     use epochkv_api::{NodeEntry, NodeInfo, NodeState, Route};
 
     use super::*;
 
     /// Nodes 1 to 3 are in the client's region, and the only range is on nodes 2, 4 and 5.
-    fn create_router(endpoints: &[&str]) -> Router {
+    pub(in super::super) fn create_router(endpoints: &[&str]) -> Router {
         let mut directory = Directory::default();
         for (id, region) in (1..).zip(["a", "a", "a", "b", "c"]) {
             let info = NodeInfo {
@@ -234,6 +249,31 @@ mod tests {
     #[test]
     fn prefers_an_endpoint_to_advertised_addresses_in_other_regions() {
         assert_eq!(list_choices(&mut create_router(&["tunnel"]), false)[2], "tunnel");
+    }
+
+    #[test]
+    fn requests_of_a_failed_region_move_from_the_endpoint_to_the_replicas() {
+        let (mut router, now, key) = (create_router(&["d6"]), Instant::now(), Bytes::from("key"));
+        for index in router.local_connections.clone() {
+            router.connections[index].handle_closed(now);
+        }
+        let list_addresses = |router: &mut Router| {
+            let choose_address = |_| {
+                let index = router.choose_connection(now, &key, &[], false).unwrap();
+                router.connections[index].address.clone()
+            };
+            let mut addresses: Vec<_> = (0..4).map(choose_address).collect();
+            addresses.sort();
+            addresses
+        };
+        assert_eq!(list_addresses(&mut router), ["d6"; 4]);
+        // The dispatcher opens the streams that have a queue.
+        for connection in router.connections.iter_mut().filter(|each| each.queue.len() == 1) {
+            connection.handle_opened(tokio::sync::mpsc::channel(1).0);
+        }
+        assert_eq!(list_addresses(&mut router), ["b4", "b4", "c5", "c5"]);
+        router.connections[router.node_connections[&NodeId(4)]].is_congested = true;
+        assert_eq!(list_addresses(&mut router), ["c5"; 4]);
     }
 
     #[test]

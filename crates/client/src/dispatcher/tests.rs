@@ -36,11 +36,7 @@ impl Harness {
             BatchLimits::new(4096, 8 << 20, 16_384),
             Arc::default(),
         );
-        let streams = std::array::from_fn(|index| {
-            let (sender, receiver) = mpsc::channel(16);
-            dispatcher.handle_event(Event::Opened(index, sender));
-            receiver
-        });
+        let streams = open_streams(&mut dispatcher);
         let (sink, completions) = create_completion_channel();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         Self { dispatcher, streams, sink, completions, runtime }
@@ -82,6 +78,14 @@ impl Harness {
     fn take_completion(&mut self) -> Completion {
         self.completions.try_recv().unwrap()
     }
+}
+
+fn open_streams(dispatcher: &mut Dispatcher) -> [mpsc::Receiver<RequestBatch>; 2] {
+    std::array::from_fn(|index| {
+        let (sender, receiver) = mpsc::channel(16);
+        dispatcher.handle_event(Event::Opened(index, sender));
+        receiver
+    })
 }
 
 fn create_write() -> Request {
@@ -318,4 +322,26 @@ fn request_that_waits_for_a_full_stream_is_refused_only_under_lasting_overload()
     assert!(
         harness.dispatcher.router.connections.iter().all(|connection| connection.queue.is_empty())
     );
+}
+
+#[test]
+fn request_that_waits_for_a_full_stream_moves_to_another_node_without_retry_budget() {
+    let mut harness = Harness::new();
+    exhaust_retry_budget(&mut harness);
+    // Connection 0 is the key's replica, and connection 1 its only available neighbor.
+    harness.dispatcher.router = router::tests::create_router(&["a2", "a1"]);
+    harness.streams = open_streams(&mut harness.dispatcher);
+    harness.dispatcher.limits = BatchLimits::new(1, 8 << 20, 1);
+    let now = harness.dispatcher.now;
+    harness.dispatcher.router.connections[2].mark_suspected(now);
+    (0..2).for_each(|_| harness.submit(create_write()));
+    assert_eq!(harness.expect_attempt(Duration::ZERO).0, 0);
+
+    harness.dispatcher.router.connections[0].record_result(now + SECOND / 2);
+    harness.dispatcher.overload_period = OverloadPeriod::default();
+    for age in (0..7).rev() {
+        harness.dispatcher.overload_period.record_overload(now - age * SECOND / 2);
+    }
+    assert_eq!(harness.expect_attempt(SECOND / 2).0, 1);
+    assert!(harness.completions.is_empty());
 }
