@@ -73,6 +73,18 @@ with more than 10,000 requests in a lasting outage sees most of them fail at onc
 When the same regions are killed, six nodes start at once on the eight cores, which takes up to 5 s. Requests stopped failing 14 s after the processes were started
 before these changes, with four times the keys, and 7 and 9 s after it with them. That is 2 and 4 s after the last node was up, so one of two runs misses the target of 3 s.
 
+## The clients of a failed region
+
+On 45 two-core machines at 550,000 operations/s, with all nine nodes of Virginia killed, its client failed 31,869 requests, against 2,343 in the first release.
+The client had one endpoint per region. I suspected the nodes' windows, but no node had refused a request as overloaded, and 26,193 of the failures were requests of one second.
+
+The client preferred its endpoints to replicas whose streams had never been opened, and only a hedge opened those. So four new connections took 110,000 requests/s.
+The report has no reasons, so the rest is inferred from the code: they filled up, hedges used the retry budget, and the client refused what waited. A local cluster
+hides this, because every node is an endpoint.
+
+Now the first request that leaves the region opens the streams to its replicas, and requests avoid and leave a congested stream. In one run no request failed, and the slowest write
+took 3,771 ms. The two changes were not measured separately, and that build also had a change to the window of a slow node.
+
 ## One slow node
 
 A node runs for 25 ms of every 100 ms, at the opening's load. No request failed, and its peers limited nothing. While it stayed a member, the write p99
