@@ -277,7 +277,7 @@ impl Replay {
             | LogRecord::Remove { range, .. } => range,
         };
         self.prepare_replicas(id, &record);
-        if self.is_covered(id, position) {
+        if self.is_covered(id, position) && !self.prefer_logged_image(id, &record) {
             if let LogRecord::Close { closing, .. } = &record {
                 self.require_parts(id, closing, position);
             }
@@ -342,6 +342,23 @@ impl Replay {
             _ => self.reject_record(id, position),
         }
         Ok(())
+    }
+
+    /// Returns whether `record` is replayed although the file of range `id` covers it: that file is damaged, and the
+    /// log may still hold a full image, which replaces it. Otherwise this start would discard a replica that the
+    /// next one, after a crash, rebuilds without the file.
+    fn prefer_logged_image(&mut self, id: RangeId, record: &LogRecord) -> bool {
+        let Some(defect) = self.defects.get(&id) else { return false };
+        let is_full = |(snapshot, _): &(SnapshotBuilder, _)| !snapshot.header.is_delta;
+        match record {
+            LogRecord::SnapshotPart { .. } => true,
+            LogRecord::Install { .. } if self.snapshots.get(&id).is_some_and(is_full) => {
+                self.discard_replica(id, &defect.clone());
+                self.covered_positions.remove(&id);
+                true
+            }
+            _ => false,
+        }
     }
 
     /// Returns the ranges that the split of `id` at `position` created on this node, and that have no later file.

@@ -34,17 +34,18 @@ impl Fixture {
         assert_eq!(self.process.node.get_status().replica_count, expected_count);
     }
 
+    /// Runs one step of the process, and the jobs that it starts.
+    fn run_step(&mut self, requests: impl IntoIterator<Item = Request>) {
+        for job in self.process.run_step(requests).jobs {
+            let result = self.process.worker.run(job, drop);
+            self.process.node.handle_job_result(result);
+        }
+    }
+
     /// Writes large values to range 3 and runs the jobs, until `is_done`.
     fn write_until(&mut self, is_done: impl Fn(&Self) -> bool) {
         for _ in 0..1000 {
-            let (value, condition) = (vec![7; 50_000].into(), Condition::Always);
-            let operation = Operation::Put { value, condition, returns_previous: false };
-            let request_id = self.process.now.monotonic_us.to_string().into();
-            let write = Request::Write(Command { key: "z".into(), request_id, operation });
-            for job in self.process.run_step([write]).jobs {
-                let result = self.process.worker.run(job, drop);
-                self.process.node.handle_job_result(result);
-            }
+            self.run_step([create_large_put(self.process.now.monotonic_us)]);
             if is_done(self) {
                 return;
             }
@@ -64,6 +65,12 @@ impl Fixture {
             process.run_step([]);
         }
     }
+}
+
+fn create_large_put(number: u64) -> Request {
+    let (value, condition) = (vec![7; 50_000].into(), Condition::Always);
+    let operation = Operation::Put { value, condition, returns_previous: false };
+    Request::Write(Command { key: "z".into(), request_id: number.to_string().into(), operation })
 }
 
 fn read_header(data: &MemoryFileSystem, id: u64) -> SnapshotHeader {
@@ -88,6 +95,23 @@ fn parts_of_a_split_are_lost_with_the_snapshot_of_their_parent() {
         }
         fixture.check_losses(2, &[0, 2]);
     }
+}
+
+/// A crash in the recovery leaves the damaged file set aside, and the next start must find the same replicas.
+#[test]
+fn damaged_snapshot_costs_no_replica_whose_full_image_is_in_the_log() {
+    let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    // With this limit a checkpoint ends within the first segment, which it therefore cannot remove.
+    let process = Process::try_start_with_log_limit(1, &data, &marker, 20_000).unwrap();
+    let mut fixture = Fixture { data, marker, process: process.apply_genesis() };
+    fixture.run_step([create_large_put(1)]);
+    (0..200).for_each(|_| fixture.run_step([]));
+    assert_eq!(fixture.process.get_counter("checkpoint"), 1);
+    overwrite_bytes(&fixture.data, "1.snapshot", 40_000);
+    let read_value = |data| salvage_directory(data).unwrap().ranges[0].store.get(b"z").value;
+    fixture.check_losses(0, &[0, 1]);
+    assert!(!fixture.data.list_files().unwrap().contains(&"1.snapshot".to_owned()));
+    assert_eq!(read_value(&fixture.data), Some(vec![7; 50_000].into()));
 }
 
 /// The part has no log record, and no checkpoint record lists its file yet.

@@ -35,11 +35,20 @@ impl<F: FileSystem> Process<F> {
     }
 
     fn try_start(boot: u64, data: &F, marker: &F) -> Result<Self, OpenError> {
+        Self::try_start_with_log_limit(boot, data, marker, 4 << 20)
+    }
+
+    fn try_start_with_log_limit(
+        boot: u64,
+        data: &F,
+        marker: &F,
+        max_log_bytes: u64,
+    ) -> Result<Self, OpenError> {
         let config = NodeConfig {
             supported_version: epochkv_control::ClusterVersion::LATEST,
             info: create_node_info(),
             seeds: Vec::new(),
-            settings: Settings { max_log_bytes: 4 << 20, ..Default::default() },
+            settings: Settings { max_log_bytes, ..Default::default() },
         };
         let now = Time { monotonic_us: 1, wall_ms: CREATED_AT_MS };
         let marker = (marker.clone(), "marker", "kernel");
@@ -49,7 +58,11 @@ impl<F: FileSystem> Process<F> {
 
     /// Starts the only node of a new cluster.
     fn initialize(data: &F, marker: &F) -> Self {
-        let mut process = Self::start(1, data, marker);
+        Self::start(1, data, marker).apply_genesis()
+    }
+
+    /// Makes this process, which has boot 1, the only node of a new cluster.
+    fn apply_genesis(mut self) -> Self {
         let genesis = Genesis {
             cluster_version: epochkv_control::ClusterVersion::LATEST,
             cluster_id: 1,
@@ -57,9 +70,9 @@ impl<F: FileSystem> Process<F> {
             replica_count: 1,
             created_at_ms: CREATED_AT_MS,
         };
-        process.node.initialize(&genesis).unwrap();
-        process.run_step([]);
-        process
+        self.node.initialize(&genesis).unwrap();
+        self.run_step([]);
+        self
     }
 
     /// Advances the time, handles `requests`, and syncs the batch. Returns the outputs that left before that sync.
