@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use epochkv_consensus::{Closing, EpochLog, EpochNumber, Message, NodeId, RangeId};
 
+use super::membership::OPENING_GRACE_US;
+
 /// How long messages for an unopened epoch, and the log of a closed one, are kept.
 const RETENTION_US: u64 = 5_000_000;
 
@@ -77,12 +79,35 @@ impl AdjacentEpochs {
         while let Some((_, key)) = self.closed_order.pop_front_if(|(at_us, _)| is_expired(*at_us)) {
             self.closed.remove(&key);
         }
-        while let Some((at_us, key)) = (self.early_order)
-            .pop_front_if(|(at_us, _)| is_expired(*at_us) || self.early_bytes > max_early_bytes)
-        {
+        // A member that drops the first messages of an epoch must fetch its commands at the next closing. It then opens
+        // the successor late too, and would drop the same commands again, in every epoch.
+        let is_late = |at_us: u64| now_us >= at_us + OPENING_GRACE_US;
+        while let Some((at_us, key)) = self.early_order.pop_front_if(|&mut (at_us, _)| {
+            is_expired(at_us) || (self.early_bytes > max_early_bytes && is_late(at_us))
+        }) {
             if self.early.get(&key).is_some_and(|early| early.first_at_us == at_us) {
                 self.take_early(key);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::SwitchMessage;
+
+    use super::*;
+
+    #[test]
+    fn early_messages_above_the_limit_are_kept_while_the_epoch_may_still_open_in_time() {
+        let key = (RangeId(1), EpochNumber(2));
+        for (now_us, expected_count) in [(OPENING_GRACE_US - 1, 1), (OPENING_GRACE_US, 0)] {
+            let mut epochs = AdjacentEpochs::default();
+            let (start, end) = Default::default();
+            let message = Message::Switch(SwitchMessage::Fetch { start, end });
+            epochs.insert_early(key, (NodeId(1), message), 20_000, 0);
+            epochs.remove_old(now_us, 16_000);
+            assert_eq!(epochs.take_early(key).len(), expected_count);
         }
     }
 }
