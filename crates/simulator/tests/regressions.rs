@@ -801,3 +801,19 @@ fn move_under_load_fetches_no_command_and_redirects_no_client_request() {
         assert!(report.load_counters.get_count("redirect") <= 2, "{protocol:?}");
     }
 }
+
+#[test]
+fn coordinator_that_misses_a_split_helps_holders_with_an_emptied_disk_to_close_its_parts() {
+    // Nodes 2, 3 and 4 hold the parts. They are a majority, but need the answer of node 1, which holds their parent.
+    // Node 1 is slow when they announce the parts to it, so it starts no catch-up then.
+    for kill_ms in (5_150..5_250).step_by(5) {
+        let script = [
+            create_script(1_000, Action::DeclareLost(NodeId(5))),
+            send_command(5_000, 2, create_split("key-00")),
+            inject_fault(kill_ms, &[1], NodeFault::PowerLoss, 8_000),
+            inject_fault(kill_ms + 250, &[3], NodeFault::Wipe, 300),
+            inject_fault(kill_ms + 8_005, &[1], NodeFault::DiskStall, 1_500),
+        ];
+        assert_passes(create_idle_scenario(pin_leader_to_node_1(), &script));
+    }
+}

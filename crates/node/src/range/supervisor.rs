@@ -120,7 +120,9 @@ impl Range {
         let can_close = selected.len() >= epoch.get_quorum_size();
         let trigger = self.find_recovery_trigger(selection, context);
         self.data.supervision.is_cut_off = is_cut_off;
-        if (trigger.is_some() && !can_close) || own_index == epoch.coordinator {
+        // Holders with unusable or unverified disks may be a majority, and still need another member's answer.
+        let needs_holders = !can_close || self.data.supervision.attempt_count > 0;
+        if (trigger.is_some() && needs_holders) || own_index == epoch.coordinator {
             self.query_holders(selected, context);
         }
         self.update_stall_timer(can_close, context.get_time_us());
