@@ -150,20 +150,30 @@ impl Closing {
         }
     }
 
+    /// Sorts `remaining` together with the executed entries of `log`.
+    ///
+    /// A follower's stream can end inside a strongly connected component. Without the commands that it has executed, the
+    /// rest would fall into several components, and get another order than on the voters. The follower still holds those
+    /// commands, even below `base`: their `Collect` record follows the whole component.
     fn sort_by_dependencies(&self, remaining: &[InstanceId], log: &EpochLog) -> Vec<InstanceId> {
-        let mut graph = Graph::new(self.base);
-        for id in self.base.iter_until(self.end) {
-            if remaining.binary_search(&id).is_ok() {
-                graph.insert_instance(id, log.get_entry(id).instance.proposal.key_hash);
-            } else {
-                graph.skip_instance(id);
+        let collected = log.get_header().collected;
+        let (mut graph, mut vertices) = (Graph::new(collected), Vec::new());
+        for id in collected.iter_until(self.end) {
+            let entry = log.get_entry(id);
+            let decided = entry.status.get_decided_dependencies().filter(|_| entry.is_executed);
+            match self.find_dependencies(id).or(decided) {
+                Some(dependencies) => {
+                    graph.insert_instance(id, entry.instance.proposal.key_hash);
+                    vertices.push((id, dependencies));
+                }
+                None => graph.skip_instance(id),
             }
         }
-        let mut order = Vec::with_capacity(remaining.len());
-        for &id in remaining {
-            let dependencies = self.find_dependencies(id).expect("a remaining instance is carried");
+        let mut order = Vec::with_capacity(vertices.len());
+        for (id, dependencies) in vertices {
             graph.commit_instance(id, dependencies.meet(self.end), &mut order);
         }
+        order.retain(|&id| !log.is_executed(id));
         assert_eq!(order.len(), remaining.len(), "the closing leaves instances unexecuted");
         order
     }
