@@ -257,7 +257,13 @@ impl NodeContext {
         has_changed
     }
 
-    pub fn update_wall_clock(&mut self) {
+    /// A node without replicas has no peers to compare its clock with, so it has no time. Otherwise its own clock would
+    /// decide until the first tick after it gets a replica, and could expire new request IDs.
+    pub fn update_wall_clock(&mut self, has_replicas: bool) {
+        if !has_replicas {
+            self.wall_clock = WallClock::default();
+            return;
+        }
         let (settling_ms, fullness) =
             (self.config.settings.clock_settling_ms, self.capacity.get_fullness());
         self.wall_clock.handle_tick(&self.links, self.now, settling_ms, fullness);

@@ -25,7 +25,7 @@ pub(crate) struct WallClock {
     last_jump: Option<(i64, u64)>,
     /// The agreed offset until [`Self::has_reference`], and then the latest one of settled clocks.
     trusted_offset_ms: Option<i64>,
-    /// Whether the clocks of a majority that includes a peer have shown the same time, or have settled.
+    /// Whether the clocks of a majority have shown the same time, or have settled.
     has_reference: bool,
     is_settled: bool,
 }
@@ -70,15 +70,14 @@ impl WallClock {
             .filter(|(steady_ms, _)| steady_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64);
         let (_, jumped_at_ms) = *self.last_jump.insert(last_jump.unwrap_or((offset_ms, now_ms)));
         self.is_settled = now_ms >= jumped_at_ms + settling_ms;
-        // One clock that is behind decides the agreed offset of a node without replicas, and of the first few readings
-        // after a start. The rise to the majority's time is then no jump.
-        let is_provisional = !self.has_reference && clock_count > 1;
-        if self.is_settled || is_provisional || self.trusted_offset_ms.is_none() {
+        if self.is_settled || !self.has_reference {
             self.trusted_offset_ms = Some(offset_ms);
         }
+        // One clock that is behind decides the agreed offset of the first few readings after a start. The rise to the
+        // majority's time is then no jump.
         let is_near = |other_ms: &&i64| other_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64;
-        let is_confirmed = offsets_ms.iter().filter(is_near).count() >= quorum_size;
-        self.has_reference |= is_provisional && (is_confirmed || self.is_settled);
+        self.has_reference |=
+            self.is_settled || offsets_ms.iter().filter(is_near).count() >= quorum_size;
     }
 
     /// Returns the time of a majority of the clocks.
@@ -129,23 +128,6 @@ mod tests {
     const HOUR_MS: i64 = 3_600_000;
 
     #[test]
-    fn wrong_clock_of_a_node_without_replicas_has_no_effect_once_it_has_peers() {
-        for error_ms in [-HOUR_MS, HOUR_MS] {
-            let (mut clock, own_ms) = (WallClock::default(), TRUE_OFFSET_MS + error_ms);
-            clock.record_offsets(vec![own_ms], 1, 0, SETTLING_MS);
-            clock.record_offsets(vec![own_ms], 3, 500, SETTLING_MS);
-            let offsets_ms = vec![own_ms, TRUE_OFFSET_MS, TRUE_OFFSET_MS];
-            clock.record_offsets(offsets_ms, 3, 1_000, SETTLING_MS);
-            assert_eq!(clock.get_trusted_s(1_000_000), Some(1_800_000_001));
-            assert!(clock.is_steady_for(30_000_000, 31_000_000));
-
-            // A later forward jump of the majority must still settle.
-            clock.record_offsets(vec![TRUE_OFFSET_MS + HOUR_MS; 3], 3, 40_000, SETTLING_MS);
-            assert_eq!(clock.get_trusted_s(40_000_000), Some(1_800_000_055));
-        }
-    }
-
-    #[test]
     fn wrong_clock_among_the_first_readings_has_no_effect_once_a_majority_agrees() {
         let mut clock = WallClock::default();
         let mut offsets_ms = vec![TRUE_OFFSET_MS - HOUR_MS, TRUE_OFFSET_MS, TRUE_OFFSET_MS];
@@ -153,6 +135,8 @@ mod tests {
         offsets_ms.push(TRUE_OFFSET_MS);
         clock.record_offsets(offsets_ms, 5, 1_000, SETTLING_MS);
         assert_eq!(clock.get_trusted_s(1_000_000), Some(1_800_000_001));
+        clock.record_offsets(vec![TRUE_OFFSET_MS + HOUR_MS; 5], 5, 2_000, SETTLING_MS);
+        assert_eq!(clock.get_trusted_s(2_000_000), Some(1_800_000_017));
     }
 
     #[test]

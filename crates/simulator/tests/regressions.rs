@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::{ConfigCommand, NodeInfo, NodeState};
-use epochkv_kv::{Command, Condition, Operation};
+use epochkv_kv::{Command, Condition, Operation, format_request_id};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
 
@@ -13,6 +13,8 @@ type Script = Vec<(u64, Action)>;
 const LEADER: PinnedProtocol = PinnedProtocol::MultiPaxos { leader_region: None };
 /// By this time the scenario's pin is in effect.
 const START_MS: u64 = 2_000;
+/// The Unix time at which a simulation starts.
+const START_WALL_MS: u64 = 1_800_000_000_000;
 
 fn inject_fault(time_ms: u64, nodes: &[u32], fault: NodeFault, duration_ms: u64) -> Script {
     nodes
@@ -815,5 +817,26 @@ fn coordinator_that_misses_a_split_helps_holders_with_an_emptied_disk_to_close_i
             inject_fault(kill_ms + 8_005, &[1], NodeFault::DiskStall, 1_500),
         ];
         assert_passes(create_idle_scenario(pin_leader_to_node_1(), &script));
+    }
+}
+
+#[test]
+fn fast_clock_of_an_added_node_expires_no_request_id_when_it_gets_its_first_replica() {
+    for add_ms in (START_MS..START_MS + 100).step_by(10) {
+        let send_put = |time_ms: u64| {
+            let request_id = format_request_id(START_WALL_MS + time_ms, time_ms.into());
+            let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+            let write = Request::Write(Command { key: "key-00".into(), request_id, operation });
+            (time_ms * 1000, Action::Send(NodeId(6), write))
+        };
+        let script = [
+            create_script(1_000, Action::SetWallOffset(NodeId(6), 3_600_000)),
+            create_script(add_ms, Action::AddNode),
+            drain_node(add_ms, 5),
+            (add_ms + 20..add_ms + 1_500).step_by(5).map(send_put).collect(),
+        ];
+        let mut scenario = create_idle_scenario(LEADER, &script);
+        (scenario.machine_regions, scenario.delays_us) = (vec![0, 1, 2, 3, 4, 4], [[500; 5]; 5]);
+        assert_passes(scenario);
     }
 }
