@@ -90,6 +90,11 @@ took 3,771 ms. The two changes were not measured separately, and that build also
 A node runs for 25 ms of every 100 ms, at the opening's load. No request failed, and its peers limited nothing. While it stayed a member, the write p99
 of each second was 290 to 380 ms, against 232. Since a slow node stops voting it is 430 to 530 ms, because its region's requests go to the next region. That misses the target of 30%.
 
+On 45 two-core machines, the write p99 of the slow node's region was 544 ms, against 390 in the first release. Dividing a node's own delay by three while its peers are idle gave
+430 ms in one run, so the window probably causes most of the difference. But that build failed the simulated test at three times the capacity. With ten nodes on one machine
+(`workloads/slow-members.toml --rate-scale 0.15`) it gave 363 and 395 ms, against 304 and 397 for a slightly different build without it. Dividing only after 1 s of such a delay
+passes the test, but was not measured, so neither is included.
+
 ## Options that were not built
 
 | Option | Why not |
