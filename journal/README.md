@@ -57,6 +57,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Faults on real processes](process-fault-findings.md)
 - [A review of the fixes for disks, backups and upgrades](fault-review-disks.md)
 - [A review of the fixes for clocks, memory, ranges and connections](fault-review-limits.md)
+- [Auditing the log thread, the datagrams and the node's threads](audit.md)
 - [Checking 150 million operations](history-checker.md)
 - [Owning the processes of a local cluster](local-cluster-processes.md)
 - [20,000 ranges on 1,000 local nodes](many-nodes-on-one-machine.md)

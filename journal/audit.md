@@ -1,0 +1,70 @@
+# Auditing the log thread, the datagrams and the node's threads
+
+## Problem
+
+The simulator runs neither the sockets nor the threads. The [audit](../docs/audit.md) does, but it had no packet loss, no slow disk and no value
+above a few bytes, and its load seldom starts an executor thread. It could therefore pass without running most of the new code. A model that
+wrote none of the store's code extended it, and read that code.
+
+## Decisions
+
+- **A run proves its own coverage.** It fails unless the nodes have counted sent, rebuilt and retransmitted datagrams and a fallback to TCP. With an
+  odd seed, `runtime.thread_toggle_ms` raises the executor tasks from about 200 to over 70,000. Even seeds keep the default policy.
+- **A backup is a read.** Its restored keys and request records join the history with the times of the `backup` command, so the checker needs no new rule.
+- **A large value has a short form** from which its bytes are derived. The history stays small, and a changed byte gives a value that nobody wrote.
+- **The nodes' logs are checked.** The schedule restarts every node, which could have hidden a failed assertion.
+
+## What went wrong
+
+The first extension passed on two executables with known bugs. They were built from `f93252b` with `apply_mutants`, and run with `EPOCHKV_MUTANT=NAME`.
+
+| Mutant | Schedule | Result |
+|---|---|---|
+| `lease-outlives-its-grants` | Random isolations and pauses, seed 11 | Missed |
+| | An isolated leader, with keys of their own, seed 14 | Missed: the leader suspects its peers and stops serving before its successor writes. |
+| | The leader is isolated, paused and resumed, seed 14 | 75 violations |
+| `backup-copies-a-replica-that-is-cut-off` | Backups at random times, seed 12, two rounds | Missed |
+| | A backup from the isolated region, seed 12 | 3,956 violations, and none without the backups' records |
+| `own-vote-counts-before-sync` | With the crash during slow syncs, seed 16 | Nodes stop at the closing rule's assertion. The seed passes without the mutant. |
+
+Two later failures were the audit's own:
+
+- Seeds 31 and 32 at `2a516d4` failed the new check of the logs, because a lost majority had become an `ERROR` line. Their histories had no violation.
+  Lines with a `problem` field are now exempt.
+- The repeated slow disks doubled a node's hold, and one wait for health took 81 of its 90 s. The limit stays. The schedule now restarts a node that has been
+  slow twice, so only the first hold of a process must end by itself.
+
+## Runs
+
+Each is `.ci/suites/audit --seed N` or its Python module, on a release build without link-time optimization. The 32 cores were shared, at a load average of
+20 to 65, so no time is a measurement. The schedule was complete from seed 27 on. *Small limits* is
+`--set max_log_bytes=8000000 --set max_pending_requests=300 --set max_range_bytes=2000000`, which causes refusals, truncations and splits.
+
+| Commit | Seeds | Attempts | Violations |
+|---|---|---|---|
+| `bf0a10c` | 1; 2 and 5 with `--rounds 2`; 4 with small limits | 854,680 | 0 |
+| `f93252b` | 16 | 237,991 | 0 |
+| `c39636d` | 22 and 27; 21 with `--rounds 2`; 23 with `--topology none --set reads=quorum`; 25 with small limits | 1,996,878 | 0 |
+| `2a516d4` | 1, 31 and 33; 32 and 34 with `--set failure_timeout_ms=400 --set policy.anticipates_conflicts=false` | 1,817,337 | 0 |
+| `319fbaf` | 41; 42 with small limits | 691,335 | 0 |
+| `f0dbd80` | 51 and 52; 53 with small limits | 1,007,487 | 0 |
+| `4dba5f7` | 61 and 62; 63 with small limits | 1,118,488 | 0 |
+
+The last three runs also sent 6,778,392 source datagrams, of which 20,714 were rebuilt. They made 1,888 cutovers, and checked 27 backups and 650,000 imported records.
+
+## What the reading covered
+
+It covered the commits up to `4dba5f7`, and found no wrong answer and no lost write.
+
+| Hazard | Why it is harmless |
+|---|---|
+| A replayed or reordered datagram | Its bytes have an offset, each frame has a checksum, and each direction of a connection has its own key and nonce counter. |
+| A closed connection's frames arrive behind its successor's | The link's boot, generation and sequence number reject them or reset the link. |
+| A process is killed between a write and its sync | The next start syncs what it recovered before it uses it. |
+| A single replica reads a closing that it has not synced | Its answers wait until the opening is synced. |
+| The transport thread holds a heartbeat | The clock is read afterwards, which only lengthens the grant. |
+| An epoch ends while a task executes its commands | A flush finishes the tasks before it restarts requests. |
+| A write for the next leader meets another ballot's successor | The leader checks the sender's boot, and the request ID covers the second submission. |
+| An overload refusal follows an attempt | It is answered as unknown. |
+
+The audit speaks no TLS, so the datagrams' authentication was only read. It does not check that the frontends have moved connections between threads.
