@@ -49,12 +49,16 @@ Each is `.ci/suites/audit --seed N` or its Python module, on a release build wit
 | `319fbaf` | 41; 42 with small limits | 691,335 | 0 |
 | `f0dbd80` | 51 and 52; 53 with small limits | 1,007,487 | 0 |
 | `4dba5f7` | 61 and 62; 63 with small limits | 1,118,488 | 0 |
+| `1f587c7` | 71 and 72; 73 with small limits | 1,063,234 | 0 |
 
-The last three runs also sent 6,778,392 source datagrams, of which 20,714 were rebuilt. They made 1,888 cutovers, and checked 27 backups and 650,000 imported records.
+The last three runs also sent 5,840,739 source datagrams, of which 13,338 were rebuilt. They started 1,495 cutovers, and checked 24 backups and 600,000 imported records.
+
+No run exposed the divergence that `08e144f` fixes, although every earlier commit in the table has it. It needs a follower's stream to end inside a strongly
+connected component, and the reading did not cover that code.
 
 ## What the reading covered
 
-It covered the commits up to `4dba5f7`, and found no wrong answer and no lost write.
+It covered the transport, the log thread, the node's threads, and the changes to leases, cutovers and admission up to `4dba5f7`. It found no wrong answer and no lost write.
 
 | Hazard | Why it is harmless |
 |---|---|
