@@ -74,6 +74,10 @@ impl Node {
             };
             self.create_first_replica(epoch, StateMachine { contents, horizon_s });
         }
+        // A single node has no other clock to wait for, so its first requests need not wait for a tick.
+        if genesis.nodes.len() == 1 {
+            self.context.update_wall_clock(true);
+        }
         Ok(())
     }
 
