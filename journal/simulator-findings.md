@@ -79,6 +79,27 @@ Its 16 writes of unknown outcome, of which 14 are adds, must fill exactly the ve
 
 The limit stays at 20 million, so the seed still fails.
 
+## Fresh seeds with cluster version 2
+
+At `4485a9e`, 26 of the seeds 200,000 to 399,999 failed (`epochkv-simulator --seeds 200000..400000 --max-failures 1000`, in ten parts).
+With the fixes below applied to that commit, 24 of them pass. One or two seeds of each row were traced; the others have the same symptom.
+
+| Seeds | Bug | Effect | Fix | Test |
+|---|---|---|---|---|
+| 1 (354776) | A follower's stream ended inside a strongly connected component, and the closing sorted only the unexecuted commands. Without the executed ones, the rest fell into several components. | **Safety:** the replica applied writes to one key in another order, and then voted and answered. The first release has the same code. | The closing is sorted together with the executed entries | `crates/consensus/tests/partial_component.rs` |
+| 1 (217497) | A node without replicas trusted its own clock, until the first tick after it got one | **Wrong answer:** a fast clock expired a new request ID | Such a node has no trusted time | `fast_clock_of_an_added_node_expires_no_request_id_when_it_gets_its_first_replica` |
+| 15 (201774) | One clock that was behind decided a node's first trusted time, and the majority's time then looked like a forward jump | After an upgrade, a horizon in the future was not repaired for `clock_settling_ms` | The trusted time follows the agreed one until a majority of the clocks agrees | `crates/node/src/wall_clock.rs` |
+| 4 (303137) | A member that opened an epoch late dropped its early messages above `max_link_buffer_bytes` | It fetched the commands at the next closing, so it was late again, for ever | The limit applies only after the 2 s in which a member may open | `crates/node/src/range/adjacent_epochs.rs` |
+| 2 (340651) | Holders queried the other members only if they were no majority, or if they coordinated | A majority with an emptied disk waited for ever for a coordinator that did not know the epoch | A second attempt at a switch queries too | `coordinator_that_misses_a_split_helps_holders_with_an_emptied_disk_to_close_its_parts` |
+| 1 (334657; traced as 132731 at `030c872`) | A damaged snapshot hid a full image in the log. After a crash in the recovery, the next start lacked the file and replayed that image. | The first start discarded a replica that the second rebuilt with all its votes. The check reported that as lost votes. | Both starts rebuild it. The check is unchanged. | `crates/node/tests/durability/damaged_files.rs` |
+| 2 (208936, 227478) | None: the checker reached its step limit on 16 writes of unknown outcome | `Undecided` | None. Both pass in a scratch build with a `BASE_STEP_LIMIT` 100 times as high. | |
+
+The first row needs a stream that is cut inside a component whose connectivity depends on its first commands. Here the component had
+over 80 commands. Only the backup check noticed it in time, by comparing a copy's request records with the acknowledged results.
+
+The first guess for the 15 seeds was that only a node without replicas starts from a wrong clock. That fixed the one seed that had been traced,
+and none of the next four: three readings of five are a quorum, and its time is the lowest of them.
+
 ## A stall that remains
 
 One emptied disk and a reboot of the other four members can leave two conflicting commands with two reported votes each. The emptied
