@@ -217,6 +217,12 @@ impl Switch {
 
     fn handle_seal(&mut self, ballot: Ballot, context: &mut SwitchContext) {
         if context.trust == DiskTrust::Unusable {
+            // A snapshot replaces the volatile state. Without this record the sealer would then use its ballot again for
+            // another closing, and the acceptances of both would count as one quorum.
+            let is_highest = context.log.get_header().promised < Some(ballot);
+            if ballot.member == context.own_index && is_highest {
+                context.log.write(Record::Promise(ballot), context.host);
+            }
             return;
         }
         match context.log.get_header().promised {

@@ -15,6 +15,7 @@
 //! | `anticipate MEMBER SEALER` | Seals, and reports to the sealer before its `Seal` arrives. |
 //! | `share MEMBER FAILED` | Sends the end of the failed member's lane to the third one. |
 //! | `restart MEMBER` | Cuts the power, and starts from the synced records. |
+//! | `reload-unusable MEMBER` | Makes the member unusable and keeps only its log, as a snapshot does. The boot stays. |
 //! | `settle MEMBER...` | Syncs those members and delivers between them until nothing changes. |
 
 use std::collections::BTreeMap;
@@ -85,6 +86,13 @@ impl Runner for Cluster {
                 });
             }
             ("restart", [member]) => self.restart_member(member.parse()?),
+            ("reload-unusable", [member]) => {
+                let member = member.parse()?;
+                self.run_step(member, |replica, _| {
+                    let log = replica.get_log().clone();
+                    *replica = Replica::new(log, Some(member), DiskTrust::Unusable, 0);
+                });
+            }
             ("settle", members) => self.settle_members(
                 members
                     .iter()

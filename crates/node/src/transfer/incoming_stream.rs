@@ -200,9 +200,13 @@ fn plan_installation(
                 return None;
             }
             let trust = range.replica.get_trust();
+            let log = range.replica.get_log();
             let kept = match trust {
-                DiskTrust::Unusable => Vec::new(),
-                _ => range.replica.get_log().export_acceptor(&snapshot.log)?,
+                // The promise is at least the last ballot that this boot has started, which it must not start again.
+                DiskTrust::Unusable => {
+                    Vec::from_iter(log.get_header().promised.map(Record::Promise))
+                }
+                _ => log.export_acceptor(&snapshot.log)?,
             };
             Some((trust, kept))
         }
