@@ -67,5 +67,6 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 - [The baseline, and measurements against it](baseline.md)
 - [The load generator](load-generator.md)
+- [Finding etcd's best rate, and timing the interfaces again](etcd-comparison.md)
 - [Tuning at peak load](peak-load-tuning.md)
 - [Runs on separate machines](separate-machines.md)
