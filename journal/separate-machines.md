@@ -98,7 +98,7 @@ Peer connections had at most a third of their congestion window in flight, and a
 | 1 | Beside the 135-machine and 1,000-node tests | 132,234, of which 110,651 in Singapore | Linearizable |
 | 2 | The 1,000 nodes nearly idle; another seed | 256,400, of which 250,887 in Singapore, also before any fault | Linearizable |
 | 3 | Alone; one Singapore machine replaced; another seed | 0 | Linearizable |
-| 4 | `8f9086d`, on other machines, directly after the day | 0 | Linearizable: 189,686,947 operations. The current figures. |
+| 4 | `8f9086d`, on other machines, directly after the day | 0 | Linearizable: 189,686,947 operations. The current restart times. |
 
 Runs 1 to 3 are of `934cbc1` with the changes of `c903eb2` to `5dd4069`.
 
@@ -128,6 +128,46 @@ have no failure reasons, and the restart of a single node failed no request.
 A restart at peak misses 15 s mainly in reading snapshots and replaying the log. On one machine, 1.2 GB of snapshots and 0.7 GB of log
 took 5.2 s, of which 4.6 s were user time, and no function had over 10%. On separate machines half of the time is the kernel's. A smaller `max_log_bytes` meets the
 target, but was not made the default: it doubles the snapshot writes, and the disk already sets the p99. Catching up takes 5.5 s at any log size.
+
+## Loss and slow members
+
+The docs have the command, the faults, and the runs of `0c9b9a3` and `d8188ae`. Each ran once, on the same machines. Two development builds
+without link-time optimization ran there too.
+
+| | About `5468427`; all phases | With the client fix `62f984a` and an admission change that was not kept; four phases, 5 million keys |
+|---|---|---|
+| Check | None: the script stopped the nodes during the final reads, so only Virginia, Frankfurt and São Paulo reported | 49,784,570 operations linearizable |
+| Worst write p99: clean, 0.1% loss, 2% on a link, slow disk | 269, 270, 265 and 267 ms | Not run |
+| Frankfurt's in the first three | 235, 240 and 235 ms | Not run |
+| Most CPU time withheld from a machine in those four phases | 7% | |
+| São Paulo's write p99 with the CPU quota | 544 ms | 430 ms |
+| Longest write elsewhere: a node paused; killed | 797 ms; 781 ms | Not run |
+| Virginia's failed requests after its kill | 31,869 | 0 |
+| Cores | 25.9 | 25.1 |
+
+In the first of these runs, loss cost Frankfurt nothing. So its misses at `0c9b9a3` probably come from the machine that lost up to half of its CPU
+time, but no second run confirmed that. The same machine may explain the 100 extra switches in `node-kill`.
+
+A wrong figure: the first run seemed to send 2,198 bytes per write, 2.3 times as many as `d8188ae`, and oversized repair datagrams were
+suspected. The summary had divided the bytes of all nodes by the writes of three generators. The true figure was 1,319.
+
+The generators' clocks drift apart by up to 2.8 ms per minute, so they are set before each checked run. Three short runs were
+discarded, because generators finished their load after `--start-at`. Two of them were to compare the CPU time of UDP and TCP.
+
+## 1,020 nodes on 60 machines
+
+The docs have the setup. All three runs used default settings and the development build of about `5468427`, and all were aborted.
+
+| Run | Result |
+|---|---|
+| One generator per region; 22,000 to 550,000 operations/s | Held 275,000. At 550,000 a generator's only worker was saturated, and the sockets per machine rose from 2,700 to 23,000. No generator finished. |
+| Three generators per region | The load never ended in two regions. Five machines, one per region, had 18,000 to 24,000 sockets before the first phase. The others followed under the remaining regions' traffic. |
+| One generator per region; 110,000 operations/s | Held the kill of Virginia. After its restart the sockets per machine rose from 3,100 to 24,000. |
+
+First guess: only the generators limited the first run. The second run refuted that. In both, the same five machines grew first.
+24,000 sockets are 1,400 per node, although a node shares ranges with about 8 peers. So the amplifier is probably still the one of the next section:
+requests and retries through other nodes open connections, and nothing limits their rate. That is not confirmed, and not fixed.
+The source of the additional threads, up to 101 per node, was not identified.
 
 ## 1,000 nodes on 25 machines
 
