@@ -741,8 +741,13 @@ fn proposal_that_its_leader_has_not_logged_is_no_vote() {
     assert_passes(create_idle_scenario(pin_leader_to_node_1(), &script));
 }
 
-// No script reproduces the next three schedules. Each seed failed before its fix, and may take another course after a
+// No script reproduces the next four schedules. Each seed failed before its fix, and may take another course after a
 // change to the messages.
+
+#[test]
+fn member_that_lost_the_parts_of_a_split_helps_to_close_the_parent_again() {
+    assert_passes(Scenario::from_seed(15_533));
+}
 
 #[test]
 fn replica_stays_trusted_when_a_switch_outlasts_25_restarts() {

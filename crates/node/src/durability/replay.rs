@@ -329,10 +329,18 @@ impl Replay {
                     self.require_parts(id, &closing, position);
                 }
                 if closing.successors[0].range != id {
-                    if !is_held {
-                        self.node.ranges.remove_replica(id, epoch_number, position);
+                    // If the parts are lost, the other members may have to close the parent again. As a lost replica it
+                    // can then be copied and answer as unusable, which a removed one never does.
+                    let has_lost_parts = closing
+                        .successors
+                        .iter()
+                        .any(|part| self.defects.contains_key(&part.range));
+                    if !has_lost_parts {
+                        if !is_held {
+                            self.node.ranges.remove_replica(id, epoch_number, position);
+                        }
+                        self.defects.remove(&id);
                     }
-                    self.defects.remove(&id);
                 }
             }
             (LogRecord::Remove { epoch_number, .. }, _) => {

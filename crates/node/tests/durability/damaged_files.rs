@@ -93,7 +93,8 @@ fn parts_of_a_split_are_lost_with_the_snapshot_of_their_parent() {
             true => fixture.data.remove_file("3.snapshot").unwrap(),
             false => overwrite_bytes(&fixture.data, "3.snapshot", size.unwrap() - 10_000),
         }
-        fixture.check_losses(2, &[0, 2]);
+        // The parent counts too: the other members may still need its answer.
+        fixture.check_losses(3, &[0, 2]);
     }
 }
 
