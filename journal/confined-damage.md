@@ -93,3 +93,11 @@ The build was a release build without LTO, on the same loaded machine. From `epo
 It is all on one thread, and 30% of it is system time; `perf` puts 15% in the kernel's zeroing of new pages and 13% in `memmove`.
 Snapshots are independent of each other, and so are the records of different ranges between splits, so both phases could use
 several threads. That is not done.
+
+## A split whose parts are lost
+
+In seed 15533 at `eea6f0b`, only node 1 had executed a split when the parent's snapshot was damaged. It lost both parts, but counted the parent as removed, so it never
+copied it again and never answered a seal. One of the other disks was unverified and another unusable, so their closing waited for that answer for ever.
+The parent now counts as lost too. The first guess, that node 1 postponed its catch-up as a slow node, was wrong: without that rule the seed failed alike.
+
+A member that loses the parts after they have snapshots of their own still counts the parent as removed. No seed was traced to that case.

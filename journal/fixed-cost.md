@@ -47,7 +47,7 @@ cycles stretched to about 5.5 ms. With the log thread they stay near 3 ms. Each 
 | The same without executor and transport threads, as in the next three rows | 18.7 | 201 | 239 |
 | `flush_interval_us = 4500` | 16.2, 15.8 | 203, 200 | 244, 250 |
 | The same without datagrams | 16.0 | 210 | 248 |
-| `flush_interval_us = 6000` | 15.4 | 207 | 250 |
+| `flush_interval_us = 6000`; the second run on a later build and another machine | 15.4, 15.6 | 207, 206 | 250, 244 |
 | `d8188ae`, alternating with the next row | 15.3, 15.1, 15.1 | 197, 197, 199 | 234, 233, 239 |
 | The sync before the cycle (`3d5ad49`) | 19.2, 19.2, 19.2 | 196, 196, 196 | 237, 236, 235 |
 
@@ -58,7 +58,8 @@ A vote now leaves one cycle after its proposal arrived, so a write waits about 2
 waited for it, and sent the votes in the same cycle. That should have allowed cycles of 6 ms at the latency of 3 ms. The cycles stretched only to
 about 4 ms, judging by the log thread's wake-ups, and the second pass over the ranges cost more than that saved. `9047e1b` removed it.
 
-The default interval stays at 3 ms, because the write p99 comes first. The price is about a fifth more CPU time than `d8188ae` where many nodes share a disk.
+The default interval stays at 3 ms, because the write p99 comes first. The price is about a quarter more CPU time than `d8188ae` where many nodes share a disk.
+The [later, longer runs](../docs/performance.md) also had a higher write p99 than `d8188ae`, with more lag of the generator, which shares the machine. So that choice needs another measurement.
 Payloads as slices of their frame were written but not measured.
 
 ## The night
