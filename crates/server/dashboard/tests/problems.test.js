@@ -304,12 +304,12 @@ test("slow disk", async (context) => {
 test("node that is short of CPU", async (context) => {
   const node = await replaceNode(context, (config) => config);
   await runCli("cluster", "status", "--wait", "1m");
-  // An idle node does not measure its stalls.
+  // An idle node does not measure its stalls, and none counts a stall below 150 ms.
   startWriters(context, 1, 4);
   const pauses = setInterval(() => {
     node.kill("SIGSTOP");
-    setTimeout(75).then(() => node.kill("SIGCONT"));
-  }, 100);
+    setTimeout(300).then(() => node.kill("SIGCONT"));
+  }, 400);
   try {
     await expectProblem(context, {
       kind: "slow-node",
