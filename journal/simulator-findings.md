@@ -100,6 +100,15 @@ over 80 commands. Only the backup check noticed it in time, by comparing a copy'
 The first guess for the 15 seeds was that only a node without replicas starts from a wrong clock. That fixed the one seed that had been traced,
 and none of the next four: three readings of five are a quorum, and its time is the lowest of them.
 
+At `1f587c7`, which has those fixes, 11 of the seeds 1,000,000 to 1,199,999 failed. The run took 10.4 core-hours.
+
+| Seeds | Finding | State |
+|---|---|---|
+| 1008025, 1106800 | **Safety:** an unusable sealer logged no promise, and a snapshot of the same epoch replaced its volatile round. It used its ballot again for another closing, and the acceptances of both counted as one quorum. | Fixed in `eea6f0b`: it logs its own ballot, and the snapshot keeps that. The script `unusable_sealer_ballot` tests the first half, and only these seeds tested the second. |
+| 1020111, 1044462, 1046868, 1052145 | A sealed range waits for a member that does not answer. In the first three, that member has no replica after damage to its files, and gets no copy. | Open. The cause is unknown. |
+| 1091578, 1172632, 1187080 | A write is still refused as overloaded 60 s after the faults, with `max_pending_bytes` below 115 KB. | Open. The run at `4485a9e` had no such failure, and `f8aceb0` and `341692d` have changed the admission since. That was not tested as the cause. |
+| 1064982, 1134208 | New request IDs are still expired 60 s after the clocks are corrected. | Open, and not traced. |
+
 ## A stall that remains
 
 One emptied disk and a reboot of the other four members can leave two conflicting commands with two reported votes each. The emptied
