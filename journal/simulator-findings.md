@@ -50,7 +50,7 @@ round reverted.
 | `c457b0e` | 7,000,000 to 7,999,999 | None. |
 | `5be930e` | 8,000,000 to 8,999,999 | None. The operator resolved 188 undecidable closings. The run took 24 core-hours. |
 | `8f9086d` | 9,000,000 to 9,999,999 | No safety failure. Seed 9521034 missed a recovery deadline, through the last of the [mistakes in the simulator](#mistakes-in-the-simulator). The operator resolved 143 undecidable closings. The run took 23 core-hours. |
-| `428460a` | 10,000,000 to 10,999,999 | No safety failure and no missed deadline. Seed 10187554 is `Undecided`. `docs/testing.md` has the counts. |
+| `428460a` | 10,000,000 to 10,999,999 | No safety failure and no missed deadline. Seed 10187554 is `Undecided`. The operator resolved 171 undecidable closings. The run took 23 core-hours. |
 
 The fixed seeds ran again after the last changes. Between `c457b0e` and `f951e91` no source that the simulator compiles changed.
 
@@ -60,7 +60,7 @@ The fixed seeds ran again after the last changes. Between `c457b0e` and `f951e91
 | `f951e91` | 0 to 99,999 | None. The operator resolved 30 undecidable closings. The run took 2.4 core-hours. |
 | `5be930e` | 0 to 99,999 | None. The operator resolved 30 undecidable closings. The run took 2.7 core-hours. |
 | `8f9086d` | 0 to 99,999 | None. The operator resolved 30 undecidable closings. The run took 2.5 core-hours. |
-| `428460a` | 0 to 99,999 | None. `docs/testing.md` has the counts. |
+| `428460a` | 0 to 99,999 | None. The operator resolved 30 undecidable closings. The run took 2.4 core-hours. |
 
 Seed 6624491 at `2b705ef` has one key, and 16 writes whose IDs expired during an outage of about 19 s. The checker stopped at 20 million steps with "the
 version rose from 11 to 14, and no write explains it", which reads like a double apply but describes only its longest attempt.
@@ -106,8 +106,10 @@ At `1f587c7`, which has those fixes, 11 of the seeds 1,000,000 to 1,199,999 fail
 |---|---|---|
 | 1008025, 1106800 | **Safety:** an unusable sealer logged no promise, and a snapshot of the same epoch replaced its volatile round. It used its ballot again for another closing, and the acceptances of both counted as one quorum. | Fixed in `eea6f0b`: it logs its own ballot, and the snapshot keeps that. The script `unusable_sealer_ballot` tests the first half, and only these seeds tested the second. |
 | 1020111, 1044462, 1046868, 1052145 | A sealed range waits for a member that does not answer. In the first three, that member has no replica after damage to its files, and gets no copy. | Open. The cause is unknown. |
-| 1091578, 1172632, 1187080 | A write is still refused as overloaded 60 s after the faults, with `max_pending_bytes` below 115 KB. | Open. The run at `4485a9e` had no such failure, and `f8aceb0` and `341692d` have changed the admission since. That was not tested as the cause. |
+| 1091578, 1172632, 1187080 | A write has no result 60 s after the faults, and most attempts are refused as overloaded. `max_pending_bytes` is below 115 KB. | Open. `f8aceb0` and `341692d` changed the admission after the first run, but were not tested as the cause. |
 | 1064982, 1134208 | New request IDs are still expired 60 s after the clocks are corrected. | Open, and not traced. |
+
+The run at `eea6f0b` is in [docs/testing.md](../docs/testing.md). Its failures have the symptoms of the open rows.
 
 ## A stall that remains
 
