@@ -3,7 +3,7 @@
 The node was written before it ever ran in a cluster. The first 12,000 seeds failed about 0.2% of the time. One seed in a later run of
 700,000 found a closing that dropped an executed command. Most bugs were stalls without end, in states that need several faults at once.
 
-The tests are in `crates/simulator/tests/regressions.rs` unless a path is given. Each scripted one failed with the fixes of its
+The tests are in `crates/simulator/tests/regressions/` unless a path is given. Each scripted one failed with the fixes of its
 round reverted.
 
 | Bug | Effect | Fix | Test |

@@ -1,4 +1,4 @@
-//! Inserts the bugs of `mutants.toml` into a temporary copy of the workspace, and prints their names, each with the
+//! Inserts the bugs of `mutants/*.toml` into a temporary copy of the workspace, and prints their names, each with the
 //! simulator's argument for it.
 //!
 //! Each bug is compiled in behind a run-time switch, `EPOCHKV_MUTANT=NAME`, so that one build serves all of them.
@@ -22,6 +22,7 @@ struct Suite {
     mutants: Vec<Mutant>,
 }
 
+/// A plausible bug. Consecutive entries with the same name form one mutant.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Mutant {
@@ -71,9 +72,16 @@ fn main() -> anyhow::Result<()> {
         !directory.join(".git").exists(),
         "directory {directory:?} is a Git checkout, expected a temporary copy"
     );
-    let suite: Suite =
-        toml::from_str(&fs::read_to_string(directory.join("crates/simulator/mutants.toml"))?)?;
-    for mutant in suite.mutants {
+    let entries = fs::read_dir(directory.join("crates/simulator/mutants"))?;
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
+    paths.sort();
+    let mut mutants = Vec::new();
+    for path in paths {
+        let suite: Suite = toml::from_str(&fs::read_to_string(&path)?)
+            .with_context(|| format!("cannot parse {path:?}"))?;
+        mutants.extend(suite.mutants);
+    }
+    for mutant in mutants {
         mutant
             .apply_in(&directory)
             .with_context(|| format!("mutant {} in {:?}", mutant.name, mutant.file))?;

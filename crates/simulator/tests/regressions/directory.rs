@@ -1,0 +1,41 @@
+//! Finding the configuration log.
+
+use epochkv_consensus::NodeId;
+use epochkv_simulator::{Action, NodeFault, Scenario};
+
+use crate::scripts::*;
+
+#[test]
+fn nodes_find_a_configuration_log_that_has_left_all_their_seeds() {
+    let script = [
+        create_script(START_MS, Action::AddNode),
+        drain_node(4_000, 3),
+        drain_node(4_000, 4),
+        drain_node(4_000, 5),
+        drain_node(4_000, 1),
+    ];
+    let scenario = Scenario {
+        replica_count: 1,
+        machine_regions: vec![0, 1, 2, 3, 4, 0],
+        ..create_idle_scenario(LEADER, &script)
+    };
+    assert_ne!(assert_passes(scenario).get_count("sim_cause_move"), 0);
+}
+
+#[test]
+fn redirect_to_an_unknown_configuration_leader_refreshes_the_directory() {
+    // Nodes 4 to 6 hold the keys and gossip only among themselves, while the configuration log gets a new leader.
+    for node in 2..=3 {
+        let script = [
+            create_script(START_MS, Action::DeclareLost(NodeId(1))),
+            inject_fault(9_000, &[node], NodeFault::Kill, 3_000),
+        ];
+        let machine_regions = (0..10).map(|index| index % 3).collect();
+        assert_passes(Scenario {
+            replica_count: 3,
+            machine_regions,
+            initial_node_count: 10,
+            ..create_idle_scenario(LEADER, &script)
+        });
+    }
+}

@@ -1,0 +1,101 @@
+//! Emptied, reverted and unverified disks.
+
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_simulator::{Action, Counters, NodeFault, Scenario};
+
+use crate::scripts::*;
+
+#[test]
+fn dependency_epoch_closes_after_two_emptied_disks_and_three_reboots() {
+    let script = [
+        cut_links(START_MS, &[1, 2], &[1, 2, 3, 4, 5], 100),
+        send_puts(START_MS, &[1, 2], 1),
+        inject_fault(START_MS + 50, &[1, 2, 3], NodeFault::PowerLoss, 100),
+        inject_fault(START_MS + 50, &[4, 5], NodeFault::Wipe, 100),
+    ];
+    let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
+    assert_ne!(counters.get_count("closing_trusts_unverified"), 0);
+}
+
+#[test]
+fn undecidable_closing_waits_for_the_operator() {
+    let script = [
+        cut_links(START_MS, &[1, 2], &[3, 4, 5], 100),
+        cut_links(START_MS, &[3, 4], &[1, 2, 5], 100),
+        send_puts(START_MS, &[1, 3], 1),
+        inject_fault(START_MS + 50, &[1, 2, 3, 4], NodeFault::PowerLoss, 100),
+        inject_fault(START_MS + 50, &[5], NodeFault::Wipe, 100),
+    ];
+    let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
+    assert_eq!(counters.get_count("sim_undecidable_closing_resolved"), 1);
+}
+
+#[test]
+fn backup_from_before_an_emptied_disk_is_not_trusted() {
+    let script = [
+        create_script(9_000, Action::Backup(NodeId(1))),
+        inject_fault(10_000, &[1], NodeFault::PowerLoss, 100),
+        inject_fault(10_000, &[1], NodeFault::Wipe, 100),
+        inject_fault(12_000, &[1], NodeFault::Rollback, 100),
+    ];
+    let mut counters = Counters::default();
+    // The seed decides whether the rollback comes with a reboot.
+    for seed in 0..8 {
+        counters.add_all(
+            &assert_passes(Scenario { seed, ..Scenario::from_script(LEADER, script.concat()) }).0,
+        );
+    }
+    assert_eq!(counters.get_count("boot_trusted"), 0);
+    assert_ne!(counters.get_count("rollback_detected_by_epoch"), 0);
+}
+
+#[test]
+fn node_reverted_with_its_marker_closes_no_epoch_with_two_stale_members() {
+    let script = [
+        inject_fault(START_MS, &[3], NodeFault::Revert, 100),
+        cut_links(7_000, &[1, 2, 3], &[4, 5], 600),
+        send_puts(7_000, &[1], 1),
+        inject_fault(7_300, &[3], NodeFault::Revert, 400),
+        inject_fault(7_300, &[4, 5], NodeFault::Kill, 400),
+        inject_fault(7_300, &[1, 2], NodeFault::Kill, 8_000),
+        send_reads(14_000..14_100, 4),
+    ];
+    let scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+    let counters = assert_passes(Scenario { duration_us: 16_000_000, ..scenario });
+    assert_eq!(counters.get_count("sim_machine_reverted"), 1);
+    assert_ne!(counters.get_count("rollback_detected_by_epoch"), 0);
+}
+
+#[test]
+fn stale_and_foreign_markers_on_all_nodes_leave_the_data_usable() {
+    for fault in [NodeFault::StaleMarker, NodeFault::ForeignMarker, NodeFault::UnmountedStart] {
+        let script = [3_000, 7_000].map(|ms| inject_fault(ms, &[1, 2, 3, 4, 5], fault, 100));
+        let counters = assert_passes(Scenario::from_script(LEADER, script.concat()));
+        let expected_count = if fault == NodeFault::UnmountedStart { 0 } else { 10 };
+        assert_eq!(counters.get_count("boot_unverified"), expected_count, "{fault:?}");
+    }
+}
+
+#[test]
+fn replica_stays_trusted_when_a_switch_outlasts_25_restarts() {
+    assert_passes(Scenario::from_seed(1_375));
+}
+
+#[test]
+fn late_report_of_a_repaired_rollback_leaves_a_trusted_replica_usable() {
+    assert_passes(Scenario::from_seed(36_402));
+}
+
+#[test]
+fn late_report_of_an_emptied_disk_does_not_reject_the_rebuilt_log() {
+    let script = [
+        cut_links(6_000, &[3], &[1, 2, 4, 5], 4_000),
+        cut_links(6_000, &[1, 2, 4, 5], &[3], 4_000),
+        inject_fault(6_500, &[1], NodeFault::PowerLoss, 100),
+        inject_fault(6_500, &[1], NodeFault::Wipe, 100),
+        inject_fault(9_000, &[1], NodeFault::PowerLoss, 100),
+    ];
+    let mut scenario = Scenario::from_script(LEADER, script.concat());
+    scenario.duration_us = 12_000_000;
+    assert_eq!(assert_passes(scenario).get_count("rollback_detected_by_peer"), 0);
+}

@@ -1,0 +1,11 @@
+//! Scripted schedules: one for each bug in `journal/simulator-findings.md`, and the hazards of lease reads.
+
+mod directory;
+mod disks;
+mod leases;
+mod moves;
+mod request_ids;
+mod scripts;
+mod splits;
+mod switches;
+mod transfers;

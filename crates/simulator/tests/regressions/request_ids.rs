@@ -1,0 +1,42 @@
+//! Request IDs under wrong clocks.
+
+use epochkv_consensus::NodeId;
+use epochkv_kv::{Command, Operation, format_request_id};
+use epochkv_node::Request;
+use epochkv_simulator::{Action, NodeFault, Scenario};
+
+use crate::scripts::*;
+
+#[test]
+fn two_fast_clocks_expire_no_request_id_while_two_members_are_down() {
+    let script = [
+        inject_fault(START_MS, &[4, 5], NodeFault::Kill, 14_000),
+        create_script(START_MS, Action::SetWallOffset(NodeId(1), 30_000)),
+        create_script(START_MS, Action::SetWallOffset(NodeId(2), 30_000)),
+    ];
+    let mut scenario = Scenario::from_script(LEADER, script.concat());
+    (scenario.duration_us, scenario.expiring_id_probability) = (15_000_000, 1.0);
+    scenario.settings.horizon_interval_ms = 1_100;
+    assert_ne!(assert_passes(scenario).get_count("sim_response_write_applied"), 0);
+}
+
+#[test]
+fn fast_clock_of_an_added_node_expires_no_request_id_when_it_gets_its_first_replica() {
+    for add_ms in (START_MS..START_MS + 100).step_by(10) {
+        let send_put = |time_ms: u64| {
+            let request_id = format_request_id(START_WALL_MS + time_ms, time_ms.into());
+            let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+            let write = Request::Write(Command { key: "key-00".into(), request_id, operation });
+            (time_ms * 1000, Action::Send(NodeId(6), write))
+        };
+        let script = [
+            create_script(1_000, Action::SetWallOffset(NodeId(6), 3_600_000)),
+            create_script(add_ms, Action::AddNode),
+            drain_node(add_ms, 5),
+            (add_ms + 20..add_ms + 1_500).step_by(5).map(send_put).collect(),
+        ];
+        let mut scenario = create_idle_scenario(LEADER, &script);
+        (scenario.machine_regions, scenario.delays_us) = (vec![0, 1, 2, 3, 4, 4], [[500; 5]; 5]);
+        assert_passes(scenario);
+    }
+}

@@ -1,0 +1,80 @@
+//! Splits that members miss or lose.
+
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_simulator::{Action, NodeFault, Scenario};
+
+use crate::scripts::*;
+
+#[test]
+fn once_emptied_members_that_miss_a_split_help_to_close_its_parts() {
+    let split = create_split("key-00");
+    let script = [
+        inject_fault(START_MS, &[4, 5], NodeFault::Wipe, 100),
+        inject_fault(8_000, &[4, 5], NodeFault::Kill, 8_000),
+        send_command(12_000, 1, split),
+        create_script(15_000, Action::DeclareLost(NodeId(1))),
+    ];
+    assert_eq!(assert_passes(create_idle_scenario(LEADER, &script)).get_count("sim_node_lost"), 1);
+}
+
+#[test]
+fn emptied_node_whose_peers_route_to_a_split_range_becomes_ready() {
+    // After the first split, nodes 6 to 10 gossip only among themselves, so their directory lacks the second one.
+    let script = [
+        send_command(START_MS, 2, create_split("key-06")),
+        send_command(12_000, 2, create_split("key-03")),
+        inject_fault(12_050, &[6], NodeFault::Wipe, 50),
+    ];
+    assert_passes(create_ten_node_scenario(&script));
+}
+
+#[test]
+fn replica_of_a_split_range_is_deleted_without_gossip_from_the_configuration_log() {
+    // After the first split, nodes 6 to 10 gossip only among themselves. Nodes 6 and 7 miss the second one, and always
+    // reach each other, so only their replicas without a majority make them poll the directory.
+    let script = [
+        send_command(START_MS, 2, create_split("key-06")),
+        cut_links(11_000, &[6, 7], &[8, 9, 10], 35_000),
+        cut_links(11_000, &[8, 9, 10], &[6, 7], 35_000),
+        send_command(15_000, 2, create_split("key-03")),
+    ];
+    assert_passes(create_ten_node_scenario(&script));
+}
+
+#[test]
+fn voter_that_missed_the_split_of_its_range_is_deleted() {
+    // The partition lasts until the others have dropped their frames to node 1, so it never receives the seal.
+    let others = [2, 3, 4, 5];
+    let split = create_split("key-00");
+    let script = [
+        cut_links(START_MS, &others, &[1], 35_000),
+        cut_links(START_MS, &[1], &others, 35_000),
+        send_command(8_000, 2, split),
+    ];
+    let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
+    assert_ne!(counters.get_count("replica_removed"), 0);
+}
+
+// No script reproduces the next four schedules. Each seed failed before its fix, and may take another course after a
+// change to the messages.
+
+#[test]
+fn member_that_lost_the_parts_of_a_split_helps_to_close_the_parent_again() {
+    assert_passes(Scenario::from_seed(15_533));
+}
+
+#[test]
+fn coordinator_that_misses_a_split_helps_holders_with_an_emptied_disk_to_close_its_parts() {
+    // Nodes 2, 3 and 4 hold the parts. They are a majority, but need the answer of node 1, which holds their parent.
+    // Node 1 is slow when they announce the parts to it, so it starts no catch-up then.
+    for kill_ms in (5_150..5_250).step_by(5) {
+        let script = [
+            create_script(1_000, Action::DeclareLost(NodeId(5))),
+            send_command(5_000, 2, create_split("key-00")),
+            inject_fault(kill_ms, &[1], NodeFault::PowerLoss, 8_000),
+            inject_fault(kill_ms + 250, &[3], NodeFault::Wipe, 300),
+            inject_fault(kill_ms + 8_005, &[1], NodeFault::DiskStall, 1_500),
+        ];
+        assert_passes(create_idle_scenario(pin_leader_to_node_1(), &script));
+    }
+}

@@ -1,0 +1,116 @@
+//! Snapshots and followers.
+
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
+use epochkv_simulator::{Action, NodeFault, Scenario};
+
+use crate::scripts::*;
+
+#[test]
+fn snapshot_above_max_link_buffer_bytes_does_not_reset_the_link() {
+    let puts = (0..4).flat_map(|index| send_puts(START_MS + 200 * index, &[2], 3_000));
+    let script = [puts.collect(), inject_fault(4_000, &[1], NodeFault::Wipe, 100)];
+    let mut scenario = create_idle_scenario(LEADER, &script);
+    (scenario.settings.max_link_buffer_bytes, scenario.delays_us) = (8_000, [[80_000; 5]; 5]);
+    // One snapshot each for the configuration log and for the keys.
+    assert_eq!(assert_passes(scenario).get_count("image_installed"), 2);
+}
+
+#[test]
+fn snapshot_completes_while_its_backlog_exceeds_max_link_buffer_bytes() {
+    // The snapshot takes seconds to send, and the records of one second exceed the limit.
+    let puts = (0..40).flat_map(|index| send_puts(4_000 + 100 * index, &[2], 1_500));
+    let script = [
+        (0..10).flat_map(|index| send_puts(START_MS + 150 * index, &[2], 60_000)).collect(),
+        inject_fault(4_000, &[1], NodeFault::Wipe, 100),
+        puts.collect(),
+    ];
+    let mut scenario = create_idle_scenario(LEADER, &script);
+    scenario.settings.max_link_buffer_bytes = 8_000;
+    scenario.settings.transfer_bytes_per_s = 100_000;
+    // One snapshot each for the configuration log and for the keys.
+    assert_eq!(assert_passes(scenario).get_count("transfer_full"), 2);
+}
+
+#[test]
+fn followers_of_each_other_stop_copying() {
+    // Nodes 4 and 5 return unnamed, while every other donor is down. That needs the donors to fail just after the copy.
+    let count_stopped_copies = |failure_at_ms| {
+        let script = [
+            inject_fault(START_MS, &[4, 5], NodeFault::Kill, 4_500),
+            inject_fault(failure_at_ms, &[1, 2, 3], NodeFault::Kill, 20_000),
+        ];
+        let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
+        let snapshot_count = counters.get_count("image_installed");
+        assert!(snapshot_count <= 10, "{snapshot_count} snapshots for 10 replicas");
+        counters.get_count("transfer_unnecessary")
+    };
+    assert_ne!((6_550..7_200).step_by(50).map(count_stopped_copies).sum::<u64>(), 0);
+}
+
+#[test]
+fn switch_above_max_link_buffer_bytes_completes() {
+    // Every report and the closing list all of these commands.
+    let puts = (0..10).flat_map(|index| send_puts(START_MS + index, &[1, 2, 3].repeat(10), 1));
+    let script = [
+        create_script(1_000, Action::DeclareLost(NodeId(4))),
+        create_script(1_000, Action::DeclareLost(NodeId(5))),
+        puts.collect(),
+        inject_fault(START_MS + 200, &[1], NodeFault::Kill, 100),
+    ];
+    let mut scenario = create_idle_scenario(PinnedProtocol::Dependency, &script);
+    (scenario.settings.max_link_buffer_bytes, scenario.delays_us) = (2_000, [[80_000; 5]; 5]);
+    assert_ne!(assert_passes(scenario).get_count("closing_fetch"), 0);
+}
+
+#[test]
+fn unnamed_member_copies_the_closed_epoch_when_the_only_holder_of_its_successor_is_lost() {
+    // Node 3 misses a write. It restarts in time to hear of the successor from `holder`, but not to copy it.
+    for cut_ms in (7_000..7_400).step_by(7) {
+        for (holder, survivor) in [(1, 2), (2, 1)] {
+            let script = [
+                inject_fault(START_MS, &[3], NodeFault::Kill, 6_000),
+                send_puts(6_000, &[1], 1),
+                send_command(7_000, 1, ConfigCommand::Verify),
+                inject_fault(cut_ms, &[survivor], NodeFault::Kill, 3_000),
+                create_script(8_180, Action::DeclareLost(NodeId(holder))),
+            ];
+            assert_passes(Scenario {
+                replica_count: 3,
+                machine_regions: vec![0, 1, 2],
+                initial_node_count: 3,
+                ..create_idle_scenario(LEADER, &script)
+            });
+        }
+    }
+}
+
+#[test]
+fn snapshot_completes_while_forwarded_writes_exceed_max_link_buffer_bytes() {
+    // The frames in flight from node 1 to its donor always exceed the limit, and each is acknowledged in time.
+    let puts =
+        (0..100).flat_map(|index| send_puts(5_000 + 50 * index, &[1], 4_000 + 20 * index as usize));
+    let script = [
+        inject_fault(START_MS, &[1], NodeFault::Wipe, 2_500),
+        (0..10).flat_map(|index| send_puts(3_000 + 100 * index, &[2], 60_000)).collect(),
+        puts.collect(),
+    ];
+    let mut scenario = create_idle_scenario(LEADER, &script);
+    (scenario.settings.max_link_buffer_bytes, scenario.delays_us) = (8_000, [[80_000; 5]; 5]);
+    scenario.settings.transfer_bytes_per_s = 100_000;
+    // One snapshot each for the configuration log and for the keys.
+    assert_eq!(assert_passes(scenario).get_count("transfer_full"), 2);
+}
+
+#[test]
+fn repeated_verifications_do_not_accumulate_digest_jobs() {
+    let keys = (1..16).map(|index| format!("key-{index:02}").into()).collect();
+    let verifications =
+        (0..80).flat_map(|index| send_command(4_000 + 500 * index, 1, ConfigCommand::Verify));
+    let script = [
+        send_command(START_MS, 1, ConfigCommand::Split { keys, reason: "test".into() }),
+        verifications.collect(),
+    ];
+    let scenario = Scenario { max_job_us: 1_500_000, ..create_idle_scenario(LEADER, &script) };
+    assert_ne!(assert_passes(scenario).get_count("digest_superseded"), 0);
+}
