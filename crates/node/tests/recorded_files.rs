@@ -98,7 +98,7 @@ fn data_directory_opens_whole_and_then_refuses_version_1() {
     drop(process);
 
     let error = Process::start(directory.path(), ClusterVersion::V1, 2).err().unwrap().to_string();
-    assert!(error.contains("format_version 2, above the supported version 1"), "{error}");
+    assert!(error.contains("format_version 3, above the supported version 1"), "{error}");
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     process.check_contents();

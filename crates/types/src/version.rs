@@ -12,10 +12,12 @@ pub struct ClusterVersion(pub u8);
 impl ClusterVersion {
     /// The formats of commit `d8188ae`.
     pub const V1: Self = Self(1);
-    /// The first version whose nodes know of cluster versions.
+    /// The formats of commit `9e211bb`, the first whose nodes know of cluster versions.
     pub const V2: Self = Self(2);
+    /// The formats of release 0.2.0.
+    pub const V3: Self = Self(3);
     /// The highest version that this release supports.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 }
 
 /// Version 1 is the default, because its encodings have no field for the version.
