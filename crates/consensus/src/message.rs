@@ -141,7 +141,7 @@ impl SwitchMessage {
     }
 
     /// Returns the answer of a member with an unusable disk.
-    pub(crate) fn answer_as_unusable(&self) -> Option<Self> {
+    pub fn answer_as_unusable(&self) -> Option<Self> {
         match *self {
             Self::Seal(ballot) => Some(Self::Report { ballot, report: None }),
             Self::Close { ballot, .. } => {

@@ -1,7 +1,7 @@
 //! A machine's data directory and marker directory.
 
 use epochkv_consensus::BootId;
-use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem};
+use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem, read_log};
 
 use crate::random::Random;
 
@@ -37,6 +37,21 @@ pub(crate) enum FileDamage {
     Truncation,
     Removal,
     OlderCopy,
+}
+
+/// Chosen damage to one file of a data directory.
+#[derive(Clone, Copy, Debug)]
+pub enum FileChange {
+    /// Removes the file with this name.
+    Remove(&'static str),
+    /// Replaces the file with this name by its copy in the latest backup.
+    Restore(&'static str),
+    /// Flips a bit in the last batch of the log that has the node's metadata: that of a checkpoint, or of a start.
+    CorruptLastMetadata,
+}
+
+fn find_bytes(content: &[u8], pattern: &[u8]) -> Option<usize> {
+    content.windows(pattern.len()).position(|window| window == pattern)
 }
 
 fn read_file(directory: &MemoryFileSystem, name: &str) -> Option<Vec<u8>> {
@@ -144,6 +159,37 @@ impl Disk {
             }
             _ => (Removal, None),
         };
+        self.replace_file(name, content);
+        kind
+    }
+
+    /// Durably applies `change`. Returns `None` if there is nothing to apply it to.
+    pub fn change_file(&mut self, change: FileChange) -> Option<()> {
+        match change {
+            FileChange::Remove(name) => {
+                read_file(&self.data, name).map(|_| self.replace_file(name, None))
+            }
+            FileChange::Restore(name) => read_file(self.backups.last()?, name)
+                .map(|content| self.replace_file(name, Some(content))),
+            FileChange::CorruptLastMetadata => {
+                // The metadata lists the address of every node.
+                let batches = read_log(&self.data).ok()?.flatten();
+                let (position, batch) =
+                    batches.filter(|(_, batch)| find_bytes(batch, b"node-1:1").is_some()).last()?;
+                let size = batch.len() as u64;
+                let stored = [&position.to_le_bytes()[..], &size.to_le_bytes(), &batch].concat();
+                self.data.list_files().ok()?.into_iter().find_map(|name| {
+                    let mut content = read_file(&self.data, &name)?;
+                    let offset = find_bytes(&content, &stored)?;
+                    content[offset] ^= 1;
+                    self.replace_file(&name, Some(content));
+                    Some(())
+                })
+            }
+        }
+    }
+
+    fn replace_file(&mut self, name: &str, content: Option<Vec<u8>>) {
         let data = self.data.create_deep_copy();
         data.remove_file(name).expect("a copy has no fault");
         if let Some(content) = content {
@@ -151,7 +197,6 @@ impl Disk {
             file.and_then(|mut file| file.write_at(0, &content)).expect("a copy has no fault");
         }
         self.data = data.create_deep_copy();
-        kind
     }
 
     pub fn is_full(&self) -> bool {

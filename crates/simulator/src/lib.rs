@@ -40,6 +40,7 @@ mod upgrade;
 mod workload;
 
 pub use cpu::CpuCosts;
+pub use disk::FileChange;
 pub use faults::{FaultKind, NetworkFault, NodeFault};
 pub use operator::OperatorCommand;
 pub use report::{Counters, Failure, FailureKind, RunReport, ScriptedRequest};

@@ -1,6 +1,6 @@
 //! A first pass over the log, which finds what it requires of the snapshot files.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use epochkv_consensus::{LogPosition, NodeId, RangeId};
 use epochkv_control::ClusterVersion;
@@ -23,8 +23,11 @@ pub(super) struct LogSummary {
     checkpoint_position: LogPosition,
     /// The position of each file at that checkpoint.
     pub required_files: BTreeMap<RangeId, LogPosition>,
-    /// The boots that have written to the log since that checkpoint, and some earlier ones.
-    boots: BTreeSet<u64>,
+    /// The checkpoint that truncated the log may be lost. Nothing then shows that a file from before the first batch is
+    /// the base of the records that follow.
+    pub may_lack_checkpoint: bool,
+    /// The boot that wrote the batches from each position on, or `None` after lost or skipped positions.
+    boots: BTreeMap<LogPosition, Option<u64>>,
 }
 
 impl LogSummary {
@@ -37,7 +40,8 @@ impl LogSummary {
         let is_selected = |record: &LogRecord| {
             matches!(record, LogRecord::Metadata(_) | LogRecord::Checkpoint(_))
         };
-        for batch in LogWindows::open(data, is_selected)?.flatten() {
+        let mut windows = LogWindows::open(data, is_selected)?;
+        for batch in windows.by_ref().flatten() {
             match batch {
                 Ok(batch) => summary.add_batch(batch, supported_version)?,
                 Err(error) if error.is_damage() => {
@@ -46,6 +50,7 @@ impl LogSummary {
                 Err(error) => return Err(error.into()),
             }
         }
+        summary.may_lack_checkpoint = windows.may_lack_truncating_batch();
         Ok(summary)
     }
 
@@ -54,6 +59,9 @@ impl LogSummary {
         DecodedBatch { position, records, error, .. }: DecodedBatch,
         supported_version: ClusterVersion,
     ) -> Result<(), OpenError> {
+        if position != self.last_position + 1 {
+            self.boots.insert(self.last_position + 1, None);
+        }
         self.last_position = position;
         for record in records {
             match record {
@@ -65,7 +73,7 @@ impl LogSummary {
                 }
                 LogRecord::Metadata(metadata) => {
                     (self.node, self.cluster_id) = (Some(metadata.node), metadata.cluster_id);
-                    self.boots.extend(metadata.boots.last().map(|(boot, _)| boot.0));
+                    self.boots.insert(position, metadata.boots.last().map(|(boot, _)| boot.0));
                 }
                 LogRecord::Checkpoint(files) => {
                     self.checkpoint_position = position;
@@ -92,16 +100,24 @@ impl LogSummary {
         if header.cluster_id != 0 && self.cluster_id.is_some_and(|id| id != header.cluster_id) {
             return Some(format!("the snapshot belongs to cluster {}", header.cluster_id));
         }
+        // Positions repeat after a directory was emptied or rolled back. A boot writes a file only at its own batches.
+        if let Some(log_boot) = self.find_boot(position).filter(|&other| boot != 0 && other != boot)
+        {
+            return Some(format!(
+                "the snapshot was written by boot {boot:x}, and its log position {position} by boot {log_boot:x}"
+            ));
+        }
         if self.required_files.get(&range) == Some(&position) {
             return None;
         }
         // The checkpoint has truncated the records that follow an older file.
-        if position < self.checkpoint_position {
-            return Some(format!("the snapshot has the outdated log position {position}"));
-        }
-        // Positions repeat after a directory was emptied or rolled back.
-        let lists_all_boots = self.damage.is_none() && position <= self.last_position;
-        (boot != 0 && lists_all_boots && !self.boots.contains(&boot))
-            .then(|| format!("the snapshot was written by boot {boot:x}, which the log lacks"))
+        (position < self.checkpoint_position)
+            .then(|| format!("the snapshot has the outdated log position {position}"))
+    }
+
+    /// Returns the boot that wrote the batch at `position`, if the log shows it.
+    fn find_boot(&self, position: LogPosition) -> Option<u64> {
+        let (_, &boot) = self.boots.range(..=position).next_back()?;
+        boot.filter(|_| position <= self.last_position)
     }
 }

@@ -62,6 +62,11 @@ impl<F: FileSystem> LogWindows<F> {
     pub fn open(data: &F, is_selected: fn(&LogRecord) -> bool) -> Result<Self, StorageError> {
         Ok(Self { batches: read_log(data)?, thread_count: data.get_reader_count(), is_selected })
     }
+
+    /// See [`RecoveredBatches::may_lack_truncating_batch`].
+    pub fn may_lack_truncating_batch(&self) -> bool {
+        self.batches.may_lack_truncating_batch()
+    }
 }
 
 impl<F: FileSystem> Iterator for LogWindows<F> {

@@ -85,6 +85,10 @@ pub(crate) fn recover_node<F: FileSystem>(
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
     let marker = assess_boot(&mut node, marker, log_damage.is_some())?;
+    // The trust level is durable, so the quarantine also outlasts a restart that finds sound files.
+    for range in node.ranges.iter_mut() {
+        range.data.is_quarantined = range.replica.get_trust() == DiskTrust::Unusable;
+    }
     node.checkpointer = Checkpointer::new(files);
     if let Some(position) = salvage_position {
         node.context.log.record_batch(LogPosition(position), 0);

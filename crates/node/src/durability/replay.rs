@@ -118,7 +118,7 @@ pub(super) fn replay_directory<F: FileSystem>(
         let reason = replay.rejected_files.get(&id).map_or("the snapshot is missing", |text| text);
         replay.defects.entry(id).or_insert_with(|| Defect::new(reason));
     }
-    replay.replay_log(data)?;
+    replay.replay_log(data, summary)?;
     Ok(replay.finish_replay(summary))
 }
 
@@ -176,8 +176,13 @@ impl Replay {
         Ok(())
     }
 
-    fn replay_log<F: FileSystem>(&mut self, data: &F) -> Result<(), OpenError> {
-        let mut follows_gap = false;
+    fn replay_log<F: FileSystem>(
+        &mut self,
+        data: &F,
+        summary: &LogSummary,
+    ) -> Result<(), OpenError> {
+        // Without their checkpoint, the truncated batches are a gap like any other.
+        let mut follows_gap = summary.may_lack_checkpoint;
         for window in LogWindows::open(data, |_| true)? {
             for batch in window {
                 let batch = match batch {
@@ -444,7 +449,14 @@ impl Replay {
                 };
                 Ok(())
             }
-            (part, Some((snapshot, _))) => snapshot.add_part(part),
+            (part, Some((snapshot, _))) => match snapshot.add_part(part) {
+                // Its installation is then rejected.
+                Err(SnapshotError::WrongBase { .. }) => {
+                    self.snapshots.remove(&id);
+                    Ok(())
+                }
+                result => result,
+            },
             // The first parts of an abandoned snapshot may have been truncated.
             (_, None) => Ok(()),
         }

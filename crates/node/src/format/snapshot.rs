@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, DiskTrust, LogHeader, NodeId, Record};
+use epochkv_consensus::{BootId, DiskTrust, EpochNumber, Frontier, LogHeader, NodeId, Record};
 use epochkv_control::{EpochRecord, Extension};
 use serde::{Deserialize, Serialize};
 
@@ -30,10 +30,19 @@ pub(crate) struct ReplicaHeader {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaHeaderExtension {}
 
+/// The state of the replica to which a delta was applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DeltaBase {
+    pub epoch_number: EpochNumber,
+    pub executed: Frontier,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SnapshotPart {
     Header(Box<ReplicaHeader>),
     Entries(Vec<Record>),
     State(Bytes),
     HeaderExtension(Extension<ReplicaHeaderExtension>),
+    /// The receiver of a delta logs it after the header, so that a replay applies the delta to no other state.
+    DeltaBase(DeltaBase),
 }

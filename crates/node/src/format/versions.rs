@@ -98,6 +98,7 @@ impl VersionedContent for SnapshotPart {
             Self::Header(header) => header.log.epoch.get_min_version(),
             Self::Entries(_) | Self::State(_) => V1,
             Self::HeaderExtension(_) => V2,
+            Self::DeltaBase(_) => ClusterVersion::V3,
         }
     }
 }

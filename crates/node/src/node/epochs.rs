@@ -71,6 +71,14 @@ impl Node {
         epoch_number: EpochNumber,
         message: &Message,
     ) {
+        // A quarantined replica gives nobody its later epoch. If it is the only holder, the others close theirs again.
+        if let Message::Switch(message) = message
+            && let Some(answer) = message.answer_as_unusable()
+            && self.ranges.find(id).is_some_and(|range| range.data.is_quarantined)
+        {
+            self.context.count_event("answered_from_quarantine");
+            self.send_switch_message(sender, id, epoch_number, answer);
+        }
         match message {
             Message::Switch(SwitchMessage::Seal(_)) => {
                 self.announce_closed(sender, id, epoch_number)
@@ -159,7 +167,8 @@ impl Node {
                     continue;
                 };
                 let wakeup = range.run(&mut self.context, |replica, host| replica.poll(host));
-                if let Some(closing) = range.replica.get_executable_closing().cloned() {
+                let closing = range.replica.get_executable_closing();
+                if let Some(closing) = closing.filter(|_| !range.data.is_quarantined).cloned() {
                     self.log_and_apply_closing(id, closing);
                     has_closed = true;
                 } else if let Some(at_us) = wakeup.at_us {

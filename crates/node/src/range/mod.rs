@@ -92,6 +92,9 @@ pub(crate) struct RangeData {
     slack: slack::Slack,
     /// The oldest log position that a restart needs, if the snapshot file is not current.
     pub dirty_since: Option<LogPosition>,
+    /// The start found this replica unusable, so its state may come from damaged or mixed files. Until a peer's full
+    /// image replaces it, it executes no closing and so never votes, and it is neither a donor nor the base of a delta.
+    pub is_quarantined: bool,
 }
 
 #[derive(Debug)]
@@ -151,6 +154,7 @@ impl Range {
             slack: slack::Slack::new(epoch),
             supervision: Supervision::new(context.get_time_us()),
             dirty_since: None,
+            is_quarantined: false,
         };
         let replica =
             Replica::new(log, own_index, trust, context.get_boot_time_us() + MAX_GRANT_DURATION_US);
@@ -255,6 +259,7 @@ impl Range {
         let is_ready = self.data.role.may_hold_votes()
             || self.data.supervision.is_caught_up
             || self.replica.get_log().get_header().accepted.is_some();
+        let is_ready = is_ready && !self.data.is_quarantined;
         PeerMessage::Holds { epoch: Box::new(self.get_epoch().clone()), is_ready }
     }
 }

@@ -5,7 +5,9 @@ use epochkv_control::{ConfigDecoder, Extension};
 use epochkv_kv::Store;
 
 use super::{DurableState, Range};
-use crate::format::{ReplicaHeader, ReplicaHeaderExtension, SnapshotPart, SnapshotParts};
+use crate::format::{
+    DeltaBase, ReplicaHeader, ReplicaHeaderExtension, SnapshotPart, SnapshotParts,
+};
 use crate::state_machine::{Contents, StateMachine};
 
 const PART_TARGET_BYTES: usize = 128 << 10;
@@ -23,6 +25,8 @@ pub(crate) enum SnapshotTarget {
 pub(crate) enum SnapshotError {
     #[error("the snapshot has no header, or its delta has no base")]
     Incomplete,
+    #[error("the delta applies to {expected:?}, and the replica has {actual:?}")]
+    WrongBase { expected: DeltaBase, actual: Option<DeltaBase> },
     #[error(transparent)]
     Store(#[from] epochkv_kv::DecodeError),
     #[error(transparent)]
@@ -86,6 +90,8 @@ fn group_entries(records: Vec<Record>) -> impl Iterator<Item = SnapshotPart> {
 pub(crate) struct SnapshotBuilder {
     pub header: ReplicaHeader,
     pub log: EpochLog,
+    /// `None` for a full image.
+    pub base: Option<DeltaBase>,
     store: Store,
     configuration: Option<Box<ConfigDecoder>>,
 }
@@ -102,6 +108,10 @@ impl SnapshotBuilder {
         };
         Ok(Self {
             log: EpochLog::from_header(header.log.clone()),
+            base: base.filter(|_| header.is_delta).map(|range| DeltaBase {
+                epoch_number: range.data.epoch_number,
+                executed: range.replica.get_log().get_executed(),
+            }),
             header,
             store,
             configuration: None,
@@ -112,6 +122,10 @@ impl SnapshotBuilder {
         match part {
             SnapshotPart::Header(_) => return Err(SnapshotError::Incomplete),
             SnapshotPart::HeaderExtension(extension) => self.header.extension = extension,
+            SnapshotPart::DeltaBase(expected) if self.base != Some(expected) => {
+                return Err(SnapshotError::WrongBase { expected, actual: self.base });
+            }
+            SnapshotPart::DeltaBase(_) => {}
             SnapshotPart::Entries(records) => {
                 for record in records {
                     self.log.apply(record);

@@ -102,11 +102,13 @@ impl CatchUp {
             && self.epoch.find_member(context.get_own_id()).is_some();
         let epoch_number =
             if is_fallback { self.get_fallback_epoch_number(range) } else { self.epoch.number };
+        let is_quarantined = range.is_some_and(|range| range.data.is_quarantined);
         let held = range.map(|range| range.replica.get_log()).map(|log| HeldState {
             epoch_number: log.get_epoch().number,
             executed: log.get_executed(),
             end: log.get_end(),
-            horizon_floor_s: log.get_header().horizon_floor_s,
+            // A delta since 0 has every record.
+            horizon_floor_s: if is_quarantined { 0 } else { log.get_header().horizon_floor_s },
         });
         let range = self.epoch.range;
         context

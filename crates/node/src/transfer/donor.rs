@@ -112,7 +112,9 @@ impl Donor {
         if let Some(local) =
             ranges.find(range).filter(|local| local.data.epoch_number >= epoch_number)
         {
-            if is_catching_up && held.is_some_and(|held| local.is_covered_by(held)) {
+            if local.data.is_quarantined {
+                context.count_event("donor_quarantined");
+            } else if is_catching_up && held.is_some_and(|held| local.is_covered_by(held)) {
                 // A snapshot ends the streams of its receiver, so followers that copy each other would never stop.
                 context.count_event("transfer_unnecessary");
                 send_item(node, range, stream, StreamItem::CaughtUp, context);

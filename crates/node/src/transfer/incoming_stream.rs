@@ -6,6 +6,7 @@ use epochkv_consensus::{
     Closing, DiskTrust, Effects, EpochNumber, LogPosition, NodeId, RangeId, Record,
 };
 
+use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::{LogRecord, SnapshotPart, StreamItem};
@@ -113,7 +114,9 @@ impl IncomingStream {
                 Ok(range.map(|_| StreamEvent::Closed(closing)))
             }
             StreamItem::CaughtUp => {
-                let range = ranges.schedule(id).ok_or(StreamEnd::Obsolete)?;
+                // A donor that is catching up itself may say so without a snapshot.
+                let range = ranges.schedule(id).filter(|range| !range.data.is_quarantined);
+                let range = range.ok_or(StreamEnd::Obsolete)?;
                 range.data.supervision.is_caught_up = true;
                 range.broadcast_message(&range.describe_holding(), context);
                 Ok(Some(StreamEvent::CaughtUp))
@@ -125,20 +128,30 @@ impl IncomingStream {
     fn add_snapshot_part(
         &mut self,
         id: RangeId,
-        part: SnapshotPart,
+        mut part: SnapshotPart,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Result<(), StreamEnd> {
+        if let SnapshotPart::Header(header) = &mut part {
+            // A quarantined replica has asked for every record, and keeps none of its own.
+            header.is_delta &= !ranges.find(id).is_some_and(|range| range.data.is_quarantined);
+        }
+        let mut base = None;
         let (position, logged_part) = (context.log.get_next_position(), part.clone());
         match (part, &mut self.phase) {
             (SnapshotPart::Header(header), Phase::Requested) => {
                 let snapshot = Box::new(SnapshotBuilder::new(*header, ranges.find(id))?);
+                base = snapshot.base;
                 self.phase = Phase::Installing { snapshot, position };
             }
             (part, Phase::Installing { snapshot, .. }) => snapshot.add_part(part)?,
             _ => return Err(SnapshotError::Incomplete.into()),
         }
         context.log.append_record(&LogRecord::SnapshotPart { range: id, part: logged_part });
+        if let Some(base) = base.filter(|_| context.get_cluster_version() >= ClusterVersion::V3) {
+            let part = SnapshotPart::DeltaBase(base);
+            context.log.append_record(&LogRecord::SnapshotPart { range: id, part });
+        }
         Ok(())
     }
 
@@ -165,6 +178,9 @@ impl IncomingStream {
                 held_number <= number,
                 "a snapshot of epoch {number} replaces epoch {held_number} of range {id}"
             );
+            if range.data.is_quarantined {
+                context.count_event("quarantined_replica_replaced");
+            }
             range.data.end_streams(context);
             had_requests = range.has_routed_requests();
         }

@@ -191,3 +191,21 @@ fn node_that_has_lost_its_log_keeps_its_cluster_and_version() {
     let status = Process::start(2, &fixture.data, &fixture.marker).node.get_status();
     assert_eq!((status.cluster_id, status.cluster_version), (Some(1), ClusterVersion::LATEST));
 }
+
+/// The log knows the writer's boot, but a rollback has ended that boot before the file's position.
+#[test]
+fn snapshot_from_another_continuation_of_the_log_is_not_used() {
+    let mut fixture = Fixture::new();
+    let (data, marker) = (fixture.data.create_deep_copy(), fixture.marker.create_deep_copy());
+    let position = read_header(&data, 3).position;
+    fixture.write_until(|fixture| read_header(&fixture.data, 3).position > position);
+    let (header, chunks) = Snapshots::new(fixture.data.clone()).read(3).unwrap();
+
+    let mut process = Process::start(7, &data, &marker);
+    while process.node.get_synced_position().0 <= header.position {
+        process.run_step([create_put(process.now.monotonic_us)]);
+    }
+    let chunks: Vec<_> = chunks.map(Result::unwrap).collect();
+    Snapshots::new(data.clone()).write(header, [(3, chunks)]).unwrap();
+    Fixture { data, marker, process }.check_losses(1, &[0, 2]);
+}

@@ -157,6 +157,10 @@ pub struct RecoveredBatches<F: FileSystem> {
     batches: std::vec::IntoIter<(u64, Vec<u8>)>,
     last_position: u64,
     tail_damage: Option<StorageError>,
+    /// The oldest segment that the latest truncation has kept.
+    first_sequence: u64,
+    has_read_truncation: bool,
+    has_failed: bool,
 }
 
 impl<F: FileSystem> RecoveredBatches<F> {
@@ -175,7 +179,16 @@ impl<F: FileSystem> RecoveredBatches<F> {
             batches: Default::default(),
             last_position: 0,
             tail_damage: inventory.tail_damage.take(),
+            first_sequence: inventory.tail.first_sequence,
+            has_read_truncation: false,
+            has_failed: false,
         }
+    }
+
+    /// Returns whether the first damage so far precedes the frame that made the latest truncation durable. The lost
+    /// batches may then include the one that permitted that truncation.
+    pub fn may_lack_truncating_batch(&self) -> bool {
+        self.has_failed && !self.has_read_truncation
     }
 
     fn read_batch(&mut self) -> Result<Option<(u64, Vec<u8>)>> {
@@ -194,7 +207,10 @@ impl<F: FileSystem> RecoveredBatches<F> {
                 if frame.is_err() {
                     reader.offset = reader.find_later_frame().ok().flatten().unwrap_or(*end);
                 }
-                self.batches = frame?.batches.into_iter();
+                let frame = frame?;
+                self.has_read_truncation |=
+                    !self.has_failed && frame.first_sequence >= self.first_sequence;
+                self.batches = frame.batches.into_iter();
                 if self.batches.len() == 0 {
                     self.current = None;
                 }
@@ -224,6 +240,6 @@ impl<F: FileSystem> Iterator for RecoveredBatches<F> {
     type Item = Result<(u64, Vec<u8>)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_batch().transpose()
+        self.read_batch().inspect_err(|_| self.has_failed = true).transpose()
     }
 }
