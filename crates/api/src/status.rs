@@ -46,6 +46,9 @@ pub struct NodeStatus {
     /// Whether growth is refused for lack of disk space.
     #[serde(default)]
     pub is_disk_full: bool,
+    /// Whether `settings.reads` asks for lease reads, which the node cannot give without `host`.
+    #[serde(default)]
+    pub needs_host: bool,
     /// Whether the node stalls so much that its ranges leave it out where they can.
     #[serde(default)]
     pub is_slow: bool,

@@ -8,6 +8,7 @@
 //! Commands are opaque. Two of them conflict when their key hashes are equal, so a hash collision only adds ordering.
 
 mod epoch;
+mod grants;
 mod host;
 mod instance;
 mod leaderless;

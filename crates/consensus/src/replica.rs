@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::epoch::{Cutover, Switch, SwitchContext};
+use crate::grants::Grants;
 use crate::role::Role;
 use crate::voter::Voter;
 use crate::{
@@ -33,9 +34,7 @@ pub struct Replica {
     role: Role,
     /// Present once a message of a cutover has arrived while the replica was voting.
     cutover: Option<Box<Cutover>>,
-    /// The end of every lease that this member may have granted in this epoch.
-    grant_expiry_us: u64,
-    has_leader_sealed: bool,
+    grants: Grants,
 }
 
 impl Replica {
@@ -48,7 +47,7 @@ impl Replica {
         grant_expiry_us: u64,
     ) -> Self {
         let role = Role::new(own_index);
-        Self { log, trust, role, cutover: None, grant_expiry_us, has_leader_sealed: false }
+        Self { log, trust, role, cutover: None, grants: Grants::Until(grant_expiry_us) }
     }
 
     /// Starts voting. The epoch must name the running boot, and the replica must be new and hold the state before it.
@@ -227,7 +226,9 @@ impl Replica {
                 });
             }
             (Message::Sealed, _) => {
-                self.has_leader_sealed |= self.get_leader() == Some(sender);
+                if self.get_leader() == Some(sender) {
+                    self.grants = Grants::Released;
+                }
                 self.disconnect_member(sender);
             }
             (Message::Opened, Role::Voter(voter)) => voter.votes.connected.insert(sender),
@@ -323,13 +324,13 @@ impl Replica {
         if self.role.find_switch().is_none() {
             return Wakeup::default();
         }
-        let may_accept = self.get_leader().is_none()
-            || self.has_leader_sealed
-            || host.get_time_us() >= self.grant_expiry_us;
+        let check_at_us =
+            self.get_leader().and_then(|leader| self.grants.poll_expiry(leader, host));
+        let may_accept = check_at_us.is_none();
         self.run_switch(host, |switch, context| switch.advance_phases(may_accept, context));
-        let is_withholding =
-            !may_accept && self.role.find_switch().is_some_and(Switch::is_withholding_answer);
-        Wakeup { at_us: is_withholding.then_some(self.grant_expiry_us), ..Wakeup::default() }
+        let needs_check = matches!(self.grants, Grants::Renewing(_))
+            || self.role.find_switch().is_some_and(Switch::is_withholding_answer);
+        Wakeup { at_us: check_at_us.filter(|_| needs_check), ..Wakeup::default() }
     }
 
     /// Executes commands and answers reads between two polls. Instances that arrived since the last
@@ -369,7 +370,8 @@ impl Replica {
         self.seal_replica(host, |voter, host| {
             host.send_message(voter.votes.peers, &Message::Sealed)
         });
-        self.has_leader_sealed = true;
+        // A leader takes no read after its `LaneEnd`.
+        self.grants = Grants::Released;
         self.run_switch(host, |switch, context| {
             switch.handle_message(own_index, proposal, context)
         });
@@ -396,7 +398,7 @@ impl Replica {
         host: &mut dyn Host,
         step: impl FnOnce(&mut Switch, &mut SwitchContext),
     ) {
-        // The notice precedes every later echo on the link, so those confirm no read and renew no lease in this epoch.
+        // The notice precedes every echo after the sync of the opening, so those confirm no read and renew no lease here.
         self.seal_replica(host, |voter, host| {
             voter.send_early_message(voter.votes.peers, &Message::Sealed, host)
         });
@@ -419,8 +421,13 @@ impl Replica {
         let Some(voter) = self.role.seal() else { return };
         send_notice(&voter, host);
         match self.get_leader() {
-            Some(leader) if leader == voter.votes.own_index => self.has_leader_sealed = true,
-            Some(leader) => self.grant_expiry_us = host.get_link(leader).grant_expiry_us,
+            Some(leader) if leader == voter.votes.own_index => self.grants = Grants::Released,
+            Some(leader) => {
+                self.grants.record_notice(leader, voter.get_opening_position(), host);
+                if let Grants::Renewing(_) = self.grants {
+                    host.count_event("seal_notice_held");
+                }
+            }
             None => {}
         }
     }

@@ -9,13 +9,13 @@ use epochkv_control::{ClusterVersion, Directory, DirectoryDelta, NodeState, Rout
 use epochkv_kv::MemoryUse;
 
 use crate::events::Events;
-use crate::format::{LogRecord, Metadata, NodeCondition};
+use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition};
 use crate::log_buffer::LogBuffer;
 use crate::memory::{Capacity, Fullness};
 use crate::network::Links;
 use crate::outbox::Outbox;
 use crate::wall_clock::WallClock;
-use crate::{NodeConfig, Settings, Time};
+use crate::{NodeConfig, ReadMode, Settings, Time};
 
 #[derive(Debug)]
 pub(crate) struct NodeContext {
@@ -109,6 +109,14 @@ impl NodeContext {
     /// Returns whether this node's release supports a higher version than the cluster has.
     pub fn awaits_version_rise(&self) -> bool {
         self.get_cluster_version() < self.config.supported_version
+    }
+
+    /// Returns whether this node answers reads from a lease while it leads. Below version 3 a peer may have guessed its
+    /// `host`, or may accept a closing before a grant has ended.
+    pub fn has_lease_reads(&self) -> bool {
+        self.config.settings.reads == ReadMode::Lease
+            && self.config.info.has_host()
+            && self.get_cluster_version() >= ClusterVersion::V3
     }
 
     /// Returns whether an operator has fenced `node`.
@@ -271,6 +279,10 @@ impl NodeContext {
 
     pub fn select_second_clock(&mut self) {
         self.links.select_second_clock(&self.config.info, &self.directory, self.now.monotonic_us);
+    }
+
+    pub fn handle_clock_frame(&mut self, sender: NodeId, kind: FrameKind) {
+        self.links.handle_clock_frame(sender, kind, &self.config.info, self.now.monotonic_us);
     }
 
     /// Takes the total of this node's replicas. Returns whether that has changed the fullness.

@@ -47,9 +47,8 @@ pub struct ServerConfig {
     pub id: NodeId,
     /// A range's replicas are spread over regions.
     pub region: String,
-    /// Nodes with the same label, or on the same kernel, never confirm each other's lease reads.
-    #[serde(default = "machine::get_host_name")]
-    pub host: String,
+    /// The physical machine. Only nodes with different labels, on different kernels, confirm each other's lease reads.
+    pub host: Option<String>,
     /// Holds the write-ahead log and the snapshots.
     pub data_directory: PathBuf,
     /// Holds the marker that detects a rolled-back data directory. The default is in `/dev/shm`.
@@ -280,7 +279,7 @@ impl ServerConfig {
             info: NodeInfo {
                 id: self.id,
                 region: self.region.clone(),
-                host: self.host.clone(),
+                host: self.host.clone().unwrap_or_default(),
                 peer_address: get_address(&self.advertise.peer, self.listen.peer),
                 grpc_address: get_address(&self.advertise.grpc, self.listen.grpc),
             },
@@ -290,8 +289,9 @@ impl ServerConfig {
     }
 
     fn check_names(&self) -> Result<(), ConfigError> {
-        [("cluster_name", &self.cluster_name), ("region", &self.region), ("host", &self.host)]
+        [("cluster_name", &self.cluster_name), ("region", &self.region)]
             .into_iter()
+            .chain(self.host.iter().map(|host| ("host", host)))
             .try_for_each(|(field, name)| {
                 let is_valid = (1..=MAX_NAME_SIZE).contains(&name.len())
                     && !name.chars().any(char::is_control);
@@ -453,6 +453,12 @@ mod tests {
             assert!(error.to_string().starts_with("listen.resp 0.0.0.0:7001"), "{error}");
         }
         assert!(check(&format!("listen.resp = '0.0.0.0:7001'\n{tls}\n{tokens}")).is_ok());
+    }
+
+    #[test]
+    fn host_is_never_guessed() {
+        let get_host = |lines| parse_with(lines).unwrap().get_node_config().info.host;
+        assert_eq!(["", "host = 'rack4'"].map(get_host), ["", "rack4"]);
     }
 
     #[test]

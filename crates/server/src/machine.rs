@@ -9,11 +9,6 @@ use std::path::{Path, PathBuf};
 use rustix::process::{Resource, Rlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-/// Returns the kernel's host name.
-pub fn get_host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
-}
-
 /// Returns half of the memory that the process may use. The other half is for copy-on-write
 /// snapshots, state transfers, buffers and the page cache.
 pub fn get_default_data_limit() -> u64 {

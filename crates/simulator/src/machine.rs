@@ -11,7 +11,7 @@ use crate::disk::{Disk, MARKER_NAME};
 use crate::faults::DamageRecord;
 use crate::process::{Input, Process};
 use crate::random::Random;
-use crate::scenario::format_region;
+use crate::scenario::{REGION_COUNT, format_region};
 use crate::simulation::{Event, Simulation};
 use crate::{Failure, FailureKind, Scenario};
 
@@ -66,11 +66,17 @@ impl Machine {
         let id = get_node_id(index);
         let region = format_region(scenario.machine_regions[index]);
         let host = if scenario.shares_hosts { region.clone() } else { format!("host-{id}") };
-        let is_container =
-            scenario.shares_hosts && scenario.machine_regions[index].is_multiple_of(2);
+        // A shared host runs containers, virtual machines with its label, or two of which only one has the label.
+        let shared_region = scenario.shares_hosts.then_some(scenario.machine_regions[index]);
+        let is_container = matches!(shared_region, Some(0 | 2));
+        let label = match (shared_region, index < REGION_COUNT) {
+            _ if is_container => format!("container-{id}"),
+            (Some(3), true) | (Some(4), false) => String::new(),
+            _ => host.clone(),
+        };
         let info = NodeInfo {
             id,
-            host: if is_container { format!("container-{id}") } else { host.clone() },
+            host: label,
             region,
             peer_address: format!("node-{id}:1"),
             grpc_address: format!("node-{id}:2"),

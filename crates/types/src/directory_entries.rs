@@ -11,12 +11,19 @@ pub struct NodeInfo {
     pub id: NodeId,
     /// The region's name.
     pub region: String,
-    /// The machine's label. Nodes with the same label never confirm each other's lease reads.
+    /// The physical machine's label, or empty. Only nodes with different labels confirm each other's lease reads.
     pub host: String,
     /// The `host:port` of the peer listener.
     pub peer_address: String,
     /// The `host:port` of the gRPC listener.
     pub grpc_address: String,
+}
+
+impl NodeInfo {
+    /// Returns whether the operator has set `host`. Nothing else shows that two clocks cannot stop together.
+    pub fn has_host(&self) -> bool {
+        !self.host.is_empty()
+    }
 }
 
 /// A node's role in placement.

@@ -58,6 +58,11 @@ impl Voter {
         host.send_message_after(self.opening_position, receivers, message);
     }
 
+    /// Returns the log position that [`Self::send_early_message`] waits for.
+    pub fn get_opening_position(&self) -> LogPosition {
+        self.opening_position
+    }
+
     pub fn get_read_count(&self) -> usize {
         self.reads.get_count()
     }

@@ -5,6 +5,7 @@
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use epochkv_api::ProblemKind;
 use epochkv_local_cluster::{ClusterOptions, Topology};
 use tempfile::TempDir;
 
@@ -33,14 +34,13 @@ async fn is_read_local(cluster: &TestCluster) -> bool {
     result.is_some() && start.elapsed() < MAJORITY_ROUND_TRIP * 9 / 10
 }
 
-#[tokio::test]
-async fn containers_on_one_kernel_confirm_no_lease_read() {
-    // Each node gets a plain label, as a container has a host name of its own. Another process writes the script,
-    // because a descriptor that a concurrent test inherits would keep it from being executed.
-    let (directory, options) = (TempDir::new().unwrap(), common::create_options(5));
-    let binary = directory.path().join("container");
+/// Starts a cluster whose configuration files pass through `sed_script`, and asserts that no read is local.
+async fn start_cluster_without_leases(directory: &TempDir, sed_script: &str) -> TestCluster {
+    // Another process writes the script, because a descriptor that a concurrent test inherits would keep it from being
+    // executed.
+    let (binary, options) = (directory.path().join("wrapper"), common::create_options(5));
     let script = format!(
-        "#!/bin/sh\nsed -i 's/simulated:/container-/' \"$3\" && exec '{}' \"$@\"",
+        "#!/bin/sh\nsed -i '{sed_script}' \"$3\" && exec '{}' \"$@\"",
         options.binary.display()
     );
     let mut command = Command::new("sh");
@@ -53,6 +53,24 @@ async fn containers_on_one_kernel_confirm_no_lease_read() {
     }
     let key = "key".into();
     assert!(cluster.connect_node(NODES[0]).read(&Recorder::new(), &key).await.is_some());
+    cluster
+}
+
+#[tokio::test]
+async fn containers_on_one_kernel_confirm_no_lease_read() {
+    start_cluster_without_leases(&TempDir::new().unwrap(), "s/simulated:/container-/").await;
+}
+
+#[tokio::test]
+async fn leader_without_host_uses_no_lease_and_reports_it() {
+    let directory = TempDir::new().unwrap();
+    let cluster =
+        start_cluster_without_leases(&directory, r#"/^host = "simulated:node-1"/d"#).await;
+    common::wait_until("node 1 reports no-host", async || {
+        let problems = cluster.get_node(NODES[0]).get_status().await.unwrap().health.problems;
+        problems.iter().any(|problem| problem.kind == ProblemKind::NoHost)
+    })
+    .await;
 }
 
 #[tokio::test]

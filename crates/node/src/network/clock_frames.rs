@@ -33,7 +33,8 @@ impl Links {
         }
         let previous = self.second_clock.get_node();
         let nodes = (directory.iter_nodes())
-            .filter(|entry| entry.state == NodeState::Active && entry.info.host != own.host)
+            .filter(|entry| entry.state == NodeState::Active)
+            .filter(|entry| entry.info.has_host() && entry.info.host != own.host)
             .map(|entry| entry.info.id)
             .filter(|&node| node != own.id && !self.is_suspected(node))
             .filter(|&node| !self.second_clock.is_excluded(node, now_us));
@@ -52,14 +53,22 @@ impl Links {
         self.second_clock.set_node(nearest);
     }
 
-    /// Handles a probe or a reading of `sender`.
-    pub fn handle_clock_frame(&mut self, sender: NodeId, kind: FrameKind, now_us: u64) {
+    /// Handles a probe or a reading of `sender`. `own` is this node.
+    pub fn handle_clock_frame(
+        &mut self,
+        sender: NodeId,
+        kind: FrameKind,
+        own: &NodeInfo,
+        now_us: u64,
+    ) {
         match kind {
-            FrameKind::ClockProbe { boot, sent_at_us } => {
+            // Below version 3 the prober may have guessed its `host`.
+            FrameKind::ClockProbe { boot, sent_at_us }
+                if own.has_host() && self.cluster_version >= ClusterVersion::V3 =>
+            {
                 self.answer_probe(sender, boot, sent_at_us, now_us)
             }
-            // It may be from this node's own kernel, so reads take a majority round trip until the upgrade is complete.
-            FrameKind::ClockReading { .. } => {}
+            FrameKind::ClockProbe { .. } | FrameKind::ClockReading { .. } => {}
             FrameKind::SourcedClockReading {
                 prober_boot,
                 probed_at_us,
@@ -89,16 +98,8 @@ impl Links {
         now_us: u64,
     ) {
         let (boot, reading_us, source) = (self.boot, now_us, self.second_clock.own_source);
-        let reading = match self.cluster_version >= ClusterVersion::V2 {
-            true => FrameKind::SourcedClockReading {
-                prober_boot,
-                probed_at_us,
-                boot,
-                reading_us,
-                source,
-            },
-            false => FrameKind::ClockReading { prober_boot, probed_at_us, boot, reading_us },
-        };
+        let reading =
+            FrameKind::SourcedClockReading { prober_boot, probed_at_us, boot, reading_us, source };
         self.clock_replies.push((sender, reading));
     }
 

@@ -4,6 +4,8 @@
 //! against a nearby node on another host: if that node's clock advanced by less than the lease duration between a reading
 //! from before the lease request and one from after the read arrived, the lease was unexpired.
 //!
+//! Both nodes need a `host` from their operator: nothing in a virtual machine shows which others freeze with it.
+//!
 //! The node list only suggests that node. Each reading names its own source, because containers on one kernel have
 //! different host names and freeze together, and a node may have moved since the list was written.
 

@@ -209,6 +209,8 @@ impl Node {
             data_bytes: totals.data_bytes,
             max_data_bytes: context.get_settings().max_data_bytes,
             is_disk_full: context.get_capacity().is_disk_full(),
+            needs_host: context.get_settings().reads == crate::ReadMode::Lease
+                && !context.get_config().info.has_host(),
             is_slow: context.is_slow(),
             health: Default::default(),
             http_port: None,

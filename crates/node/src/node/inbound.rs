@@ -69,7 +69,7 @@ impl Node {
             FrameKind::Detection(message) => {
                 self.failure_detector.handle_message(sender, message, self.context.get_time_us())
             }
-            kind => self.context.links.handle_clock_frame(sender, kind, self.context.get_time_us()),
+            kind => self.context.handle_clock_frame(sender, kind),
         }
         Ok(())
     }

@@ -5,7 +5,6 @@ use epochkv_consensus::{Instance, MemberIndex, Proposal};
 
 use super::role::Role;
 use super::{Range, RangeData};
-use crate::ReadMode;
 use crate::context::NodeContext;
 use crate::state_machine::{Outcome, find_command};
 
@@ -51,7 +50,7 @@ impl Range {
         arrived_at_us: u64,
         context: &mut NodeContext,
     ) {
-        if context.get_settings().reads == ReadMode::Lease && self.is_leader() {
+        if context.has_lease_reads() && self.is_leader() {
             context.links.request_probe(context.get_time_us());
         }
         self.has_new_reads = true;

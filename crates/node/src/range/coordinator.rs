@@ -6,7 +6,6 @@ use epochkv_control::{ConfigCommand, Observation, PlannedChange};
 use super::Range;
 use super::horizon::HorizonState;
 use super::successors::Intent;
-use crate::ReadMode;
 use crate::context::NodeContext;
 use crate::format::Transition;
 
@@ -92,7 +91,7 @@ impl Range {
             epoch,
             regions: &regions,
             round_trips: &round_trips,
-            has_lease_reads: context.get_settings().reads == ReadMode::Lease,
+            has_lease_reads: context.has_lease_reads(),
             backlog_count: log.get_unexecuted_count(),
             backlog_age_us: self.get_backlog_age_us(context.get_time_us()),
         };

@@ -48,6 +48,7 @@ pub fn list_problems(
         (ProblemKind::CertificateExpiry, describe_expiry(credentials)),
         (ProblemKind::ReloadFailed, describe_failed_reload(credentials)),
         (ProblemKind::DamagedFiles, describe_damage(history)),
+        (ProblemKind::NoHost, describe_missing_host(status)),
     ];
     let id = status.info.id;
     let own_problems = own_symptoms.into_iter().filter_map(|(kind, symptom)| {
@@ -196,6 +197,12 @@ fn describe_failed_reload(credentials: &CredentialState) -> Option<String> {
 fn describe_damage(history: &History) -> Option<String> {
     (history.find_damage_age()? < DAMAGE_WARNING_DURATION)
         .then(|| "has found damaged files within the last hour".to_owned())
+}
+
+/// A node without peers is its own majority.
+fn describe_missing_host(status: &NodeStatus) -> Option<String> {
+    let symptom = "has no host setting, so its reads take a majority round trip even as a leader";
+    (status.needs_host && !status.peers.is_empty()).then(|| symptom.to_owned())
 }
 
 #[cfg(test)]
