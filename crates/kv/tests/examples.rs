@@ -231,3 +231,16 @@ fn a_bound_at_the_integer_limit_does_not_make_a_retry_another_operation() {
     assert_eq!(add(Some(0), Some(i64::MAX)), WriteStatus::IdMismatch);
     assert_eq!(store.get(b"key").value, Some("5".into()));
 }
+
+#[test]
+fn only_the_first_chunk_of_an_export_is_recognized_as_the_first() {
+    // Since cluster version 2, the expired intervals precede the other store-wide fields.
+    for mut store in [Store::new(0), Store::create_first(UUID_TIME_S)] {
+        for index in 0..300 {
+            apply(&mut store, &create_put(format!("key-{index}"), "put", 1_000), UUID_TIME_S);
+        }
+        let flags: Vec<_> =
+            store.into_chunks(None).map(|chunk| Store::is_first_chunk(&chunk)).collect();
+        assert_eq!(flags, [true, false, false]);
+    }
+}

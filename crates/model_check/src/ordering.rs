@@ -3,7 +3,7 @@
 //! No step seals a reporter. A sealed member differs from one that takes no further step only in a notice at the end of
 //! its links, so the logs of each majority in each state are all the reports that a sealer can ever hold.
 
-use epochkv_consensus::{Closing, DiskTrust, Epoch, MemberIndex, Report};
+use epochkv_consensus::{Closing, DiskTrust, Effects, Epoch, MemberIndex, Report};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -86,8 +86,10 @@ impl Checker {
             let build_report = |(member, log)| (member, Report::from_log(log, DiskTrust::Trusted));
             let reports = logs.clone().map(build_report).collect_vec();
             let host = &mut ModelHost::new(self.epoch.clone(), 0);
-            let closing = Closing::from_reports(&self.epoch, &reports, false, host)
-                .expect("trusted reports give a closing");
+            let closing = Closing::from_reports(&self.epoch, &reports, false, &mut |name| {
+                host.count_event(name)
+            })
+            .expect("trusted reports give a closing");
             self.closings.intern_closing(closing, logs.map(|(_, log)| log))
         })
     }

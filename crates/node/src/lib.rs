@@ -60,8 +60,8 @@ pub use batch::{Batch, Outputs, SyncedBatch};
 pub use cluster_choice::{check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
 pub use durability::{
-    OpenError, SalvageDescription, SalvagedDirectory, SalvagedRange, SnapshotWorker, Storage,
-    salvage_directory,
+    DirectorySurvey, OpenError, SalvageDescription, SalvagePlan, SalvagedRange, SnapshotWorker,
+    Storage, salvage_directories,
 };
 pub use epochkv_api::{
     DuplicateProcess, NodeStatus, PeerStatus, Refusal, ReplicaState, ReplicaStatus, StateDigest,

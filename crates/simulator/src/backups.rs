@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use epochkv_consensus::RangeId;
+use epochkv_consensus::{Epoch, KeyInterval, RangeId};
 use epochkv_kv::{
-    BackupItem, Command, Operation, RestoredRecord, WriteResult, WriteStatus, get_request_expiry_s,
+    BackupItem, Command, Operation, RestoredRecord, Store, WriteResult, WriteStatus,
+    get_request_expiry_s,
 };
 use epochkv_node::{RangeCopy, Request, Response, Settings};
 
@@ -53,14 +54,24 @@ impl Backups {
                 entry.or_insert_with(|| (command.clone(), result.clone(), now_us));
                 Ok(())
             }
-            (_, Response::Copy(copy)) => self.check_request_records(copy, invoked_us),
+            (_, Response::Copy(copy)) => {
+                let Epoch { range, interval, .. } = &copy.epoch;
+                self.check_request_records(*range, interval, &copy.store, invoked_us)
+            }
             _ => Ok(()),
         }
     }
 
-    fn check_request_records(&self, copy: &RangeCopy, invoked_us: u64) -> Result<(), String> {
+    /// Checks that `store`, a copy of `range`, has the result of each write to `keys` from before `invoked_us`.
+    pub fn check_request_records(
+        &self,
+        range: RangeId,
+        keys: &KeyInterval,
+        store: &Store,
+        invoked_us: u64,
+    ) -> Result<(), String> {
         let mut records = BTreeMap::new();
-        for item in copy.store.iter_backup_items() {
+        for item in store.iter_backup_items() {
             if let RestoredRecord::Request { request_id, result, .. } = item.record {
                 records.insert(request_id, result);
             }
@@ -69,12 +80,10 @@ impl Backups {
             let record = records.get(request_id);
             let has_expired = get_request_expiry_s(request_id).is_some()
                 && record.is_none_or(|record| record.status == WriteStatus::IdExpired);
-            let is_expected =
-                *acknowledged_us < invoked_us && copy.epoch.interval.contains(&command.key);
+            let is_expected = *acknowledged_us < invoked_us && keys.contains(&command.key);
             if is_expected && !has_expired && record != Some(result) {
                 return Err(format!(
-                    "the copy of range {} has {record:?} for {command:?}, which had {result:?} at {acknowledged_us} us",
-                    copy.epoch.range
+                    "the copy of range {range} has {record:?} for {command:?}, which had {result:?} at {acknowledged_us} us"
                 ));
             }
         }

@@ -33,6 +33,7 @@ mod operator;
 mod process;
 mod random;
 mod report;
+mod salvage;
 mod scenario;
 mod script;
 mod simulation;

@@ -131,7 +131,7 @@ fn corruption_is_reported_unless_it_hits_the_last_frame_or_unused_bytes() {
 #[test]
 fn a_missing_or_headerless_segment_is_damage() {
     let original = MemoryFileSystem::new();
-    write_batches(&mut recover_log(&original).unwrap().0, 1..100);
+    let expected = write_batches(&mut recover_log(&original).unwrap().0, 1..100);
     let mut segment_count = 0;
     for name in original.list_files().unwrap() {
         let mut magic = [0; 8];
@@ -143,6 +143,10 @@ fn a_missing_or_headerless_segment_is_damage() {
         let (missing, headerless) = (original.create_deep_copy(), original.create_deep_copy());
         missing.remove_file(&name).unwrap();
         headerless.open_file(&name, Caching::Buffered).unwrap().write_at(0, &[0; 64]).unwrap();
+        // A salvage still gets every batch, and then the damage.
+        let mut batches: Vec<_> = read_log(&headerless).unwrap().collect();
+        assert!(batches.pop().unwrap().is_err_and(|error| error.is_damage()), "{name}");
+        assert!(batches.into_iter().map(Result::unwrap).eq(expected.clone()), "{name}");
         for disk in [missing, headerless] {
             assert!(recover_log(&disk).is_err_and(|error| error.is_damage()), "{name}");
         }

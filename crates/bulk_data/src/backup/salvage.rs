@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::rc::Rc;
 
-use epochkv_api::{IntervalMap, KeyInterval};
+use epochkv_api::KeyInterval;
 use epochkv_client::get_unix_ms;
-use epochkv_node::{SalvageDescription, SalvagedDirectory, SalvagedRange, salvage_directory};
+use epochkv_node::{DirectorySurvey, SalvageDescription, SalvagePlan, SalvagedRange};
 use epochkv_storage::OsFileSystem;
 
 use super::BackupSummary;
@@ -23,13 +22,13 @@ const WRITE_ITEM_COUNT: usize = 1024;
 pub struct SalvagedInterval {
     /// The keys.
     pub keys: KeyInterval,
-    /// The data directory with their newest state.
+    /// The data directory to whose state the commands of all directories were applied.
     pub data_directory: PathBuf,
-    /// That state.
+    /// The result.
     pub description: SalvageDescription,
 }
 
-/// The content of a salvaged backup. It may lack any write that the given directories did not hold.
+/// The content of a salvaged backup.
 #[derive(Clone, Debug)]
 pub struct SalvageReport {
     /// The backup's totals. Its cluster ID is 0 if no directory has it.
@@ -42,35 +41,47 @@ pub struct SalvageReport {
     pub damages: Vec<(PathBuf, String)>,
 }
 
-struct Candidate<'a> {
-    data_directory: &'a Path,
-    range: SalvagedRange,
+impl SalvageReport {
+    /// Returns whether the backup has every acknowledged write, provided that no directory was an older copy.
+    pub fn is_complete(&self) -> bool {
+        self.missing_keys.is_empty()
+            && self.intervals.iter().all(|interval| interval.description.defect.is_none())
+    }
 }
 
-/// The newest state of each key; `None` where there is none.
-type NewestStates<'a> = IntervalMap<Option<Rc<Candidate<'a>>>>;
-
-/// Returns a number above 0 that is higher for a later state of a key, and among equal states for an intact one.
-fn compute_rank(description: &SalvageDescription) -> u64 {
-    const MAX_COMMAND_COUNT: u64 = (1 << 35) - 1;
-    let SalvageDescription { epoch_number, command_count, defect, .. } = description;
-    (epoch_number.0 + 1) << 36
-        | command_count.min(&MAX_COMMAND_COUNT) << 1
-        | u64::from(defect.is_none())
+fn create_directory_error(path: &Path, error: impl ToString) -> Error {
+    Error::InvalidBackup { path: path.into(), message: error.to_string() }
 }
 
-fn read_directory(path: &Path) -> Result<SalvagedDirectory> {
-    let create_error = |message: String| Error::InvalidBackup { path: path.into(), message };
-    let data = OsFileSystem::open_read_only(path).map_err(|error| match error {
+/// Opens the directory at `path`. No node can start on it until the result is dropped.
+fn open_directory(path: &Path) -> Result<OsFileSystem> {
+    OsFileSystem::open_read_only(path).map_err(|error| match error {
         epochkv_storage::StorageError::Locked(_) => {
             Error::Precondition(format!("{error}; stop its node, or use `backup`"))
         }
-        error => create_error(error.to_string()),
-    })?;
-    salvage_directory(&data).map_err(|error| create_error(error.to_string()))
+        error => create_directory_error(path, error),
+    })
 }
 
-/// Writes the newest state of each key in `data_directories` as a backup to `output_directory`, which must be empty
+/// Returns the cluster of the directories at `paths`, which have `surveys`, or 0 if none has it.
+fn get_cluster_id(paths: &[PathBuf], surveys: &[DirectorySurvey]) -> Result<u64> {
+    let clusters = surveys.iter().zip(paths);
+    let clusters: BTreeMap<_, _> =
+        clusters.filter_map(|(survey, path)| Some((survey.find_cluster_id()?, path))).collect();
+    if clusters.len() > 1 {
+        let names: Vec<_> = clusters
+            .iter()
+            .map(|(id, path)| format!("{} to cluster {id}", path.display()))
+            .collect();
+        return Err(Error::Precondition(format!(
+            "the data directories belong to different clusters: {}",
+            names.join(", ")
+        )));
+    }
+    Ok(clusters.into_keys().next().unwrap_or(0))
+}
+
+/// Writes the latest state of each key in `data_directories` as a backup to `output_directory`, which must be empty
 /// or absent. The data directories are only read.
 pub fn salvage_backup(
     data_directories: &[PathBuf],
@@ -78,72 +89,70 @@ pub fn salvage_backup(
     progress: &dyn ProgressReporter,
 ) -> Result<SalvageReport> {
     create_empty_directory(output_directory)?;
-    let (mut newest, mut clusters) = (NewestStates::default(), BTreeMap::new());
-    newest.insert(&KeyInterval::default(), 0, None);
-    let mut damages = Vec::new();
-    for (data_directory, read_count) in data_directories.iter().zip(1..) {
-        let directory = read_directory(data_directory)?;
-        clusters.extend(directory.cluster_id.map(|id| (id, data_directory.display())));
-        if clusters.len() > 1 {
-            let names: Vec<_> =
-                clusters.iter().map(|(id, path)| format!("{path} to cluster {id}")).collect();
-            return Err(Error::Precondition(format!(
-                "the data directories belong to different clusters: {}",
-                names.join(", ")
-            )));
-        }
-        damages.extend(directory.damages.into_iter().map(|text| (data_directory.clone(), text)));
-        // A state is freed once later ones have replaced all of its keys.
-        for range in directory.ranges {
-            let candidate = Rc::new(Candidate { data_directory, range });
-            let description = &candidate.range.description;
-            for keys in &description.intervals {
-                newest.insert(keys, compute_rank(description), Some(candidate.clone()));
+    let directories = data_directories.iter().map(|path| Ok((path, open_directory(path)?)));
+    let directories = directories.collect::<Result<Vec<_>>>()?;
+    let (mut surveys, mut damages) = (Vec::new(), Vec::new());
+    for (path, data) in &directories {
+        let survey =
+            DirectorySurvey::read(data).map_err(|error| create_directory_error(path, error))?;
+        damages.extend(survey.damages.iter().map(|text| (path.to_path_buf(), text.clone())));
+        surveys.push(survey);
+        progress.report_progress(
+            "reading directories",
+            surveys.len() as u64,
+            directories.len() as u64,
+        );
+    }
+    let cluster_id = get_cluster_id(data_directories, &surveys)?;
+    let plan = SalvagePlan::new(&surveys);
+    drop(surveys);
+
+    let mut files = Vec::new();
+    for (index, (path, data)) in directories.iter().enumerate() {
+        for range in
+            plan.read_ranges(index, data).map_err(|error| create_directory_error(path, error))?
+        {
+            for keys in &range.description.intervals {
+                let entry =
+                    write_range_file(&range, keys, output_directory, files.len() as u64 + 1)?;
+                let (data_directory, description) = (path.to_path_buf(), range.description.clone());
+                files.push((
+                    entry,
+                    SalvagedInterval { keys: keys.clone(), data_directory, description },
+                ));
             }
         }
-        progress.report_progress("reading directories", read_count, data_directories.len() as u64);
+        progress.report_progress(
+            "writing the ranges of directories",
+            index as u64 + 1,
+            directories.len() as u64,
+        );
     }
-    if newest.iter().all(|(_, candidate)| candidate.is_none()) {
+    if files.is_empty() {
         let causes: String = damages.iter().map(|(_, text)| format!("; {text}")).collect();
         return Err(Error::Precondition(format!(
             "the data directories hold no readable key range{causes}"
         )));
     }
-    let cluster_id = clusters.into_keys().next().unwrap_or(0);
-    Ok(SalvageReport { damages, ..write_backup(&newest, cluster_id, output_directory, progress)? })
+    files.sort_by(|(_, left), (_, right)| left.keys.start.cmp(&right.keys.start));
+    let (entries, intervals): (_, Vec<_>) = files.into_iter().unzip();
+    let manifest = create_manifest(cluster_id, entries, &intervals);
+    manifest.save(output_directory)?;
+    let missing_keys = plan.get_missing_keys().to_vec();
+    Ok(SalvageReport { backup: manifest.get_summary(), intervals, missing_keys, damages })
 }
 
-fn write_backup(
-    newest: &NewestStates,
+fn create_manifest(
     cluster_id: u64,
-    directory: &Path,
-    progress: &dyn ProgressReporter,
-) -> Result<SalvageReport> {
-    let (mut entries, mut intervals, mut missing_keys) = (Vec::new(), Vec::new(), Vec::new());
-    let total_count = newest.iter().count() as u64;
-    for ((keys, candidate), file_number) in newest.iter().zip(1..) {
-        let Some(Candidate { data_directory, range }) = candidate.as_deref() else {
-            missing_keys.push(keys.clone());
-            continue;
-        };
-        entries.push(write_range_file(range, keys, directory, file_number)?);
-        let (data_directory, description) = (data_directory.into(), range.description.clone());
-        intervals.push(SalvagedInterval { keys: keys.clone(), data_directory, description });
-        progress.report_progress("writing ranges", file_number, total_count);
-    }
+    ranges: Vec<RangeEntry>,
+    intervals: &[SalvagedInterval],
+) -> Manifest {
     // A restore raises the versions by the time since `started_at_ms`, in which lost writes may have used some.
     let horizons_s = intervals.iter().map(|interval| interval.description.horizon_s);
     let oldest_s = horizons_s.filter(|&horizon_s| horizon_s > 0).min();
     let finished_at_ms = get_unix_ms();
     let started_at_ms = oldest_s.map_or(finished_at_ms, |horizon_s| u64::from(horizon_s) * 1000);
-    let manifest = Manifest { cluster_id, started_at_ms, finished_at_ms, ranges: entries };
-    manifest.save(directory)?;
-    Ok(SalvageReport {
-        backup: manifest.get_summary(),
-        intervals,
-        missing_keys,
-        damages: Vec::new(),
-    })
+    Manifest { cluster_id, started_at_ms, finished_at_ms, ranges }
 }
 
 fn write_range_file(

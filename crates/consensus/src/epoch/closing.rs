@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::dependency_rule::select_carried;
 use crate::leaderless::Graph;
 use crate::{
-    Ballot, ClosingSummary, DiskTrust, Epoch, EpochLog, Frontier, Host, InstanceId, MemberIndex,
+    Ballot, ClosingSummary, DiskTrust, Epoch, EpochLog, Frontier, InstanceId, MemberIndex,
     ProtocolKind, Status,
 };
 
@@ -88,13 +88,13 @@ impl Closing {
         epoch: &Epoch,
         reports: &[(MemberIndex, Report)],
         is_complete: bool,
-        host: &mut dyn Host,
+        count_event: &mut dyn FnMut(&'static str),
     ) -> Option<Self> {
         let base = reports.iter().map(|(_, report)| report.collected).reduce(Frontier::join)?;
         let end = reports.iter().map(|(_, report)| report.end).reduce(Frontier::join)?;
         let carried = match epoch.protocol {
             ProtocolKind::Dependency => {
-                Some(select_carried(epoch, reports, is_complete, base, host)?)
+                Some(select_carried(epoch, reports, is_complete, base, count_event)?)
             }
             ProtocolKind::MultiPaxos { .. } | ProtocolKind::Timestamp { .. } => None,
         };

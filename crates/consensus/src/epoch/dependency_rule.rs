@@ -10,9 +10,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 
 use super::{Report, ReportEntry};
-use crate::{
-    DiskTrust, Epoch, Frontier, Host, InstanceId, MAX_MEMBERS, MemberIndex, MemberSet, Status,
-};
+use crate::{DiskTrust, Epoch, Frontier, InstanceId, MAX_MEMBERS, MemberIndex, MemberSet, Status};
 
 /// Everything that the reports say about one instance.
 struct Evidence {
@@ -75,12 +73,12 @@ impl Rule {
     fn judge_instances<'a>(
         &self,
         instances: impl Iterator<Item = &'a Evidence>,
-        host: &mut dyn Host,
+        count_event: &mut dyn FnMut(&'static str),
     ) -> (Vec<Carried<'a>>, Vec<Carried<'a>>) {
         let mut carried = Vec::new();
         for evidence in instances {
             let (step, dependencies) = self.judge_instance(evidence);
-            host.count_event(step);
+            count_event(step);
             carried.extend(dependencies.map(|dependencies| (evidence, dependencies)));
         }
         let index = OrderIndex::new(
@@ -97,26 +95,26 @@ impl Rule {
         unordered: &[Carried<'a>],
         report_count: usize,
         is_complete: bool,
-        host: &mut dyn Host,
+        count_event: &mut dyn FnMut(&'static str),
     ) -> Option<Vec<Carried<'a>>> {
         assert!(
             !self.unverified.is_empty(),
             "trusted reports leave two carried instances unordered"
         );
-        host.count_event("closing_ambiguous");
+        count_event("closing_ambiguous");
         if !is_complete {
             return None;
         }
         if report_count > self.quorum_size {
-            host.count_event("closing_undecidable");
+            count_event("closing_undecidable");
             return None;
         }
         // If the unusable and lost members have lost their votes, the fault model leaves no rollback for a reporter. If they
         // merely never opened the epoch, a commit had the vote of every reporter, and is ordered with all other instances.
-        host.count_event("closing_trusts_unverified");
+        count_event("closing_trusts_unverified");
         self.trusted = MemberSet(self.trusted.0 | std::mem::take(&mut self.unverified).0);
         let (carried, unordered) =
-            self.judge_instances(unordered.iter().map(|&(evidence, _)| evidence), host);
+            self.judge_instances(unordered.iter().map(|&(evidence, _)| evidence), count_event);
         unordered.is_empty().then_some(carried)
     }
 
@@ -187,7 +185,7 @@ pub(super) fn select_carried(
     reports: &[(MemberIndex, Report)],
     is_complete: bool,
     base: Frontier,
-    host: &mut dyn Host,
+    count_event: &mut dyn FnMut(&'static str),
 ) -> Option<Vec<(InstanceId, Frontier)>> {
     let instances = collect_evidence(reports, base);
     let get_reporters = |trust| {
@@ -212,9 +210,14 @@ pub(super) fn select_carried(
             instances.iter().filter_map(|evidence| Some((&evidence.entry, evidence.decided?))),
         ),
     };
-    let (mut carried, unordered) = rule.judge_instances(instances.iter(), host);
+    let (mut carried, unordered) = rule.judge_instances(instances.iter(), count_event);
     if !unordered.is_empty() {
-        carried.extend(rule.resolve_ambiguity(&unordered, reports.len(), is_complete, host)?);
+        carried.extend(rule.resolve_ambiguity(
+            &unordered,
+            reports.len(),
+            is_complete,
+            count_event,
+        )?);
         carried.sort_unstable_by_key(|(evidence, _)| evidence.entry.id);
     }
     Some(

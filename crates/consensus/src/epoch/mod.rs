@@ -4,6 +4,7 @@ mod answers;
 mod closing;
 mod cutover;
 mod dependency_rule;
+mod offline;
 mod switch;
 
 pub use closing::{Closing, Report, ReportEntry};

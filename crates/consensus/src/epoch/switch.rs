@@ -277,7 +277,9 @@ impl Switch {
                 let is_complete =
                     sealer.answers.is_complete(epoch, context.host.get_lost_members());
                 let Some(closing) =
-                    Closing::from_reports(epoch, &sealer.reports, is_complete, context.host)
+                    Closing::from_reports(epoch, &sealer.reports, is_complete, &mut |name| {
+                        context.host.count_event(name)
+                    })
                 else {
                     return;
                 };

@@ -12,13 +12,14 @@ use crate::exit_status::ExitStatus;
 use crate::output::{escape_bytes, format_time, insert_bytes, print_json, print_line};
 use crate::progress::Progress;
 
-const STALENESS_NOTICE: &str = "The backup may be stale: it has only the writes that reached these directories. \
-    Intact directories of a majority of a range's replicas hold all of its acknowledged writes.";
+const COMPLETE_NOTICE: &str = "The backup has every acknowledged write, provided that the directories are the nodes' latest ones.";
+const INCOMPLETE_NOTICE: &str = "The backup may lack acknowledged writes to the keys that are incomplete or missing. \
+    It can be restored. Intact directories of a majority of a range's replicas hold all of its writes.";
 
 /// The arguments of `salvage`.
 #[derive(Debug, clap::Args)]
 pub struct SalvageArguments {
-    /// Data directories of one cluster; each key comes from the one with its newest state
+    /// Data directories of one cluster; give all that remain, also damaged ones
     #[arg(value_name = "DATA_DIR", required = true)]
     data_directories: Vec<PathBuf>,
     /// An empty or new directory for the backup
@@ -26,7 +27,7 @@ pub struct SalvageArguments {
     output: PathBuf,
 }
 
-/// Writes the backup. The status is a failure if it lacks some keys.
+/// Writes the backup. The status is a failure if it may lack an acknowledged write.
 pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitStatus> {
     let report = salvage_backup(&arguments.data_directories, &arguments.output, &Progress::start())
         .map_err(convert_error)?;
@@ -34,7 +35,11 @@ pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitSta
         true => print_json(&create_json(&report)?)?,
         false => format_report(&report).into_iter().try_for_each(print_line)?,
     }
-    Ok(ExitStatus::from_check(report.missing_keys.is_empty()))
+    Ok(ExitStatus::from_check(report.is_complete()))
+}
+
+fn get_notice(report: &SalvageReport) -> &'static str {
+    if report.is_complete() { COMPLETE_NOTICE } else { INCOMPLETE_NOTICE }
 }
 
 fn format_keys(KeyInterval { start, end }: &KeyInterval) -> String {
@@ -55,14 +60,14 @@ fn format_report(report: &SalvageReport) -> Vec<String> {
                 horizon_s => format!("about {}", format_time(u64::from(horizon_s) * 1000)),
             };
             lines.push(format!(
-                "incomplete: {}, from {} as of {time}, may lack request records and later writes: {defect}",
+                "incomplete: {}, from {} as of {time}, may lack acknowledged writes: {defect}",
                 format_keys(keys),
                 data_directory.display()
             ));
         }
     }
     lines.extend(report.missing_keys.iter().map(|keys| format!("missing: {}", format_keys(keys))));
-    lines.push(STALENESS_NOTICE.into());
+    lines.push(get_notice(report).into());
     lines
 }
 
@@ -89,6 +94,7 @@ fn create_json(report: &SalvageReport) -> Result<Value> {
     json["missing_keys"] =
         report.missing_keys.iter().map(|keys| add_keys(json!({}), keys)).collect();
     json["damages"] = report.damages.iter().map(describe_damage).collect();
-    json["notice"] = STALENESS_NOTICE.into();
+    json["is_complete"] = report.is_complete().into();
+    json["notice"] = get_notice(report).into();
     Ok(json)
 }

@@ -12,6 +12,9 @@ use crate::common;
 use crate::runner::{Runner, create_counter_csv};
 
 const RECORD_COUNT: usize = 5_000;
+/// Offsets in a log segment.
+const HEADER_OFFSET: usize = 20;
+const FIRST_BATCH_OFFSET: usize = 4096 + 40;
 
 fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
@@ -68,7 +71,9 @@ async fn salvage_combines_directories_and_takes_the_newest_state_of_each_range()
 
     let files = directories.each_ref().map(|path| read_files(path));
     let output = source.run_line(format!("salvage {current} {stale} -o backup"), 0);
-    assert!(output.get_text().contains("\nThe backup may be stale"), "{}", output.get_text());
+    assert!(output.get_text().contains("\nThe backup has every"), "{}", output.get_text());
+    let output = source.run_line(format!("salvage {current} -o minority"), 1);
+    assert!(output.get_text().contains("1 more of the nodes 1, 3"), "{}", output.get_text());
     assert_eq!(
         source.run_json(format!("salvage {stale} {current} -o reversed"), 0)["key_count"],
         999
@@ -146,7 +151,6 @@ async fn salvage_names_the_keys_of_a_damaged_chunk_before_and_after_a_restart() 
 /// Nodes 1 and 2 hold every write but may not vote, and node 3 is intact but has missed the writes.
 #[tokio::test]
 async fn stale_peer_does_not_replace_the_only_copies_of_acknowledged_writes() {
-    const FIRST_BATCH_OFFSET: usize = 4096 + 40;
     let runner = Runner::start(3).await;
     // Dependency order needs no switch after a failure, so all nodes stay in one epoch.
     runner.run_line("range pin --all --protocol leaderless --strict", 0);
@@ -171,20 +175,55 @@ async fn stale_peer_does_not_replace_the_only_copies_of_acknowledged_writes() {
     runner.run_line("fault kill 1 2 3", 0);
     for (index, directory) in directories.iter().enumerate() {
         let line = format!("salvage {} -o backup-{index}", directory.display());
-        let report = runner.run_json(line, 0);
+        let report = runner.run_json(line, 1);
         assert_eq!(report["key_count"], 100);
         assert_ne!(report["intervals"][0]["defect"], json!(null));
     }
 }
 
+/// Each of five writes is acknowledged by another majority, so no directory has all of them.
+#[tokio::test]
+async fn salvage_combines_the_tails_of_leaderless_replicas() {
+    let source = Runner::start(5).await;
+    source.run_line("range pin --all --protocol leaderless --strict", 0);
+    source.run_line("cluster verify", 0);
+    for node in 1..=5 {
+        source.run_line(format!("fault cut {node} {}", node % 5 + 1), 0);
+    }
+    for node in source.cluster.load_cluster_file().unwrap().nodes {
+        source.run_line(format!("put key-{} value --endpoints {}", node.id, node.grpc), 0);
+    }
+    let nodes = [1, 2, 3, 4, 5].map(NodeId);
+    source.cluster.kill_nodes(&nodes).await.unwrap();
+    let directories = nodes
+        .map(|node| source.cluster.get_layout().get_data_directory(node).display().to_string());
+    for (name, count) in [("all", 5), ("majority", 3)] {
+        let line = format!("salvage {} -o {name}", directories[..count].join(" "));
+        assert_eq!(source.run_json(line, 0)["key_count"], 5, "{name}");
+    }
+    let report = source.run_json(format!("salvage {} -o minority", directories[..2].join(" ")), 1);
+    assert_eq!(report["is_complete"], false);
+}
+
+#[tokio::test]
+async fn salvage_reads_a_segment_whose_header_is_damaged() {
+    let source = Runner::start(1).await;
+    source.run_line("put a 1", 0);
+    source.run_line("fault kill 1", 0);
+    let directory = damage_log(&source, 1, HEADER_OFFSET);
+    let report = source.run_json(format!("salvage {} -o backup", directory.display()), 1);
+    assert_eq!(report["damages"].as_array().unwrap().len(), 1, "{report}");
+    assert_eq!(restore_backup(&source, "backup").await.run_line("get a", 0).get_text(), "1");
+}
+
 /// A new cluster would answer "not found", and its node would remove the files that it has set aside.
 #[tokio::test]
 async fn init_is_refused_on_a_node_whose_log_is_unreadable() {
-    const HEADER_OFFSET: usize = 20;
     let runner = Runner::start(1).await;
     runner.run_line("put a 1", 0);
     runner.run_line("fault kill 1", 0);
     damage_log(&runner, 1, HEADER_OFFSET);
+    damage_log(&runner, 1, FIRST_BATCH_OFFSET);
     for _ in 0..2 {
         runner.run_line("fault start 1", 0);
         runner.run_line("cluster init", 3).assert_error_contains("salvage");

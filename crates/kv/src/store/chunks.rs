@@ -54,7 +54,7 @@ impl Store {
 
     /// Returns whether `chunk` starts an export, so that no record precedes it.
     pub fn is_first_chunk(chunk: &[u8]) -> bool {
-        chunk.starts_with(&[FORMAT_VERSION, FIELDS_KIND])
+        matches!(chunk, [FORMAT_VERSION, FIELDS_KIND | RETENTION_KIND, ..])
     }
 
     /// Imports the next chunk: of a full export into `Store::new(0)`, or of a delta into an older

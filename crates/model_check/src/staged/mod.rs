@@ -10,8 +10,8 @@
 mod lanes;
 
 use epochkv_consensus::{
-    Closing, DependencyMessage, DiskTrust, Epoch, Frontier, Instance, MemberIndex, MemberSet,
-    Message, Order, Proposal, Report, ReportEntry, Status,
+    Closing, DependencyMessage, DiskTrust, Effects, Epoch, Frontier, Instance, MemberIndex,
+    MemberSet, Message, Order, Proposal, Report, ReportEntry, Status,
 };
 use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
@@ -172,7 +172,9 @@ impl Outcomes {
                     if is_unverified { DiskTrust::Unverified } else { DiskTrust::Trusted };
             }
             // Complete answers give every closing that incomplete ones give.
-            let Some(closing) = Closing::from_reports(&self.epoch, &reports, true, host) else {
+            let Some(closing) = Closing::from_reports(&self.epoch, &reports, true, &mut |name| {
+                host.count_event(name)
+            }) else {
                 ensure!(reports.len() == QUORUM_SIZE + 1, "no closing follows from {reports:?}");
                 continue;
             };

@@ -25,6 +25,8 @@ pub use disk::{SnapshotWorker, Storage};
 pub use recovery::OpenError;
 pub(crate) use recovery::recover_node;
 pub(crate) use replay::RecoveredNode;
-pub use salvage::{SalvageDescription, SalvagedDirectory, SalvagedRange, salvage_directory};
+pub use salvage::{
+    DirectorySurvey, SalvageDescription, SalvagePlan, SalvagedRange, salvage_directories,
+};
 pub(crate) use set_aside::SetAsideFiles;
 pub(crate) use trust::TrustAssessor;

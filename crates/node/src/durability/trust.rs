@@ -117,7 +117,7 @@ pub(super) fn assess_boot<F: FileSystem>(
 impl Metadata {
     /// Returns the trust level for an epoch that names `named_boot` or follows one that does, if that is one of the latest
     /// boots. Nothing that the node lost before that boot started can concern the epoch.
-    fn find_trust(&self, named_boot: BootId) -> Option<DiskTrust> {
+    pub(super) fn find_trust(&self, named_boot: BootId) -> Option<DiskTrust> {
         self.boots.iter().rfind(|&&(boot, _)| boot == named_boot).map(|&(_, trust)| trust)
     }
 

@@ -39,6 +39,11 @@ impl LostReplicas {
 }
 
 impl RangeTable {
+    /// Iterates over the ranges whose replica was lost, and may have held votes that the present one lacks.
+    pub fn iter_lost_ranges(&self) -> impl Iterator<Item = RangeId> {
+        self.lost_replicas.boots.keys().copied()
+    }
+
     /// Takes the `boots` of a record that is being replayed, and restricts the replicas that are not `is_covered` by a
     /// file.
     pub fn replay_losses(

@@ -3,7 +3,7 @@
 use epochkv_consensus::DiskTrust;
 use epochkv_control::{ClusterVersion, ConfigCommand};
 use epochkv_kv::{Command, Condition, Operation};
-use epochkv_node::{Request, salvage_directory};
+use epochkv_node::{Request, salvage_directories};
 use epochkv_storage::{
     Caching, FileHandle, FileSystem, MemoryFileSystem, SnapshotHeader, Snapshots,
 };
@@ -109,7 +109,8 @@ fn damaged_snapshot_costs_no_replica_whose_full_image_is_in_the_log() {
     (0..200).for_each(|_| fixture.run_step([]));
     assert_eq!(fixture.process.get_counter("checkpoint"), 1);
     overwrite_bytes(&fixture.data, "1.snapshot", 40_000);
-    let read_value = |data| salvage_directory(data).unwrap().ranges[0].store.get(b"z").value;
+    let read_value =
+        |data| salvage_directories(std::slice::from_ref(data)).unwrap()[0].store.get(b"z").value;
     fixture.check_losses(0, &[0, 1]);
     assert!(!fixture.data.list_files().unwrap().contains(&"1.snapshot".to_owned()));
     assert_eq!(read_value(&fixture.data), Some(vec![7; 50_000].into()));
@@ -153,7 +154,7 @@ fn crash_while_a_damaged_log_is_replaced_keeps_the_sound_writes_and_trusts_nothi
     let mut process = Process::initialize(&original, &marker);
     (1..=40).for_each(|number| drop(process.run_step([create_put(number)])));
     let read_value = |data: &MemoryFileSystem| {
-        let ranges = salvage_directory(data).unwrap().ranges;
+        let ranges = salvage_directories(std::slice::from_ref(data)).unwrap();
         ranges[0].store.get(b"key").value.expect("a write precedes the damage")
     };
     let final_value = read_value(&original);

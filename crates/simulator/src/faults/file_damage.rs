@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochNumber, RangeId};
-use epochkv_node::{ReplicaStatus, Time, open_node, salvage_directory};
+use epochkv_node::{ReplicaStatus, Time, open_node, salvage_directories};
 use epochkv_storage::FileSystem;
 
 use super::Damage;
@@ -122,7 +122,7 @@ impl Simulation {
         }
         self.recover_copy(index)?;
         let damaged = std::mem::replace(&mut self.machines[index].disk.data, original);
-        salvage_directory(&damaged).map(drop).map_err(|error| {
+        salvage_directories(&[damaged]).map(drop).map_err(|error| {
             self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
         })
     }

@@ -6,6 +6,7 @@ mod disks;
 mod leases;
 mod moves;
 mod request_ids;
+mod salvage;
 mod scripts;
 mod splits;
 mod switches;

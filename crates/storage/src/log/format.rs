@@ -15,6 +15,10 @@ pub(super) const TEMPORARY_NAME: &str = "segment.tmp";
 /// The first release erased a damaged directory, and kept this file meanwhile. The other files are then incomplete.
 pub(super) const ERASURE_SENTINEL_NAME: &str = "erasure-in-progress";
 pub(super) const FRAME_HEADER_SIZE: usize = 32;
+/// The most segments that are expected between a frame's own and the oldest one that it needs: 1 TiB of log.
+const MAX_SEARCHED_SEQUENCE_COUNT: u64 = 1 << 16;
+/// A `previous_end` with which the preceding segment is read up to its end frame.
+const UNKNOWN_END: u64 = u64::MAX;
 
 /// A file number says nothing about order: files are reused without a rename.
 pub(super) fn format_name(file_number: u64) -> String {
@@ -53,6 +57,23 @@ impl SegmentHeader {
             previous_end,
             previous_position,
         }))
+    }
+
+    /// Returns the header of the segment that has the frame header `bytes` at `offset`, without what it says about the
+    /// preceding segment. The frame has the salt, and its checksum matches only one sequence number.
+    pub fn from_frame_header(offset: u64, bytes: &[u8; FRAME_HEADER_SIZE]) -> Option<Self> {
+        let mut input = &bytes[..];
+        let [salt, payload_size, first_sequence] = std::array::from_fn(|_| input.get_u64_le());
+        let count = if payload_size == 0 { 0 } else { MAX_SEARCHED_SEQUENCE_COUNT };
+        let create_header = |sequence| Self {
+            sequence,
+            salt,
+            first_sequence,
+            previous_end: UNKNOWN_END,
+            previous_position: 0,
+        };
+        let mut headers = (first_sequence..first_sequence.saturating_add(count)).map(create_header);
+        headers.find(|header| header.decode_frame_header(offset, bytes).is_some())
     }
 
     pub fn write_and_sync<F: FileSystem>(&self, file: &mut F::File) -> Result<()> {

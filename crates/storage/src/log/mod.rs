@@ -6,6 +6,7 @@
 //! and the peers detect that.
 
 mod format;
+mod header_repair;
 mod pool;
 mod reader;
 mod recovery;

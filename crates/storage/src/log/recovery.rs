@@ -6,6 +6,7 @@ use super::Segment;
 use super::format::{
     ERASURE_SENTINEL_NAME, SegmentHeader, TEMPORARY_NAME, format_name, parse_name,
 };
+use super::header_repair::repair_segment;
 use super::pool::{SegmentFile, create_zeroed_file};
 use super::reader::SegmentReader;
 use crate::StorageError;
@@ -91,19 +92,41 @@ fn describe_missing_segment(sequence: u64) -> StorageError {
 }
 
 /// Reads every sound batch of the log, and changes no file. A directory without a log has no batches.
+///
+/// That includes the batches of a segment whose header is damaged. The error for that header follows the last batch.
 pub fn read_log<F: FileSystem>(file_system: &F) -> Result<RecoveredBatches<F>> {
-    Ok(RecoveredBatches::new(file_system.clone(), &mut read_inventory(file_system)?))
+    let mut inventory = read_inventory(file_system)?;
+    let Some(damage) = inventory.take_damage() else {
+        return Ok(RecoveredBatches::new(file_system.clone(), &mut inventory));
+    };
+    let mut repaired = list_segments(file_system, true)?;
+    let list_numbers = |inventory: &Inventory| {
+        Vec::from_iter(inventory.segments.iter().map(|segment| segment.file.number))
+    };
+    if list_numbers(&repaired) != list_numbers(&inventory) {
+        repaired.tail_damage.get_or_insert(damage);
+    }
+    Ok(RecoveredBatches::new(file_system.clone(), &mut repaired))
 }
 
 /// Reads the headers and the newest segment.
 pub(super) fn read_inventory<F: FileSystem>(file_system: &F) -> Result<Inventory> {
+    list_segments(file_system, false)
+}
+
+/// With `repairs_headers`, a file without a valid header is a segment if its first frame is sound.
+fn list_segments<F: FileSystem>(file_system: &F, repairs_headers: bool) -> Result<Inventory> {
     let names = file_system.list_files()?;
     let (mut inventory, mut segments) = (Inventory::default(), Vec::new());
     for number in names.iter().filter_map(|name| parse_name(name)) {
         let handle = file_system.open_file(&format_name(number), Caching::Buffered)?;
         let file = SegmentFile { number, size: handle.get_size()? };
-        match SegmentHeader::read(&handle) {
-            Ok(Some(header)) => segments.push(Segment { file, header }),
+        let segment = SegmentHeader::read(&handle).and_then(|header| match header {
+            None if repairs_headers => repair_segment(file_system, file),
+            header => Ok(header.map(|header| Segment { file, header })),
+        });
+        match segment {
+            Ok(Some(segment)) => segments.push(segment),
             Ok(None) => inventory.unused_files.push(file),
             Err(error) => inventory.record_tail_damage(error)?,
         }

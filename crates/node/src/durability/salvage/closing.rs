@@ -1,0 +1,116 @@
+//! Closes one epoch from all directories, and finds out whether that covers every acknowledged write of its keys.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use epochkv_consensus::{Closing, DiskTrust, Epoch, EpochLog, Frontier, MemberIndex, Report};
+
+use super::survey::{DirectorySurvey, SurveyedReplica};
+
+/// The replicas of one epoch, each with the index of its directory.
+pub(super) type EpochReplicas<'a> = [(usize, &'a SurveyedReplica)];
+
+/// How to reach the end of an epoch from the state in one directory.
+#[derive(Debug)]
+pub(super) struct ClosedEpoch {
+    pub directory_index: usize,
+    /// That directory's log, with the instances of the others.
+    pub log: EpochLog,
+    pub closing: Closing,
+    /// Why the result may lack acknowledged writes.
+    pub defect: Option<String>,
+}
+
+/// Closes the epoch of `replicas`, which are all of its replicas in `surveys`.
+pub(super) fn close_epoch(replicas: &EpochReplicas, surveys: &[DirectorySurvey]) -> ClosedEpoch {
+    let logs: Vec<_> = replicas.iter().map(|(_, replica)| &replica.log).collect();
+    let merge_logs = |replica: &SurveyedReplica| {
+        let mut log = replica.log.clone();
+        log.append_missing_instances(&logs);
+        log
+    };
+    let close_with_quorum = || {
+        let closing = select_closing(replicas, surveys)?;
+        if !logs.iter().all(|log| closing.contains_commits(log)) {
+            return Err("the intact directories lack a write that another one has committed".into());
+        }
+        let usable = replicas.iter().filter(|(_, replica)| replica.trust != DiskTrust::Unusable);
+        let (directory_index, log) = usable
+            .map(|&(index, replica)| (index, merge_logs(replica)))
+            .find(|(_, log)| log.holds_closing(&closing))
+            .ok_or("no intact directory has the state of the latest epoch")?;
+        let defect = closing.successors.iter().find_map(|epoch| {
+            let members = collect_reports(epoch, &[], surveys).into_keys().collect();
+            check_quorum(epoch, members).err()
+        });
+        Ok::<_, String>(ClosedEpoch { directory_index, log, closing, defect })
+    };
+    close_with_quorum().unwrap_or_else(|defect| {
+        let (directory_index, log) = replicas
+            .iter()
+            .map(|&(index, replica)| (index, merge_logs(replica), replica.trust))
+            .max_by_key(|(index, log, trust)| {
+                let progress = [log.get_end(), log.get_executed()].map(count_instances);
+                (progress, Reverse((*trust, *index)))
+            })
+            .map(|(index, log, _)| (index, log))
+            .expect("an epoch is known from a replica");
+        let closing = Closing::from_all_instances(&log, &logs);
+        ClosedEpoch { directory_index, log, closing, defect: Some(defect) }
+    })
+}
+
+pub(super) fn count_instances(end: Frontier) -> u64 {
+    Frontier::default().count_until(end)
+}
+
+fn select_closing(
+    replicas: &EpochReplicas,
+    surveys: &[DirectorySurvey],
+) -> Result<Closing, String> {
+    let epoch = replicas[0].1.log.get_epoch();
+    let reports = collect_reports(epoch, replicas, surveys);
+    check_quorum(epoch, reports.keys().copied().collect())?;
+    Closing::from_stopped_members(epoch, &Vec::from_iter(reports)).ok_or_else(|| {
+        "the directories do not show which of two conflicting writes committed".into()
+    })
+}
+
+/// Returns the usable report of each member of `epoch`. A member that has not reached the epoch reports an empty log.
+fn collect_reports(
+    epoch: &Epoch,
+    replicas: &EpochReplicas,
+    surveys: &[DirectorySurvey],
+) -> BTreeMap<MemberIndex, Report> {
+    let empty_log = EpochLog::new(epoch.clone(), 0);
+    let earlier = surveys
+        .iter()
+        .filter_map(|survey| Some((survey, &empty_log, survey.find_trust_before(epoch)?)));
+    let mut held: Vec<_> = replicas
+        .iter()
+        .map(|&(index, replica)| (&surveys[index], &replica.log, replica.trust))
+        .collect();
+    // Of several copies of one node's directory, the last one counts.
+    held.sort_by_key(|(_, log, _)| (count_instances(log.get_end()), log.get_header().promised));
+    let usable = earlier.chain(held).filter(|&(.., trust)| trust != DiskTrust::Unusable);
+    usable
+        .filter_map(|(survey, log, trust)| {
+            Some((epoch.find_member(survey.get_node())?, Report::from_log(log, trust)))
+        })
+        .collect()
+}
+
+/// Checks that the `reporters` of `epoch` intersect every majority. The error names the other members.
+fn check_quorum(epoch: &Epoch, reporters: Vec<MemberIndex>) -> Result<(), String> {
+    let Some(needed_count @ 1..) = epoch.get_quorum_size().checked_sub(reporters.len()) else {
+        return Ok(());
+    };
+    let absent = epoch.get_all_members().iter().filter(|member| !reporters.contains(member));
+    let nodes: Vec<_> = absent.map(|member| epoch.get_member(member).node.to_string()).collect();
+    Err(format!(
+        "epoch {} of range {} needs the intact directories of {needed_count} more of the nodes {}",
+        epoch.number,
+        epoch.range,
+        nodes.join(", ")
+    ))
+}

@@ -1,0 +1,36 @@
+//! The state of every key, from the data directories of stopped nodes and without a cluster.
+//!
+//! Replicas hold different tails of their epoch, so no single directory need have all acknowledged writes. A salvage
+//! therefore takes two passes, and holds the states of one directory at a time:
+//!
+//! 1. [`DirectorySurvey`] keeps the logs of a directory's replicas. From all surveys, [`SalvagePlan`] closes the latest
+//!    epoch of each key, and selects a replica that can execute that closing.
+//! 2. [`SalvagePlan::read_ranges`] reads a directory again, and executes the closings on the selected states.
+//!
+//! A range without a [`SalvageDescription::defect`] has every acknowledged write, unless directories are older copies.
+
+mod closing;
+mod plan;
+mod remnant;
+mod survey;
+
+use epochkv_storage::FileSystem;
+
+pub use self::plan::SalvagePlan;
+pub(super) use self::remnant::{Defect, find_key_bounds};
+pub use self::remnant::{SalvageDescription, SalvagedRange};
+pub use self::survey::DirectorySurvey;
+pub(super) use self::survey::find_snapshot_writer;
+use super::OpenError;
+
+/// Takes both passes over `directories`, and returns all ranges at once. Their intervals are disjoint.
+pub fn salvage_directories<F: FileSystem>(
+    directories: &[F],
+) -> Result<Vec<SalvagedRange>, OpenError> {
+    let surveys: Result<Vec<_>, _> = directories.iter().map(DirectorySurvey::read).collect();
+    let (plan, mut ranges) = (SalvagePlan::new(&surveys?), Vec::new());
+    for (index, data) in directories.iter().enumerate() {
+        ranges.extend(plan.read_ranges(index, data)?);
+    }
+    Ok(ranges)
+}

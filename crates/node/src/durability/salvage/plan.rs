@@ -1,0 +1,122 @@
+//! Selects the source of each key, and reads the selected states.
+
+use std::collections::BTreeMap;
+
+use epochkv_consensus::{EpochNumber, KeyInterval, RangeId};
+use epochkv_control::IntervalMap;
+use epochkv_storage::FileSystem;
+
+use super::closing::{ClosedEpoch, close_epoch, count_instances};
+use super::survey::read_directory;
+use super::{DirectorySurvey, SalvagedRange};
+use crate::durability::OpenError;
+
+#[derive(Debug)]
+enum Source {
+    Epoch(Box<ClosedEpoch>),
+    Remnant { directory_index: usize, remnant_index: usize },
+}
+
+impl Source {
+    fn get_directory_index(&self) -> usize {
+        match self {
+            Self::Epoch(epoch) => epoch.directory_index,
+            Self::Remnant { directory_index, .. } => *directory_index,
+        }
+    }
+}
+
+/// The source of each key of a salvage.
+#[derive(Debug)]
+pub struct SalvagePlan {
+    /// Each selected source with its keys.
+    sources: Vec<(Source, Vec<KeyInterval>)>,
+    missing_keys: Vec<KeyInterval>,
+}
+
+/// Returns a number above 0 that is higher for a later state of a key.
+fn compute_rank(epoch_number: EpochNumber, command_count: u64) -> u64 {
+    const COMMAND_COUNT_BITS: u32 = 36;
+    (epoch_number.0 + 1) << COMMAND_COUNT_BITS | command_count.min((1 << COMMAND_COUNT_BITS) - 1)
+}
+
+impl SalvagePlan {
+    /// Plans the salvage of the directories of `surveys`, which belong to one cluster.
+    pub fn new(surveys: &[DirectorySurvey]) -> Self {
+        let (mut sources, mut selected) = (Vec::new(), IntervalMap::default());
+        selected.insert(&KeyInterval::default(), 0, None);
+        let mut epochs: BTreeMap<(RangeId, EpochNumber), Vec<_>> = BTreeMap::new();
+        for (directory_index, survey) in surveys.iter().enumerate() {
+            for (remnant_index, remnant) in survey.remnants.iter().enumerate() {
+                let rank = compute_rank(remnant.epoch_number, remnant.command_count);
+                remnant
+                    .intervals
+                    .iter()
+                    .for_each(|keys| selected.insert(keys, rank, Some(sources.len())));
+                sources.push((Source::Remnant { directory_index, remnant_index }, Vec::new()));
+            }
+            for replica in &survey.replicas {
+                let epoch = replica.log.get_epoch();
+                let replicas = epochs.entry((epoch.range, epoch.number)).or_default();
+                replicas.push((directory_index, replica));
+            }
+        }
+        for ((_, number), replicas) in epochs {
+            let closed = close_epoch(&replicas, surveys);
+            let command_count = match closed.defect {
+                None => u64::MAX,
+                Some(_) => count_instances(closed.closing.end),
+            };
+            let keys = &closed.log.get_epoch().interval;
+            selected.insert(keys, compute_rank(number, command_count), Some(sources.len()));
+            sources.push((Source::Epoch(Box::new(closed)), Vec::new()));
+        }
+        let mut missing_keys = Vec::new();
+        for (keys, index) in selected.iter() {
+            index.map_or(&mut missing_keys, |index| &mut sources[index].1).push(keys.clone());
+        }
+        sources.retain(|(_, intervals)| !intervals.is_empty());
+        Self { sources, missing_keys }
+    }
+
+    /// Returns the keys that no directory holds, in key order.
+    pub fn get_missing_keys(&self) -> &[KeyInterval] {
+        &self.missing_keys
+    }
+
+    /// Returns the ranges that come from `data`, the unchanged directory of the survey at `directory_index`.
+    pub fn read_ranges<F: FileSystem>(
+        &self,
+        directory_index: usize,
+        data: &F,
+    ) -> Result<Vec<SalvagedRange>, OpenError> {
+        let is_selected =
+            |(source, _): &&(Source, _)| source.get_directory_index() == directory_index;
+        let sources: Vec<_> = self.sources.iter().filter(is_selected).collect();
+        if sources.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (replayed, _) = read_directory(data)?;
+        let read_range = |(source, intervals): &(Source, Vec<KeyInterval>)| {
+            let mut range = match source {
+                Source::Remnant { remnant_index, .. } => {
+                    replayed.remnants.get(*remnant_index).cloned()
+                }
+                Source::Epoch(closed) => {
+                    let range = replayed.node.ranges.find(closed.log.get_epoch().range)?;
+                    let (log, defect) = (closed.log.clone(), closed.defect.clone());
+                    SalvagedRange::from_closing(
+                        &range.data.durable.state,
+                        log,
+                        &closed.closing,
+                        defect,
+                    )
+                }
+            }?;
+            range.description.intervals = intervals.clone();
+            Some(range)
+        };
+        let ranges: Option<_> = sources.into_iter().map(read_range).collect();
+        ranges.ok_or_else(|| OpenError::Format("it has changed during the salvage".into()))
+    }
+}

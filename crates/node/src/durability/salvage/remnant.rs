@@ -1,0 +1,146 @@
+//! The salvaged state of one range.
+//!
+//! A node that discards a damaged replica keeps its sound part, the remnant, in the same form, because the log's records
+//! of it are truncated later.
+
+use bytes::Bytes;
+use epochkv_consensus::{Closing, EpochLog, EpochNumber, KeyInterval, RangeId};
+use epochkv_control::IntervalMap;
+use epochkv_kv::{RestoredRecord, Store};
+use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
+use serde::{Deserialize, Serialize};
+
+use super::closing::count_instances;
+use crate::durability::OpenError;
+use crate::encoding::encode_value;
+use crate::range::{Range, SnapshotError};
+use crate::state_machine::StateMachine;
+
+/// What is wrong with a replica's state.
+#[derive(Clone, Debug)]
+pub(crate) struct Defect {
+    pub reason: String,
+    /// The keys whose state is unknown, although later commands may have written them.
+    pub missing_keys: Vec<KeyInterval>,
+}
+
+impl Defect {
+    pub fn new(reason: impl ToString) -> Self {
+        Self { reason: reason.to_string(), missing_keys: Vec::new() }
+    }
+}
+
+/// The origin and the extent of a [`SalvagedRange`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SalvageDescription {
+    /// The range.
+    pub range: RangeId,
+    /// The latest epoch, or 0 if it is unknown. For each key, a higher number means a later state.
+    pub epoch_number: EpochNumber,
+    /// The count of that epoch's commands that the state includes.
+    pub command_count: u64,
+    /// The expiry horizon, in Unix seconds, which is near the time of the last write; 0 if it is unknown.
+    pub horizon_s: u32,
+    /// The keys whose state the store holds.
+    pub intervals: Vec<KeyInterval>,
+    /// Why the state may lack acknowledged writes.
+    pub defect: Option<String>,
+}
+
+/// The state of one key range from the data directories.
+#[derive(Clone, Debug)]
+pub struct SalvagedRange {
+    /// Its origin and extent.
+    pub description: SalvageDescription,
+    /// Its records. Those outside the description's intervals are meaningless.
+    pub store: Store,
+}
+
+/// Returns the first and the last key that has a record in `store`.
+pub(crate) fn find_key_bounds(store: &Store) -> Option<(Bytes, Bytes)> {
+    let items = store.iter_backup_items();
+    let mut keys =
+        items.filter(|item| matches!(item.record, RestoredRecord::Key { .. })).map(|item| item.key);
+    let first = keys.next()?;
+    Some((first.clone(), keys.last().unwrap_or(first)))
+}
+
+fn subtract_missing_keys(interval: &KeyInterval, defect: Option<&Defect>) -> Vec<KeyInterval> {
+    let mut is_held = IntervalMap::default();
+    is_held.insert(interval, 0, true);
+    for keys in defect.iter().flat_map(|defect| &defect.missing_keys) {
+        is_held.insert(keys, 1, false);
+    }
+    is_held.iter().filter(|(_, is_held)| **is_held).map(|(keys, _)| keys.clone()).collect()
+}
+
+impl SalvagedRange {
+    /// Returns `state`, which is that of `log`, after the rest of `closing`. The configuration log has none.
+    pub(super) fn from_closing(
+        state: &StateMachine,
+        mut log: EpochLog,
+        closing: &Closing,
+        defect: Option<String>,
+    ) -> Option<Self> {
+        let mut state = state.find_store().map(|_| state.clone())?;
+        let range = log.get_epoch().range;
+        log.execute_closing(closing, |instance| drop(state.apply(range, instance)));
+        let description = SalvageDescription {
+            range,
+            epoch_number: log.get_epoch().number,
+            command_count: count_instances(closing.end),
+            horizon_s: state.horizon_s,
+            intervals: vec![log.get_epoch().interval.clone()],
+            defect,
+        };
+        Some(Self { description, store: state.find_store()?.clone() })
+    }
+
+    /// Returns the remnant of a key range after all of its logged commands.
+    ///
+    /// A command is acknowledged before every replica has logged its execution, so the unexecuted ones count too.
+    pub(crate) fn from_replica(range: &Range, defect: Option<&Defect>) -> Option<Self> {
+        let log = range.replica.get_log().clone();
+        let closing = Closing::from_all_instances(&log, &[]);
+        let reason = defect.map(|defect| defect.reason.clone());
+        let mut remnant = Self::from_closing(&range.data.durable.state, log, &closing, reason)?;
+        remnant.description.intervals = subtract_missing_keys(&range.data.interval, defect);
+        Some(remnant)
+    }
+
+    /// Returns the records of a range whose epoch is unknown. They stand for the keys from their first to their last.
+    pub(crate) fn from_records(range: RangeId, store: Store, defect: &Defect) -> Option<Self> {
+        let (start, last) = find_key_bounds(&store)?;
+        let interval = KeyInterval { start, end: Some([&last[..], &[0]].concat().into()) };
+        let description = SalvageDescription {
+            range,
+            epoch_number: EpochNumber(0),
+            command_count: 0,
+            horizon_s: 0,
+            intervals: subtract_missing_keys(&interval, Some(defect)),
+            defect: Some(defect.reason.clone()),
+        };
+        Some(Self { description, store })
+    }
+
+    /// Writes the range's salvaged file: the description, and then the store's chunks.
+    pub(crate) fn write_file<F: FileSystem>(self, data: &F) -> Result<(), StorageError> {
+        let Self { description, store } = self;
+        let chunks = std::iter::once(encode_value(&description)).chain(store.into_chunks(None));
+        Snapshots::for_salvaged(data.clone())
+            .write(SnapshotHeader::default(), [(description.range.0, chunks)])
+    }
+
+    pub(super) fn read_file<F: FileSystem>(
+        files: &Snapshots<F>,
+        id: u64,
+    ) -> Result<Self, OpenError> {
+        let (_, mut chunks) = files.read(id)?;
+        let description = postcard::from_bytes(&chunks.next().ok_or(SnapshotError::Incomplete)??)?;
+        let mut store = Store::new(0);
+        for chunk in chunks {
+            store.load_chunk(&chunk?).map_err(SnapshotError::from)?;
+        }
+        Ok(Self { description, store })
+    }
+}

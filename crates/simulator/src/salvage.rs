@@ -1,0 +1,73 @@
+//! Salvages copies of the data directories during the faults, as if all nodes had stopped at that moment.
+//!
+//! Every range that the salvage calls complete must have the writes that were acknowledged until then. Without a lost
+//! disk, all directories together must give only complete ranges.
+
+use epochkv_node::{SalvagedRange, salvage_directories};
+
+use crate::random::Random;
+use crate::simulation::Simulation;
+use crate::{Failure, FailureKind};
+
+/// The probability of a salvage at each observation of the cluster.
+const SALVAGE_PROBABILITY: f64 = 0.02;
+
+impl Simulation {
+    /// Sometimes salvages all directories, or a random part of them. It takes nothing from the run's random numbers.
+    pub(crate) fn draw_salvage(&mut self) -> Result<(), Failure> {
+        let mut random = Random::new(self.scenario.seed ^ self.get_time_us().rotate_left(32));
+        if !random.draw_bool(SALVAGE_PROBABILITY) {
+            return Ok(());
+        }
+        let mut indexes = self.list_machines(|_| true);
+        // An undetected rollback in a bare majority of the directories is beyond what a salvage can know.
+        if !self.faults.has_untrusted_disks && random.draw_bool(0.5) {
+            indexes.retain(|_| random.draw_bool(0.7));
+        }
+        self.check_salvage(&indexes)
+    }
+
+    /// Salvages the directories of the machines at `indexes`.
+    pub(crate) fn check_salvage(&mut self, indexes: &[usize]) -> Result<(), Failure> {
+        let copy_directory = |&index: &usize| self.machines[index].disk.data.create_deep_copy();
+        let ranges = salvage_directories(&Vec::from_iter(indexes.iter().map(copy_directory)))
+            .map_err(|error| {
+                self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
+            })?;
+        let has_lost_data = self.machines.iter().any(|machine| machine.last_damage.is_some());
+        let is_whole = indexes.len() == self.machines.len() && !has_lost_data;
+        self.check_salvaged_ranges(&ranges, is_whole).map_err(|message| {
+            let message = format!("the salvage of the machines {indexes:?}: {message}");
+            self.create_failure(FailureKind::History, message)
+        })?;
+        for SalvagedRange { description, .. } in ranges {
+            let is_complete = description.defect.is_none();
+            let name = if is_complete { "sim_salvage_complete" } else { "sim_salvage_incomplete" };
+            self.counters.add_count(name, 1);
+        }
+        Ok(())
+    }
+
+    fn check_salvaged_ranges(
+        &self,
+        ranges: &[SalvagedRange],
+        is_whole: bool,
+    ) -> Result<(), String> {
+        let mut intervals = Vec::new();
+        for SalvagedRange { description, store } in ranges {
+            match &description.defect {
+                Some(defect) if is_whole => return Err(format!("it is incomplete: {defect}")),
+                Some(_) => {}
+                None => description.intervals.iter().try_for_each(|keys| {
+                    self.backups.check_request_records(description.range, keys, store, u64::MAX)
+                })?,
+            }
+            intervals.extend(&description.intervals);
+        }
+        let mut keys = self.clients.workload.keys.iter();
+        match keys.find(|key| !intervals.iter().any(|interval| interval.contains(key))) {
+            Some(key) if is_whole => Err(format!("no range has {key:?}")),
+            _ => Ok(()),
+        }
+    }
+}
