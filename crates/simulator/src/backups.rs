@@ -114,7 +114,7 @@ impl Simulation {
                 backups.finished = Some(std::mem::take(&mut backups.items));
                 self.counters.add_count("sim_backup", 1);
             }
-            backups.missing_keys = self.clients.workload.keys.iter().cloned().collect();
+            backups.missing_keys = self.clients.workload.iter_all_keys().cloned().collect();
             backups.call_ids.clear();
         }
         let key = backups.missing_keys.first().expect("a workload has a key").clone();
@@ -155,6 +155,7 @@ impl Simulation {
             ..self.scenario.clone()
         };
         let mut target = Simulation::new(scenario, false);
+        target.clients.workload = self.clients.workload.clone();
         target.initialize_cluster()?;
         let writes = decoded.into_iter().map(|item| Request::Write(item.into_command()));
         target.execute_requests(writes.collect())?;

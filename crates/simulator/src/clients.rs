@@ -130,7 +130,7 @@ impl Clients {
             .iter()
             .map(|entry| (&entry.key[..], Outcome::from_scan_entry(entry, scan.omits_values)));
         let covered_keys =
-            self.workload.keys.iter().filter(|key| is_covered(key)).map(|key| &key[..]);
+            self.workload.iter_all_keys().filter(|key| is_covered(key)).map(|key| &key[..]);
         self.history.record_scan(listed, covered_keys, invoked_us, now_us);
         Ok(())
     }
@@ -170,7 +170,8 @@ impl Clients {
                 self.record_page(scan, page, attempt.invoked_us, now_us)?
             }
             (Request::Copy(_), Response::Copy(copy)) => {
-                for key in self.workload.keys.iter().filter(|key| copy.epoch.interval.contains(key))
+                for key in
+                    self.workload.iter_all_keys().filter(|key| copy.epoch.interval.contains(key))
                 {
                     let outcome = (&copy.store.get(key)).into();
                     self.history.record(

@@ -164,11 +164,15 @@ impl Simulation {
         self.list_machines(|machine| machine.is_member() && machine.process.is_some())
     }
 
-    /// Reads every key through every member, which shows a lost write to the checker. Then writes every key.
+    /// Reads every key through every member, which shows a lost write to the checker. Then writes the busy keys.
     fn check_progress(&mut self) -> Result<(), Failure> {
         let (keys, members) = (self.clients.workload.keys.clone(), self.list_running_members());
-        let read_keys =
-            |&index| keys.iter().map(move |key| Call::new(Request::Get(key.clone()), Some(index)));
+        let workload = &self.clients.workload;
+        let read_keys = |&index| {
+            workload
+                .iter_all_keys()
+                .map(move |key| Call::new(Request::Get(key.clone()), Some(index)))
+        };
         self.execute_calls(members.iter().flat_map(read_keys).collect())?;
         let create_write = |(key, &index): (&Bytes, &usize)| {
             let request_id = self.clients.workload.create_permanent_id();

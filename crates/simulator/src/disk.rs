@@ -163,6 +163,14 @@ impl Disk {
         kind
     }
 
+    /// Replaces the file `name` by its copy in any backup, if that has one.
+    pub fn restore_older_copy(&mut self, name: &str, random: &mut Random) {
+        let content = random.find_item(&self.backups).and_then(|backup| read_file(&backup, name));
+        if content.is_some() {
+            self.replace_file(name, content);
+        }
+    }
+
     /// Durably applies `change`. Returns `None` if there is nothing to apply it to.
     pub fn change_file(&mut self, change: FileChange) -> Option<()> {
         match change {

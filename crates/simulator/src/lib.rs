@@ -24,6 +24,7 @@ mod convergence;
 mod cpu;
 mod disk;
 mod event_queue;
+mod families;
 mod faults;
 mod machine;
 mod memory;
@@ -42,6 +43,7 @@ mod workload;
 
 pub use cpu::CpuCosts;
 pub use disk::FileChange;
+pub use families::Family;
 pub use faults::{FaultKind, NetworkFault, NodeFault};
 pub use operator::OperatorCommand;
 pub use report::{Counters, Failure, FailureKind, RunReport, ScriptedRequest};

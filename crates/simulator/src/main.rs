@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use epochkv_simulator::{Counters, Failure, FailureKind, Scenario, run_scenario};
+use epochkv_simulator::{Counters, Failure, FailureKind, Family, Scenario, run_scenario};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,9 @@ struct Arguments {
     /// Runs only this seed, and prints its scenario and the whole failure.
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
+    /// The distribution from which each seed draws its scenario.
+    #[arg(long, value_enum, default_value_t)]
+    family: Family,
     /// Prints every fault, request, response and change of a replica.
     #[arg(long, requires = "seed")]
     trace: bool,
@@ -66,7 +69,7 @@ fn run_seeds(arguments: &Arguments, next_seed: &AtomicU64, end_seed: u64, totals
         if seed >= end_seed {
             return;
         }
-        let report = run_scenario(Scenario::from_seed(seed), arguments.trace);
+        let report = run_scenario(Scenario::from_family(arguments.family, seed), arguments.trace);
         let mut totals = totals.lock().expect("no thread panics while it holds the lock");
         totals.seed_count += 1;
         totals.fingerprint ^= report.fingerprint;
@@ -91,7 +94,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let seeds = arguments.seed.map_or(arguments.seeds.clone(), |seed| seed..seed.saturating_add(1));
     match arguments.seed {
-        Some(seed) => println!("{:?}", Scenario::from_seed(seed)),
+        Some(seed) => println!("{:?}", Scenario::from_family(arguments.family, seed)),
         // A failure's message has the panic's text, and `--seed` shows its location.
         None => std::panic::set_hook(Box::new(|_| {})),
     }

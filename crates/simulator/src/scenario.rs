@@ -86,6 +86,11 @@ pub struct Scenario {
 impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn from_seed(seed: u64) -> Self {
+        Self::draw_basic(seed).draw_memory_pressure().draw_clock_faults().draw_cpu_costs()
+    }
+
+    /// Draws a scenario without memory pressure, cluster-wide clock faults and CPU costs.
+    pub(crate) fn draw_basic(seed: u64) -> Self {
         let random = &mut Random::new(!seed);
         let replica_count = random.choose_item(&[5, 5, 5, 5, 5, 5, 5, 5, 5, 3, 3, 1]);
         let initial_node_count = random.choose_item(&[5, 5, 5, 5, 5, 6, 7, 10]);
@@ -116,7 +121,8 @@ impl Scenario {
             max_value_size: random
                 .choose_item(&[8, 8, 8, 8, 8, 100, 100, 100, 2_000, 2_000, 50_000]),
             operations: [
-                &OperationKind::ESSENTIAL,
+                &OperationKind::ESSENTIAL[..],
+                &[OperationKind::FirstPut],
                 &draw_subset(random, &OperationKind::ALL, 0.6)[..],
             ]
             .concat(),
@@ -129,9 +135,6 @@ impl Scenario {
             is_upgrade: random.draw_bool(0.15),
             script: Vec::new(),
         }
-        .draw_memory_pressure()
-        .draw_clock_faults()
-        .draw_cpu_costs()
     }
 
     /// Returns a scenario in which `script` is the only disturbance: five nodes that are 10 ms apart, with default

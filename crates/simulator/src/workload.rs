@@ -7,6 +7,9 @@ use epochkv_node::Request;
 use crate::Scenario;
 use crate::random::Random;
 
+/// The most keys that are written once. The final checks read each of them through every node.
+const MAX_WRITE_ONCE_KEY_COUNT: usize = 32;
+
 /// A class of client requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OperationKind {
@@ -16,6 +19,8 @@ pub enum OperationKind {
     Scan,
     /// An unconditional put.
     Put,
+    /// A put of a new key that nothing writes again, so that no later write repairs a replica that has lost it.
+    FirstPut,
     /// A put with a precondition.
     ConditionalPut,
     /// A delete, with or without a precondition.
@@ -44,12 +49,14 @@ impl OperationKind {
 }
 
 /// The generator of requests.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Workload {
     /// In ascending order.
     pub keys: Vec<Bytes>,
     /// The latest read of each key, from which preconditions that can hold are built.
     pub last_reads: Vec<ReadResult>,
+    /// The keys of [`OperationKind::FirstPut`]. Each follows one of `keys`, and so belongs to its range.
+    write_once_keys: Vec<Bytes>,
     request_count: u64,
 }
 
@@ -58,8 +65,14 @@ impl Workload {
         Self {
             keys: (0..key_count).map(|index| format!("key-{index:02}").into()).collect(),
             last_reads: vec![ReadResult { value: None, version: 0 }; key_count],
+            write_once_keys: Vec::new(),
             request_count: 0,
         }
+    }
+
+    /// Iterates over the keys that are written repeatedly, and then those that are written once.
+    pub fn iter_all_keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.keys.iter().chain(&self.write_once_keys)
     }
 
     pub fn find_key_index(&self, key: &[u8]) -> Option<usize> {
@@ -85,11 +98,22 @@ impl Workload {
         random: &mut Random,
     ) -> Request {
         let key_index = self.draw_key_index(random);
-        let key = self.keys[key_index].clone();
+        let mut key = self.keys[key_index].clone();
         let operation = match random.choose_item(&scenario.operations) {
             OperationKind::Get => return Request::Get(key),
             OperationKind::Scan => return Request::Scan(self.draw_scan(key_index, random)),
             OperationKind::Put => draw_put(Condition::Always, scenario, random),
+            OperationKind::FirstPut => {
+                // The chance falls with each key, so that new ones appear throughout the run.
+                let index = random.draw_index(0..MAX_WRITE_ONCE_KEY_COUNT);
+                if let Some(key) = self.write_once_keys.get(index) {
+                    return Request::Get(key.clone());
+                }
+                let prefix = random.choose_item(&self.keys);
+                key = format!("{}/{}", prefix.escape_ascii(), self.write_once_keys.len()).into();
+                self.write_once_keys.push(key.clone());
+                draw_put(Condition::Always, scenario, random)
+            }
             OperationKind::ConditionalPut => {
                 draw_put(self.draw_condition(key_index, random), scenario, random)
             }

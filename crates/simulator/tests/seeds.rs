@@ -1,6 +1,7 @@
 //! A fixed set of drawn scenarios, and the properties of the simulator itself.
 
-use epochkv_simulator::{Counters, Scenario, run_scenario};
+use clap::ValueEnum;
+use epochkv_simulator::{Counters, Family, Scenario, run_scenario};
 
 /// Branches that the fixed seeds must reach. `.ci/suites/simulator` requires the rarer ones too.
 const EXPECTED_COUNTERS: [&str; 26] = [
@@ -42,6 +43,16 @@ fn fixed_seeds_pass_and_reach_the_rare_branches() {
     }
     for name in EXPECTED_COUNTERS {
         assert_ne!(counters.get_count(name), 0, "no seed counted {name}");
+    }
+}
+
+#[test]
+fn first_seeds_of_each_family_pass() {
+    for &family in Family::value_variants().iter().filter(|&&family| family != Family::Default) {
+        for seed in 0..10 {
+            let report = run_scenario(Scenario::from_family(family, seed), false);
+            assert_eq!(report.failure, None, "seed {seed} of {family:?}");
+        }
     }
 }
 

@@ -1,5 +1,5 @@
-//! Inserts the bugs of `mutants/*.toml` into a temporary copy of the workspace, and prints their names, each with the
-//! simulator's argument for it.
+//! Inserts the bugs of `mutants/*.toml` into a temporary copy of the workspace, and prints their names, each with its
+//! seed family and the simulator's argument for it.
 //!
 //! Each bug is compiled in behind a run-time switch, `EPOCHKV_MUTANT=NAME`, so that one build serves all of them.
 
@@ -22,7 +22,7 @@ struct Suite {
     mutants: Vec<Mutant>,
 }
 
-/// A plausible bug. Consecutive entries with the same name form one mutant.
+/// A plausible bug. Consecutive entries with the same name form one mutant, and the first has its options.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Mutant {
@@ -36,6 +36,8 @@ struct Mutant {
     /// Whether the bug only keeps the cluster from recovering, so that a stall counts as a failure.
     #[serde(default)]
     is_stall: bool,
+    /// The seed family that finds the bug, if the default one does not.
+    family: Option<String>,
 }
 
 impl Mutant {
@@ -81,11 +83,16 @@ fn main() -> anyhow::Result<()> {
             .with_context(|| format!("cannot parse {path:?}"))?;
         mutants.extend(suite.mutants);
     }
-    for mutant in mutants {
+    let mut previous_name = None;
+    for mutant in &mutants {
         mutant
             .apply_in(&directory)
             .with_context(|| format!("mutant {} in {:?}", mutant.name, mutant.file))?;
-        println!("{} {}", mutant.name, if mutant.is_stall { "" } else { "--safety-only" });
+        if previous_name.replace(&mutant.name) == Some(&mutant.name) {
+            continue;
+        }
+        let family = mutant.family.as_deref().unwrap_or("default");
+        println!("{} {family} {}", mutant.name, if mutant.is_stall { "" } else { "--safety-only" });
     }
     Ok(())
 }

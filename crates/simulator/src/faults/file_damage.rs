@@ -42,7 +42,7 @@ impl Simulation {
         indexes.into_iter().try_for_each(|index| self.damage_file(index))
     }
 
-    fn damage_file(&mut self, index: usize) -> Result<(), Failure> {
+    pub(super) fn damage_file(&mut self, index: usize) -> Result<(), Failure> {
         let suffix = self.random.choose_item(&[".snapshot", ".snapshot", ".snapshot", ".segment"]);
         let mut names = self.machines[index].disk.data.list_files().expect("listing cannot fail");
         names.retain(|name| name.ends_with(suffix));

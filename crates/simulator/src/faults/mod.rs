@@ -6,6 +6,7 @@
 mod clocks;
 mod compound;
 mod damage;
+mod damage_sequences;
 mod file_damage;
 mod markers;
 mod network;
@@ -19,6 +20,7 @@ use epochkv_node::ReplicaState;
 pub(crate) use self::clocks::REMOVAL_KEY;
 use self::damage::DamagedNodes;
 pub(crate) use self::damage::{Damage, DamageRecord};
+use self::damage_sequences::DamageStep;
 use self::file_damage::SnapshotDamage;
 pub use self::network::NetworkFault;
 pub use self::node::NodeFault;
@@ -48,6 +50,10 @@ pub enum FaultKind {
     GradualPartition,
     /// Several machines stop, and one file of each is damaged.
     FileDamage,
+    /// A node catches up, and then has a damaged log and older snapshots.
+    DamageAfterCatchUp,
+    /// Only one node executes a split, and then has a damaged file.
+    DamageAfterSplit,
     /// The wall clocks of some or all machines jump by the same amount, and are corrected later.
     ClusterClockJump,
     /// An operator removes permanent request IDs.
@@ -55,7 +61,7 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    /// Every kind but those that `Scenario::draw_clock_faults` adds. The ones that occur twice are enabled in more scenarios.
+    /// Every kind but those that `Scenario::draw_clock_faults` or a family adds. The ones that occur twice are enabled in more scenarios.
     pub fn list_all() -> Vec<Self> {
         let nodes =
             NodeFault::ALL.into_iter().chain([NodeFault::Kill, NodeFault::Freeze]).map(Self::Node);
@@ -104,6 +110,7 @@ pub(crate) enum FaultEvent {
     /// Draws a fault, and schedules the next one.
     Arrival,
     Inject(FaultKind),
+    DamageStep(DamageStep),
     FinishQuorumShift {
         pivot: usize,
         minority: Vec<usize>,
@@ -146,6 +153,8 @@ pub(crate) struct Faults {
     next_freeze_us: u64,
     /// A sequence of faults is running until this time. A second one would only spoil it.
     next_compound_us: u64,
+    /// Until this time, the first execution of a split continues a [`FaultKind::DamageAfterSplit`].
+    split_deadline_us: u64,
 }
 
 impl Simulation {
@@ -169,11 +178,13 @@ impl Simulation {
         match event {
             FaultEvent::Arrival
             | FaultEvent::Inject(_)
+            | FaultEvent::DamageStep(_)
             | FaultEvent::FinishQuorumShift { .. }
             | FaultEvent::CutLinks { .. }
                 if !self.faults.is_running => {}
             FaultEvent::Arrival => self.draw_fault(),
             FaultEvent::Inject(kind) => self.inject_fault(kind)?,
+            FaultEvent::DamageStep(step) => self.take_damage_step(step)?,
             FaultEvent::FinishQuorumShift { pivot, minority } => {
                 self.finish_quorum_shift(pivot, &minority)?
             }
@@ -190,6 +201,9 @@ impl Simulation {
 
     /// Injects the armed fault into the process at `index`, if it waits for this occurrence of `trigger`.
     pub fn fire_trigger(&mut self, index: usize, trigger: Trigger) -> Result<(), Failure> {
+        if trigger == Trigger::SwitchStep {
+            self.interrupt_split(index)?;
+        }
         let Some(armed) = self.faults.armed.as_mut().filter(|armed| armed.trigger == trigger)
         else {
             return Ok(());
@@ -264,8 +278,13 @@ impl Simulation {
             }
             FaultKind::Network(fault) => self.inject_network_fault(fault),
             FaultKind::Operator(command) => self.run_operator_command(command)?,
-            FaultKind::QuorumShift | FaultKind::GradualPartition
+            FaultKind::QuorumShift
+            | FaultKind::GradualPartition
+            | FaultKind::DamageAfterCatchUp
+            | FaultKind::DamageAfterSplit
                 if self.get_time_us() < self.faults.next_compound_us => {}
+            FaultKind::DamageAfterCatchUp => self.start_damage_after_catch_up()?,
+            FaultKind::DamageAfterSplit => self.start_damage_after_split()?,
             FaultKind::QuorumShift => self.start_quorum_shift(),
             FaultKind::GradualPartition => self.start_gradual_partition(),
             // Until the next checkpoint, the parts of a split depend on the parent's file.

@@ -1,0 +1,78 @@
+//! Seed families, which concentrate a run on one pair of mechanisms.
+//!
+//! The default scenarios combine everything, so a bug that needs a sequence of four or five rare steps takes a million of
+//! them. A family keeps the seed's cluster and network, and replaces its faults and a few limits.
+
+use crate::random::Random;
+use crate::{FaultKind, NetworkFault, NodeFault, OperationKind, OperatorCommand, Scenario};
+
+/// A distribution of scenarios. To add one, add a variant and its arm in [`Scenario::from_family`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Family {
+    /// A random subset of all faults and operations.
+    #[default]
+    Default,
+    /// Damaged and mixed files on nodes that have just caught up.
+    DamageCatchUp,
+    /// Damaged files on nodes that have just executed a split.
+    DamageSplit,
+}
+
+impl Scenario {
+    /// Draws the scenario of `seed` in `family`.
+    pub fn from_family(family: Family, seed: u64) -> Self {
+        let random = &mut Random::new(seed ^ 0x66616d);
+        match family {
+            Family::Default => Self::from_seed(seed),
+            Family::DamageCatchUp => Self::draw_replicated(seed).with_damaged_catch_ups(random),
+            Family::DamageSplit => Self::draw_replicated(seed).with_damaged_splits(random),
+        }
+    }
+
+    /// Draws a scenario that tolerates a failed replica, and has no memory pressure.
+    fn draw_replicated(seed: u64) -> Self {
+        let mut scenario = Self::draw_basic(seed).draw_cpu_costs();
+        scenario.replica_count = scenario.replica_count.max(3);
+        scenario
+    }
+
+    fn with_damaged_catch_ups(mut self, random: &mut Random) -> Self {
+        self.faults = vec![FaultKind::DamageAfterCatchUp; 6];
+        self.faults.extend([
+            FaultKind::FileDamage,
+            FaultKind::Node(NodeFault::Kill),
+            FaultKind::Node(NodeFault::Rollback),
+            FaultKind::Network(NetworkFault::ConnectionReset),
+            FaultKind::Operator(OperatorCommand::Verify),
+        ]);
+        self.operations.extend([OperationKind::FirstPut; 2]);
+        // Several ranges share the log, and large values move it to its next segment.
+        (self.key_count, self.initial_split_count) = (6, random.draw_index(1..4));
+        self.max_value_size = random.choose_item(&[2_000, 20_000, 50_000]);
+        self.max_job_us = self.max_job_us.min(100_000);
+        self.fault_interval_us = random.draw_uniform(300_000..=1_000_000);
+        self.max_fault_us = 1_500_000;
+        self.duration_us = random.draw_uniform(14_000_000..=24_000_000);
+        self.settings.max_log_bytes = random.draw_log_uniform(4_000..=60_000);
+        self.settings.horizon_interval_ms = random.draw_log_uniform(200..=1_000);
+        self
+    }
+
+    fn with_damaged_splits(mut self, random: &mut Random) -> Self {
+        self.faults = vec![FaultKind::DamageAfterSplit; 6];
+        self.faults.extend([
+            FaultKind::FileDamage,
+            FaultKind::ClusterPowerLoss,
+            FaultKind::Node(NodeFault::Kill),
+            FaultKind::Operator(OperatorCommand::Split),
+            FaultKind::Operator(random.choose_item(&OperatorCommand::ALL)),
+        ]);
+        (self.key_count, self.initial_split_count) = (12, 0);
+        self.max_value_size = self.max_value_size.min(2_000);
+        self.fault_interval_us = random.draw_uniform(500_000..=2_000_000);
+        self.max_fault_us = 1_500_000;
+        self.duration_us = self.duration_us.min(14_000_000);
+        self.settings.max_log_bytes = random.draw_log_uniform(1_000..=20_000);
+        self
+    }
+}
