@@ -21,8 +21,6 @@ struct Checker {
     epoch: Epoch,
     /// A majority, less the disks that the scenario empties or rolls back.
     min_holder_count: usize,
-    /// The leader that a majority has granted a lease.
-    lease_holder: Option<MemberIndex>,
     closings: Closings,
     chosen_by_withheld: FxHashMap<Id, Option<Arc<Closing>>>,
     checked: FxHashSet<(Arc<Closing>, [Id; MEMBER_COUNT])>,
@@ -51,12 +49,7 @@ pub fn check_choice(scenario: &Scenario) -> Result<Statistics, Violation> {
     let min_holder_count = QUORUM_SIZE - scenario.scripts.iter().filter(loses_data).count();
     let (closings, chosen_by_withheld, checked) = Default::default();
     let epoch = scenario.build_epoch();
-    let lease_holder = scenario.setup.iter().find_map(|(_, input, _)| match *input {
-        Input::GrantLease(leader) => Some(leader),
-        _ => None,
-    });
-    let mut checker =
-        Checker { epoch, min_holder_count, lease_holder, closings, chosen_by_withheld, checked };
+    let mut checker = Checker { epoch, min_holder_count, closings, chosen_by_withheld, checked };
     let initial = State::from_scenario(scenario, &mut sites);
     let state_count =
         visit_states(initial, &mut sites, |state, sites| checker.check_state(state, sites))?;
@@ -77,11 +70,9 @@ impl Checker {
         }
         let iter_logs =
             |set: Id| sites.observation_sets[set].iter().map(|&id| &sites.observations[id].log);
-        let is_voting = |leader| {
-            iter_logs(sets[usize::from(leader)]).any(|log| log.get_header().promised.is_none())
-        };
+        let mut observations = sets.iter().flat_map(|&set| &sites.observation_sets[set]);
         ensure!(
-            !self.lease_holder.is_some_and(is_voting),
+            !observations.any(|&id| sites.observations[id].holds_lease),
             "a closing is chosen under a lease: {closing:?}"
         );
         let holder_count = sets

@@ -38,6 +38,8 @@ pub struct Observation {
     pub executed: Vec<Command>,
     /// The request numbers that had executed when the read was answered, one bit each.
     pub read_result: Option<u8>,
+    /// Whether it is a leader that would answer a new read without a message.
+    pub holds_lease: bool,
 }
 
 impl Observation {
@@ -47,6 +49,7 @@ impl Observation {
             synced_log: None,
             executed: Vec::new(),
             read_result: None,
+            holds_lease: false,
         }
     }
 
@@ -70,6 +73,9 @@ pub struct ModelHost {
     pub boot_count: u64,
     pub clock: Timestamp,
     pub links: [LinkState; MEMBER_COUNT],
+    pub lease: Option<Lease>,
+    /// Whether the closing before the epoch, at log position 1, is still unsynced.
+    pub has_unsynced_opening: bool,
     pub outbox: Vec<(MemberSet, Input)>,
     /// `observation` at the last sync, while the disk is slow.
     pub synced: Option<Box<Observation>>,
@@ -88,6 +94,8 @@ impl ModelHost {
             boot_count,
             clock,
             links,
+            lease: None,
+            has_unsynced_opening: false,
             outbox,
             synced,
             has_held_answers: false,
@@ -115,7 +123,7 @@ impl ModelHost {
     /// Makes every record durable, and releases the messages that waited for that.
     pub fn sync_records(&mut self) {
         self.synced.iter_mut().for_each(|synced| **synced = self.observation.clone());
-        self.has_held_answers = false;
+        (self.has_held_answers, self.has_unsynced_opening) = (false, false);
         self.outbox.append(&mut self.held_messages);
     }
 }
@@ -139,7 +147,7 @@ impl Environment for ModelHost {
     }
 
     fn get_lease(&self) -> Option<Lease> {
-        None
+        self.lease
     }
 
     fn may_report_under_lease(&self) -> bool {
@@ -166,16 +174,19 @@ impl Effects for ModelHost {
         receivers: MemberSet,
         message: &Message,
     ) {
-        assert!(position <= self.get_synced_position(), "the epoch opens on a synced log");
-        self.outbox.push((receivers, Input::Message(message.clone())));
+        match position <= self.get_synced_position() {
+            true => self.outbox.push((receivers, Input::Message(message.clone()))),
+            false => self.send_message(receivers, message),
+        }
     }
 
     fn get_log_position(&self) -> LogPosition {
-        LogPosition(count_instances(&self.observation.log))
+        LogPosition(1 + count_instances(&self.observation.log))
     }
 
     fn get_synced_position(&self) -> LogPosition {
-        LogPosition(count_instances(&self.synced.as_deref().unwrap_or(&self.observation).log))
+        let log = &self.synced.as_deref().unwrap_or(&self.observation).log;
+        LogPosition(u64::from(!self.has_unsynced_opening) + count_instances(log))
     }
 
     fn may_propose_early(&self) -> bool {

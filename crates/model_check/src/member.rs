@@ -3,8 +3,8 @@
 use std::hash::Hash;
 
 use epochkv_consensus::{
-    BootId, DependencyMessage, DiskTrust, Epoch, InstanceId, MemberIndex, MemberSet, Message,
-    Proposal, ProtocolKind, Replica, SwitchMessage, Timestamp,
+    BootId, DependencyMessage, DiskTrust, Epoch, InstanceId, Lease, MemberIndex, MemberSet,
+    Message, Proposal, ProtocolKind, Replica, SwitchMessage, Timestamp,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -13,13 +13,15 @@ use crate::host::{Command, ModelHost, Observation, TIME_US};
 /// The key of every read.
 pub const READ_KEY_HASH: u64 = 0;
 
-/// What can happen to a member. The first four come from other members, and the rest from its script.
+/// What can happen to a member. The first five come from other members, and the rest from its script.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
     Message(Message),
     /// A frame that the sender sent after its read arrived.
     Ping,
-    /// The answer to [`Input::Ping`].
+    /// A frame of the leader. Its echo grants a lease that never ends.
+    LeaseRequest,
+    /// The answer to [`Input::Ping`] and [`Input::LeaseRequest`].
     Echo,
     /// The sender stamps nothing more at or below this timestamp.
     Promise(Timestamp),
@@ -34,8 +36,8 @@ pub enum Input {
     AnticipateSeal(MemberIndex),
     /// Sends the end of this member's lane to the others, unasked.
     ShareLane(MemberIndex),
-    /// Grants this leader a lease that never ends.
-    GrantLease(MemberIndex),
+    /// Sends [`Input::LeaseRequest`], and relies on every echo from now on.
+    RequestLease,
     /// From now on, records are synced only by [`Input::Sync`].
     SlowDisk,
     Sync,
@@ -62,11 +64,15 @@ impl Member {
         Self { replica, host, backup: None }
     }
 
-    /// Returns a voter that has heard every other member open the epoch.
-    pub fn open_voter(epoch: &Epoch, index: MemberIndex) -> Self {
+    /// Returns a voter that has heard every other member open the epoch, except the `slow_openers`.
+    pub fn open_voter(epoch: &Epoch, index: MemberIndex, slow_openers: MemberSet) -> Self {
         let mut member = Self::new(epoch, index, DiskTrust::Trusted);
+        if slow_openers.contains(index) {
+            member.host.has_unsynced_opening = true;
+            member.handle_input(index, Input::SlowDisk);
+        }
         member.replica.start_voting(&mut member.host);
-        for sender in member.get_peers().iter() {
+        for sender in member.get_peers().subtract(slow_openers).iter() {
             member.handle_input(sender, Input::Message(Message::Opened));
         }
         member
@@ -97,6 +103,10 @@ impl Member {
         match input {
             Input::Message(message) => replica.handle_message(sender, message, host),
             Input::Ping => host.outbox.push((MemberSet::from_member(sender), Input::Echo)),
+            Input::LeaseRequest => {
+                host.links[usize::from(sender)].grant_expiry_us = u64::MAX;
+                host.outbox.push((MemberSet::from_member(sender), Input::Echo));
+            }
             Input::Echo => host.links[usize::from(sender)].echo_us = TIME_US,
             Input::Promise(timestamp) => host.links[usize::from(sender)].promise = timestamp,
             Input::Write(_) | Input::Read if !replica.is_voting() => {}
@@ -116,7 +126,10 @@ impl Member {
             Input::ShareLane(lane) => {
                 replica.share_failed_lanes(MemberSet::from_member(lane), host)
             }
-            Input::GrantLease(leader) => host.links[usize::from(leader)].grant_expiry_us = u64::MAX,
+            Input::RequestLease => {
+                host.lease = Some(Lease { arrived_by_us: u64::MAX, granted_after_us: 0 });
+                host.outbox.push((peers, Input::LeaseRequest));
+            }
             Input::SlowDisk => host.synced = Some(Box::new(host.observation.clone())),
             Input::Sync => host.sync_records(),
             Input::TakeBackup => *backup = Some(Box::new(host.observation.clone())),
@@ -138,6 +151,7 @@ impl Member {
             }
         }
         self.observe_cutover(was_voting);
+        self.host.observation.holds_lease = self.can_read_from_lease();
         std::mem::take(&mut self.host.outbox)
     }
 
@@ -163,6 +177,16 @@ impl Member {
             let Observation { log, executed, .. } = &mut observation;
             log.execute_closing(closing, |instance| executed.push(instance.into()));
             host.observation.read_result.get_or_insert(observation.get_executed_request_numbers());
+        }
+    }
+
+    /// Returns whether the replica would answer a read that arrives after every echo.
+    fn can_read_from_lease(&self) -> bool {
+        self.host.lease.is_some() && self.replica.takes_requests() && {
+            let Self { mut replica, mut host, .. } = self.clone();
+            replica.start_read(0, Some(READ_KEY_HASH), TIME_US + 1, &mut host);
+            replica.poll(&mut host);
+            host.observation.read_result.is_some()
         }
     }
 

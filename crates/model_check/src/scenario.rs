@@ -30,6 +30,8 @@ pub struct Scenario {
     pub scripts: Vec<(MemberIndex, Input)>,
     /// Inputs that are taken before the search, each with the members that exchange the resulting messages.
     pub setup: Vec<(MemberIndex, Input, MemberSet)>,
+    /// Members that have opened the epoch, but not synced that. Their `Opened` is held.
+    pub slow_openers: MemberSet,
     /// Members that nothing distinguishes at the start. They send their first message in the order of their indexes.
     pub interchangeable: MemberSet,
     /// Selects the route from the receiver and the input.

@@ -99,7 +99,9 @@ impl State {
 
 fn run_setup(scenario: &Scenario) -> [Member; MEMBER_COUNT] {
     let epoch = scenario.build_epoch();
-    let mut members = std::array::from_fn(|index| Member::open_voter(&epoch, index as MemberIndex));
+    let mut members = std::array::from_fn(|index| {
+        Member::open_voter(&epoch, index as MemberIndex, scenario.slow_openers)
+    });
     for (index, input, participants) in &scenario.setup {
         let mut queue = VecDeque::from([(*index, *index, input.clone())]);
         while let Some((sender, receiver, input)) = queue.pop_front() {

@@ -56,3 +56,8 @@ fn cutover_has_one_closing_that_keeps_every_execution() {
         "cutover-closing-read",
     ]);
 }
+
+#[test]
+fn no_closing_is_chosen_under_a_lease_while_echoes_overtake_held_messages() {
+    assert_bounds_hold(&["lease-slow-opening", "lease-slow-sealer", "lease-slow-cutover"]);
+}

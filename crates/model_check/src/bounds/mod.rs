@@ -1,6 +1,7 @@
 //! The bounds that are exhausted.
 
 mod cutover;
+mod openings;
 
 use epochkv_consensus::{DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, Timestamp};
 
@@ -66,8 +67,9 @@ impl Bound {
             ProtocolKind::Timestamp { proposers } => proposers,
             ProtocolKind::Dependency => MemberSet::default(),
         });
-        let setup = Vec::new();
-        let scenario = Scenario { protocol, scripts, setup, interchangeable, select_route };
+        let (setup, slow_openers) = Default::default();
+        let scenario =
+            Scenario { protocol, scripts, setup, slow_openers, interchangeable, select_route };
         Self { name, method, scenario }
     }
 
@@ -86,8 +88,7 @@ impl Bound {
         let scenario = &mut self.scenario;
         scenario.protocol = ProtocolKind::MultiPaxos { leader: ORIGIN };
         scenario.interchangeable.remove(ORIGIN);
-        let build_grant = |member| (member, Input::GrantLease(ORIGIN), MemberSet::default());
-        scenario.setup.extend([ORIGIN + 1, ORIGIN + 2].map(build_grant));
+        scenario.setup.push((ORIGIN, Input::RequestLease, (ORIGIN..ORIGIN + 3).collect()));
         self
     }
 
@@ -115,6 +116,7 @@ pub fn list_bounds() -> Vec<Bound> {
         list_multi_paxos_bounds(),
         list_choice_bounds(),
         cutover::list_bounds(),
+        openings::list_bounds(),
     ];
     groups.into_iter().flatten().collect()
 }

@@ -236,7 +236,7 @@ fn check_commits(
 
 /// Returns the set of observations of a voter that holds `entries` and receives any of their commits, in any order.
 fn execute_commits(epoch: &Epoch, entries: &[ReportEntry], sites: &mut Sites) -> Id {
-    let mut executor = Member::open_voter(epoch, EXECUTOR);
+    let mut executor = Member::open_voter(epoch, EXECUTOR, MemberSet::default());
     let mut commits = Vec::new();
     for (request_number, &ReportEntry { id, key_hash, initial, status }) in (0..).zip(entries) {
         let proposal =
