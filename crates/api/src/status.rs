@@ -52,6 +52,10 @@ pub struct NodeStatus {
     /// Whether the node stalls so much that its ranges leave it out where they can.
     #[serde(default)]
     pub is_slow: bool,
+    /// The Unix time of a majority of the clocks, without a forward jump that has not settled; unset until enough clocks
+    /// have reported.
+    #[serde(default)]
+    pub trusted_time_s: Option<u32>,
     /// The keys and values in unanswered requests, and in the commands that the replicas' logs retain.
     #[serde(default)]
     pub in_flight_bytes: u64,

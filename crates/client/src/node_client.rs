@@ -6,7 +6,7 @@ use epochkv_api::{
     BootId, ConfigAnswer, ConfigQuery, Directory, Epoch, Genesis, NodeId, NodeStatus,
     OperatorCommand, RangeId, ReplicaStatus,
 };
-use epochkv_kv::BackupItem;
+use epochkv_kv::{BackupItem, IdSelection, RemovedIdSet, SelectionStats};
 use tokio::{sync::OnceCell, time::Duration};
 use tonic::{Status, Streaming};
 
@@ -154,7 +154,17 @@ impl NodeClient {
     /// Starts a copy of `range` that holds every write acknowledged before this call. It is refused
     /// as unavailable unless a majority confirms the node's own replica.
     pub async fn open_backup(&self, range: RangeId) -> Result<BackupStream, Error> {
-        let request = proto::BackupRequest { range_id: range.0 };
+        self.open_copy(range, None).await
+    }
+
+    /// Like [`Self::open_backup`]. With a `selection` the copy has no items, and only its statistics.
+    pub async fn open_copy(
+        &self,
+        range: RangeId,
+        selection: Option<&IdSelection>,
+    ) -> Result<BackupStream, Error> {
+        let id_selection = selection.map(proto::encode_json).unwrap_or_default();
+        let request = proto::BackupRequest { range_id: range.0, id_selection };
         let mut chunks = self.read(|mut stub| async move { stub.backup(request).await }).await?;
         let timeout = self.connector.options.timeout;
         let header = receive_chunk(&mut chunks, timeout).await?;
@@ -166,8 +176,14 @@ impl NodeClient {
             );
             return Err(Refusal::new(crate::RefusalReason::Unavailable, message).into());
         }
-        let epoch = decode_json(&header.epoch)?;
-        Ok(BackupStream { epoch, version_floor: header.version_floor, chunks, timeout })
+        Ok(BackupStream {
+            epoch: decode_json(&header.epoch)?,
+            version_floor: header.version_floor,
+            removed_ids: proto::decode_optional_json(&header.removed_ids)?.unwrap_or_default(),
+            selection_stats: proto::decode_optional_json(&header.selection_stats)?,
+            chunks,
+            timeout,
+        })
     }
 
     /// Makes a call that has no effect, so that every failure is a refusal.
@@ -201,6 +217,10 @@ pub struct BackupStream {
     pub epoch: Epoch,
     /// The version of the range's absent keys.
     pub version_floor: u64,
+    /// The request IDs whose records an operator may have removed.
+    pub removed_ids: RemovedIdSet,
+    /// What the range holds of the selection of [`NodeClient::open_copy`].
+    pub selection_stats: Option<SelectionStats>,
     chunks: Streaming<proto::BackupChunk>,
     timeout: Duration,
 }

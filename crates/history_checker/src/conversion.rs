@@ -62,7 +62,9 @@ impl From<&kv::Operation> for Operation {
                 Self::Add { delta, min, max, if_present }
             }
             kv::Operation::Resolve => Self::Resolve,
-            kv::Operation::Restore(..) | kv::Operation::RemoveRequestIds { .. } => {
+            kv::Operation::Restore(..)
+            | kv::Operation::RemoveRequestIds { .. }
+            | kv::Operation::Removal(_) => {
                 panic!("a history cannot hold the operation {operation:?}")
             }
         }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::RestoredRecord;
+use crate::{RemovalStep, RestoredRecord};
 
 /// The largest key, in bytes.
 pub const MAX_KEY_SIZE: usize = 4096;
@@ -55,14 +55,16 @@ pub enum Operation {
     Resolve,
     /// Replays one record of a backup; see [`BackupItem::into_command`](crate::BackupItem::into_command).
     Restore(Box<RestoredRecord>),
-    /// Starts to remove the request records of the key's range, from the key on, except the results of IDs that live for at
-    /// most an hour. A removed ID can execute again.
+    /// The removal of cluster version 2, which only old logs and nodes hold. Its cutoff depends on when it executes, so a
+    /// node refuses new ones.
     RemoveRequestIds {
         /// The first key whose records stay; `None` for no upper bound.
         end: Option<Bytes>,
         /// Younger records stay.
         min_age_s: u32,
     },
+    /// Requests one step of a removal of request records.
+    Removal(Box<RemovalStep>),
 }
 
 /// A precondition, evaluated when the command executes.
@@ -97,7 +99,7 @@ pub enum WriteStatus {
     Overflow,
     /// A resolve cancelled the request ID before the write executed.
     Cancelled,
-    /// The request ID has expired: its outcome is unknown, and it never executes again.
+    /// The request ID has expired, or an operator may have removed it: its outcome is unknown, and it never executes again.
     IdExpired,
     /// The request ID was used for another operation on this key.
     IdMismatch,

@@ -10,6 +10,7 @@ mod command;
 mod packed_map;
 mod payload;
 mod records;
+mod removal;
 mod request_id;
 mod store;
 mod validation;
@@ -20,7 +21,8 @@ pub use command::*;
 pub use packed_map::prefetch_value;
 pub use payload::{encode_command, get_encoded_key};
 pub use records::parse_counter;
-pub use request_id::{format_request_id, get_request_expiry_s};
+pub use removal::{IdSelection, RemovalStep, RemovedIdSet, SelectionStats};
+pub use request_id::{format_request_id, get_request_expiry_s, is_permanent_id};
 pub use store::{
     ACCESS_GROUP_SIZE, Access, ExpiryChange, MAX_COPIED_VALUE_SIZE, MemoryUse,
     PermanentRequestStats, Store, StoreChunks, StoreStats, prefetch_accesses,

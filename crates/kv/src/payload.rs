@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::codec::{Reader, Scratch, Writer, select_flag};
 use crate::records::RequestRecord;
 use crate::request_id::EncodedId;
-use crate::{Command, Condition, MAX_KEY_SIZE, Operation, RestoredRecord};
+use crate::{Command, Condition, MAX_KEY_SIZE, Operation, RemovalStep, RestoredRecord};
 
 const KIND_MASK: u8 = 0x0f;
 const PUT: u8 = 0;
@@ -20,6 +20,7 @@ const RESTORE_REQUEST: u8 = 5;
 const RESTORE_VERSION_FLOOR: u8 = 6;
 const RESTORE_EXPIRY_FLOOR: u8 = 7;
 const REMOVE_REQUEST_IDS: u8 = 8;
+const REMOVAL_STEP: u8 = 9;
 
 const RETURNS_PREVIOUS_FLAG: u8 = 0x10;
 const MIN_FLAG: u8 = 0x10;
@@ -57,6 +58,11 @@ pub fn encode_command(command: &Command, output: &mut Vec<u8>) {
             output.push(REMOVE_REQUEST_IDS | select_flag(end.is_some(), END_FLAG));
             output.write_slice(&min_age_s.to_le_bytes());
             output.write_slice(end.as_deref().unwrap_or_default());
+        }
+        Operation::Removal(step) => {
+            output.push(REMOVAL_STEP);
+            *output = postcard::to_extend(step, std::mem::take(output))
+                .expect("encoding to a Vec cannot fail");
         }
     }
 }
@@ -133,6 +139,7 @@ pub(crate) enum OperationView<'a> {
     RestoreVersionFloor(u64),
     RestoreExpiryFloor(u32),
     RemoveRequestIds { end: Option<&'a [u8]>, min_age_s: u32 },
+    Removal(Box<RemovalStep>),
 }
 
 /// An operation that a client uses to change a key.
@@ -229,6 +236,11 @@ fn read_operation<'a>(reader: &mut Reader<'a>) -> Option<OperationView<'a>> {
             min_age_s: reader.read_u32()?,
             end: (tag & END_FLAG != 0).then(|| reader.read_rest()),
         },
+        REMOVAL_STEP => {
+            let step;
+            (step, reader.0) = postcard::take_from_bytes(reader.0).ok()?;
+            OperationView::Removal(step)
+        }
         _ => return None,
     })
 }

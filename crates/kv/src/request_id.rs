@@ -47,6 +47,13 @@ pub fn get_request_expiry_s(request_id: &[u8]) -> Option<u32> {
     TimedId::parse(&lowercase)?.get_expiry_s()
 }
 
+/// Returns whether `request_id` is remembered permanently.
+pub fn is_permanent_id(request_id: &[u8]) -> bool {
+    // The first test accepts every generated ID without a copy.
+    TimedId::parse(request_id).is_none_or(|id| id.get_expiry_s().is_none())
+        && get_request_expiry_s(request_id).is_none()
+}
+
 /// Returns the UUID of an ID that is a hyphenated UUID of any version, alone or followed by `/` and a suffix.
 fn find_uuid_text(request_id: &[u8]) -> Option<&[u8]> {
     let (text, suffix) = request_id.split_at_checked(Hyphenated::LENGTH)?;
@@ -166,6 +173,11 @@ impl<'a> EncodedId<'a> {
     pub fn get_created_s(self) -> u32 {
         let id = TimedId::read(&mut Reader(&self.bytes[size_of::<u32>()..]), self.expiry_s);
         (id.expect("EncodedId::read validated the bytes").unix_ms / 1000) as u32
+    }
+
+    /// Returns whether an ID that expires lives for longer than the default lifetime.
+    pub fn has_long_lifetime(self) -> bool {
+        self.expiry_s - self.get_created_s() > DEFAULT_LIFETIME_S
     }
 
     /// Returns whether the ID is a UUID with an upper-case letter.

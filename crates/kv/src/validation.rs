@@ -43,6 +43,11 @@ pub enum InvalidCommand {
         /// The floor minus the node's time.
         lead_s: u64,
     },
+    /// The command line of release 0.1.0 has sent a removal without a fixed cutoff.
+    #[error(
+        "a removal by min_age_s has no fixed cutoff; upgrade every node, and use the command line of release 0.2.0 or later"
+    )]
+    RemovalByAge,
     /// A restored version leaves too little room for later writes.
     #[error("version {0} exceeds max_restored_version {MAX_RESTORED_VERSION}")]
     RestoredVersion(u64),
@@ -99,7 +104,7 @@ impl Command {
             return Err(InvalidCommand::ValueSize(size));
         }
         match &self.operation {
-            Operation::RemoveRequestIds { end: Some(end), .. } => validate_key(end),
+            Operation::RemoveRequestIds { .. } => Err(InvalidCommand::RemovalByAge),
             &Operation::Add { min: Some(min), max: Some(max), .. } if min > max => {
                 Err(InvalidCommand::EmptyBounds { min, max })
             }
@@ -128,9 +133,10 @@ impl Command {
             Operation::Add { if_present, .. } => {
                 !if_present || crate::get_request_expiry_s(&self.request_id).is_none()
             }
-            Operation::Delete { .. } | Operation::Resolve | Operation::RemoveRequestIds { .. } => {
-                false
-            }
+            Operation::Delete { .. }
+            | Operation::Resolve
+            | Operation::RemoveRequestIds { .. }
+            | Operation::Removal(_) => false,
         }
     }
 
@@ -150,6 +156,7 @@ impl Command {
             Operation::Delete { condition } => [0, get_condition_size(condition)],
             Operation::Add { .. } | Operation::Resolve => [0, 0],
             Operation::RemoveRequestIds { end, .. } => [0, end.as_ref().map_or(0, |end| end.len())],
+            Operation::Removal(step) => [0, step.get_size()],
             Operation::Restore(record) => {
                 let value = match &**record {
                     RestoredRecord::Key { value, .. } => value,

@@ -265,13 +265,15 @@ impl NodeContext {
         has_changed
     }
 
-    /// A node without replicas has no peers to compare its clock with, so it has no time. Otherwise its own clock would
-    /// decide until the first tick after it gets a replica, and could expire new request IDs.
+    /// A node without replicas compares its clock with those of the configuration log's members, and has no time until
+    /// it knows them. Otherwise its own clock would decide, and could expire new request IDs.
     pub fn update_wall_clock(&mut self, has_replicas: bool) {
-        if !has_replicas {
-            self.wall_clock = WallClock::default();
-            return;
-        }
+        let sources = match self.directory.get_configuration_route() {
+            _ if has_replicas => &[][..],
+            Some(route) => &route.nodes[..],
+            None => return,
+        };
+        self.links.set_clock_sources(sources, self.now.monotonic_us);
         let (settling_ms, fullness) =
             (self.config.settings.clock_settling_ms, self.capacity.get_fullness());
         self.wall_clock.handle_tick(&self.links, self.now, settling_ms, fullness);

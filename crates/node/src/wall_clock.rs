@@ -5,12 +5,10 @@
 
 use crate::Time;
 use crate::memory::Fullness;
-use crate::network::{Links, Peer};
+use crate::network::Links;
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 const MAX_DRIFT_MS: i64 = 15_000;
-/// A peer's older reading does not count. Peers send one per second.
-const MAX_READING_AGE_MS: i64 = 4_000;
 /// The majority of the largest replica count.
 const MAX_QUORUM_SIZE: usize = 3;
 /// A full node waits no longer than this before it follows a jump, which lets it delete expired request records.
@@ -21,6 +19,8 @@ const MAX_FULL_SETTLING_MS: u64 = 60_000;
 pub(crate) struct WallClock {
     /// The offset that a majority of the clocks has reached, if enough have reported.
     agreed_offset_ms: Option<i64>,
+    /// The offset that a majority of the clocks has not passed, from the last time that enough had reported.
+    upper_offset_ms: Option<i64>,
     /// The agreed offset after the last jump, and the monotonic time of that jump.
     last_jump: Option<(i64, u64)>,
     /// The agreed offset until [`Self::has_reference`], and then the latest one of settled clocks.
@@ -34,13 +34,14 @@ impl WallClock {
     /// Runs at each tick, with the node's own clocks at `now`.
     pub fn handle_tick(&mut self, links: &Links, now: Time, settling_ms: u64, fullness: Fullness) {
         let now_ms = now.monotonic_us / 1000;
-        let offsets_ms =
-            links.iter_range_peers().filter_map(|(_, peer)| find_offset_ms(peer, now_ms));
+        let offsets_ms = links
+            .iter_clock_peers()
+            .filter_map(|(_, peer)| peer.find_wall_offset_ms(now.monotonic_us));
         let own_offset_ms = (now.wall_ms as i64).wrapping_sub(now_ms as i64);
         let offsets_ms = offsets_ms.chain([own_offset_ms]).collect();
         let max_settling_ms =
             if fullness >= Fullness::Full { MAX_FULL_SETTLING_MS } else { u64::MAX };
-        let clock_count = links.iter_range_peers().count() + 1;
+        let clock_count = links.iter_clock_peers().count() + 1;
         self.record_offsets(offsets_ms, clock_count, now_ms, settling_ms.min(max_settling_ms));
     }
 
@@ -65,6 +66,7 @@ impl WallClock {
         self.agreed_offset_ms =
             offsets_ms.len().checked_sub(quorum_size).map(|index| offsets_ms[index]);
         let Some(offset_ms) = self.agreed_offset_ms else { return };
+        self.upper_offset_ms = Some(offsets_ms[quorum_size - 1]);
         let last_jump = self
             .last_jump
             .filter(|(steady_ms, _)| steady_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64);
@@ -91,6 +93,12 @@ impl WallClock {
         Some(convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?.min(limit_ms)))
     }
 
+    /// Returns a time that neither a minority of slow clocks nor a backward jump that has not settled makes too early.
+    pub fn get_latest_time_s(&self, now_us: u64) -> Option<u32> {
+        let offset_ms = self.upper_offset_ms?.max(self.trusted_offset_ms?);
+        Some(convert_to_unix_s(now_us / 1000, offset_ms))
+    }
+
     /// Returns whether the trusted time is that of clocks which have run steadily for `duration_us`.
     pub fn is_steady_for(&self, duration_us: u64, now_us: u64) -> bool {
         let agreed_s =
@@ -106,12 +114,6 @@ impl WallClock {
         let (offset_ms, jumped_at_ms) = self.last_jump.filter(|_| self.is_settled)?;
         Some(convert_to_unix_s(jumped_at_ms, offset_ms))
     }
-}
-
-/// Returns the offset of `peer`'s clock, if its reading is recent.
-pub(crate) fn find_offset_ms(peer: &Peer, now_ms: u64) -> Option<i64> {
-    let (offset_ms, received_at_ms) = peer.find_wall_offset()?;
-    (now_ms as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
 }
 
 /// The highest result is below the expiry of permanent request IDs.

@@ -9,6 +9,7 @@ use epochkv_history_checker::{self as checker, CheckOptions, History, Outcome};
 use epochkv_kv::{Command, Operation, Scan, ScanPage, WriteStatus, get_request_expiry_s};
 use epochkv_node::{ClusterVersion, Refusal, Request, Response};
 
+use crate::faults::REMOVAL_KEY;
 use crate::process::Input;
 use crate::simulation::{Event, Simulation};
 use crate::workload::Workload;
@@ -99,7 +100,10 @@ impl Clients {
             Request::Get(key) => self
                 .history
                 .record(key, &checker::Event::from_get(outcome, attempt.invoked_us, now_us)),
-            Request::Write(Command { operation: Operation::RemoveRequestIds { .. }, .. }) => {}
+            Request::Write(Command {
+                operation: Operation::RemoveRequestIds { .. } | Operation::Removal(_),
+                ..
+            }) => {}
             Request::Write(command) => {
                 let event =
                     checker::Event::from_command(command, outcome, attempt.invoked_us, now_us);
@@ -320,7 +324,7 @@ impl Simulation {
         self.backups
             .check_response(&attempt.request, &response, attempt.invoked_us, now_us)
             .map_err(|message| self.create_failure(FailureKind::History, message))?;
-        self.counters.add_count(get_counter_name(&response), 1);
+        self.counters.add_count(get_counter_name(&attempt.request, &response), 1);
         if let Some(scripted) = self.clients.scripted_requests.get_mut(&call_id)
             && !matches!(response, Response::Refused(_) | Response::Unknown)
         {
@@ -345,7 +349,8 @@ impl Simulation {
         }
         let may_have_expired = get_request_expiry_s(&command.request_id)
             .is_some_and(|expiry_s| u64::from(expiry_s) * 1000 <= latest_ms);
-        if result.status == WriteStatus::IdExpired && !may_have_expired {
+        let may_be_removed = command.key == REMOVAL_KEY;
+        if result.status == WriteStatus::IdExpired && !may_have_expired && !may_be_removed {
             return Err(format!(
                 "the request ID of {command:?} expired early, before {latest_ms} ms"
             ));
@@ -411,12 +416,15 @@ impl Simulation {
     }
 }
 
-fn get_counter_name(response: &Response) -> &'static str {
+fn get_counter_name(request: &Request, response: &Response) -> &'static str {
+    let is_removal =
+        matches!(request, Request::Write(Command { operation: Operation::Removal(_), .. }));
     match response {
         Response::Get(_) => "sim_response_get",
         Response::Scan(_) => "sim_response_scan",
         Response::Copy(_) => "sim_response_copy",
         Response::Write(result) => match result.status {
+            WriteStatus::Applied if is_removal => "sim_response_removal_applied",
             WriteStatus::Applied => "sim_response_write_applied",
             WriteStatus::Cancelled => "sim_response_write_cancelled",
             WriteStatus::IdExpired => "sim_response_write_expired",

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BootId, EpochNumber, MemberIndex, MemberSet, NodeId, RangeId};
 
 /// The keys from `start` (inclusive) to `end` (exclusive). The default holds every key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyInterval {
     /// The lowest key; empty for no lower bound.
     pub start: Bytes,

@@ -52,6 +52,7 @@ async fn save_stream(
         range_id: stream.epoch.range.0,
         epoch_number: stream.epoch.number,
         max_version: stream.version_floor,
+        removed_ids: stream.removed_ids.clone(),
         ..RangeEntry::default()
     };
     let mut writer = RangeWriter::create(directory, entry)?;

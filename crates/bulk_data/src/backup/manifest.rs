@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 
 use epochkv_api::EpochNumber;
+use epochkv_kv::RemovedIdSet;
 use fs_err::File;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -34,6 +35,8 @@ pub(super) struct RangeEntry {
     pub request_count: u64,
     /// The highest version of any key, present or absent.
     pub max_version: u64,
+    #[serde(default, skip_serializing_if = "RemovedIdSet::is_empty")]
+    pub removed_ids: RemovedIdSet,
     pub byte_count: u64,
     pub checksum: String,
 }

@@ -1,6 +1,7 @@
 //! Backups: a directory with one file per range, and a manifest that is written last.
 
 mod create;
+mod id_removal;
 mod manifest;
 mod range_copies;
 mod range_file;
@@ -11,6 +12,7 @@ mod target;
 use serde::Serialize;
 
 pub use self::create::create_backup;
+pub use self::id_removal::IdRemovalPlan;
 pub use self::restore::{RestoreSummary, check_backup, restore_backup};
 pub use self::salvage::{SalvageReport, SalvagedInterval, salvage_backup};
 

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use epochkv_api::{KeyInterval, NodeEntry, NodeId, Route};
 use epochkv_client::{AdminClient, BackupStream, NodeClient, Refusal, RefusalReason};
+use epochkv_kv::IdSelection;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
@@ -27,7 +28,19 @@ pub(super) async fn read_range_copies<T>(
     progress: &dyn ProgressReporter,
     read_copy: impl AsyncFn(BackupStream, &KeyInterval) -> Result<T>,
 ) -> Result<Vec<T>> {
-    let (mut unfinished, mut finished) = (vec![KeyInterval::default()], Vec::new());
+    read_interval_copies(admin, vec![KeyInterval::default()], None, progress, read_copy).await
+}
+
+/// Like [`read_range_copies`], for the keys of the disjoint `intervals`. With a `selection`, each copy has only the
+/// statistics of its selected records within the interval.
+pub(super) async fn read_interval_copies<T>(
+    admin: &AdminClient,
+    intervals: Vec<KeyInterval>,
+    selection: Option<&IdSelection>,
+    progress: &dyn ProgressReporter,
+    read_copy: impl AsyncFn(BackupStream, &KeyInterval) -> Result<T>,
+) -> Result<Vec<T>> {
+    let (mut unfinished, mut finished) = (intervals, Vec::new());
     let directory = admin.get_directory().await?;
     let mut sources = Sources::new(admin, directory.iter_nodes(), directory.iter_routes());
     let mut stalled_since = None;
@@ -36,7 +49,10 @@ pub(super) async fn read_range_copies<T>(
             unfinished.drain(..).flat_map(|keys| sources.divide_interval(keys)).collect();
         let total_count = (finished.len() + parts.len()) as u64;
         let copy_interval = async |keys: KeyInterval| {
-            (async { read_copy(sources.open_copy(&keys).await?, &keys).await }.await, keys)
+            (
+                async { read_copy(sources.open_copy(&keys, selection).await?, &keys).await }.await,
+                keys,
+            )
         };
         let mut outcomes =
             stream::iter(parts).map(copy_interval).buffer_unordered(MAX_CONCURRENT_COPY_COUNT);
@@ -128,7 +144,12 @@ impl Sources {
 
     /// Asks the members of the range that holds `keys`, those of the client's region first. A silent
     /// member's call stays open while the next one starts.
-    async fn open_copy(&self, keys: &KeyInterval) -> Result<BackupStream> {
+    async fn open_copy(
+        &self,
+        keys: &KeyInterval,
+        selection: Option<&IdSelection>,
+    ) -> Result<BackupStream> {
+        let selection = selection.map(|whole| IdSelection { keys: keys.clone(), ..*whole });
         let mut last_error = create_routing_error();
         let Some(route) = self.routes[..self.count_routes_up_to(&keys.start)].last() else {
             return Err(last_error.into());
@@ -139,7 +160,9 @@ impl Sources {
         let (mut attempts, deadline) = (FuturesUnordered::new(), Instant::now() + self.timeout);
         loop {
             let member = members.pop();
-            attempts.extend(member.map(|member| member.client.open_backup(route.range)));
+            attempts.extend(
+                member.map(|member| member.client.open_copy(route.range, selection.as_ref())),
+            );
             match tokio::time::timeout(self.hedge_delay, attempts.next()).await {
                 Ok(Some(Ok(copy))) if covers_interval(&copy.epoch.interval, keys) => {
                     return Ok(copy);

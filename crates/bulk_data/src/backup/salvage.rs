@@ -166,6 +166,7 @@ fn write_range_file(
         range_id: description.range.0,
         epoch_number: description.epoch_number,
         max_version: store.get_version_floor(),
+        removed_ids: store.get_removed_ids().clone(),
         ..RangeEntry::default()
     };
     let mut writer = RangeWriter::create(directory, entry)?;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use epochkv_api::OperatorCommand;
 use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus, get_unix_ms};
-use epochkv_kv::{BackupItem, RestoredRecord};
+use epochkv_kv::{BackupItem, RemovalStep, RemovedIdSet, RestoredRecord};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::manifest::Manifest;
@@ -23,7 +23,7 @@ const VERSIONS_PER_MS: u64 = 1_000;
 /// Covers the source's further changes, and the difference between the clocks of backup and restore.
 const VERSION_MARGIN: u64 = 1 << 40;
 
-const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
+pub(super) const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -83,6 +83,7 @@ impl<'a> Target<'a> {
         let operation = Operation::Restore(Box::new(tombstone));
         write_keys(&self.client, self.contents.deleted_keys, &operation, "restore".into()).await?;
         raise_expiry_floor(self.admin, &self.client, horizon_ms).await?;
+        adopt_removed_ids(self.admin, &self.client, manifest).await?;
         Ok(version_floor)
     }
 
@@ -152,15 +153,40 @@ fn choose_version_floor(manifest: &Manifest, now_ms: u64) -> u64 {
 async fn raise_expiry_floor(admin: &AdminClient, client: &Client, unix_ms: u64) -> Result<()> {
     let floor_s = u32::try_from(unix_ms / 1000).unwrap_or(u32::MAX);
     let operation = Operation::Restore(Box::new(RestoredRecord::ExpiryFloor(floor_s)));
+    apply_to_every_range(admin, client, &operation, &format!("expiry floor {floor_s}")).await
+}
+
+/// Keeps every range from denying a write whose request record the source had removed.
+async fn adopt_removed_ids(
+    admin: &AdminClient,
+    client: &Client,
+    manifest: &Manifest,
+) -> Result<()> {
+    let mut removed_ids = RemovedIdSet::default();
+    manifest.ranges.iter().for_each(|range| removed_ids.insert_set(&range.removed_ids));
+    if removed_ids.is_empty() {
+        return Ok(());
+    }
+    let operation = Operation::Removal(Box::new(RemovalStep::AdoptRemovedIds(removed_ids)));
+    apply_to_every_range(admin, client, &operation, "the removed request IDs").await
+}
+
+/// Repeats `operation`, which takes effect at a closing, until every range answers that it has.
+async fn apply_to_every_range(
+    admin: &AdminClient,
+    client: &Client,
+    operation: &Operation,
+    description: &str,
+) -> Result<()> {
     let started_at = Instant::now();
     while started_at.elapsed() < TIMEOUT {
-        let results = write_every_range(admin, client, &operation, "restore".into()).await?;
+        let results = write_every_range(admin, client, operation, "restore".into()).await?;
         if results.iter().all(|result| result.status == WriteStatus::Applied) {
             return Ok(());
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Err(create_target_error(format!("a range has not reached expiry floor {floor_s}")))
+    Err(create_target_error(format!("a range has not adopted {description}")))
 }
 
 /// Executes `operation` on the lowest key of every range.

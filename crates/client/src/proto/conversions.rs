@@ -42,7 +42,7 @@ impl From<Command> for request::Operation {
                 Self::Add(proto::AddRequest { key, request_id, delta, min, max, if_present })
             }
             Operation::Resolve => Self::Resolve(proto::ResolveRequest { key, request_id }),
-            Operation::Restore(..) | Operation::RemoveRequestIds { .. } => {
+            Operation::Restore(..) | Operation::RemoveRequestIds { .. } | Operation::Removal(_) => {
                 let operation = postcard::to_stdvec(&operation).expect("operations serialize");
                 Self::Restore(proto::RestoreRequest {
                     key,
@@ -88,9 +88,11 @@ impl TryFrom<request::Operation> for Request {
             }
             Encoded::Resolve(resolve) => (resolve.key, resolve.request_id, Operation::Resolve),
             Encoded::Restore(restore) => match postcard::from_bytes(&restore.operation) {
-                Ok(operation @ (Operation::Restore(..) | Operation::RemoveRequestIds { .. })) => {
-                    (restore.key, restore.request_id, operation)
-                }
+                Ok(
+                    operation @ (Operation::Restore(..)
+                    | Operation::RemoveRequestIds { .. }
+                    | Operation::Removal(_)),
+                ) => (restore.key, restore.request_id, operation),
                 _ => return Err(Refusal::invalid("restore.operation is not a backup record")),
             },
         };

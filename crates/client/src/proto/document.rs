@@ -71,6 +71,11 @@ pub fn encode_json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("admin types have string map keys")
 }
 
+/// Like [`decode_json`], for a field that is unset if it is empty.
+pub fn decode_optional_json<T: DeserializeOwned>(text: &str) -> Result<Option<T>, Refusal> {
+    (!text.is_empty()).then(|| decode_json(text)).transpose()
+}
+
 /// Parses a value of the admin service.
 pub fn decode_json<T: DeserializeOwned>(text: &str) -> Result<T, Refusal> {
     serde_json::from_str(text).map_err(|error| {

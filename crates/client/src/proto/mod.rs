@@ -10,7 +10,7 @@ mod generated {
 }
 
 pub use batch::RequestBatch;
-pub use document::{Document, decode_json, encode_json};
+pub use document::{Document, decode_json, decode_optional_json, encode_json};
 pub use generated::*;
 
 /// The encoded `FileDescriptorSet`, for the reflection service.

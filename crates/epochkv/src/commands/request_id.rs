@@ -1,23 +1,19 @@
 //! `request-id`: creates request IDs that expire, and removes those that are permanent or long-lived.
 
 use std::ffi::OsString;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
-use bytes::Bytes;
-use epochkv_api::{KeyInterval, RangeId};
-use epochkv_client::{Operation, RangeReport, Survey};
+use epochkv_bulk_data::IdRemovalPlan;
+use epochkv_client::Survey;
 use epochkv_node::ReplicaStatus;
-use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use crate::byte_arguments::EncodingArguments;
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
-use crate::output::{format_count, print_json, print_line};
-
-const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
-const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
+use crate::output::{format_count, format_time, print_json, print_line};
+use crate::progress::Progress;
 
 /// A subcommand of `request-id`.
 #[derive(Debug, clap::Subcommand)]
@@ -28,7 +24,7 @@ pub enum RequestIdCommand {
         #[arg(long, default_value = "1day", value_name = "DURATION", value_parser = parse_lifetime_s)]
         lifetime: u32,
     },
-    /// Remove request IDs that are permanent or live for over an hour; a write that is retried with a removed ID executes again
+    /// Remove request IDs that are permanent or live for over an hour; a write that is retried with a removed permanent ID executes again
     Remove(RemoveArguments),
 }
 
@@ -42,10 +38,13 @@ pub struct RemoveArguments {
     /// The IDs of the writes to all keys
     #[arg(long, group = "selection")]
     all: bool,
-    /// Only the IDs that were first used at least this long ago, for example 30days; 0s selects every ID
+    /// Only the IDs that were first used at least this long ago, for example 30days; 0s selects every ID that exists now
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_s)]
     older_than: u32,
-    /// Stop waiting after this time without progress; the removal continues
+    /// Count the selected IDs, and remove nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Stop after this time without progress
     #[arg(long, default_value = "60s", value_name = "DURATION")]
     #[arg(value_parser = humantime::parse_duration)]
     stall_timeout: Duration,
@@ -84,79 +83,39 @@ pub async fn run_request_id_command(
 }
 
 async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) -> Result<()> {
-    let interval = arguments.encoding.decode_prefix(arguments.prefix.as_deref())?;
-    let (admin, client) = (connection.create_admin()?, connection.connect_client().await?);
-    let operation =
-        Operation::RemoveRequestIds { end: interval.end.clone(), min_age_s: arguments.older_than };
-    let mut survey = admin.survey_cluster().await?;
-    let (initial_count, initial_data_bytes) =
-        (sum_permanent_ids(&survey).0, sum_data_bytes(&survey));
-    let (mut started_keys, mut progress) = (Vec::new(), (Instant::now(), Vec::new()));
-    loop {
-        // A range that was split before its request arrived shows up here as new keys.
-        let mut keys: Vec<_> =
-            iter_ranges(&survey, &interval).map(|range| get_first_key(range, &interval)).collect();
-        keys.retain(|key| started_keys.binary_search(key).is_err());
-        let unfinished = iter_ranges(&survey, &interval).filter(|range| !has_finished(range));
-        let epochs: Vec<_> =
-            unfinished.map(|range| range.get_latest_epoch().map(|epoch| epoch.number)).collect();
-        if keys.is_empty() && epochs.is_empty() {
-            break;
-        }
-        if !keys.is_empty() || epochs != progress.1 {
-            progress = (Instant::now(), epochs);
-        } else if progress.0.elapsed() > arguments.stall_timeout {
-            let ranges = format_count(epochs.len(), "range");
-            let message = format!(
-                "the removal is unfinished in {ranges}, and continues; see `cluster status`"
-            );
-            return Err(ExitStatus::Unknown.into_error(message));
-        }
-        let writes =
-            keys.iter().map(|key| client.write(key.clone(), operation.clone()).into_future());
-        let results = stream::iter(writes).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
-        results.try_collect::<Vec<_>>().await?;
-        started_keys.extend(keys);
-        started_keys.sort_unstable();
-        tokio::time::sleep(SURVEY_INTERVAL).await;
-        survey = admin.survey_cluster().await?;
+    let keys = arguments.encoding.decode_prefix(arguments.prefix.as_deref())?;
+    let (admin, progress) = (connection.create_admin()?, Progress::start());
+    let initial = admin.survey_cluster().await?;
+    let plan = IdRemovalPlan::create(&admin, keys, arguments.older_than, &progress).await?;
+    if !arguments.dry_run {
+        plan.remove_ids(&admin, arguments.stall_timeout, &progress).await?;
     }
+    drop(progress);
+    let survey = admin.survey_cluster().await?;
     let ((count, bytes), data_bytes) = (sum_permanent_ids(&survey), sum_data_bytes(&survey));
+    let cutoff = format_time(u64::from(plan.get_cutoff_s()) * 1000);
     if connection.json {
         print_json(&json!({
-            "initial_permanent_id_count": initial_count,
+            "is_dry_run": arguments.dry_run,
+            "cutoff": cutoff,
+            "selected_id_count": plan.get_id_count(),
+            "selected_id_bytes": plan.get_id_bytes(),
+            "initial_permanent_id_count": sum_permanent_ids(&initial).0,
             "permanent_id_count": count,
             "permanent_id_bytes": bytes,
-            "initial_data_bytes": initial_data_bytes,
+            "initial_data_bytes": sum_data_bytes(&initial),
             "data_bytes": data_bytes,
         }))?;
     } else {
         print_line(format!(
-            "the cluster had {} in {initial_data_bytes} bytes of data, and now has {count} in {data_bytes}",
-            format_count(initial_count, "permanent request ID")
+            "{} {} ({} bytes) from before {cutoff}; the cluster has {} in {data_bytes} bytes of data",
+            if arguments.dry_run { "would remove" } else { "removed" },
+            format_count(plan.get_id_count(), "request ID"),
+            plan.get_id_bytes(),
+            format_count(count, "permanent request ID"),
         ))?;
     }
     Ok(())
-}
-
-fn iter_ranges<'a>(
-    survey: &'a Survey,
-    interval: &'a KeyInterval,
-) -> impl Iterator<Item = &'a RangeReport> {
-    survey.ranges.iter().filter(|range| {
-        range.route.range != RangeId::CONFIGURATION && range.route.interval.overlaps(interval)
-    })
-}
-
-fn get_first_key(range: &RangeReport, interval: &KeyInterval) -> Bytes {
-    (&range.route.interval.start).max(&interval.start).clone().max(Bytes::from_static(b"\0"))
-}
-
-/// Every voter counts, because only the one that answered the request is certain to have executed it.
-fn has_finished(range: &RangeReport) -> bool {
-    let voters = range.list_voters();
-    voters.len() >= range.get_quorum_size()
-        && voters.iter().all(|node| !range.replicas[node].is_removing_ids)
 }
 
 /// Iterates over one up-to-date replica per range.

@@ -5,3 +5,4 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod outcomes;
+mod removal;

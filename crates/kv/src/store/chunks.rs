@@ -18,6 +18,8 @@ const KEYS_KIND: u8 = 1;
 const REQUESTS_KIND: u8 = 2;
 /// Since cluster version 2. It precedes the fields, whose floor removes records by the expired intervals.
 const RETENTION_KIND: u8 = 3;
+/// Since cluster version 3. It follows the fields.
+const REMOVAL_KIND: u8 = 4;
 
 /// A chunk ends with the page that takes it to this size.
 const TARGET_CHUNK_SIZE: usize = 120 << 10;
@@ -77,6 +79,11 @@ impl Store {
                     self.requests.retention =
                         retention.ok_or(DecodeError::Malformed("retention"))?;
                 }
+                REMOVAL_KIND => {
+                    let removal =
+                        reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
+                    self.requests.removal = removal.ok_or(DecodeError::Malformed("removal"))?;
+                }
                 KEYS_KIND => {
                     read_entries(&mut reader, is_valid_key_entry, &mut entries)
                         .ok_or(DecodeError::Malformed("key records"))?;
@@ -104,6 +111,10 @@ impl Store {
         chunk.write_varint(state.requested_version_floor);
         for field in [state.purged_before_s, state.complete_since_s, self.requests.get_floor_s()] {
             chunk.write_slice(&field.to_le_bytes());
+        }
+        if let Some(removal) = self.requests.removal.encode_changes() {
+            chunk.push(REMOVAL_KIND);
+            chunk.write_sized(&removal);
         }
     }
 

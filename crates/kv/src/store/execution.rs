@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Store;
 use super::request_table::RequestSlot;
-use super::retention::Removal;
+use super::retention::RemovalByAge;
 use crate::codec::Scratch;
 use crate::packed_map::Position;
 use crate::payload::{Addition, Change, CommandView, ConditionView, OperationView};
@@ -70,7 +70,7 @@ impl Store {
                 describe_state(status, self.keys.get_state(position))
             }
             &OperationView::RemoveRequestIds { end, min_age_s } => {
-                self.requests.retention.request_removal(Removal {
+                self.requests.retention.request_removal(RemovalByAge {
                     start: Bytes::copy_from_slice(command.key),
                     end: end.map(Bytes::copy_from_slice),
                     before_s: match min_age_s {
@@ -80,6 +80,10 @@ impl Store {
                     cursor: Bytes::new(),
                 });
                 describe_state(WriteStatus::Applied, self.keys.get_state(position))
+            }
+            OperationView::Removal(step) => {
+                let status = self.requests.removal.request_step(step);
+                describe_state(status, self.keys.get_state(position))
             }
         }
     }
@@ -96,10 +100,13 @@ impl Store {
         };
         let state = self.keys.get_state(self.keys.get_map().find_position(command.key));
         let slot = self.requests.find_slot_in_any_case(command.id, command.key);
-        if self.requests.is_given_up(slot.get_id()) {
+        let (id, record) = (slot.get_id(), self.requests.get_record(&slot));
+        let is_removed = record.is_none()
+            && self.requests.removal.must_expire(id, command.key, fingerprint.is_none());
+        if is_removed || self.requests.is_given_up(id) {
             return Some(describe_state(WriteStatus::IdExpired, state));
         }
-        Some(answer_duplicate(&self.requests.get_record(&slot)?, fingerprint, state))
+        Some(answer_duplicate(&record?, fingerprint, state))
     }
 
     /// Returns the stored result of the command's ID, or else executes `change` (`None` for a
@@ -129,9 +136,10 @@ impl Store {
                 false => answer_duplicate(&record, change.map(|_| fingerprint), state),
             };
         }
+        let is_removed = self.requests.removal.must_expire(id, command.key, change.is_none());
         // An expired ID gets a record too: a slower attempt with a lower horizon or time must not execute.
         let result = match change {
-            _ if is_expired => describe_state(WriteStatus::IdExpired, state),
+            _ if is_expired || is_removed => describe_state(WriteStatus::IdExpired, state),
             None => describe_state(WriteStatus::Cancelled, state),
             Some(change) => self.execute_change(command.key, change, position, horizon_s),
         };
@@ -151,6 +159,8 @@ impl Store {
         // record into more deltas.
         let stamp_s =
             if slot.get_id().expiry_s == NO_EXPIRY { horizon_s.max(time_s) } else { horizon_s };
+        let stamp_s =
+            self.requests.removal.apply_stamp_floor(slot.get_id(), result.status, stamp_s);
         let mut record = Scratch::new();
         RequestRecord::write(stamp_s, fingerprint, result, &mut record);
         self.requests.insert(slot, &record);

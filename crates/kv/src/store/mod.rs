@@ -3,6 +3,7 @@
 mod chunks;
 mod execution;
 mod expired_intervals;
+mod id_removal;
 mod key_table;
 mod median;
 mod prefetch;
@@ -202,6 +203,7 @@ impl Store {
         hasher.update(&u64::MAX.to_le_bytes());
         self.requests.iter_unexpired(floor_s).for_each(|entry| hash_entry(entry, &mut hasher));
         hasher.update(&self.requests.retention.encode_changes().unwrap_or_default());
+        hasher.update(&self.requests.removal.encode_changes().unwrap_or_default());
         hasher.digest128()
     }
 

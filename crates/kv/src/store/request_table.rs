@@ -4,19 +4,22 @@
 //! so new records land in the last few pages and expiry drops the first ones. A record never
 //! changes once it is stored.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
-use super::retention::{Removal, Retention};
-use crate::WriteStatus;
+use super::id_removal::IdRemoval;
+use super::retention::Retention;
 use crate::codec::{Reader, Scratch};
 use crate::packed_map::{Entry, KeyBuffer, PackedMap, Position};
-use crate::records::{RequestRecord, get_stamp_s};
+use crate::records::RequestRecord;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY, find_case_variants};
 
 #[derive(Clone, Default)]
 pub(super) struct RequestTable {
     map: PackedMap,
     pub retention: Retention,
+    pub removal: Box<IdRemoval>,
     /// No record's expiry is in the expired intervals of this horizon.
     floor_s: u32,
     summary: Summary,
@@ -77,22 +80,6 @@ fn split_stored_key(request_key: &[u8]) -> (EncodedId<'_>, &[u8]) {
 fn get_expiry_s(entry: Entry) -> u32 {
     let bytes = entry.prefix.iter().chain(entry.suffix).take(size_of::<u32>());
     bytes.fold(0, |expiry_s, &byte| expiry_s << 8 | u32::from(byte))
-}
-
-/// Returns the time from which the age of `record` counts, or `None` if no removal may select it.
-///
-/// The result of an ID with a short lifetime stays, since the libraries retry with such IDs on their own. An ID that was
-/// answered as expired has no result, and no interval may ever reach its expiry.
-fn find_removable_since_s(id: EncodedId, record: &[u8]) -> Option<u32> {
-    let stamp_s = get_stamp_s(record);
-    if id.expiry_s == NO_EXPIRY {
-        return Some(stamp_s);
-    }
-    let created_s = id.get_created_s();
-    let is_removable = id.expiry_s - created_s > DEFAULT_LIFETIME_S
-        || RequestRecord::decode_stored(record).status == WriteStatus::IdExpired;
-    // The stamp is a horizon, which is old in an idle range.
-    is_removable.then_some(stamp_s.max(created_s))
 }
 
 fn measure_record(entry: Entry) -> u64 {
@@ -194,13 +181,35 @@ impl RequestTable {
         }
     }
 
-    /// Examines up to `max_count` records for `removal`. Returns the next cursor, unless they were the last.
-    pub fn remove_selected(&mut self, removal: &Removal, max_count: usize) -> Option<Bytes> {
-        // The records that are about to expire are skipped, because writes can add them faster than they are examined.
+    /// Returns the expiry times of the records that are about to expire. A removal skips them, because writes can add them
+    /// faster than they are examined.
+    pub fn get_imminent_expiries(&self) -> Range<u32> {
         let expiry_time_s = self.retention.intervals.get_leading_end_s(self.floor_s);
-        let [skip_start, skip_end] = [0, DEFAULT_LIFETIME_S + 60]
-            .map(|offset_s| expiry_time_s.saturating_add(offset_s).to_be_bytes());
-        let cursor = &removal.cursor[..];
+        expiry_time_s..expiry_time_s.saturating_add(DEFAULT_LIFETIME_S + 60)
+    }
+
+    /// Calls `visit` with the ID, the key and the bytes of each record that is not about to expire.
+    pub fn visit_lasting_records(&self, mut visit: impl FnMut(EncodedId, &[u8], &[u8])) {
+        let Range { start, end } = self.get_imminent_expiries();
+        let earlier = self.map.iter_entries().take_while(|&entry| get_expiry_s(entry) < start);
+        let later = self.map.iter_entries_from(&end.to_be_bytes()).map(|(entry, _)| entry);
+        for entry in earlier.chain(later) {
+            let request_key = entry.copy_key();
+            let (id, key) = split_stored_key(&request_key);
+            visit(id, key, entry.value);
+        }
+    }
+
+    /// Examines up to `max_count` records from `cursor` on, and removes those for whose ID, key and bytes `is_selected`
+    /// holds. Returns the next cursor, unless they were the last.
+    pub fn remove_selected(
+        &mut self,
+        cursor: &[u8],
+        max_count: usize,
+        mut is_selected: impl FnMut(EncodedId, &[u8], &[u8]) -> bool,
+    ) -> Option<Bytes> {
+        let Range { start, end } = self.get_imminent_expiries();
+        let [skip_start, skip_end] = [start, end].map(u32::to_be_bytes);
         let start = if cursor >= &skip_start[..] { cursor.max(&skip_end) } else { cursor };
         let next =
             self.map.iter_entries_from(start).nth(max_count).map(|(entry, _)| entry.copy_key());
@@ -208,10 +217,7 @@ impl RequestTable {
         self.map.remove_entries_between(start, next.as_deref(), |entry| {
             let request_key = entry.copy_key();
             let (id, key) = split_stored_key(&request_key);
-            let is_selected = find_removable_since_s(id, entry.value)
-                .is_some_and(|used_s| used_s < removal.before_s)
-                && *key >= removal.start[..]
-                && removal.end.as_ref().is_none_or(|end| *key < end[..]);
+            let is_selected = is_selected(id, key, entry.value);
             if is_selected && id.expiry_s == NO_EXPIRY {
                 stats.record_count -= 1;
                 stats.record_bytes -= measure_record(entry);
@@ -251,6 +257,7 @@ impl RequestTable {
         maps.into_iter().zip(summaries).map(|(map, summary)| Self {
             map,
             retention: self.retention.clone(),
+            removal: self.removal.clone(),
             floor_s: self.floor_s,
             summary,
         })

@@ -10,16 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use super::Store;
 use super::expired_intervals::{ExpiredIntervals, Interval, MAX_INTERVAL_COUNT};
-use crate::records::get_stamp_s;
-use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId};
+use super::id_removal::{MAX_EXAMINED_RECORD_COUNT, is_removable};
+use crate::records::{RequestRecord, get_stamp_s};
+use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY};
 
 /// How long after a genesis the first interval starts. It is below the lifetime of generated IDs, and clocks that were
 /// wrong at the genesis and are corrected within this time leave no interval in the future.
 const GENESIS_MARGIN_S: u32 = 55;
 /// How long cluster version 1 could take writes after a jump, before their stamps showed it.
 const STAMP_MARGIN_S: u32 = 15;
-/// The count of request records that one closing examines for removal.
-const MAX_EXAMINED_RECORD_COUNT: usize = 200_000;
 
 /// A change of the expired intervals, with the Unix time `now_s` that the range's coordinator trusts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,15 +39,25 @@ pub enum ExpiryChange {
     },
 }
 
-/// The removal of the long-lived request records of the keys from `start` until before `end`.
+/// A removal of cluster version 2, of the long-lived request records of the keys from `start` until before `end`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Removal {
+pub(super) struct RemovalByAge {
     pub start: Bytes,
     pub end: Option<Bytes>,
     /// Records with this stamp or a later one stay.
     pub before_s: u32,
     /// The table key at which the next step starts; empty for the first step.
     pub cursor: Bytes,
+}
+
+impl RemovalByAge {
+    fn contains_record(&self, id: EncodedId, key: &[u8], record: &[u8]) -> bool {
+        is_removable(id, || RequestRecord::decode_stored(record).status)
+            && get_stamp_s(record) < self.before_s
+            && (id.expiry_s == NO_EXPIRY || id.get_created_s() < self.before_s)
+            && *key >= self.start[..]
+            && self.end.as_ref().is_none_or(|end| *key < end[..])
+    }
 }
 
 /// The IDs that cluster version 1 may have forgotten before their time.
@@ -65,7 +74,7 @@ struct Requested {
     change: Option<(ExpiryChange, u32)>,
     /// The highest expiry floor of a restore.
     floor_s: Option<u32>,
-    removals: BTreeSet<Removal>,
+    removals: BTreeSet<RemovalByAge>,
     /// The time after the last command whose horizon was far in the future.
     rejected_until_s: u32,
 }
@@ -103,8 +112,12 @@ impl Retention {
         }
     }
 
-    pub fn request_removal(&mut self, removal: Removal) {
+    pub fn request_removal(&mut self, removal: RemovalByAge) {
         self.requested.removals.insert(removal);
+    }
+
+    pub fn has_removals_by_age(&self) -> bool {
+        !self.requested.removals.is_empty()
     }
 
     /// Requests that every expiry before `floor_s` is given up. Returns whether that holds already.
@@ -191,11 +204,6 @@ impl Store {
         requested.change.is_some() || requested.floor_s.is_some()
     }
 
-    /// Returns whether [`Self::advance_request_removal`] has work left.
-    pub fn is_removing_requests(&self) -> bool {
-        !self.requests.retention.requested.removals.is_empty()
-    }
-
     /// Makes the requested changes of the expired intervals. Every replica must call this at the same closing, after
     /// [`Self::remove_expired_requests`] with the closing's `horizon_s`.
     pub fn activate_expiry_changes(&mut self, horizon_s: u32) {
@@ -242,19 +250,24 @@ impl Store {
         self.forbid_earlier_deltas(horizon_s);
     }
 
-    /// Makes one bounded step of the requested removals. Every replica must call this at the same closing.
-    pub fn advance_request_removal(&mut self, horizon_s: u32) {
+    /// Makes one bounded step of the removals of cluster version 2.
+    pub(super) fn advance_removal_by_age(&mut self, horizon_s: u32) {
         let Some(removal) = self.requests.retention.requested.removals.pop_first() else { return };
         // Replicas differ in which expired records they still hold; the count of examined records must not.
         self.requests.remove_expired(horizon_s);
-        if let Some(cursor) = self.requests.remove_selected(&removal, MAX_EXAMINED_RECORD_COUNT) {
-            self.requests.retention.request_removal(Removal { cursor, ..removal });
+        let cursor = self.requests.remove_selected(
+            &removal.cursor,
+            MAX_EXAMINED_RECORD_COUNT,
+            |id, key, record| removal.contains_record(id, key, record),
+        );
+        if let Some(cursor) = cursor {
+            self.requests.retention.request_removal(RemovalByAge { cursor, ..removal });
         }
         self.forbid_earlier_deltas(horizon_s);
     }
 
     /// A delta cannot delete records, so a replica that missed this closing would keep them.
-    fn forbid_earlier_deltas(&mut self, horizon_s: u32) {
+    pub(super) fn forbid_earlier_deltas(&mut self, horizon_s: u32) {
         let complete_since_s = &mut self.keys.purge_state.complete_since_s;
         *complete_since_s = horizon_s.saturating_add(1).max(*complete_since_s);
     }

@@ -72,7 +72,7 @@ fn evaluate_operation(
             Ok(Some(sum.to_string().into()))
         }
         Operation::Resolve => Err(WriteStatus::Cancelled),
-        Operation::Restore(_) | Operation::RemoveRequestIds { .. } => {
+        Operation::Restore(_) | Operation::RemoveRequestIds { .. } | Operation::Removal(_) => {
             unreachable!("the generator makes only client operations")
         }
     }

@@ -258,6 +258,7 @@ impl VersionedContent for Operation {
             },
             Self::Add { .. } | Self::Resolve => V1,
             Self::RemoveRequestIds { .. } => V2,
+            Self::Removal(_) => ClusterVersion::V3,
             Self::Restore(record) => match &**record {
                 RestoredRecord::Request { result, .. } => result.status.get_min_version(),
                 RestoredRecord::Key { .. } | RestoredRecord::VersionFloor(_) => V1,

@@ -1,36 +1,81 @@
 //! What nodes that share a range tell each other about themselves, about once a second and on each change.
+//!
+//! A node without replicas exchanges it with the members of the configuration log instead, to learn their clocks.
 
 use epochkv_consensus::NodeId;
 
-use super::Links;
+use super::{Links, Peer};
 use crate::format::{Gossip, NodeCondition, PeerMessage};
 
 const GOSSIP_INTERVAL_US: u64 = 1_000_000;
+/// A peer's older reading of its wall clock does not count.
+const MAX_READING_AGE_MS: i64 = 4_000;
 
 #[derive(Debug, Default)]
 pub(super) struct GossipSchedule {
     sent_condition: NodeCondition,
     next_gossip_us: u64,
+    /// The peers whose clocks count while this node has no replica.
+    clock_sources: Vec<NodeId>,
+    /// The peers that get gossip at the next tick, because some writes wait for the clocks.
+    early_receivers: Vec<NodeId>,
+}
+
+impl Peer {
+    /// Returns the peer's wall clock minus the local monotonic clock, if its reading is recent.
+    pub fn find_wall_offset_ms(&self, now_us: u64) -> Option<i64> {
+        let offset_ms = self.wall_offset_ms?;
+        let received_at_ms = (self.gossip.wall_ms as i64).wrapping_sub(offset_ms);
+        ((now_us / 1000) as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
+    }
+
+    /// Returns whether the peer has no replica or has just started, which both leave it without round trips to report.
+    fn is_asking_for_time(&self, now_us: u64) -> bool {
+        self.gossip.round_trips_us.is_empty() && self.find_wall_offset_ms(now_us).is_some()
+    }
 }
 
 impl Links {
+    /// Sets the peers whose wall clocks count although they share no range with this node.
+    pub fn set_clock_sources(&mut self, nodes: &[NodeId], now_us: u64) {
+        let nodes: Vec<_> = nodes.iter().copied().filter(|&node| node != self.own_id).collect();
+        nodes.iter().for_each(|&node| self.monitor_peer(node, now_us));
+        let GossipSchedule { clock_sources, early_receivers, .. } = &mut self.gossip;
+        early_receivers.extend(nodes.iter().filter(|node| !clock_sources.contains(node)));
+        *clock_sources = nodes;
+    }
+
+    /// Iterates over the peers whose wall clocks count.
+    pub fn iter_clock_peers(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        let sources = &self.gossip.clock_sources;
+        self.iter_peers().filter(|(node, peer)| peer.shares_range || sources.contains(node))
+    }
+
     /// Tells the peers about this node if `condition` has changed, or a second has passed. It fills in the suspected nodes.
     pub fn send_gossip(&mut self, mut condition: NodeCondition, wall_ms: u64, now_us: u64) {
+        let mut receivers = std::mem::take(&mut self.gossip.early_receivers);
         let peers = || self.iter_range_peers();
         condition.suspected =
             peers().filter(|(_, peer)| peer.has_timed_out).map(|(node, _)| node).collect();
-        if condition == self.gossip.sent_condition && now_us < self.gossip.next_gossip_us {
+        let is_due =
+            condition != self.gossip.sent_condition || now_us >= self.gossip.next_gossip_us;
+        if !is_due && receivers.is_empty() {
             return;
         }
         let round_trips_us = peers()
             .filter_map(|(node, peer)| Some((node, peer.get_round_trip_us()? as u32)))
             .collect();
-        let receivers: Vec<_> =
-            peers().filter(|(_, peer)| !peer.is_suspected).map(|(node, _)| node).collect();
-        self.gossip = GossipSchedule {
-            sent_condition: condition.clone(),
-            next_gossip_us: now_us + GOSSIP_INTERVAL_US,
+        let is_receiver = |(node, peer): &(NodeId, &Peer)| {
+            !peer.is_suspected
+                && (peer.shares_range
+                    || self.gossip.clock_sources.contains(node)
+                    || peer.is_asking_for_time(now_us))
         };
+        if is_due {
+            receivers = self.iter_peers().filter(is_receiver).map(|(node, _)| node).collect();
+            self.gossip.sent_condition = condition.clone();
+            self.gossip.next_gossip_us = now_us + GOSSIP_INTERVAL_US;
+        }
         let message = PeerMessage::Gossip(Box::new(Gossip { condition, round_trips_us, wall_ms }));
         receivers.into_iter().for_each(|node| self.send_message(node, &message));
     }
@@ -41,7 +86,11 @@ impl Links {
         let peer = self.get_peer_mut(sender);
         let (old, new) = (&peer.gossip.condition, &gossip.condition);
         let has_changed = old.suspected != new.suspected || old.is_leaving != new.is_leaving;
+        let was_asking = peer.is_asking_for_time(now_us);
         (peer.gossip, peer.wall_offset_ms) = (gossip, Some(wall_offset_ms));
+        if !was_asking && peer.is_asking_for_time(now_us) {
+            self.gossip.early_receivers.push(sender);
+        }
         has_changed
     }
 }

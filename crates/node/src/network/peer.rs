@@ -117,12 +117,6 @@ impl Peer {
         &self.gossip.condition
     }
 
-    /// Returns the peer's wall clock minus the local monotonic clock, and the local time of that reading, in milliseconds.
-    pub fn find_wall_offset(&self) -> Option<(i64, i64)> {
-        let offset_ms = self.wall_offset_ms?;
-        Some((offset_ms, (self.gossip.wall_ms as i64).wrapping_sub(offset_ms)))
-    }
-
     pub fn is_reachable(&self) -> bool {
         self.is_reachable
     }

@@ -8,7 +8,6 @@ use crate::durability::TrustAssessor;
 use crate::format::LogRecord;
 use crate::range::{DurableState, Range, Role, SnapshotTarget, VolatileState};
 use crate::state_machine::{Contents, StateMachine};
-use crate::wall_clock::find_offset_ms;
 use crate::{Node, NodeStatus, PeerStatus, ReplicaState, ReplicaStatus};
 
 /// How far the time of a genesis may be ahead of a node's clock. It becomes the first horizon.
@@ -188,7 +187,8 @@ impl Node {
                 is_reachable: peer.is_reachable(),
                 round_trip_us: peer.get_round_trip_us().unwrap_or(0),
                 is_one_way: peer.is_one_way(now_us),
-                clock_offset_ms: find_offset_ms(peer, now_us / 1000)
+                clock_offset_ms: peer
+                    .find_wall_offset_ms(now_us)
                     .map(|offset_ms| offset_ms.wrapping_sub(own_offset_ms)),
             })
             .collect();
@@ -212,6 +212,7 @@ impl Node {
             needs_host: context.get_settings().reads == crate::ReadMode::Lease
                 && !context.get_config().info.has_host(),
             is_slow: context.is_slow(),
+            trusted_time_s: context.get_wall_clock().get_trusted_s(now_us),
             health: Default::default(),
             http_port: None,
             in_flight_bytes: totals.log_bytes + self.requests.get_bytes() as u64,

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::configuration_entries::ConfigurationEntries;
 use super::responses::reply_to_boot;
+use super::submission::has_command_time;
 use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::admission::Admission;
 use crate::context::NodeContext;
@@ -148,6 +149,7 @@ impl RequestRouter {
             || (is_forwarded && range.is_about_to_join()))
             && now_us < pending.arrived_at_us + ATTEMPT_TIMEOUT_US;
         if range.is_serving()
+            && has_command_time(&pending.request, context)
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))
         {
             if let Err(refusal) = self.submit_request(range, request_number, &mut pending, context)

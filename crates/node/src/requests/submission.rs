@@ -1,7 +1,7 @@
 //! Refuses invalid requests and overload before anything is proposed, and submits the rest to the local replica.
 
 use epochkv_control::ClusterVersion;
-use epochkv_kv::{Command, Operation};
+use epochkv_kv::{Command, Operation, is_permanent_id};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, PendingRequest, RequestRouter};
@@ -93,6 +93,7 @@ impl RequestRouter {
         if range.find_next_leader(context).is_some()
             && self.charge_write(pending, range, context)
             && let Request::Write(command) = &pending.request
+            && has_command_time(&pending.request, context)
             && self.check_write(range, command, context).is_ok()
         {
             let payload = encode_payload(command, context);
@@ -122,7 +123,7 @@ impl RequestRouter {
         }
         match command.operation {
             // It is how an operator empties a full cluster.
-            Operation::RemoveRequestIds { .. } => Ok(()),
+            Operation::Removal(_) => Ok(()),
             _ => self.admit_write(range, command, context),
         }
     }
@@ -186,9 +187,20 @@ impl RequestRouter {
     }
 }
 
+/// Returns whether this node knows enough clocks to propose `request`. Otherwise another replica must, or this one later.
+pub(super) fn has_command_time(request: &Request, context: &NodeContext) -> bool {
+    context.get_wall_clock().get_latest_time_s(context.get_time_us()).is_some()
+        || !matches!(request, Request::Write(command) if is_permanent_id(&command.request_id))
+}
+
+/// A command's time expires an ID with a lifetime, so it must not be ahead. It is the start of a permanent ID's age, so
+/// there it must not be behind.
 fn encode_payload(command: &Command, context: &NodeContext) -> bytes::Bytes {
-    let time_s =
-        context.get_wall_clock().get_command_time_s(context.get_wall_ms(), context.get_time_us());
+    let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
+    let time_s = match clock.get_latest_time_s(now_us) {
+        Some(time_s) if is_permanent_id(&command.request_id) => time_s,
+        _ => clock.get_command_time_s(context.get_wall_ms(), now_us),
+    };
     encode_write(command, time_s, context.get_cluster_version())
 }
 

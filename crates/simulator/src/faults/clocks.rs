@@ -1,7 +1,8 @@
 //! Jumps of any size on any number of wall clocks, and the removal of permanent request IDs.
 
 use bytes::Bytes;
-use epochkv_kv::{Command, Operation};
+use epochkv_consensus::KeyInterval;
+use epochkv_kv::{Command, IdSelection, Operation, RemovalStep};
 use epochkv_node::{Request, Settings};
 
 use super::{FaultEvent, FaultKind};
@@ -105,10 +106,14 @@ impl Simulation {
     /// Stores permanent IDs, and removes the earlier ones. The final digests show a replica that keeps any.
     pub(super) fn remove_request_ids(&mut self) {
         self.count_event(0, "sim_fault_RequestIdRemoval");
-        let end = Some([REMOVAL_KEY, b"\0"].concat().into());
-        let removal =
-            Operation::RemoveRequestIds { end, min_age_s: self.random.choose_item(&[0, 1]) };
-        for operation in [Operation::Resolve, removal, Operation::Resolve] {
+        // The cutoff has few values, so a removal often finds the stamp floor that an earlier one has raised.
+        let cutoff_s = ((self.get_wall_ms() / 1000) as u32).next_multiple_of(4);
+        let keys = KeyInterval::from_prefix(REMOVAL_KEY);
+        let selection =
+            IdSelection { keys, stamped_before_s: cutoff_s, created_before_s: cutoff_s };
+        let steps = [RemovalStep::RaiseStampFloor(cutoff_s), RemovalStep::RemoveRecords(selection)];
+        let steps = steps.map(|step| Operation::Removal(Box::new(step)));
+        for operation in [Operation::Resolve].into_iter().chain(steps).chain([Operation::Resolve]) {
             let request_id = self.clients.workload.create_permanent_id();
             let key = Bytes::from_static(REMOVAL_KEY);
             self.send_to_any_node(Request::Write(Command { key, request_id, operation }));

@@ -3,6 +3,7 @@
 mod damaged_files;
 mod directory;
 mod disks;
+mod id_removal;
 mod leases;
 mod moves;
 mod request_ids;

@@ -212,8 +212,10 @@ impl Admin for AdminService {
     type BackupStream = ChunkStream;
 
     async fn backup(&self, request: Request<proto::BackupRequest>) -> CallResult<ChunkStream> {
-        let range = RangeId(self.admit_call(request, Role::Admin).await?.range_id);
-        Ok(Response::new(start_backup(self.get_node(), &self.copy_budget, range).await?))
+        let request = self.admit_call(request, Role::Admin).await?;
+        let (range, selection) =
+            (RangeId(request.range_id), proto::decode_optional_json(&request.id_selection)?);
+        Ok(Response::new(start_backup(self.get_node(), &self.copy_budget, range, selection).await?))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochkv_client::proto::{BackupChunk, encode_json};
 use epochkv_client::{Refusal, RefusalReason};
 use epochkv_consensus::{Epoch, RangeId};
-use epochkv_kv::Store;
+use epochkv_kv::{IdSelection, Store};
 use epochkv_node::{RangeCopy, Request, Response};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
@@ -45,11 +45,12 @@ impl CopyBudget {
     }
 }
 
-/// Copies `range` with every write that was acknowledged before this call.
+/// Copies `range` with every write that was acknowledged before this call. With a `selection` only its statistics are sent.
 pub async fn start_backup(
     node: &NodeHandle,
     budget: &CopyBudget,
     range: RangeId,
+    selection: Option<IdSelection>,
 ) -> Result<ChunkStream, Refusal> {
     let RangeCopy { epoch, store } = match node.execute(Request::Copy(range)).await {
         Response::Copy(copy) => *copy,
@@ -64,6 +65,15 @@ pub async fn start_backup(
     };
     let permit = budget.reserve_store(&store)?;
     let (sender, receiver) = mpsc::channel(1);
+    if let Some(selection) = selection {
+        tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            let selection_stats = encode_json(&store.measure_selection(&selection));
+            let header = create_header(&epoch, &store);
+            _ = sender.try_send(Ok(BackupChunk { selection_stats, is_last: true, ..header }));
+        });
+        return Ok(ReceiverStream::new(receiver));
+    }
     tokio::spawn(async move {
         let _permit = permit;
         for chunk in iter_chunks(&epoch, &store) {
@@ -77,13 +87,19 @@ pub async fn start_backup(
     Ok(ReceiverStream::new(receiver))
 }
 
-fn iter_chunks(epoch: &Epoch, store: &Store) -> impl Iterator<Item = BackupChunk> {
-    let header = BackupChunk {
+fn create_header(epoch: &Epoch, store: &Store) -> BackupChunk {
+    let removed_ids = Some(store.get_removed_ids()).filter(|ids| !ids.is_empty());
+    BackupChunk {
         epoch: encode_json(epoch),
         version_floor: store.get_version_floor(),
         is_confirmed: true,
+        removed_ids: removed_ids.map(encode_json).unwrap_or_default(),
         ..Default::default()
-    };
+    }
+}
+
+fn iter_chunks(epoch: &Epoch, store: &Store) -> impl Iterator<Item = BackupChunk> {
+    let header = create_header(epoch, store);
     let mut items = store.iter_backup_items();
     let item_chunks = std::iter::from_fn(move || {
         let mut encoded = Vec::new();

@@ -1,0 +1,134 @@
+//! The commands with which an operator removes request records, and the trace that a removal leaves.
+//!
+//! A removal has two steps. The first makes every later record younger than the cutoff, and the second removes the records
+//! before it. Both name the same fixed cutoff, so neither a duplicate nor a wrong clock can reach a later record.
+
+use epochkv_types::KeyInterval;
+use serde::{Deserialize, Serialize};
+
+/// Above this count, a range joins the [`RemovedIds`] of neighboring intervals.
+const MAX_REMOVED_INTERVAL_COUNT: usize = 64;
+
+/// The request records that a removal selects. The result of an ID that lives for at most an hour is never selected.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IdSelection {
+    /// The keys that were written.
+    pub keys: KeyInterval,
+    /// A record with this stamp or a later one stays. A stamp is a Unix second.
+    pub stamped_before_s: u32,
+    /// An ID with this embedded Unix second or a later one stays.
+    pub created_before_s: u32,
+}
+
+/// One step of a removal, for the range of the command's key. It takes effect at a later closing, and is idempotent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RemovalStep {
+    /// Gives every later record that a removal could select at least this stamp. The status is `ConditionFailed` until
+    /// that is in effect.
+    RaiseStampFloor(u32),
+    /// Removes the records. It has no effect, and gives `ConditionFailed`, if the stamp floor is below
+    /// [`IdSelection::stamped_before_s`].
+    RemoveRecords(IdSelection),
+    /// Adopts the removals of a backup's source. The status is `ConditionFailed` until that is in effect.
+    AdoptRemovedIds(RemovedIdSet),
+}
+
+impl RemovalStep {
+    /// Returns the size of the keys in the step, in bytes.
+    pub(crate) fn get_size(&self) -> usize {
+        let get_size =
+            |keys: &KeyInterval| keys.start.len() + keys.end.as_ref().map_or(0, |end| end.len());
+        match self {
+            Self::RaiseStampFloor(_) => 0,
+            Self::RemoveRecords(selection) => get_size(&selection.keys),
+            Self::AdoptRemovedIds(set) => set.0.iter().map(|ids| get_size(&ids.keys)).sum(),
+        }
+    }
+}
+
+/// What one range holds of an [`IdSelection`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SelectionStats {
+    /// The count of selected records.
+    pub record_count: u64,
+    /// Their size.
+    pub record_bytes: u64,
+    /// Their highest stamp.
+    pub max_stamp_s: u32,
+    /// The range's stamp floor; see [`RemovalStep::RaiseStampFloor`].
+    pub stamp_floor_s: u32,
+    /// Whether a step of any removal waits for a closing.
+    pub has_pending_steps: bool,
+}
+
+/// The IDs of an interval whose records may have been removed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RemovedIds {
+    pub keys: KeyInterval,
+    /// Whether a permanent ID was removed. Those have no time, so that could have been any of them.
+    pub has_permanent_ids: bool,
+    /// Every removed ID with a long lifetime has an earlier embedded time.
+    pub created_before_s: u32,
+}
+
+impl RemovedIds {
+    /// Returns the smallest value that includes both.
+    fn join_with(&self, other: &Self) -> Self {
+        let start = self.keys.start.clone().min(other.keys.start.clone());
+        let ends = self.keys.end.clone().zip(other.keys.end.clone());
+        Self {
+            keys: KeyInterval { start, end: ends.map(|(first, second)| first.max(second)) },
+            has_permanent_ids: self.has_permanent_ids || other.has_permanent_ids,
+            created_before_s: self.created_before_s.max(other.created_before_s),
+        }
+    }
+}
+
+/// The IDs whose records removals may have deleted, so that a missing record does not prove that they never executed.
+/// Its size is bounded, and it never excludes an ID that it has included.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RemovedIdSet(Vec<RemovedIds>);
+
+impl RemovedIdSet {
+    /// Returns whether nothing was removed.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds the IDs of `other`.
+    pub fn insert_set(&mut self, other: &Self) {
+        other.0.iter().for_each(|ids| self.insert_ids(ids.clone()));
+    }
+
+    pub(crate) fn contains_set(&self, other: &Self) -> bool {
+        other.0.iter().all(|ids| self.contains_ids(ids))
+    }
+
+    fn contains_ids(&self, ids: &RemovedIds) -> bool {
+        self.0.iter().any(|known| known.join_with(ids) == *known)
+    }
+
+    pub(crate) fn iter_at_key(&self, key: &[u8]) -> impl Iterator<Item = &RemovedIds> {
+        self.0.iter().filter(move |ids| ids.keys.contains(key))
+    }
+
+    pub(crate) fn insert_ids(&mut self, ids: RemovedIds) {
+        if self.contains_ids(&ids) {
+            return;
+        }
+        match self.0.binary_search_by(|known| known.keys.cmp(&ids.keys)) {
+            Ok(index) => self.0[index] = self.0[index].join_with(&ids),
+            Err(index) => self.0.insert(index, ids),
+        }
+        if self.0.len() > MAX_REMOVED_INTERVAL_COUNT {
+            let get_common_prefix_size = |&index: &usize| {
+                let (lower, upper) = (&self.0[index - 1].keys.start, &self.0[index].keys.start);
+                lower.iter().zip(upper).take_while(|(first, second)| first == second).count()
+            };
+            let index = (1..self.0.len()).max_by_key(get_common_prefix_size).unwrap_or(1);
+            let upper = self.0.remove(index);
+            let lower = self.0.remove(index - 1);
+            self.insert_ids(lower.join_with(&upper));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! A range's part in an operator's removal of request records; see [`crate::RemovalStep`].
+//!
+//! As in [`super::retention`], a command only requests a step, and a closing makes it.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Store;
+use crate::records::{RequestRecord, get_stamp_s};
+use crate::removal::RemovedIds;
+use crate::request_id::{EncodedId, NO_EXPIRY};
+use crate::{IdSelection, RemovalStep, RemovedIdSet, SelectionStats, WriteStatus};
+
+/// The count of request records that one closing examines for removal.
+pub(super) const MAX_EXAMINED_RECORD_COUNT: usize = 200_000;
+
+/// The default is the state of every range before cluster version 3.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct IdRemoval {
+    stamp_floor_s: u32,
+    removed: RemovedIdSet,
+    requested_stamp_floor_s: u32,
+    requested_adoptions: BTreeSet<RemovedIdSet>,
+    /// Each with the table key at which its next step starts; empty for the first step.
+    scans: BTreeSet<(IdSelection, Bytes)>,
+}
+
+/// Returns whether a removal may select the record of `id`.
+///
+/// The result of an ID with a short lifetime stays, since the libraries retry with such IDs on their own. An ID that was
+/// answered as expired has no result, and no interval may ever reach its expiry.
+pub(super) fn is_removable(id: EncodedId, get_status: impl FnOnce() -> WriteStatus) -> bool {
+    id.expiry_s == NO_EXPIRY || id.has_long_lifetime() || get_status() == WriteStatus::IdExpired
+}
+
+impl IdSelection {
+    fn contains_record(&self, id: EncodedId, key: &[u8], record: &[u8]) -> bool {
+        self.keys.contains(key)
+            && get_stamp_s(record) < self.stamped_before_s
+            && is_removable(id, || RequestRecord::decode_stored(record).status)
+            && (id.expiry_s == NO_EXPIRY || id.get_created_s() < self.created_before_s)
+    }
+}
+
+impl IdRemoval {
+    /// Returns the encoding, or `None` for the default, with which older snapshots and digests must not change.
+    pub fn encode_changes(&self) -> Option<Vec<u8>> {
+        (*self != Self::default())
+            .then(|| postcard::to_extend(self, Vec::new()).expect("encoding to a Vec cannot fail"))
+    }
+
+    /// Returns the stamp of a new record of `id` with `status`, which would otherwise be `stamp_s`.
+    #[inline]
+    pub fn apply_stamp_floor(&self, id: EncodedId, status: WriteStatus, stamp_s: u32) -> u32 {
+        let is_raised = stamp_s < self.stamp_floor_s && is_removable(id, || status);
+        if is_raised { self.stamp_floor_s } else { stamp_s }
+    }
+
+    /// Returns whether a command with `id`, which has no record on `key`, must be answered as expired because the record
+    /// may have been removed. A write with a permanent ID executes, because it cannot be told from a new one.
+    #[inline]
+    pub fn must_expire(&self, id: EncodedId, key: &[u8], is_resolve: bool) -> bool {
+        let includes_id = |ids: &RemovedIds| match id.expiry_s {
+            NO_EXPIRY => is_resolve && ids.has_permanent_ids,
+            _ => id.has_long_lifetime() && id.get_created_s() < ids.created_before_s,
+        };
+        !self.removed.is_empty() && self.removed.iter_at_key(key).any(includes_id)
+    }
+
+    /// Executes the command of `step`. The status depends only on what earlier closings have done.
+    pub fn request_step(&mut self, step: &RemovalStep) -> WriteStatus {
+        match step {
+            &RemovalStep::RaiseStampFloor(floor_s) if floor_s > self.stamp_floor_s => {
+                self.requested_stamp_floor_s = self.requested_stamp_floor_s.max(floor_s);
+                WriteStatus::ConditionFailed
+            }
+            RemovalStep::AdoptRemovedIds(set) if !self.removed.contains_set(set) => {
+                self.requested_adoptions.insert(set.clone());
+                WriteStatus::ConditionFailed
+            }
+            RemovalStep::RemoveRecords(selection) => {
+                if selection.stamped_before_s > self.stamp_floor_s {
+                    return WriteStatus::ConditionFailed;
+                }
+                self.scans.insert((selection.clone(), Bytes::new()));
+                WriteStatus::Applied
+            }
+            RemovalStep::RaiseStampFloor(_) | RemovalStep::AdoptRemovedIds(_) => {
+                WriteStatus::Applied
+            }
+        }
+    }
+
+    pub fn has_pending_steps(&self) -> bool {
+        self.requested_stamp_floor_s > self.stamp_floor_s
+            || !self.requested_adoptions.is_empty()
+            || !self.scans.is_empty()
+    }
+}
+
+impl Store {
+    /// Returns the IDs whose records may have been removed. A backup must carry them.
+    pub fn get_removed_ids(&self) -> &RemovedIdSet {
+        &self.requests.removal.removed
+    }
+
+    /// Counts the records that a removal of `selection` would remove now. It reads every long-lived record.
+    pub fn measure_selection(&self, selection: &IdSelection) -> SelectionStats {
+        let mut stats = SelectionStats {
+            stamp_floor_s: self.requests.removal.stamp_floor_s,
+            has_pending_steps: self.is_removing_requests(),
+            ..SelectionStats::default()
+        };
+        self.requests.visit_lasting_records(|id, key, record| {
+            if selection.contains_record(id, key, record) {
+                stats.record_count += 1;
+                stats.record_bytes += (id.bytes.len() + key.len() + record.len()) as u64;
+                stats.max_stamp_s = stats.max_stamp_s.max(get_stamp_s(record));
+            }
+        });
+        stats
+    }
+
+    /// Returns whether [`Self::advance_request_removal`] has work left.
+    pub fn is_removing_requests(&self) -> bool {
+        self.requests.removal.has_pending_steps() || self.requests.retention.has_removals_by_age()
+    }
+
+    /// Makes one bounded step of the requested removals. Every replica must call this at the same closing.
+    pub fn advance_request_removal(&mut self, horizon_s: u32) {
+        self.advance_removal_by_age(horizon_s);
+        let removal = &mut self.requests.removal;
+        removal.stamp_floor_s = removal.requested_stamp_floor_s.max(removal.stamp_floor_s);
+        for set in std::mem::take(&mut removal.requested_adoptions) {
+            removal.removed.insert_set(&set);
+        }
+        let Some((selection, cursor)) = removal.scans.pop_first() else { return };
+        // Replicas differ in which expired records they still hold; the count of examined records must not.
+        self.requests.remove_expired(horizon_s);
+        let (keys, imminent) = (selection.keys.clone(), self.requests.get_imminent_expiries());
+        let mut ids = RemovedIds { keys, has_permanent_ids: false, created_before_s: 0 };
+        let mut has_removed = false;
+        let next_cursor =
+            self.requests.remove_selected(&cursor, MAX_EXAMINED_RECORD_COUNT, |id, key, record| {
+                if imminent.contains(&id.expiry_s) || !selection.contains_record(id, key, record) {
+                    return false;
+                }
+                if id.expiry_s == NO_EXPIRY {
+                    ids.has_permanent_ids = true;
+                } else if id.has_long_lifetime() {
+                    ids.created_before_s = ids.created_before_s.max(id.get_created_s() + 1);
+                }
+                has_removed = true;
+                true
+            });
+        let removal = &mut self.requests.removal;
+        removal.scans.extend(next_cursor.map(|cursor| (selection, cursor)));
+        if has_removed {
+            removal.removed.insert_ids(ids);
+            self.forbid_earlier_deltas(horizon_s);
+        }
+    }
+}

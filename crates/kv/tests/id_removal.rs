@@ -1,0 +1,124 @@
+//! The removal of request records by an operator, and the answers afterwards.
+
+mod timed_commands;
+
+use epochkv_kv::WriteStatus::{Applied, Cancelled, ConditionFailed, IdExpired};
+use epochkv_kv::{IdSelection, Operation, RemovalStep, Store, WriteStatus};
+use epochkv_types::KeyInterval;
+use timed_commands::*;
+
+fn select_prefix(prefix: &str, cutoff_s: u32) -> IdSelection {
+    let keys = KeyInterval::from_prefix(prefix.as_bytes());
+    IdSelection { keys, stamped_before_s: cutoff_s, created_before_s: cutoff_s }
+}
+
+fn execute_step(store: &mut Store, step: RemovalStep) -> WriteStatus {
+    let operation = Operation::Removal(Box::new(step));
+    execute_command(store, "a", "removal", operation, NOW_S, Some(NOW_S)).status
+}
+
+/// Makes both steps, and the first closing of the second.
+fn remove_ids(store: &mut Store, selection: &IdSelection) {
+    execute_step(store, RemovalStep::RaiseStampFloor(selection.stamped_before_s));
+    close_epoch(store, NOW_S);
+    assert_eq!(execute_step(store, RemovalStep::RemoveRecords(selection.clone())), Applied);
+    close_epoch(store, NOW_S);
+}
+
+fn resolve_id(store: &mut Store, key: &str, request_id: &str) -> WriteStatus {
+    execute_command(store, key, request_id, Operation::Resolve, NOW_S, Some(NOW_S)).status
+}
+
+#[test]
+fn removal_takes_bounded_steps_and_removes_what_it_has_measured() {
+    let mut store = Store::create_first(NOW_S);
+    for index in 0..250_000 {
+        let time_s = NOW_S + if index % 5 == 0 { 2000 } else { 0 };
+        let (key, id) = (["a", "b", "b/1", "c"][index % 4], format!("id-{index}"));
+        execute_command(&mut store, key, &id, Operation::Resolve, NOW_S, Some(time_s));
+    }
+    let (selection, initial) =
+        (select_prefix("b", NOW_S + 1500), store.get_permanent_request_stats());
+    let stats = store.measure_selection(&selection);
+    assert_eq!((stats.record_count, stats.max_stamp_s), (100_000, NOW_S));
+
+    remove_ids(&mut store, &selection);
+    assert!(store.is_removing_requests());
+    let mut copy = copy_store(&store);
+    assert_eq!(copy.compute_digest(), store.compute_digest());
+    close_epoch(&mut copy, NOW_S);
+    let remaining = copy.get_permanent_request_stats();
+    assert_eq!((remaining.record_count, copy.is_removing_requests()), (150_000, false));
+    assert_eq!(remaining.record_bytes, initial.record_bytes - stats.record_bytes);
+    assert!(!copy.can_export_since(NOW_S));
+}
+
+#[test]
+fn duplicate_removal_keeps_every_later_id_whatever_its_time() {
+    let (mut store, selection) = (Store::create_first(NOW_S), select_prefix("", NOW_S + YEAR_S));
+    assert_eq!(
+        execute_step(&mut store, RemovalStep::RemoveRecords(selection.clone())),
+        ConditionFailed
+    );
+    remove_ids(&mut store, &selection);
+    let ids = ["booking".to_owned(), create_id(NOW_S, YEAR_S)];
+    let results = ids.each_ref().map(|id| increment_counter(&mut store, id, NOW_S, Some(0)));
+    remove_ids(&mut store, &selection);
+    assert_eq!(ids.map(|id| increment_counter(&mut store, &id, NOW_S, Some(0))), results);
+}
+
+#[test]
+fn resolve_denies_no_write_whose_record_may_have_been_removed() {
+    let mut store = Store::create_first(NOW_S);
+    increment_counter(&mut store, "booking", NOW_S, Some(NOW_S));
+    remove_ids(&mut store, &select_prefix("other", NOW_S + 1));
+    remove_ids(&mut store, &select_prefix("count", NOW_S + 1));
+    let mut target = Store::create_first(NOW_S);
+    let adoption = RemovalStep::AdoptRemovedIds(store.get_removed_ids().clone());
+    assert_eq!(execute_step(&mut target, adoption.clone()), ConditionFailed);
+    close_epoch(&mut target, NOW_S);
+    assert_eq!(execute_step(&mut target, adoption), Applied);
+
+    let part = store.split_at_keys(&["counter".into()]).remove(1);
+    for mut store in [copy_store(&store), part, target] {
+        assert_eq!(resolve_id(&mut store, "counter", "booking"), IdExpired);
+        assert_eq!(increment_counter(&mut store, "booking", NOW_S, Some(NOW_S)).status, IdExpired);
+        assert_eq!(increment_counter(&mut store, "new", NOW_S, Some(NOW_S)).status, Applied);
+        assert_eq!(resolve_id(&mut store, "counter", "new"), Applied);
+        assert_eq!(resolve_id(&mut store, "counter", &create_id(NOW_S, YEAR_S)), Cancelled);
+        assert_eq!(resolve_id(&mut store, "other", "unused"), Cancelled);
+    }
+}
+
+#[test]
+fn removed_id_with_a_long_lifetime_never_executes_again() {
+    let mut store = Store::create_first(NOW_S);
+    let kept = [create_id(NOW_S, 60), create_id(NOW_S, 3600), create_id(NOW_S + 50, YEAR_S)];
+    let removed = [create_id(NOW_S, YEAR_S), create_id(NOW_S - YEAR_S, 3600)];
+    let execute_id = |store: &mut Store, id: &str| increment_counter(store, id, NOW_S, Some(NOW_S));
+    let results = kept.each_ref().map(|id| execute_id(&mut store, id));
+    assert_eq!(
+        removed.each_ref().map(|id| execute_id(&mut store, id).status),
+        [Applied, IdExpired]
+    );
+
+    remove_ids(&mut store, &select_prefix("", NOW_S + 45));
+    assert_eq!(count_records(&store), kept.len());
+    assert_eq!(kept.map(|id| execute_id(&mut store, &id)), results);
+    assert_eq!(removed.map(|id| execute_id(&mut store, &id).status), [IdExpired; 2]);
+    assert_eq!(execute_id(&mut store, &create_id(NOW_S + 1, YEAR_S)).status, Applied);
+    assert_eq!(resolve_id(&mut store, "counter", "unused"), Cancelled);
+}
+
+#[test]
+fn many_removals_take_bounded_space_and_forget_no_removed_id() {
+    let mut store = Store::create_first(NOW_S);
+    let keys: Vec<_> = (0..500).map(|index| format!("{:03}/", index * 7 % 500)).collect();
+    for (key, cutoff_s) in keys.iter().zip(NOW_S + 1..) {
+        resolve_id(&mut store, key, "booking");
+        remove_ids(&mut store, &select_prefix(key, cutoff_s));
+    }
+    assert_eq!(count_records(&store), 0);
+    assert!(store.clone().into_chunks(None).flatten().count() < 1_500);
+    assert!(keys.iter().all(|key| resolve_id(&mut store, key, "booking") == IdExpired));
+}

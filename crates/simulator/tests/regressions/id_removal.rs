@@ -1,0 +1,116 @@
+//! Removals of request IDs that arrive twice, late or under wrong clocks. A booking that loses its record executes twice.
+
+use epochkv_consensus::{KeyInterval, NodeId};
+use epochkv_kv::{Command, IdSelection, Operation, RemovalStep};
+use epochkv_node::Request;
+use epochkv_simulator::{Action, NodeFault};
+
+use crate::scripts::*;
+
+const START_WALL_S: u32 = (START_WALL_MS / 1000) as u32;
+const HOUR_MS: i64 = 3_600_000;
+
+fn send_write(time_ms: u64, node: u32, request_id: &'static str, operation: Operation) -> Script {
+    let command = Command { key: "key-01".into(), request_id: request_id.into(), operation };
+    create_script(time_ms, Action::Send(NodeId(node), Request::Write(command)))
+}
+
+fn send_booking(time_ms: u64, node: u32) -> Script {
+    let increment = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+    send_write(time_ms, node, "booking-1", increment)
+}
+
+fn send_stamp_floor(time_ms: u64, node: u32, cutoff_s: u32) -> Script {
+    let step = RemovalStep::RaiseStampFloor(cutoff_s);
+    send_write(time_ms, node, "removal", Operation::Removal(Box::new(step)))
+}
+
+fn send_removal(time_ms: u64, node: u32, cutoff_s: u32) -> Script {
+    let keys = KeyInterval::from_prefix(b"key-01");
+    let selection = IdSelection { keys, stamped_before_s: cutoff_s, created_before_s: cutoff_s };
+    let step = RemovalStep::RemoveRecords(selection);
+    send_write(time_ms, node, "removal", Operation::Removal(Box::new(step)))
+}
+
+/// Removes the IDs of over 100 s at 121 s, and then repeats the booking that `script` has made just before.
+fn assert_young_id_stays(script: &[Script]) {
+    let cutoff_s = START_WALL_S + 21;
+    let removal = [
+        send_stamp_floor(121_000, 3, cutoff_s),
+        send_removal(123_500, 3, cutoff_s),
+        send_booking(127_000, 3),
+    ];
+    let counters = assert_passes(create_idle_scenario(LEADER, &[script, &removal].concat()));
+    assert!(counters.get_count("sim_response_removal_applied") > 0);
+}
+
+/// The first attempt waits at a paused node. The cutoff is in the future, as after clocks that were ahead.
+#[test]
+fn late_duplicate_of_a_removal_keeps_later_request_ids() {
+    let cutoff_s = START_WALL_S + 3_600;
+    let script = [
+        send_stamp_floor(2_000, 2, cutoff_s),
+        create_script(4_000, Action::Stop(NodeId(5), 7_000_000)),
+        send_removal(4_010, 5, cutoff_s),
+        send_removal(5_000, 2, cutoff_s),
+        send_booking(9_000, 2),
+        send_booking(18_000, 2),
+    ];
+    let counters = assert_passes(create_idle_scenario(LEADER, &script));
+    assert!(counters.get_count("sim_response_removal_applied") >= 2);
+}
+
+#[test]
+fn removal_without_its_stamp_floor_has_no_effect() {
+    let script = [
+        send_booking(3_000, 2),
+        send_removal(4_000, 2, START_WALL_S + 3_600),
+        send_booking(9_000, 2),
+    ];
+    assert_passes(create_idle_scenario(LEADER, &script));
+}
+
+#[test]
+fn removal_without_a_fixed_cutoff_is_refused() {
+    let removal = || Operation::RemoveRequestIds { end: None, min_age_s: 0 };
+    let script = [
+        create_script(3_000, Action::Stop(NodeId(5), 8_000_000)),
+        send_write(3_010, 5, "removal", removal()),
+        send_write(4_000, 2, "removal", removal()),
+        send_booking(9_000, 2),
+        send_booking(18_000, 2),
+    ];
+    let counters = assert_passes(create_idle_scenario(LEADER, &script));
+    assert!(counters.get_count("sim_response_refused") >= 2);
+}
+
+/// The range is idle, so its horizon is old and cannot be the record's stamp.
+#[test]
+fn removal_keeps_a_young_request_id_from_a_node_whose_clock_is_behind() {
+    let set_offset = create_script(1_000, Action::SetWallOffset(NodeId(2), -HOUR_MS));
+    assert_young_id_stays(&[set_offset, send_booking(120_000, 2)]);
+}
+
+/// The slow clock is the earliest of the three that report, and the node has no earlier time to remember.
+#[test]
+fn removal_keeps_a_young_request_id_from_a_restarted_slow_node_while_two_are_down() {
+    assert_young_id_stays(&[
+        create_script(1_000, Action::SetWallOffset(NodeId(2), -HOUR_MS)),
+        inject_fault(100_000, &[4, 5], NodeFault::Kill, 20_500),
+        inject_fault(110_000, &[2], NodeFault::Kill, 1_000),
+        (111_050..114_000).step_by(50).flat_map(|time_ms| send_booking(time_ms, 2)).collect(),
+    ]);
+}
+
+#[test]
+fn removal_keeps_a_request_id_that_was_used_while_all_clocks_had_jumped_back() {
+    let set_offsets = |time_ms: u64, offset_ms| -> Script {
+        let set_offset = |node| (time_ms * 1000, Action::SetWallOffset(NodeId(node), offset_ms));
+        (1..=5).map(set_offset).collect()
+    };
+    assert_young_id_stays(&[
+        set_offsets(110_000, -HOUR_MS),
+        send_booking(115_000, 2),
+        set_offsets(117_000, 0),
+    ]);
+}
