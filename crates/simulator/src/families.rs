@@ -3,6 +3,8 @@
 //! The default scenarios combine everything, so a bug that needs a sequence of four or five rare steps takes a million of
 //! them. A family keeps the seed's cluster and network, and replaces its faults and a few limits.
 
+mod syncs_and_leases;
+
 use crate::random::Random;
 use crate::{FaultKind, NetworkFault, NodeFault, OperationKind, OperatorCommand, Scenario};
 
@@ -16,6 +18,12 @@ pub enum Family {
     DamageCatchUp,
     /// Damaged files on nodes that have just executed a split.
     DamageSplit,
+    /// Slow syncs with openings, seals and leases, in Multi-Paxos.
+    SlowOpening,
+    /// Slow syncs with switches and torn flushes, in every protocol.
+    SlowSync,
+    /// Leaders that freeze together with the other node of their region.
+    FrozenHost,
 }
 
 impl Scenario {
@@ -26,6 +34,9 @@ impl Scenario {
             Family::Default => Self::from_seed(seed),
             Family::DamageCatchUp => Self::draw_replicated(seed).with_damaged_catch_ups(random),
             Family::DamageSplit => Self::draw_replicated(seed).with_damaged_splits(random),
+            Family::SlowOpening => Self::draw_replicated(seed).with_slow_openings(random),
+            Family::SlowSync => Self::draw_replicated(seed).with_slow_syncs(random),
+            Family::FrozenHost => Self::draw_replicated(seed).with_frozen_hosts(random),
         }
     }
 

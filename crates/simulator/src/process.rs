@@ -262,10 +262,11 @@ impl Simulation {
     pub fn send_outputs(
         &mut self,
         sender: usize,
-        frames: Vec<OutgoingFrame>,
+        mut frames: Vec<OutgoingFrame>,
         responses: Vec<(u64, Response)>,
     ) -> Result<(), Failure> {
         let sent_us = self.get_time_us();
+        self.tear_flush(sender, &mut frames);
         for OutgoingFrame { node, channel, header: mut frame, body } in frames {
             let receiver = get_machine_index(node);
             assert_ne!(sender, receiver, "node {node} sent a frame to itself");

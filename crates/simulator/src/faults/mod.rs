@@ -11,6 +11,7 @@ mod file_damage;
 mod markers;
 mod network;
 mod node;
+mod slow_syncs;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,6 +55,10 @@ pub enum FaultKind {
     DamageAfterCatchUp,
     /// Only one node executes a split, and then has a damaged file.
     DamageAfterSplit,
+    /// A minority opens and seals an epoch with slow disks, while its coordinator loses the other members.
+    SlowOpening,
+    /// Links fail between two frames of one flush.
+    TornFlush,
     /// The wall clocks of some or all machines jump by the same amount, and are corrected later.
     ClusterClockJump,
     /// An operator removes permanent request IDs.
@@ -155,6 +160,7 @@ pub(crate) struct Faults {
     next_compound_us: u64,
     /// Until this time, the first execution of a split continues a [`FaultKind::DamageAfterSplit`].
     split_deadline_us: u64,
+    torn_links: slow_syncs::TornLinks,
 }
 
 impl Simulation {
@@ -282,9 +288,12 @@ impl Simulation {
             | FaultKind::GradualPartition
             | FaultKind::DamageAfterCatchUp
             | FaultKind::DamageAfterSplit
+            | FaultKind::SlowOpening
                 if self.get_time_us() < self.faults.next_compound_us => {}
             FaultKind::DamageAfterCatchUp => self.start_damage_after_catch_up()?,
             FaultKind::DamageAfterSplit => self.start_damage_after_split()?,
+            FaultKind::SlowOpening => self.start_slow_opening()?,
+            FaultKind::TornFlush => self.arm_torn_links(),
             FaultKind::QuorumShift => self.start_quorum_shift(),
             FaultKind::GradualPartition => self.start_gradual_partition(),
             // Until the next checkpoint, the parts of a split depend on the parent's file.

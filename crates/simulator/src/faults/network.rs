@@ -106,7 +106,7 @@ impl Simulation {
         *end_us = until_us.max(*end_us);
     }
 
-    fn draw_links(&mut self) -> Vec<(usize, usize)> {
+    pub(super) fn draw_links(&mut self) -> Vec<(usize, usize)> {
         let (machine_count, probability) =
             (self.machines.len(), self.random.choose_item(&[0.08, 0.25, 0.5]));
         let pairs = (0..machine_count)
