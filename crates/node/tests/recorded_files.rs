@@ -88,17 +88,17 @@ fn extract_data_directory() -> TempDir {
 }
 
 #[test]
-fn data_directory_opens_whole_and_then_refuses_version_1() {
+fn data_directory_opens_whole_and_then_refuses_the_previous_release() {
     let directory = extract_data_directory();
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 1).unwrap();
-    assert_eq!(process.node.get_cluster_version(), ClusterVersion::V1);
+    assert_eq!(process.node.get_cluster_version(), ClusterVersion::V2);
     process.check_contents();
     process.execute_request(Request::Configure(epochkv_control::ConfigCommand::Verify));
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     drop(process);
 
-    let error = Process::start(directory.path(), ClusterVersion::V1, 2).err().unwrap().to_string();
-    assert!(error.contains("format_version 3, above the supported version 1"), "{error}");
+    let error = Process::start(directory.path(), ClusterVersion::V2, 2).err().unwrap().to_string();
+    assert!(error.contains("format_version 3, above the supported version 2"), "{error}");
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     process.check_contents();

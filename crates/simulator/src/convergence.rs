@@ -133,7 +133,8 @@ impl Simulation {
     ///
     /// They must at once, unless the upgrade has yet to repair a horizon of version 1.
     fn check_new_ids(&mut self) -> Result<(), Failure> {
-        let repair_us = if self.faults.has_future_version_1_horizon { STEP_TIMEOUT_US } else { 0 };
+        let repair_us =
+            if self.faults.version_1_clock_error_ms.is_some() { STEP_TIMEOUT_US } else { 0 };
         let deadline_us = self.get_time_us() + repair_us;
         while self.has_expired_new_id()? && !self.may_expire_new_ids() {
             if self.get_time_us() >= deadline_us {

@@ -93,7 +93,11 @@ impl Machine {
         Self {
             has_run_latest_release: !is_old,
             config: NodeConfig {
-                supported_version: if is_old { ClusterVersion::V1 } else { ClusterVersion::LATEST },
+                supported_version: if is_old {
+                    ClusterVersion::OLDEST_RUNNING
+                } else {
+                    ClusterVersion::LATEST
+                },
                 info,
                 seeds,
                 settings: scenario.settings.clone(),

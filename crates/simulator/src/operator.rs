@@ -41,7 +41,7 @@ impl Simulation {
         self.draw_initial_clocks();
         let indexes = 0..self.scenario.initial_node_count;
         indexes.clone().try_for_each(|index| self.start_process(index))?;
-        let genesis = Genesis {
+        let mut genesis = Genesis {
             cluster_version: self.machines[0].config.supported_version,
             cluster_id: self.random.draw_bits() | 1,
             nodes: self
@@ -52,13 +52,13 @@ impl Simulation {
             replica_count: self.scenario.replica_count,
             created_at_ms: self.get_client_wall_ms(0),
         };
+        self.draw_version_1_state(&mut genesis);
         // `cluster init` reaches the nodes one after the other.
         for index in indexes {
             self.push_input(index, Input::Initialize(Box::new(genesis.clone())));
             let delay_us = self.random.draw_log_uniform(100..=60_000);
             self.run_for(delay_us)?;
         }
-        self.correct_initial_clocks()?;
         let split = (self.scenario.initial_split_count > 0)
             .then(|| self.draw_split(self.scenario.initial_split_count));
         let pin = self.scenario.initial_protocol.clone().map(|protocol| ConfigCommand::Pin {

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::Genesis;
 use epochkv_node::{
-    Batch, Channel, ExecutionTask, FrameError, Job, JobResult, Node, OutgoingFrame, Outputs,
-    Refusal, Request, Response, SnapshotWorker, Storage,
+    Batch, Channel, ClusterVersion, ExecutionTask, FrameError, Job, JobResult, Node, OutgoingFrame,
+    Outputs, Refusal, Request, Response, SnapshotWorker, Storage, Time,
 };
 
 use crate::cpu::InputQueue;
@@ -81,7 +81,7 @@ impl Process {
         self.node.get_log_position() > self.node.get_synced_position() || self.has_unflushed_inputs
     }
 
-    fn handle_input(&mut self, input: Input) -> Result<(), String> {
+    fn handle_input(&mut self, input: Input, now: Time) -> Result<(), String> {
         match input {
             Input::Frame(frame) => match self.node.handle_frame(&frame) {
                 Ok(()) | Err(FrameError::Fenced(_)) => {}
@@ -90,6 +90,12 @@ impl Process {
             },
             Input::Request(call_id, request) => self.node.handle_request(call_id, request),
             Input::JobResult(result) => self.node.handle_job_result(*result),
+            // It stands for the past of an upgraded cluster, whose clocks may have been ahead.
+            Input::Initialize(genesis) if genesis.cluster_version == ClusterVersion::V1 => {
+                self.node.set_time(Time { wall_ms: genesis.created_at_ms, ..now });
+                self.node.initialize(&genesis)?;
+                self.node.set_time(now);
+            }
             Input::Initialize(genesis) => self.node.initialize(&genesis)?,
             Input::DeclareLost(node) => self.node.declare_lost(node),
             Input::DiskFull(is_full) => self.node.set_disk_full(is_full),
@@ -171,7 +177,9 @@ impl Simulation {
         let time = machine.clock.read_time(now_us);
         process.node.set_time(time);
         process.node.add_processor_time(cost_us);
-        if let Err(error) = inputs.into_iter().try_for_each(|input| process.handle_input(input)) {
+        if let Err(error) =
+            inputs.into_iter().try_for_each(|input| process.handle_input(input, time))
+        {
             return Err(self.create_failure(
                 FailureKind::NodeError,
                 format!("node {}: {error}", get_node_id(index)),

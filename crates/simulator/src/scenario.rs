@@ -77,7 +77,7 @@ pub struct Scenario {
     pub max_fault_us: u64,
     /// The duration of the phase with load and faults.
     pub duration_us: u64,
-    /// Whether the initial nodes support only cluster version 1, and are upgraded during that phase.
+    /// Whether the initial nodes support only the previous cluster version, and are upgraded during that phase.
     pub is_upgrade: bool,
     /// Fixed actions, each with its time from the start of that phase. Drawn scenarios have none.
     pub script: Vec<(u64, Action)>,

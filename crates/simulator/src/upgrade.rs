@@ -1,8 +1,9 @@
-//! Runs that start with nodes of cluster version 1, and upgrade them during the faults.
+//! Runs that start with nodes of the previous cluster version, and upgrade them during the faults.
 //!
-//! Such a node is this release with a lower supported version. It answers no version query and refuses later frames and
-//! data directories, and it panics if it would send or log later content.
+//! Such a node is this release with a lower supported version. It refuses later frames and data directories, and it
+//! panics if it would send or log later content. Half of these clusters begin with the state of cluster version 1.
 
+use epochkv_control::Genesis;
 use epochkv_node::ClusterVersion;
 
 use crate::simulation::{Event, Simulation};
@@ -12,11 +13,25 @@ use crate::{Failure, FailureKind};
 const RISE_TIMEOUT_US: u64 = 60_000_000;
 
 impl Simulation {
+    /// In some upgrades, makes `genesis` create the state that version 1 would have left.
+    pub fn draw_version_1_state(&mut self, genesis: &mut Genesis) {
+        let error_ms = self.faults.version_1_clock_error_ms;
+        if self.scenario.is_upgrade && (error_ms.is_some() || self.random.draw_bool(0.5)) {
+            self.count_event(0, "sim_version_1_state");
+            genesis.cluster_version = ClusterVersion::V1;
+            genesis.created_at_ms += error_ms.unwrap_or(0);
+        }
+    }
+
     /// Schedules each old node's upgrade, and for some a downgrade and a second upgrade. Most end before the faults do.
     pub fn schedule_upgrades(&mut self) {
         for index in self.list_machines(|machine| !machine.has_run_latest_release) {
             let versions = match self.random.draw_bool(0.2) {
-                true => &[ClusterVersion::LATEST, ClusterVersion::V1, ClusterVersion::LATEST][..],
+                true => &[
+                    ClusterVersion::LATEST,
+                    ClusterVersion::OLDEST_RUNNING,
+                    ClusterVersion::LATEST,
+                ][..],
                 false => &[ClusterVersion::LATEST],
             };
             let mut delay_us = 0;

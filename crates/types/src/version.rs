@@ -16,6 +16,8 @@ impl ClusterVersion {
     pub const V2: Self = Self(2);
     /// The formats of release 0.2.0.
     pub const V3: Self = Self(3);
+    /// The lowest version at which this release runs. A node raises older data to it when it starts.
+    pub const OLDEST_RUNNING: Self = Self::V2;
     /// The highest version that this release supports.
     pub const LATEST: Self = Self::V3;
 }

@@ -1,14 +1,14 @@
-//! Data whose horizon the previous release has moved a year ahead, or that only looks so.
+//! Data whose horizon the first release has moved a year ahead, or that only looks so.
 
 use std::time::Duration;
 
 use crate::clock_cluster::{TestCluster, YEAR_S, create_request_id};
 use crate::common::wait_until;
-use crate::releases::Release::{Current, Previous};
+use crate::releases::Release::{Current, First};
 
 #[tokio::test]
 async fn upgrade_repairs_a_horizon_a_year_ahead_and_applies_nothing_twice() {
-    let cluster = TestCluster::start_binary(&Previous.get_binary(), 3, &[]).await;
+    let cluster = TestCluster::start_binary(&First.get_binary(), 3, &[]).await;
     let booking = format!("add booked 1 --request-id {}", create_request_id(0, 3600));
     cluster.run_successfully(&booking);
     cluster.restart_with_offset(YEAR_S).await;
@@ -31,7 +31,7 @@ async fn upgrade_repairs_a_horizon_a_year_ahead_and_applies_nothing_twice() {
 async fn upgrade_with_clocks_that_are_briefly_behind_applies_nothing_twice() {
     /// Enough for the rise of the cluster version, and for several advances of the horizon.
     const JUMP_DURATION: Duration = Duration::from_secs(8);
-    let cluster = TestCluster::start_binary(&Previous.get_binary(), 3, &[]).await;
+    let cluster = TestCluster::start_binary(&First.get_binary(), 3, &[]).await;
     let booking = format!("add booked 1 --request-id {}", create_request_id(0, 60));
     cluster.run_successfully(&booking);
     // A year passes, and the key is written again, so that its stamp does not tell the time of the booking.
@@ -42,7 +42,7 @@ async fn upgrade_with_clocks_that_are_briefly_behind_applies_nothing_twice() {
     cluster.install_binary(&Current.get_binary());
     cluster.restart_with_offset(-YEAR_S).await;
     tokio::time::sleep(JUMP_DURATION).await;
-    assert_eq!(cluster.run_successfully("cluster status")["cluster_version"], 2);
+    assert_eq!(cluster.run_successfully("cluster status")["cluster_version"], 3);
     cluster.set_all_offsets(YEAR_S);
     let status = cluster.run_line(&booking).1["status"].clone();
     assert_eq!(cluster.run_successfully("get booked")["value"], "2");

@@ -1,4 +1,4 @@
-//! Upgrades from the real executable of the previous release. `.ci/suites/upgrade` builds that and runs these tests.
+//! Upgrades from the real executables of earlier releases. `.ci/suites/upgrade` builds those and runs these tests.
 
 #[path = "../request_ids/cluster.rs"]
 mod clock_cluster;

@@ -1,4 +1,4 @@
-//! Runs the nodes and the commands of either release.
+//! Runs the nodes and the commands of any release.
 
 use std::path::PathBuf;
 use std::process::{Command, Output};
@@ -12,19 +12,22 @@ use crate::scenario::{TestCluster, create_options};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Release {
-    /// Commit `d8188ae`, which supports cluster version 1.
+    /// Commit `d8188ae`, which supports cluster version 1. Its clusters stop for an upgrade.
+    First,
+    /// Commit `9e211bb`, which supports cluster version 2.
     Previous,
     Current,
 }
 
 impl Release {
     pub fn get_binary(self) -> PathBuf {
-        match self {
-            Self::Previous => std::env::var_os("EPOCHKV_PREVIOUS_BINARY")
-                .expect("EPOCHKV_PREVIOUS_BINARY is not set; run .ci/suites/upgrade")
-                .into(),
-            Self::Current => common::BINARY.into(),
-        }
+        let name = match self {
+            Self::First => "EPOCHKV_FIRST_BINARY",
+            Self::Previous => "EPOCHKV_PREVIOUS_BINARY",
+            Self::Current => return common::BINARY.into(),
+        };
+        let path = std::env::var_os(name);
+        path.unwrap_or_else(|| panic!("{name} is not set; run .ci/suites/upgrade")).into()
     }
 
     /// Starts a cluster of this release, with these `KEY=VALUE` settings.

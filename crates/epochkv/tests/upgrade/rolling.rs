@@ -25,12 +25,12 @@ async fn cluster_upgrades_one_node_at_a_time(protocol: Protocol) {
     for (node, group) in NODES.into_iter().zip(1..) {
         split_at_group(&cluster, group).await;
         cluster.verify_replicas().await;
-        assert!(has_version(&cluster, &NODES, ClusterVersion::V1).await);
+        assert!(has_version(&cluster, &NODES, ClusterVersion::V2).await);
         Current.install_on_node(&cluster, node).await;
         load.wait_for_progress().await;
     }
     wait_for_rise(&cluster, &NODES).await;
-    assert!(Current.run_line(&cluster, "cluster status").await.contains("Cluster version: 2.\n"));
+    assert!(Current.run_line(&cluster, "cluster status").await.contains("Cluster version: 3.\n"));
     split_at_group(&cluster, 8).await;
     cluster.finish_load(load).await;
 }
@@ -52,7 +52,7 @@ async fn mixed_cluster_switches_and_rebuilds_nodes_of_both_releases() {
     Previous.start_nodes(&cluster, &NODES[4..]).await;
     let status = Current.run_line(&cluster, "cluster status --wait 1m").await;
     assert!(
-        status.contains("Cluster version: 1.") && status.contains("Upgrade node 5."),
+        status.contains("Cluster version: 2.") && status.contains("Upgrade node 5."),
         "{status}"
     );
     cluster.finish_load(load).await;
@@ -70,7 +70,7 @@ async fn upgraded_nodes_return_to_the_previous_release_before_the_rise() {
         let has_checkpoint = async || cluster.get_event_count(node, "checkpoint").await > 0;
         common::wait_until("the current release has written snapshots", has_checkpoint).await;
         Previous.install_on_node(&cluster, node).await;
-        for event in ["boot_empty", "boot_rolled_back", "damaged_disk_erased"] {
+        for event in ["boot_empty", "boot_rolled_back", "damaged_log_found", "replica_lost"] {
             assert_eq!(cluster.get_event_count(node, event).await, 0, "{event} on node {node}");
         }
     }
@@ -90,7 +90,7 @@ async fn version_waits_for_a_stopped_node_until_it_is_declared_lost() {
     for group in 1..=3 {
         split_at_group(&cluster, group).await;
     }
-    assert!(has_version(&cluster, &upgraded, ClusterVersion::V1).await);
+    assert!(has_version(&cluster, &upgraded, ClusterVersion::V2).await);
     Current.run_line(&cluster, &format!("cluster declare-lost {stopped}")).await;
     wait_for_rise(&cluster, &upgraded).await;
     cluster.admin.wait_until_settled(common::TIMEOUT).await.unwrap();
@@ -108,7 +108,7 @@ async fn previous_release_is_refused_after_the_rise() {
     cluster.terminate_nodes(&[node]).await.unwrap();
     cluster.set_binary(&Previous.get_binary()).await.unwrap();
     let error = cluster.start_nodes(&[node]).await.unwrap_err().to_string();
-    assert!(error.contains("does not have format_version 1"), "{error}");
+    assert!(error.contains("format_version 3, above the supported version 2"), "{error}");
     Current.start_nodes(&cluster, &[node]).await;
     assert_eq!(cluster.get_event_count(node, "boot_trusted").await, 1);
 
@@ -117,7 +117,7 @@ async fn previous_release_is_refused_after_the_rise() {
     cluster.start_nodes(&[node]).await.unwrap();
     common::wait_until("the node has logged why it cannot join", async || {
         let log = std::fs::read_to_string(cluster.get_layout().get_log_path(node)).unwrap();
-        log.contains("wire_version 2 is not the supported version 1")
+        log.contains("version 3")
     })
     .await;
     load.wait_for_progress().await;
@@ -125,23 +125,9 @@ async fn previous_release_is_refused_after_the_rise() {
     assert_eq!((status.cluster_id, status.replica_count), (None, 0));
     let output = Current.try_line(&cluster, &format!("cluster add {node}")).await;
     let error = String::from_utf8_lossy(&output.stderr);
-    assert!(error.contains("supports cluster version 1, and the cluster has version 2"), "{error}");
+    assert!(error.contains("supports cluster version 2, and the cluster has version 3"), "{error}");
 
     cluster.kill_nodes(&[node]).await.unwrap();
     Current.start_nodes(&cluster, &[node]).await;
     cluster.finish_load(load).await;
-}
-
-#[tokio::test]
-async fn disk_confirmation_names_a_node_of_the_previous_release() {
-    let cluster = Previous.start_cluster(3, &[]).await;
-    cluster.kill_nodes(&NODES[..3]).await.unwrap();
-    cluster.remove_markers().await.unwrap();
-    for (release, node) in [(Current, NODES[0]), (Previous, NODES[1])] {
-        cluster.set_binary(&release.get_binary()).await.unwrap();
-        cluster.start_nodes(&[node]).await.unwrap();
-    }
-    let output = Current.try_line(&cluster, "cluster confirm-disks --none-restored").await;
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(error.contains("node 2 runs a release that cannot confirm"), "{error}");
 }

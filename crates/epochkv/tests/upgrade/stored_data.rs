@@ -1,12 +1,29 @@
-//! Data directories and backups that the previous release wrote.
+//! Data directories and backups that the earlier releases wrote.
 
 use crate::common;
-use crate::releases::Release::{self, Current, Previous};
+use crate::releases::Release::{self, Current};
 use crate::releases::wait_for_rise;
 use crate::scenario::TestCluster;
 
 const BOOKING: &str = "reserve cap/00007 2 --request-id booking --json";
 const DELETED_KEY: &str = "cap/00009";
+
+/// Defines a test of the function `$name` for each earlier release.
+macro_rules! test_each_release {
+    ($name:ident) => {
+        mod $name {
+            #[tokio::test]
+            async fn first_release() {
+                super::$name(super::Release::First).await;
+            }
+
+            #[tokio::test]
+            async fn previous_release() {
+                super::$name(super::Release::Previous).await;
+            }
+        }
+    };
+}
 
 /// What a cluster answers about the data of [`write_data`].
 #[derive(Debug, PartialEq, Eq)]
@@ -17,22 +34,22 @@ struct Contents {
     is_cancelled: bool,
 }
 
-/// Starts a cluster of the previous release whose data is partly in snapshots and partly in the log.
-async fn write_data(node_count: u32) -> (TestCluster, Contents) {
-    let cluster = Previous.start_cluster(node_count, &["max_log_bytes=262144"]).await;
+/// Starts a cluster of `release` whose data is partly in snapshots and partly in the log.
+async fn write_data(release: Release, node_count: u32) -> (TestCluster, Contents) {
+    let cluster = release.start_cluster(node_count, &["max_log_bytes=262144"]).await;
     let rows: String = (0..20_000).map(|index| format!("cap/{index:05},500\n")).collect();
     let path = cluster.get_layout().get_directory().join("capacity.csv");
     std::fs::write(path, format!("key,value\n{rows}")).unwrap();
-    Previous.run_line(&cluster, "import capacity.csv").await;
-    Previous.run_line(&cluster, "range split cap/00008 cap/15000").await;
+    release.run_line(&cluster, "import capacity.csv").await;
+    release.run_line(&cluster, "range split cap/00008 cap/15000").await;
     for node in cluster.list_nodes() {
         let has_checkpoint = async || cluster.get_event_count(node, "checkpoint").await > 0;
         common::wait_until("the node has written snapshots", has_checkpoint).await;
     }
-    Previous.run_line(&cluster, BOOKING).await;
-    Previous.run_line(&cluster, &format!("del {DELETED_KEY}")).await;
-    Previous.try_line(&cluster, "resolve cap/00008 cancelled").await;
-    let contents = read_contents(Previous, &cluster).await;
+    release.run_line(&cluster, BOOKING).await;
+    release.run_line(&cluster, &format!("del {DELETED_KEY}")).await;
+    release.try_line(&cluster, "resolve cap/00008 cancelled").await;
+    let contents = read_contents(release, &cluster).await;
     assert!(contents.export.lines().count() == 20_000 && contents.is_cancelled);
     (cluster, contents)
 }
@@ -53,8 +70,8 @@ async fn check_contents(cluster: &TestCluster, expected: &Contents) {
 }
 
 /// Kills every node, and starts it with the current release. With `is_reboot` the markers are lost.
-async fn check_data_directories(node_count: u32, is_reboot: bool) {
-    let (cluster, expected) = write_data(node_count).await;
+async fn check_data_directories(release: Release, node_count: u32, is_reboot: bool) {
+    let (cluster, expected) = write_data(release, node_count).await;
     let nodes = cluster.list_nodes();
     // The second start reads the records of both releases.
     for _ in 0..2 {
@@ -75,27 +92,47 @@ async fn check_data_directories(node_count: u32, is_reboot: bool) {
     assert_eq!(result["version"], 3, "the tombstone has kept version 2");
 }
 
-#[tokio::test]
-async fn data_directory_of_a_single_node_opens_whole() {
-    check_data_directories(1, false).await;
+test_each_release!(data_directory_of_a_single_node_opens_whole);
+async fn data_directory_of_a_single_node_opens_whole(release: Release) {
+    check_data_directories(release, 1, false).await;
 }
 
-#[tokio::test]
-async fn data_directories_open_whole_with_their_markers() {
-    check_data_directories(3, false).await;
+test_each_release!(data_directories_open_whole_with_their_markers);
+async fn data_directories_open_whole_with_their_markers(release: Release) {
+    check_data_directories(release, 3, false).await;
 }
 
-#[tokio::test]
-async fn data_directories_open_whole_after_a_reboot() {
-    check_data_directories(3, true).await;
+test_each_release!(data_directories_open_whole_after_a_reboot);
+async fn data_directories_open_whole_after_a_reboot(release: Release) {
+    check_data_directories(release, 3, true).await;
 }
 
-#[tokio::test]
-async fn backup_restores_whole() {
-    let (source, expected) = write_data(3).await;
-    Previous.run_line(&source, "backup backup").await;
+test_each_release!(backup_restores_whole);
+async fn backup_restores_whole(release: Release) {
+    let (source, expected) = write_data(release, 3).await;
+    release.run_line(&source, "backup backup").await;
     let target = Current.start_cluster(3, &[]).await;
     let path = source.get_layout().get_directory().join("backup");
     Current.run_line(&target, &format!("restore {}", path.display())).await;
     check_contents(&target, &expected).await;
+}
+
+/// An operator has replaced one node of the first release while the others ran, which this release does not support.
+#[tokio::test]
+async fn rolling_restart_of_the_first_release_loses_nothing() {
+    let (cluster, _) = write_data(Release::First, 3).await;
+    let nodes = cluster.list_nodes();
+    cluster.terminate_nodes(&nodes[..1]).await.unwrap();
+    cluster.set_binary(&Current.get_binary()).await.unwrap();
+    cluster.start_nodes(&nodes[..1]).await.unwrap();
+    let log = std::fs::read_to_string(cluster.get_layout().get_log_path(nodes[0])).unwrap();
+    assert!(log.contains("upgrade all of them"), "{log}");
+    let endpoint = cluster.load_cluster_file().unwrap().nodes[1].grpc.clone();
+    Release::First.run_line(&cluster, &format!("put later 1 --endpoints {endpoint}")).await;
+
+    cluster.terminate_nodes(&nodes[1..]).await.unwrap();
+    Current.start_nodes(&cluster, &nodes[1..]).await;
+    assert_eq!(Current.run_line(&cluster, "get later").await.trim_end(), "1");
+    assert_eq!(Current.run_line(&cluster, "export").await.lines().count(), 20_001);
+    cluster.verify_replicas().await;
 }

@@ -2,7 +2,7 @@
 //! cluster version.
 
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::{ClusterVersion, ConfigCommand, NodeState};
+use epochkv_control::{ConfigCommand, NodeState};
 use rustc_hash::FxHashMap;
 
 use super::version_survey::{SurveyStep, VersionSurvey};
@@ -50,7 +50,7 @@ impl ConfigurationLeader {
     /// Raises the version once every node supports a higher one. Safety does not rest on the survey: a node that is
     /// downgraded after its answer is only cut off.
     ///
-    /// The leader adopts it before it proposes the command, which a release of version 1 cannot decode either.
+    /// The leader adopts it before it proposes the command.
     pub fn survey_versions(&mut self, context: &mut NodeContext) {
         if !context.awaits_version_rise() {
             return;
@@ -89,7 +89,7 @@ impl ConfigurationLeader {
         let (supported_version, own_directory_version) =
             (context.get_config().supported_version, context.get_directory().get_version());
         match message {
-            VersionMessage::Query { round } if supported_version > ClusterVersion::V1 => {
+            VersionMessage::Query { round } => {
                 let directory_version = own_directory_version;
                 let answer = VersionMessage::Answer { round, supported_version, directory_version };
                 send_version_message(sender, &answer, context);
@@ -105,7 +105,7 @@ impl ConfigurationLeader {
                     context.get_time_us(),
                 );
             }
-            VersionMessage::Query { .. } | VersionMessage::Answer { .. } => {}
+            VersionMessage::Answer { .. } => {}
         }
     }
 

@@ -19,7 +19,7 @@ pub(super) enum SurveyStep {
     Complete(ClusterVersion),
 }
 
-/// Queries all nodes in rounds. A node of version 1 never answers.
+/// Queries all nodes in rounds.
 ///
 /// Only the answers of one round count. Otherwise a node that was upgraded and then downgraded would still count as
 /// upgraded when the last node answers, and the rise would exclude it.

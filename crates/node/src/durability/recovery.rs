@@ -11,9 +11,10 @@ use super::replay::{RecoveredNode, Replayed, replay_directory};
 use super::salvage::find_snapshot_writer;
 use super::trust::assess_boot;
 use super::{Checkpointer, SetAsideFiles, SnapshotWorker, Storage};
+use crate::context::NodeContext;
 use crate::job::FileContent;
 use crate::range::SnapshotError;
-use crate::{NodeConfig, Time};
+use crate::{ClusterVersion, NodeConfig, Time};
 
 /// Why a node cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -85,6 +86,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
     let marker = assess_boot(&mut node, marker, log_damage.is_some())?;
+    raise_old_version(&mut node.context);
     // The trust level is durable, so the quarantine also outlasts a restart that finds sound files.
     for range in node.ranges.iter_mut() {
         range.data.is_quarantined = range.replica.get_trust() == DiskTrust::Unusable;
@@ -105,6 +107,18 @@ pub(crate) fn recover_node<F: FileSystem>(
     node.set_aside_files = SetAsideFiles::new(has_set_aside_files, node.context.get_time_us());
     node.context.restore_directory();
     Ok((node, Storage { log, marker }, SnapshotWorker { data }))
+}
+
+/// Raises a directory of cluster version 1 to the lowest version at which this release runs. An empty one takes its
+/// version from the genesis or from its first frame.
+fn raise_old_version(context: &mut NodeContext) {
+    let version = ClusterVersion::OLDEST_RUNNING;
+    if context.get_cluster_version() < version && context.get_metadata().cluster_id.is_some() {
+        tracing::warn!(
+            "the data directory has cluster version 1; nodes that support no other cannot work with this one, so upgrade all of them"
+        );
+        context.adopt_cluster_version(version);
+    }
 }
 
 fn set_aside_snapshots<F: FileSystem>(

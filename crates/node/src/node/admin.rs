@@ -54,7 +54,7 @@ impl Node {
         self.context.update_metadata(|metadata| {
             (metadata.cluster_id, metadata.trust) = (Some(genesis.cluster_id), DiskTrust::Trusted)
         });
-        self.context.adopt_cluster_version(version);
+        self.context.adopt_cluster_version(version.max(ClusterVersion::OLDEST_RUNNING));
 
         let (configuration, epochs) = ConfigState::from_genesis(genesis);
         self.configuration.apply_genesis(

@@ -6,9 +6,9 @@ use epochkv_kv::{Command, IdSelection, Operation, RemovalStep};
 use epochkv_node::{Request, Settings};
 
 use super::{FaultEvent, FaultKind};
+use crate::Scenario;
 use crate::random::Random;
 use crate::simulation::{Event, Simulation};
-use crate::{Failure, Scenario};
 
 /// Twenty years. Unix seconds in request IDs have 32 bits, which end 79 years after the start of a run.
 const MAX_JUMP_MS: u64 = 20 * 365 * 86_400_000;
@@ -57,21 +57,11 @@ impl Simulation {
                 return self.jump_clocks((0..self.machines.len()).collect());
             }
             // The upgrade repairs a horizon that is over an hour ahead of clocks that are right by then.
-            let offset_ms =
-                self.random.draw_log_uniform(MAX_REACHED_MS as u64..=MAX_JUMP_MS) as i64;
-            (0..self.machines.len()).for_each(|index| self.set_wall_offset(index, offset_ms));
+            let error_ms = self.random.draw_log_uniform(MAX_REACHED_MS as u64..=MAX_JUMP_MS);
+            self.faults.wrong_clocks.extend(0..self.machines.len());
             self.scenario.faults.retain(|&kind| kind != FaultKind::ClusterClockJump);
-            self.faults.has_future_version_1_horizon = true;
+            self.faults.version_1_clock_error_ms = Some(error_ms);
         }
-    }
-
-    /// Corrects the clocks with which a cluster of version 1 was initialized.
-    pub(crate) fn correct_initial_clocks(&mut self) -> Result<(), Failure> {
-        if self.faults.has_future_version_1_horizon {
-            self.run_for(MIN_JUMP_DURATION_US)?;
-            (0..self.machines.len()).for_each(|index| self.set_wall_offset(index, 0));
-        }
-        Ok(())
     }
 
     fn jump_clocks(&mut self, indexes: Vec<usize>) {

@@ -148,8 +148,8 @@ pub(crate) struct Faults {
     pub wrong_clocks: BTreeSet<usize>,
     /// Whether a wall clock has shown a later time that the run can reach.
     has_shown_near_future: bool,
-    /// Whether the cluster was initialized at version 1 with clocks that were far ahead.
-    pub has_future_version_1_horizon: bool,
+    /// How far the clocks were ahead while the cluster ran version 1, if they were.
+    pub version_1_clock_error_ms: Option<u64>,
     damaged: DamagedNodes,
     /// By machine index.
     snapshot_damages: BTreeMap<usize, SnapshotDamage>,

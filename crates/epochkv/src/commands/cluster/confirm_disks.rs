@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use epochkv_api::{ClusterVersion, NodeId, NodeStatus, Problem};
+use epochkv_api::{NodeId, NodeStatus, Problem};
 use epochkv_client::{AdminClient, find_unverified_disks};
 use serde_json::json;
 
@@ -41,12 +41,6 @@ pub(super) async fn run_confirm_disks(
     let statuses: Vec<_> = statuses.filter(|node| stall.nodes.contains(&node.info.id)).collect();
     if !arguments.none_restored && restored.is_empty() {
         return Err(ExitStatus::Refused.into_error(format_question(&stall, &statuses)));
-    }
-    if let Some(node) = statuses.iter().find(|node| node.supported_version < ClusterVersion::V2) {
-        return Err(ExitStatus::Refused.into_error(format!(
-            "node {} runs a release that cannot confirm its disk; start it with this release first",
-            node.info.id
-        )));
     }
     for NodeStatus { info, boot, .. } in statuses {
         let node = admin.get_node(&info.grpc_address);
