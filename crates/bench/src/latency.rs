@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::Workload;
+use crate::workload::Phase;
 
 /// A request without a result after this time has failed.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,6 +55,8 @@ pub(crate) struct PhaseSamples {
     pub(crate) streams: Vec<StreamSamples>,
     /// The time from the scheduled arrival to the submission, for some of the requests.
     pub(crate) lag: Series,
+    /// The count of submitted requests without a sample, by the second of their scheduled arrival.
+    pub(crate) unfinished_counts: Vec<usize>,
 }
 
 /// One worker's samples of each phase. The progress display reads them while the worker adds to them.
@@ -62,11 +65,12 @@ pub(crate) type SharedSamples = Arc<Mutex<Vec<PhaseSamples>>>;
 impl PhaseSamples {
     /// Returns empty samples for each phase.
     pub(crate) fn create_all(workload: &Workload) -> Vec<Self> {
-        let create = |stream_count| Self {
-            streams: vec![StreamSamples::default(); stream_count],
+        let create_samples = |phase: &Phase| Self {
+            streams: vec![StreamSamples::default(); phase.streams.len()],
             lag: Series::default(),
+            unfinished_counts: vec![0; phase.duration_s as usize + 1],
         };
-        workload.phases.iter().map(|phase| create(phase.streams.len())).collect()
+        workload.phases.iter().map(create_samples).collect()
     }
 }
 

@@ -41,7 +41,7 @@ pub enum Progress {
     Second(SecondProgress),
 }
 
-/// The requests that were scheduled in one second, and that have finished a second after its end.
+/// The requests that were scheduled in one second, the failed ones included. It follows the last of their timeouts.
 #[derive(Clone, Debug)]
 pub struct SecondProgress {
     /// The index of the phase.

@@ -22,6 +22,8 @@ use crate::{FaultState, Progress, Report, RunOptions, SecondProgress, Stage, Tar
 const DEFAULT_RANGES_PER_NODE: u64 = 20;
 /// The rate above which a region gets another worker. A worker then uses at most about half a core.
 const MAX_RATE_PER_WORKER: f64 = 125_000.0;
+/// The time between two checks of whether the requests of one second have finished.
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The time for the pacers to start, before the first phase.
 const START_DELAY: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -237,6 +239,7 @@ impl Runner<'_> {
                         start_s + phase.duration_s.min(second as f64 + 1.0) + 1.0,
                     )
                     .await;
+                    wait_until_finished(&samples, phase_index, second).await;
                     (self.observer)(Progress::Second(self.summarize_second(
                         &samples,
                         phase_index,
@@ -341,5 +344,20 @@ impl Runner<'_> {
             );
         }
         results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect()
+    }
+}
+
+/// Returns once each request that was scheduled in `second` has a result, has failed or has timed out.
+async fn wait_until_finished(
+    workers: &[(usize, SharedSamples)],
+    phase_index: usize,
+    second: usize,
+) {
+    let has_unfinished = |(_, samples): &(usize, SharedSamples)| {
+        let samples = samples.lock().expect("no thread panics with the samples");
+        samples[phase_index].unfinished_counts[second] > 0
+    };
+    while workers.iter().any(has_unfinished) {
+        tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
     }
 }

@@ -2,10 +2,10 @@
 
 mod support;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use epochkv_bench::{
-    CheckStatus, FaultState, GeneratorShare, Run, RunOptions, Workload, run_workload,
+    CheckStatus, FaultState, GeneratorShare, Progress, Run, RunOptions, Workload, run_workload,
 };
 use epochkv_history_checker::{CheckOptions, Operation, check_history};
 use support::{Defect, MemoryTarget};
@@ -147,4 +147,23 @@ async fn a_keyset_of_large_values_does_not_limit_the_load_of_the_others() {
     assert!(run.unwrap().report.is_ok());
     let first_request_count = target.batch_lengths.lock().unwrap()[0];
     assert!(first_request_count >= 256, "the load starts with {first_request_count} requests");
+}
+
+#[tokio::test]
+async fn progress_counts_the_requests_that_time_out() {
+    let counts = Mutex::new(Vec::new());
+    let record_progress = |progress| {
+        if let Progress::Second(second) = progress {
+            counts
+                .lock()
+                .unwrap()
+                .push((second.total.get_count(), second.total.get_failed_count()));
+        }
+    };
+    let (workload, target) =
+        (Workload::parse(WORKLOAD).unwrap(), MemoryTarget::new(Defect::Timeout));
+    let run = run_workload(workload, Arc::new(target), RunOptions::default(), &record_progress);
+    let total = run.await.unwrap().report.phases[0].latency;
+    assert!(total.get_failed_count() > 0);
+    assert_eq!(*counts.lock().unwrap(), [(total.get_count(), total.get_failed_count())]);
 }

@@ -164,6 +164,7 @@ impl Session {
                 series.record(measurement.second, None);
                 return false;
             }
+            samples[measurement.phase_index].unfinished_counts[measurement.second] += 1;
             if measurement.duplication == Duplication::Concurrent {
                 duplicates.push(Pending { purpose: Purpose::Duplicate, ..pending.clone() });
             }
@@ -328,7 +329,9 @@ fn record_sample(
     request: &Request,
     completion: &Completion,
 ) {
-    let stream = &mut samples[measurement.phase_index].streams[measurement.stream_index];
+    let phase = &mut samples[measurement.phase_index];
+    phase.unfinished_counts[measurement.second] -= 1;
+    let stream = &mut phase.streams[measurement.stream_index];
     let has_result = match &completion.outcome {
         Ok(Reply::Write(result)) => {
             let has_result = !matches!(

@@ -1,7 +1,7 @@
 //! A store in this process with selectable defects, as a target for the load generator.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -11,6 +11,9 @@ use epochkv_client::{Completion, CompletionSink, Error, ProcessUsage, Reply, Req
 use epochkv_kv::{Command, Operation, Store, encode_command};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+
+/// Longer than the second by which a progress report follows its requests at least.
+const DEFECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What happens to every 50th add.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +26,8 @@ pub enum Defect {
     LostRequest,
     /// It is answered, and not stored.
     LostWrite,
+    /// It does not execute, and its outcome is unknown after [`DEFECT_TIMEOUT`].
+    Timeout,
     /// It executes a second time.
     DoubleApply,
     /// Nothing, but the replicas differ in the end.
@@ -72,7 +77,7 @@ impl MemoryTarget {
         match if is_add && *add_count % 50 == 0 { self.defect } else { Defect::Absent } {
             Defect::Absent | Defect::DivergedReplica => apply_command(store, &command),
             Defect::LostReply => apply_command(store, &command).and(unknown),
-            Defect::LostRequest => unknown,
+            Defect::LostRequest | Defect::Timeout => unknown,
             Defect::LostWrite => apply_command(&mut store.clone(), &command),
             Defect::DoubleApply => {
                 apply_command(
@@ -101,8 +106,17 @@ impl Driver for MemoryTarget {
         self.batch_lengths.lock().unwrap().push(submissions.len());
         for Submission { tag, request, .. } in submissions {
             let outcome = self.execute(request);
-            sink.send(Completion { tag, outcome, attempt_count: 1, completed_at: Instant::now() })
-                .unwrap();
+            let is_delayed = self.defect == Defect::Timeout && outcome.is_err();
+            let sink = sink.clone();
+            let complete_request = move || {
+                let completed_at = Instant::now();
+                sink.send(Completion { tag, outcome, attempt_count: 1, completed_at }).unwrap();
+            };
+            if is_delayed {
+                tokio::spawn(tokio::time::sleep(DEFECT_TIMEOUT).map(|()| complete_request()));
+            } else {
+                complete_request();
+            }
         }
     }
 }
