@@ -72,7 +72,11 @@ pub(super) struct NodeConnection {
     pub(super) queue: VecDeque<proto::Request>,
     /// Whether the last flush left requests in the queue of an open stream.
     pub(super) is_congested: bool,
+    /// Whether the stream is congested, and the overload has lasted long enough to refuse the requests that wait.
+    pub(super) is_shedding: bool,
     state: State,
+    /// The shortest time that a stream took to open, which measures the distance to the node.
+    open_duration: Duration,
     /// The requests that were sent on the open stream and have no response.
     unanswered_count: usize,
     window: SendWindow,
@@ -90,7 +94,9 @@ impl NodeConnection {
             is_local: false,
             queue: VecDeque::new(),
             is_congested: false,
+            is_shedding: false,
             state: State::Closed,
+            open_duration: OPEN_TIMEOUT,
             unanswered_count: 0,
             window: SendWindow::default(),
             probe_at: None,
@@ -102,6 +108,10 @@ impl NodeConnection {
 
     pub(super) fn is_open(&self) -> bool {
         matches!(self.state, State::Open(_))
+    }
+
+    pub(super) fn get_open_duration(&self) -> Duration {
+        self.open_duration
     }
 
     pub(super) fn is_suspected(&self) -> bool {
@@ -132,10 +142,10 @@ impl NodeConnection {
         !self.is_congested && !self.is_saturated(now)
     }
 
-    /// Returns whether a further request would wait for the window of a saturated node.
-    pub(super) fn is_window_full(&self, now: Instant) -> bool {
+    /// Returns whether a further request would wait for the window of a saturated node, or in a queue that overflows.
+    pub(super) fn is_full(&self, now: Instant) -> bool {
         let count = self.unanswered_count + self.queue.len();
-        self.window.get_limit(now).is_some_and(|limit| count >= limit)
+        self.is_shedding || self.window.get_limit(now).is_some_and(|limit| count >= limit)
     }
 
     /// Returns whether no request at all has had a result for `duration`.
@@ -181,8 +191,9 @@ impl NodeConnection {
         self.queue.push_back(proto::Request { tag: PROBE_TAG, operation: Some(get) });
     }
 
-    pub(super) fn handle_opened(&mut self, sender: mpsc::Sender<RequestBatch>) {
+    pub(super) fn handle_opened(&mut self, sender: mpsc::Sender<RequestBatch>, duration: Duration) {
         self.state = State::Open(sender);
+        self.open_duration = self.open_duration.min(duration);
     }
 
     /// Returns the requests that never left the client.
@@ -264,11 +275,12 @@ impl StreamTask {
 
     async fn forward_responses(&self) -> Result<(), Error> {
         let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        let started_at = Instant::now();
         let opening = tokio::time::timeout(OPEN_TIMEOUT, self.open_stream(receiver)).await;
         let mut responses = opening.map_err(|_| {
             Error::unknown(format!("{} did not answer within {OPEN_TIMEOUT:?}", self.address))
         })??;
-        let mut event = Event::Opened(self.index, sender);
+        let mut event = Event::Opened(self.index, sender, started_at.elapsed());
         while self.events.send(event).await.is_ok() {
             let ended = || Error::unknown(format!("{} ended the stream", self.address));
             event = Event::Responses(self.index, responses.message().await?.ok_or_else(ended)?);

@@ -73,7 +73,8 @@ pub(crate) enum Input {
 
 /// A message from one of the dispatcher's own tasks.
 enum Event {
-    Opened(ConnectionIndex, mpsc::Sender<RequestBatch>),
+    /// With the time that the opening took.
+    Opened(ConnectionIndex, mpsc::Sender<RequestBatch>, Duration),
     Responses(ConnectionIndex, ResponseBatch),
     Closed(ConnectionIndex, Error),
     Directory(DirectoryDelta),
@@ -268,12 +269,11 @@ impl Dispatcher {
             let is_large = matches!(&pending.request, Request::Write(command) if command.get_size() > MAX_HEDGED_WRITE_SIZE);
             let is_hedge = pending.iter_outstanding_connections().next().is_some();
             let index = self.choose_connection(tag);
-            // Without a majority every node is silent, and each copy would be work for the cluster when it returns.
-            let adds_load = is_slow
-                || is_hedge
-                    && index.is_some_and(|index| self.router.connections[index].is_suspected());
-            if (is_slow && is_large) || (adds_load && !self.take_retry()) {
-                return self.pending.set_timer(tag, self.now + hedge_delay);
+            if is_hedge && (index.is_none() || (is_slow && is_large) || !self.take_retry()) {
+                // The hedges of a failover return their cost within a round trip.
+                let delay =
+                    if is_slow { hedge_delay } else { hedge_delay / QUEUE_DELAYS_PER_HEDGE_DELAY };
+                return self.pending.set_timer(tag, self.now + delay);
             }
             return self.queue_attempt(tag, index);
         }
@@ -298,8 +298,8 @@ impl Dispatcher {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Opened(index, sender) => {
-                self.router.connections[index].handle_opened(sender);
+            Event::Opened(index, sender, duration) => {
+                self.router.connections[index].handle_opened(sender, duration);
                 self.needs_flush = true;
             }
             Event::Responses(index, batch) => {
@@ -328,11 +328,18 @@ impl Dispatcher {
             Err(error) if error.get_refusal_reason() == Some(RefusalReason::Unavailable) => {
                 return self.handle_unavailable(index, tag, error);
             }
+            Err(error @ Error::Unknown { .. }) => {
+                return self.handle_paid_failure(index, tag, error);
+            }
             Err(error) => return self.handle_failure(index, tag, error),
         };
         self.router.connections[index].record_result(self.now);
         self.retry_budget.record_result();
         let Some(pending) = self.pending.get_mut(tag) else { return };
+        let first = pending.iter_outstanding_connections().next();
+        if first.is_some_and(|first| self.router.connections[first].is_suspected()) {
+            self.retry_budget.refund_retry();
+        }
         match (&pending.request, &reply) {
             (Request::Get(_), Reply::Get(_))
             | (Request::Write(_), Reply::Write(_))
@@ -349,10 +356,18 @@ impl Dispatcher {
         let is_futile = self.router.connections[index].is_suspected()
             && (self.choose_connection(tag))
                 .is_none_or(|next| self.router.connections[next].is_suspected());
+        match is_futile {
+            true => self.handle_paid_failure(index, tag, error),
+            false => self.handle_failure(index, tag, error),
+        }
+    }
+
+    /// Handles a failure whose retry costs budget. Without budget the request ends, unless another attempt is outstanding.
+    fn handle_paid_failure(&mut self, index: ConnectionIndex, tag: u64, error: Error) {
         let is_last_attempt = self.pending.get_mut(tag).is_some_and(|pending| {
             !pending.request.is_resolve() && pending.iter_outstanding_connections().eq([index])
         });
-        if !is_futile || !is_last_attempt || self.take_retry() {
+        if !is_last_attempt || self.take_retry() {
             return self.handle_failure(index, tag, error);
         }
         self.pending.get_mut(tag).expect("it has an attempt").record_failure(index, error);
@@ -397,21 +412,21 @@ impl Dispatcher {
         if !is_overloaded && pending.attempt_count < IMMEDIATE_ATTEMPT_COUNT {
             return self.start_attempt(tag);
         }
-        // Another node's spare capacity needs no backoff and no retry budget.
-        if is_overloaded
-            && pending.attempt_count < IMMEDIATE_ATTEMPT_COUNT
-            && !self.router.connections[index].has_capacity(self.now)
-            && let Some(detour) = self.router.choose_detour(self.now, pending.request.get_key())
-        {
-            return self.queue_attempt(tag, Some(detour));
-        }
-        let is_resolve = pending.request.is_resolve();
-        let mut backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << pending.attempt_count.min(8)));
+        let (is_resolve, attempt_count) = (pending.request.is_resolve(), pending.attempt_count);
+        let key = pending.request.get_key().clone();
+        let mut backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << attempt_count.min(8)));
         if is_overloaded && !self.take_retry() {
             if !is_resolve {
                 return self.finish_with_last_refusal(tag);
             }
             backoff = RESOLVE_BACKOFF;
+        } else if is_overloaded
+            && attempt_count < IMMEDIATE_ATTEMPT_COUNT
+            && !self.router.connections[index].has_capacity(self.now)
+            && let Some(detour) = self.router.choose_detour(self.now, &key)
+        {
+            // Another replica's spare capacity needs no backoff.
+            return self.queue_attempt(tag, Some(detour));
         }
         self.pending.set_timer(tag, self.now + backoff.mul_f32(rand::random_range(0.5..1.0)));
     }
@@ -450,6 +465,7 @@ impl Dispatcher {
                 &self.event_sender,
                 self.now,
             );
+            connection.is_shedding = false;
             if connection.is_congested {
                 self.is_congested = true;
                 self.trim_queue(index);
@@ -464,6 +480,7 @@ impl Dispatcher {
         // The requests of a silent node are hedged instead.
         let may_refuse = self.record_overload()
             && !self.router.connections[index].is_silent(self.now, max_delay / 2);
+        self.router.connections[index].is_shedding = may_refuse;
         while let Some(tag) =
             self.router.connections[index].queue.front().map(|request| request.tag)
         {

@@ -1,4 +1,4 @@
-//! Limits the extra attempts that overload causes to a share of the requests that have a result.
+//! Limits the hedges, the detours and the retries under overload to a share of the requests that have a result.
 
 /// The count of results that pay for one extra attempt.
 pub(super) const RESULTS_PER_RETRY: u32 = 10;
@@ -15,6 +15,11 @@ pub(super) struct RetryBudget {
 impl RetryBudget {
     pub(super) fn record_result(&mut self) {
         self.deficit = self.deficit.saturating_sub(1);
+    }
+
+    /// Returns the cost of a hedge that has rescued its request from a failed node, so that a failover is not limited.
+    pub(super) fn refund_retry(&mut self) {
+        self.deficit = self.deficit.saturating_sub(RESULTS_PER_RETRY);
     }
 
     /// Returns whether the budget allows one more attempt, and then charges it.

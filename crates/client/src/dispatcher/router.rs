@@ -1,6 +1,9 @@
 //! The choice of a node for each attempt. A wrong choice costs time, never a right answer.
+//!
+//! An attempt goes to a replica of its key. Any other node would only forward it to those replicas, so hedges and detours
+//! through it would multiply the cluster's work just when it has too much. It is used only if the replicas are unreachable.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochkv_api::{Directory, NodeId};
@@ -12,8 +15,9 @@ use super::{
     pending::Attempt,
 };
 
-/// The count of failed nodes in the client's region after which a request leaves the region.
-const MAX_LOCAL_FAILURES: usize = 2;
+/// A replica counts as near while its stream opened within this percentage of the fastest one's time, plus the margin.
+const NEAR_PERCENT: u32 = 150;
+const NEAR_MARGIN: Duration = Duration::from_millis(20);
 
 /// The connections, and the directory that maps keys to them.
 pub(super) struct Router {
@@ -70,8 +74,8 @@ impl Router {
 
     /// Returns the connection for the next attempt, or `None` if every candidate has one outstanding.
     ///
-    /// The order is: the key's replica in the region; another node of the region; the key's other
-    /// replicas and the user's endpoints; and then any of these again, suspected or not.
+    /// The order is: the key's replicas in the region; its nearest other replicas; the user's endpoints and the
+    /// region's other nodes, while no remote replica is connected; and then any of these again, suspected or not.
     pub(super) fn choose_connection(
         &mut self,
         now: Instant,
@@ -82,15 +86,16 @@ impl Router {
         let home = self.iter_replicas(key).find(|&index| self.connections[index].is_local);
         if let Some(home) = home {
             if !self.connections[home].is_suspected() && attempts.is_empty() && !uses_another_node {
-                let is_full = self.connections[home].is_window_full(now);
+                let is_full = self.connections[home].is_full(now);
                 return is_full.then(|| self.choose_detour(now, key)).flatten().or(Some(home));
             }
             self.connections[home].send_probe(now, key);
         }
         self.rotation = self.rotation.wrapping_add(1);
-        // A node that is no key's local replica would otherwise stay suspected permanently.
-        let neighbor = self.select_connection(self.local_connections.iter().copied());
-        for index in neighbor.into_iter().chain(self.select_connection(0..self.connections.len())) {
+        // A node that is no key's first choice would otherwise stay suspected permanently.
+        let replica = self.select_connection(self.iter_replicas(key));
+        let other = (!self.has_remote_stream(key)).then(|| self.rotation % self.connections.len());
+        for index in replica.into_iter().chain(other) {
             self.connections[index].send_probe(now, key);
         }
         let index = self.choose_fallback(now, key, home, attempts)?;
@@ -109,14 +114,19 @@ impl Router {
         }
     }
 
-    /// Returns a node that has capacity and is not suspected: one of the region, or else a replica of `key`.
+    /// Returns a replica of `key` that has capacity and is not suspected.
     pub(super) fn choose_detour(&mut self, now: Instant, key: &[u8]) -> Option<ConnectionIndex> {
         self.rotation = self.rotation.wrapping_add(1);
         let has_capacity = |&index: &ConnectionIndex| {
             !self.connections[index].is_suspected() && self.connections[index].has_capacity(now)
         };
-        self.select_connection(self.local_connections.iter().copied().filter(has_capacity))
-            .or_else(|| self.select_connection(self.iter_replicas(key).filter(has_capacity)))
+        self.select_nearest(self.iter_replicas(key).filter(has_capacity))
+    }
+
+    /// Returns whether the client reaches a replica of `key` in another region.
+    fn has_remote_stream(&self, key: &[u8]) -> bool {
+        let mut replicas = self.iter_replicas(key).map(|index| &self.connections[index]);
+        replicas.any(|connection| !connection.is_local && connection.is_open())
     }
 
     fn choose_fallback(
@@ -135,35 +145,55 @@ impl Router {
         let is_open = |&index: &ConnectionIndex| self.connections[index].is_open();
         let is_healthy = |&index: &ConnectionIndex| !self.connections[index].is_suspected();
         let is_responding = |&index: &ConnectionIndex| self.connections[index].is_responding(now);
-
-        let local_failure_count = attempts
-            .iter()
-            .filter(|attempt| !is_remote(&attempt.connection) && Some(attempt.connection) != home)
-            .count()
-            + usize::from(home.is_some_and(|home| !is_fresh(&home)));
-        let local = self.local_connections.iter().copied();
-        let neighbors = local.clone().filter(|&index| Some(index) != home).filter(is_fresh);
-        let replicas = self.iter_replicas(key).filter(is_remote).filter(is_fresh);
-        let endpoints = (0..self.endpoint_count).filter(is_remote).filter(is_fresh);
-        let all =
-            local.chain(self.iter_replicas(key)).chain(0..self.endpoint_count).filter(is_idle);
-
+        let has_capacity = |&index: &ConnectionIndex| self.connections[index].has_capacity(now);
         // A remote replica whose address has never worked comes after the user's endpoints, unless
         // it is one of them: the advertised addresses may all be unreachable from here.
-        let is_proven = |index: &ConnectionIndex| *index < self.endpoint_count || is_open(index);
-        let has_capacity = |&index: &ConnectionIndex| self.connections[index].has_capacity(now);
-        self.select_connection(
-            neighbors.clone().filter(|_| local_failure_count < MAX_LOCAL_FAILURES),
-        )
-        .or_else(|| self.select_connection(replicas.clone().filter(is_open).filter(has_capacity)))
-        .or_else(|| self.select_connection(replicas.clone().filter(is_proven)))
-        .or_else(|| self.select_connection(endpoints))
-        .or_else(|| self.select_connection(replicas))
-        .or_else(|| self.select_connection(neighbors))
-        .or_else(|| self.select_connection(all.clone().filter(is_healthy)))
-        // Requests would pile up in the socket of a paused node.
-        .or_else(|| self.select_connection(all.clone().filter(is_responding)))
-        .or_else(|| self.select_connection(all))
+        let is_proven = |index: &ConnectionIndex| {
+            *index < self.endpoint_count || !is_remote(index) || is_open(index)
+        };
+
+        let (endpoints, neighbors) = match self.has_remote_stream(key) {
+            true => (0..0, [].iter().copied()),
+            false => (0..self.endpoint_count, self.local_connections.iter().copied()),
+        };
+        let replicas =
+            self.iter_replicas(key).filter(|&index| Some(index) != home).filter(is_fresh);
+        let all = self
+            .iter_replicas(key)
+            .chain(neighbors.clone())
+            .chain(endpoints.clone())
+            .filter(is_idle);
+        // Without a route, a node of the region is the nearest one that can forward the request.
+        let has_route = self.iter_replicas(key).next().is_some();
+        let neighbors = neighbors.filter(|&index| Some(index) != home).filter(is_fresh);
+
+        self.select_connection(replicas.clone().filter(|index| !is_remote(index)))
+            .or_else(|| self.select_nearest(replicas.clone().filter(is_open).filter(has_capacity)))
+            .or_else(|| self.select_connection(replicas.clone().filter(is_proven)))
+            .or_else(|| self.select_connection(neighbors.clone().filter(|_| !has_route)))
+            .or_else(|| self.select_connection(endpoints.filter(is_remote).filter(is_fresh)))
+            .or_else(|| self.select_connection(replicas))
+            .or_else(|| self.select_connection(neighbors))
+            .or_else(|| self.select_connection(all.clone().filter(is_healthy)))
+            // Requests would pile up in the socket of a paused node.
+            .or_else(|| self.select_connection(all.clone().filter(is_responding)))
+            .or_else(|| self.select_connection(all))
+    }
+
+    /// Selects among the `candidates` in the region, or else among those whose streams opened about as fast as any.
+    fn select_nearest(
+        &self,
+        candidates: impl Iterator<Item = ConnectionIndex> + Clone,
+    ) -> Option<ConnectionIndex> {
+        let get_duration = |index: ConnectionIndex| self.connections[index].get_open_duration();
+        let max_duration =
+            candidates.clone().map(get_duration).min()? * NEAR_PERCENT / 100 + NEAR_MARGIN;
+        self.select_connection(candidates.clone().filter(|&index| self.connections[index].is_local))
+            .or_else(|| {
+                self.select_connection(
+                    candidates.filter(|&index| get_duration(index) <= max_duration),
+                )
+            })
     }
 
     fn iter_replicas(&self, key: &[u8]) -> impl Iterator<Item = ConnectionIndex> + Clone {
@@ -223,16 +253,33 @@ pub(super) mod tests {
             .collect()
     }
 
-    #[test]
-    fn tries_the_local_replica_then_a_neighbor_then_other_regions() {
-        let choices = list_choices(&mut create_router(&["a1"]), false);
-        let is_local: Vec<_> = choices.iter().map(|address| address.starts_with('a')).collect();
-        assert_eq!(choices[0], "a2");
-        assert_eq!(is_local, [true, true, false, false, true]);
+    fn open_stream(router: &mut Router, node: u32, duration_ms: u64) {
+        let connection = &mut router.connections[router.node_connections[&NodeId(node)]];
+        connection
+            .handle_opened(tokio::sync::mpsc::channel(1).0, Duration::from_millis(duration_ms));
     }
 
     #[test]
-    fn requests_beyond_the_window_of_a_saturated_replica_go_to_nodes_with_capacity() {
+    fn tries_only_the_replicas_and_the_nearest_one_first() {
+        let mut router = create_router(&["a1", "a3", "tunnel"]);
+        open_stream(&mut router, 4, 600);
+        open_stream(&mut router, 5, 250);
+        for _ in 0..4 {
+            assert_eq!(list_choices(&mut router, false), ["a2", "c5", "b4"]);
+            assert_eq!(list_choices(&mut router, true), ["c5", "b4", "a2"]);
+        }
+    }
+
+    #[test]
+    fn uses_the_other_nodes_of_the_region_after_replicas_that_are_not_connected() {
+        let mut choices = list_choices(&mut create_router(&["a1"]), false);
+        choices[1..3].sort();
+        choices[3..].sort();
+        assert_eq!(choices, ["a2", "b4", "c5", "a1", "a3"]);
+    }
+
+    #[test]
+    fn requests_beyond_the_window_of_a_saturated_replica_go_to_replicas_with_capacity() {
         let (mut router, now, key) = (create_router(&[]), Instant::now(), Bytes::from("key"));
         let mut send_request = |saturated: &[ConnectionIndex]| {
             saturated.iter().for_each(|&index| router.connections[index].record_saturation(now));
@@ -241,14 +288,13 @@ pub(super) mod tests {
             router.connections[index].address.clone()
         };
         assert!((0..16).all(|_| send_request(&[1]) == "a2"));
-        assert_eq!(send_request(&[0]), "a3");
-        assert_eq!(send_request(&[2, 3]), "c5");
+        assert!((0..4).all(|_| send_request(&[3]) == "c5"));
         assert_eq!(send_request(&[4]), "a2");
     }
 
     #[test]
     fn prefers_an_endpoint_to_advertised_addresses_in_other_regions() {
-        assert_eq!(list_choices(&mut create_router(&["tunnel"]), false)[2], "tunnel");
+        assert_eq!(list_choices(&mut create_router(&["tunnel"]), false)[1], "tunnel");
     }
 
     #[test]
@@ -269,7 +315,7 @@ pub(super) mod tests {
         assert_eq!(list_addresses(&mut router), ["d6"; 4]);
         // The dispatcher opens the streams that have a queue.
         for connection in router.connections.iter_mut().filter(|each| each.queue.len() == 1) {
-            connection.handle_opened(tokio::sync::mpsc::channel(1).0);
+            connection.handle_opened(tokio::sync::mpsc::channel(1).0, Duration::ZERO);
         }
         assert_eq!(list_addresses(&mut router), ["b4", "b4", "c5", "c5"]);
         router.connections[router.node_connections[&NodeId(4)]].is_congested = true;
@@ -279,7 +325,7 @@ pub(super) mod tests {
     #[test]
     fn avoids_the_local_replica_on_request_and_while_it_is_suspected() {
         let mut router = create_router(&["a2"]);
-        assert!(["a1", "a3"].contains(&list_choices(&mut router, true)[0].as_str()));
+        assert!(["b4", "c5"].contains(&list_choices(&mut router, true)[0].as_str()));
         router.connections[0].mark_suspected(Instant::now());
         assert_eq!(list_choices(&mut router, false).last().unwrap(), "a2");
         router.connections[0].record_result(Instant::now());

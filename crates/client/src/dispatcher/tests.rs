@@ -83,7 +83,7 @@ impl Harness {
 fn open_streams(dispatcher: &mut Dispatcher) -> [mpsc::Receiver<RequestBatch>; 2] {
     std::array::from_fn(|index| {
         let (sender, receiver) = mpsc::channel(16);
-        dispatcher.handle_event(Event::Opened(index, sender));
+        dispatcher.handle_event(Event::Opened(index, sender, Duration::ZERO));
         receiver
     })
 }
@@ -231,14 +231,30 @@ fn exhausted_retry_budget_makes_overload_final_until_results_refill_it() {
 }
 
 #[test]
-fn exhausted_retry_budget_permits_a_hedge_only_for_a_silent_node() {
+fn each_hedge_costs_budget_and_one_that_replaces_a_silent_node_returns_it() {
+    let mut harness = Harness::new();
+    exhaust_retry_budget(&mut harness);
+    harness.dispatcher.router.connections[1].mark_suspected(harness.dispatcher.now);
+    (0..3).for_each(|_| harness.submit(create_write()));
+    assert_eq!(harness.advance_time(Duration::ZERO).len(), 3);
+    harness.dispatcher.router.connections[1].record_result(harness.dispatcher.now);
+    assert!(harness.advance_time(SECOND).is_empty());
+    harness.dispatcher.retry_budget.refund_retry();
+    for _ in 0..3 {
+        let hedge = harness.expect_attempt(SECOND / 2);
+        harness.respond(&hedge, RESULT);
+        assert_eq!(harness.take_completion().outcome, Ok(RESULT));
+    }
+}
+
+#[test]
+fn exhausted_retry_budget_makes_an_unknown_answer_final() {
     let mut harness = Harness::new();
     exhaust_retry_budget(&mut harness);
     harness.submit(create_write());
-    let (index, _) = harness.expect_attempt(Duration::ZERO);
-    harness.dispatcher.router.connections[index].record_result(harness.dispatcher.now + SECOND / 2);
-    assert!(harness.advance_time(SECOND).is_empty());
-    assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
+    let attempt = harness.expect_attempt(Duration::ZERO);
+    harness.respond(&attempt, Outcome::Unknown(Default::default()));
+    assert!(matches!(harness.take_completion().outcome, Err(Error::Unknown { .. })));
 }
 
 #[test]
@@ -325,23 +341,34 @@ fn request_that_waits_for_a_full_stream_is_refused_only_under_lasting_overload()
 }
 
 #[test]
-fn request_that_waits_for_a_full_stream_moves_to_another_node_without_retry_budget() {
-    let mut harness = Harness::new();
-    exhaust_retry_budget(&mut harness);
-    // Connection 0 is the key's replica, and connection 1 its only available neighbor.
-    harness.dispatcher.router = router::tests::create_router(&["a2", "a1"]);
-    harness.streams = open_streams(&mut harness.dispatcher);
-    harness.dispatcher.limits = BatchLimits::new(1, 8 << 20, 1);
-    let now = harness.dispatcher.now;
-    harness.dispatcher.router.connections[2].mark_suspected(now);
-    (0..2).for_each(|_| harness.submit(create_write()));
-    assert_eq!(harness.expect_attempt(Duration::ZERO).0, 0);
+fn full_stream_diverts_new_requests_for_free_and_waiting_ones_only_with_budget() {
+    for has_budget in [false, true] {
+        let mut harness = Harness::new();
+        if !has_budget {
+            exhaust_retry_budget(&mut harness);
+        }
+        // Connection 0 is the key's replica in the region, and connection 1 its only other available replica.
+        harness.dispatcher.router = router::tests::create_router(&["a2", "b4", "c5"]);
+        harness.streams = open_streams(&mut harness.dispatcher);
+        harness.dispatcher.limits = BatchLimits::new(1, 8 << 20, 1);
+        let now = harness.dispatcher.now;
+        harness.dispatcher.router.connections[2].mark_suspected(now);
+        (0..2).for_each(|_| harness.submit(create_write()));
+        assert_eq!(harness.expect_attempt(Duration::ZERO).0, 0);
 
-    harness.dispatcher.router.connections[0].record_result(now + SECOND / 2);
-    harness.dispatcher.overload_period = OverloadPeriod::default();
-    for age in (0..7).rev() {
-        harness.dispatcher.overload_period.record_overload(now - age * SECOND / 2);
+        harness.dispatcher.router.connections[0].record_result(now + SECOND / 2);
+        harness.dispatcher.overload_period = OverloadPeriod::default();
+        for age in (0..7).rev() {
+            harness.dispatcher.overload_period.record_overload(now - age * SECOND / 2);
+        }
+        if has_budget {
+            assert_eq!(harness.expect_attempt(SECOND / 2).0, 1);
+            assert!(harness.completions.is_empty());
+        } else {
+            assert!(harness.advance_time(SECOND / 2).is_empty());
+            assert_eq!(harness.take_completion().attempt_count, 1);
+            harness.submit(create_write());
+            assert_eq!(harness.expect_attempt(Duration::ZERO).0, 1);
+        }
     }
-    assert_eq!(harness.expect_attempt(SECOND / 2).0, 1);
-    assert!(harness.completions.is_empty());
 }
