@@ -64,7 +64,7 @@ pub trait Effects {
     /// Returns the log position up to which the records are durable.
     fn get_synced_position(&self) -> LogPosition;
     /// Sends `message` to `receivers`, which never include this replica, once every record appended before the end of
-    /// the next [`crate::Replica::poll`] is synced. Later promises and echoes may overtake it.
+    /// the current call to the replica is synced. Later promises and echoes may overtake it.
     fn send_message(&mut self, receivers: MemberSet, message: &Message);
     /// Sends `message` once `position` is synced, behind the messages that waited for that. If it is synced already, the
     /// message precedes every later promise and echo.

@@ -333,8 +333,7 @@ impl Replica {
         Wakeup { at_us: check_at_us.filter(|_| needs_check), ..Wakeup::default() }
     }
 
-    /// Executes commands and answers reads between two polls. Instances that arrived since the last
-    /// [`Self::poll`] get no vote yet. The host's time must be strictly higher afterwards.
+    /// Executes commands and answers reads between two polls. The host's time must be strictly higher afterwards.
     pub fn poll_early(&mut self, host: &mut dyn Host) {
         if let Some(voter) = self.role.find_voter_mut() {
             voter.poll_early(&mut self.log, host);

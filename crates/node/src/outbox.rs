@@ -69,6 +69,10 @@ impl Outbox {
         self.outputs.batch = Some(batch);
     }
 
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        self.outputs.batch.take()
+    }
+
     /// Lets the outputs of `batch` leave.
     pub fn release_batch(&mut self, batch: SyncedBatch) {
         self.outputs.release_batch(batch);

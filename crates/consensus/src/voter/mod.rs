@@ -172,7 +172,6 @@ impl Voter {
             }
         }
         self.count_synced_votes(log, host);
-        self.own_votes.record_end(log.get_end(), host.get_log_position());
         self.execute_ready(log, host);
 
         let protocol = self.protocol.get_mut();
@@ -191,7 +190,7 @@ impl Voter {
         }
     }
 
-    /// Executes what is ready and answers reads, but gives no new vote.
+    /// Executes what is ready and answers reads, but sends no progress and collects nothing.
     pub fn poll_early(&mut self, log: &mut EpochLog, host: &mut dyn Host) {
         if self.is_opening_synced(host) {
             self.count_synced_votes(log, host);
@@ -260,6 +259,7 @@ impl Voter {
         );
         let entry = Entry { received_at_us: host.get_time_us(), ..Entry::new(instance, status) };
         log.write(Record::Append(id, entry), host);
+        self.own_votes.record_append(id, host.get_log_position());
     }
 
     fn record_vote(

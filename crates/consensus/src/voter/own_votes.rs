@@ -2,14 +2,14 @@
 
 use smallvec::SmallVec;
 
-use crate::{Frontier, LogPosition};
+use crate::{Frontier, InstanceId, LogPosition};
 
-/// The ends of the lanes at earlier polls, each with the log position whose sync makes it a vote.
+/// The last instances of the lanes to acknowledge, each with the log position whose sync makes it a vote.
 #[derive(Clone, Debug, Default)]
 pub(super) struct OwnVotes {
     /// In order of position. A node has one batch in its sync and one open, so two entries need no allocation.
     unsynced: SmallVec<[(LogPosition, Frontier); 2]>,
-    /// The end of the lanes at the last poll.
+    /// The last instance of each lane that has been recorded.
     end: Frontier,
 }
 
@@ -18,12 +18,11 @@ impl OwnVotes {
         !self.unsynced.is_empty()
     }
 
-    /// Notes that the records of the lanes up to `end` are at or before `position`.
-    pub fn record_end(&mut self, end: Frontier, position: LogPosition) {
-        if std::mem::replace(&mut self.end, end) != end {
-            self.unsynced.retain(|(earlier, _)| *earlier != position);
-            self.unsynced.push((position, end));
-        }
+    /// Notes that the record of `id` is at or before `position`.
+    pub fn record_append(&mut self, id: InstanceId, position: LogPosition) {
+        self.end[id.lane] = id.index;
+        self.unsynced.retain(|(earlier, _)| *earlier != position);
+        self.unsynced.push((position, self.end));
     }
 
     /// Returns the votes that have become durable since the last call, now that `synced_position` is.

@@ -27,7 +27,8 @@ use crate::range::{AdjacentEpochs, RangeTable};
 use crate::requests::RequestRouter;
 use crate::transfer::{CatchUps, Donor};
 use crate::{
-    Cycle, Intake, NodeConfig, OpenError, Outputs, SnapshotWorker, Storage, SyncedBatch, Time,
+    Batch, Cycle, Intake, NodeConfig, OpenError, Outputs, SnapshotWorker, Storage, SyncedBatch,
+    Time,
 };
 
 /// The age of a sync from which the node stops, so that its peers suspect it. They can forget no command that it has not
@@ -171,8 +172,32 @@ impl Node {
         }
     }
 
-    /// Does the work that the inputs since the last call permit. It must not be called while [`Self::must_wait_for_sync`].
+    /// Runs [`Self::advance`] and [`Self::take_frames`].
     pub fn flush(&mut self) -> Outputs {
+        self.run_polls();
+        self.take_frames()
+    }
+
+    /// Closes the open batch ahead of [`Self::advance`], so that its sync runs beside the executions.
+    pub fn start_sync(&mut self) -> Option<Batch> {
+        if self.context.links.is_pipelined() && self.is_batch_due() {
+            self.close_batch();
+        }
+        self.context.outbox.take_batch()
+    }
+
+    /// Does the work that the inputs since the last call permit, and gives every output but the link frames. It must not
+    /// be called while [`Self::must_wait_for_sync`].
+    pub fn advance(&mut self) -> Outputs {
+        self.run_polls();
+        if !self.context.links.is_pipelined() {
+            return self.take_frames();
+        }
+        let outputs = self.context.outbox.take_outputs();
+        self.finish_outputs(outputs)
+    }
+
+    fn run_polls(&mut self) {
         self.has_new_sync = false;
         self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
         self.detect_failures();
@@ -190,10 +215,17 @@ impl Node {
         if self.is_batch_due() {
             self.close_batch();
         }
+    }
+
+    /// Gives the link frames, and the outputs of a sync that has ended since [`Self::advance`].
+    pub fn take_frames(&mut self) -> Outputs {
         let context = &mut self.context;
+        // Only a scheduled replica can be waiting for that sync.
+        self.has_new_sync &= self.ranges.has_scheduled();
         let mut outputs = context.outbox.take_outputs();
         let (log_position, frames) = match &mut outputs.batch {
             Some(batch) if !context.links.is_pipelined() => (batch.log_position, &mut batch.frames),
+            None if !context.links.is_pipelined() && context.log.is_syncing() => return outputs,
             _ => (context.log.get_synced_position(), &mut outputs.frames),
         };
         context.links.build_link_frames(
