@@ -76,6 +76,13 @@ pub trait Effects {
     );
     /// Returns whether [`Message::ProposeEarly`] may be sent. While it may not, no promise overtakes a message in timestamp order.
     fn may_propose_early(&self) -> bool;
+    /// Sends the own [`Message::ProposeEarly`], whose record is appended, to the other named members in a stream, and returns
+    /// true. The host then collects every vote on it, this replica's too, for [`crate::Replica::record_stream_votes`].
+    ///
+    /// It is called only if [`crate::may_use_streams`], and after the sync of the opening.
+    fn send_in_stream(&mut self, _message: &Message) -> bool {
+        false
+    }
     /// Counts one occurrence of a rare branch.
     fn count_event(&mut self, _name: &'static str) {}
 }

@@ -64,6 +64,11 @@ pub(crate) trait Protocol {
         false
     }
 
+    /// Returns whether an instance that a majority holds waits for promises.
+    fn awaits_promises(&self) -> bool {
+        false
+    }
+
     /// Returns whether [`Self::find_read_blocker`] knows every instance that `position` includes.
     fn knows_position(&self, _position: &ReadPosition, _log: &EpochLog) -> bool {
         true

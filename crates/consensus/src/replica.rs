@@ -8,8 +8,8 @@ use crate::role::Role;
 use crate::voter::Voter;
 use crate::{
     Ballot, BootId, Closing, CutoverMessage, CutoverPlan, DiskTrust, Entry, Epoch, EpochLog, Host,
-    Instance, InstanceId, MemberIndex, MemberSet, Message, Proposal, ProtocolKind, Record, Status,
-    SwitchMessage,
+    Instance, InstanceId, LogPosition, MemberIndex, MemberSet, Message, Proposal, ProtocolKind,
+    Record, Status, SwitchMessage,
 };
 
 /// How far back a survivor shares a failed member's lane. The others have its earlier instances, unless packets were lost.
@@ -261,6 +261,45 @@ impl Replica {
             }
             _ => {}
         }
+    }
+
+    /// Handles a proposal that its proposer has given to [`crate::Effects::send_in_stream`]. Returns whether the replica has
+    /// appended it as a voter. Only then may the host announce a vote, once the record is synced.
+    pub fn handle_stream_proposal(
+        &mut self,
+        id: InstanceId,
+        instance: Instance,
+        host: &mut dyn Host,
+    ) -> bool {
+        match &mut self.role {
+            Role::Voter(voter) if voter.votes.connected.contains(id.lane) => {
+                voter.append_instance(id, instance, &mut self.log, host);
+                true
+            }
+            _ => {
+                self.handle_message(
+                    id.lane,
+                    Message::ProposeEarly { index: id.index, instance },
+                    host,
+                );
+                false
+            }
+        }
+    }
+
+    /// Counts the votes of `members` on an instance of a stream.
+    ///
+    /// They need not be connected: each had the instance on its disk as a voter, so its report includes it.
+    pub fn record_stream_votes(&mut self, members: MemberSet, id: InstanceId) {
+        if let Some(voter) = self.role.find_voter_mut() {
+            voter.votes.record_votes(members, id);
+        }
+    }
+
+    /// Returns whether a voter with streams needs polls only for its due commands and reads, and for other messages.
+    pub fn depends_only_on_streams(&mut self, synced_position: LogPosition) -> bool {
+        let voter = self.role.find_voter_mut().filter(|_| self.cutover.is_none());
+        voter.is_some_and(|voter| voter.depends_only_on_streams(&self.log, synced_position))
     }
 
     /// Seals the epoch and tries to close it, at a new ballot of `boot`.

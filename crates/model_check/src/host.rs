@@ -174,6 +174,10 @@ impl Effects for ModelHost {
         receivers: MemberSet,
         message: &Message,
     ) {
+        // A fast disk has synced an instance at once, and with it the records of the messages that precede the vote.
+        if self.synced.is_none() && matches!(message, Message::Acknowledge(_)) {
+            self.outbox.append(&mut self.held_messages);
+        }
         match position <= self.get_synced_position() {
             true => self.outbox.push((receivers, Input::Message(message.clone()))),
             false => self.send_message(receivers, message),

@@ -14,12 +14,14 @@ use crate::log_buffer::LogBuffer;
 use crate::memory::{Capacity, Fullness};
 use crate::network::Links;
 use crate::outbox::Outbox;
+use crate::proposal_streams::ProposalStreams;
 use crate::wall_clock::WallClock;
 use crate::{NodeConfig, ReadMode, Settings, Time};
 
 #[derive(Debug)]
 pub(crate) struct NodeContext {
     pub links: Links,
+    pub streams: ProposalStreams,
     pub log: LogBuffer,
     pub outbox: Outbox,
     pub events: Events,
@@ -173,6 +175,7 @@ impl NodeContext {
         let now = Time { monotonic_us: now.monotonic_us.max(1), ..now };
         Self {
             links: Links::new(config.info.id, boot, &config.settings),
+            streams: ProposalStreams::new(config.info.id, boot),
             log,
             outbox: Outbox::default(),
             events: Events::default(),

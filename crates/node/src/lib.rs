@@ -18,9 +18,10 @@
 //! | `detection` | `FailureDetector` suspects a failed peer early, and finds out whether this node is slow |
 //! | `background_budget` | Limits the work on ranges that no request waits for |
 //! | `range` | `RangeTable` holds the replicas, each with its role, its supervision and its policy |
-//! | `context` | `NodeContext` has the facts that every part reads, and the services of the next three rows |
+//! | `context` | `NodeContext` has the facts that every part reads, and the services of the next four rows |
 //! | `outbox`, `batch`, `job`, `log_buffer`, `events` | What the parts produce: for the runtime, the log and each other |
 //! | `wall_clock`, `memory` | The trusted Unix time, and the limits on data, writes in flight and responses |
+//! | `proposal_streams` | `ProposalStreams` votes for all ranges at once, and finds the ranges that are due |
 //! | `network` | `Links`: gap-free channels, failure detection, gossip, the protocol clock and the second clock |
 //! | `state_machine` | The payloads of commands, and their effect |
 //! | `format` | Frames, log records and snapshots, and the cluster version that each needs |
@@ -47,6 +48,7 @@ mod memory;
 mod network;
 mod node;
 mod outbox;
+mod proposal_streams;
 mod range;
 mod range_copy;
 mod requests;

@@ -198,9 +198,7 @@ impl Simulation {
             self.schedule_step(index, pause_us);
             return self.handle_outputs(index, outputs);
         }
-        let batch = self.random.draw_bool(0.5).then(|| process.node.start_sync()).flatten();
-        let mut outputs = process.node.flush();
-        outputs.batch = outputs.batch.or(batch);
+        let outputs = process.node.flush();
         process.node.record_cycle(process.inputs.take_cycle(time.monotonic_us));
         self.trace_changes(index);
         self.schedule_next_step(index);
@@ -250,11 +248,7 @@ impl Simulation {
             Ok(batch) => process.node.finish_sync(batch),
             Err(error) => return self.handle_disk_error(index, &error),
         }
-        // A busy runtime sends its frames as soon as the sync has ended, without a poll.
-        let outputs =
-            self.random.draw_bool(0.5).then(|| self.get_process(index).node.take_frames());
         self.schedule_step(index, 0);
-        outputs.map_or(Ok(()), |outputs| self.handle_outputs(index, outputs))?;
         self.fire_trigger(index, Trigger::SwitchStep)
     }
 

@@ -161,6 +161,10 @@ impl Protocol for TimestampOrder {
         self.stable != log.get_end()
     }
 
+    fn awaits_promises(&self) -> bool {
+        !self.stable.covers_all(&self.committed)
+    }
+
     fn knows_position(&self, position: &ReadPosition, log: &EpochLog) -> bool {
         self.get_read_timestamp(position, log) <= self.stable_timestamp
     }

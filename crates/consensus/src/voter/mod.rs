@@ -9,11 +9,20 @@ use self::own_votes::OwnVotes;
 use self::progress::Progress;
 use self::reads::Reads;
 pub(crate) use self::votes::Votes;
+pub use self::votes::get_quorum_value;
 use crate::protocol::{AnyProtocol, Context};
 use crate::{
-    Entry, EpochLog, Host, Instance, InstanceId, LogPosition, MemberIndex, MemberSet, Message,
-    Order, Proposal, Record, Release, Wakeup, iter_lanes,
+    Entry, Epoch, EpochLog, Host, Instance, InstanceId, LogPosition, MemberIndex, MemberSet,
+    Message, Order, Proposal, ProtocolKind, Record, Release, Wakeup, iter_lanes,
 };
+
+/// Returns whether the members of `epoch` may vote per stream instead of by [`Message::Acknowledge`].
+///
+/// A replica learns of such votes only once they are a majority, and they may follow an echo. Only the reads of a proposer in
+/// timestamp order need no votes: they wait for the promises to pass its clock.
+pub fn may_use_streams(epoch: &Epoch) -> bool {
+    epoch.protocol == ProtocolKind::Timestamp { proposers: epoch.get_named_members() }
+}
 
 /// A named member, from the opening of its epoch until it seals or its process ends.
 #[derive(Clone, Debug)]
@@ -96,15 +105,31 @@ impl Voter {
             .get_mut()
             .order_proposal(proposal.key_hash, &mut Context { log, votes: &self.votes, host });
         let instance = Instance { proposal, horizon_s: host.get_horizon_s(), order };
-        self.vote_on_instance(id, instance.clone(), log, host);
+        self.append_instance(id, instance.clone(), log, host);
         // The closing rule of dependency order counts on the origin's report to hold every command that it proposed.
         if host.may_propose_early() && !matches!(order, Order::Dependencies(_)) {
-            self.has_proposed_early = true;
             let message = Message::ProposeEarly { index: id.index, instance };
+            if may_use_streams(log.get_epoch()) && host.send_in_stream(&message) {
+                return;
+            }
+            self.has_proposed_early = true;
             self.send_early_message(self.votes.peers, &message, host);
         } else {
             host.send_message(self.votes.peers, &Message::Propose { index: id.index, instance });
         }
+        self.own_votes.record_append(id, host.get_log_position());
+    }
+
+    /// Returns whether every new proposal leaves at once, and every unexecuted instance waits for the votes of its stream.
+    pub fn depends_only_on_streams(
+        &mut self,
+        log: &EpochLog,
+        synced_position: LogPosition,
+    ) -> bool {
+        self.opening_position <= synced_position
+            && self.unstamped.is_empty()
+            && !self.protocol.get_mut().awaits_promises()
+            && log.get_executed().covers_all(&self.own_votes.get_end())
     }
 
     pub fn start_read(
@@ -240,7 +265,20 @@ impl Voter {
         }
     }
 
+    /// Appends an instance, and acknowledges it after its sync.
     fn vote_on_instance(
+        &mut self,
+        id: InstanceId,
+        instance: Instance,
+        log: &mut EpochLog,
+        host: &mut dyn Host,
+    ) {
+        self.append_instance(id, instance, log, host);
+        self.own_votes.record_append(id, host.get_log_position());
+    }
+
+    /// Appends an instance with this replica's vote, which the caller announces after its sync.
+    pub fn append_instance(
         &mut self,
         id: InstanceId,
         instance: Instance,
@@ -259,7 +297,6 @@ impl Voter {
         );
         let entry = Entry { received_at_us: host.get_time_us(), ..Entry::new(instance, status) };
         log.write(Record::Append(id, entry), host);
-        self.own_votes.record_append(id, host.get_log_position());
     }
 
     fn record_vote(

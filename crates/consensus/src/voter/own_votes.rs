@@ -18,6 +18,10 @@ impl OwnVotes {
         !self.unsynced.is_empty()
     }
 
+    pub fn get_end(&self) -> Frontier {
+        self.end
+    }
+
     /// Notes that the record of `id` is at or before `position`.
     pub fn record_append(&mut self, id: InstanceId, position: LogPosition) {
         self.end[id.lane] = id.index;

@@ -46,6 +46,17 @@ impl Votes {
         previous_index
     }
 
+    /// Records that each of `members` has voted up to `id`.
+    pub fn record_votes(&mut self, members: MemberSet, id: InstanceId) {
+        for member in members.iter() {
+            let index = &mut self.frontiers[usize::from(member)][id.lane];
+            *index = id.index.max(*index);
+        }
+        if members.len() >= self.quorum_size {
+            self.committed[id.lane] = self.committed[id.lane].max(id.index);
+        }
+    }
+
     pub fn get_frontier(&self, member: MemberIndex) -> Frontier {
         self.frontiers[usize::from(member)]
     }
@@ -61,7 +72,7 @@ impl Votes {
 }
 
 /// Returns the highest value that at least `quorum_size` of `values` reach.
-pub(crate) fn get_quorum_value<T: Ord + Copy + Default>(
+pub fn get_quorum_value<T: Ord + Copy + Default>(
     values: [T; MAX_MEMBERS],
     quorum_size: usize,
 ) -> T {

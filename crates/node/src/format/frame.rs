@@ -254,6 +254,24 @@ pub(crate) enum StreamItem {
     End,
 }
 
+/// One boot's sequence of proposals to one set of nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct StreamId {
+    pub proposer: NodeId,
+    pub boot: BootId,
+    /// The boot never uses it for another stream.
+    pub number: u32,
+}
+
+/// The position of a proposal among the streams of its sender.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StreamPosition {
+    pub number: u32,
+    pub offset: u64,
+    /// That of the epoch, which the receiver may not have opened.
+    pub quorum_size: u8,
+}
+
 /// A message on a link. The parameter lets the most frequent one be encoded from a reference.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage<M = Message> {
@@ -340,4 +358,16 @@ pub(crate) enum PeerMessage<M = Message> {
     },
     /// The sender has no room for the offered replica.
     RefuseReplica(RangeId),
+    /// A [`Message::ProposeEarly`] that gets `StreamVote`s instead of `Acknowledge`s.
+    StreamProposal {
+        position: StreamPosition,
+        range: RangeId,
+        epoch_number: EpochNumber,
+        message: M,
+    },
+    /// The sender has appended exactly these proposals as a voter, and synced them.
+    StreamVote {
+        stream: StreamId,
+        offsets: std::ops::Range<u64>,
+    },
 }

@@ -77,6 +77,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             | Self::Directory(_)
             | Self::PreviousPosition { .. } => V1,
             Self::Fragment { .. } => V2,
+            Self::StreamProposal { .. } | Self::StreamVote { .. } => ClusterVersion::V3,
         }
     }
 }

@@ -14,43 +14,75 @@ use crate::Node;
 use crate::durability::TrustAssessor;
 use crate::execution::answer_read;
 use crate::format::{LogRecord, PeerMessage, StreamItem, Transition};
-use crate::range::Role;
+use crate::proposal_streams::DueWork;
+use crate::range::{EpochInput, Role};
 
 impl Node {
-    pub(super) fn handle_consensus_message(
+    pub(super) fn handle_epoch_input(
         &mut self,
         sender: NodeId,
-        id: RangeId,
-        epoch_number: EpochNumber,
-        message: Message,
+        (id, epoch_number): (RangeId, EpochNumber),
+        input: EpochInput,
         size: usize,
     ) {
-        let range = match self.ranges.schedule(id) {
+        let range = match input {
+            EpochInput::StreamProposal { .. } | EpochInput::Message(Message::Progress { .. }) => {
+                self.ranges.schedule_deferred(id)
+            }
+            _ => self.ranges.schedule(id),
+        };
+        let range = match range {
             Some(range) if range.data.epoch_number == epoch_number => range,
             range => {
                 let held_number = range.map(|range| range.data.epoch_number);
                 let removed_number =
                     self.ranges.removed.get(&id).map(|removed| removed.epoch_number);
-                return match held_number.or(removed_number) >= Some(epoch_number) {
-                    true => self.handle_late_message(sender, id, epoch_number, &message),
-                    false => self.adjacent_epochs.insert_early(
-                        (id, epoch_number),
-                        (sender, message),
-                        size,
-                        self.context.get_time_us(),
-                    ),
-                };
+                if held_number.or(removed_number) < Some(epoch_number) {
+                    let (key, now_us) = ((id, epoch_number), self.context.get_time_us());
+                    self.adjacent_epochs.insert_early(key, (sender, input), size, now_us);
+                } else if let EpochInput::Message(message) = &input {
+                    self.handle_late_message(sender, id, epoch_number, message);
+                }
+                return;
             }
         };
-        let Some(member) = range.data.find_member(sender) else { return };
+        let (context, Some(member)) = (&mut self.context, range.data.find_member(sender)) else {
+            return;
+        };
+        let message = match input {
+            EpochInput::Message(message) => message,
+            EpochInput::StreamProposal { position, index, instance } => {
+                return range.handle_stream_proposal(member, position, (index, instance), context);
+            }
+            EpochInput::StreamVotes { index, voters } => {
+                return range.record_stream_votes(sender, index, &voters);
+            }
+        };
         match message {
             Message::Opened => range.data.supervision.holders.insert(member),
             Message::Switch(_) | Message::Cutover(_) => {
-                range.data.supervision.last_switch_message_us = self.context.get_time_us()
+                range.data.supervision.last_switch_message_us = context.get_time_us()
             }
             _ => {}
         }
-        range.run(&mut self.context, |replica, host| replica.handle_message(member, message, host));
+        range.run(context, |replica, host| replica.handle_message(member, message, host));
+    }
+
+    /// Schedules the ranges whose commands and reads the streams have found due, and gives them their votes.
+    pub(super) fn schedule_due_ranges(&mut self) {
+        let (mut due_work, context) = (std::mem::take(&mut self.due_work), &mut self.context);
+        let now_us = context.get_time_us();
+        context.streams.take_due_work(&mut context.links, now_us, |work| due_work.push(work));
+        for work in due_work.drain(..) {
+            match work {
+                DueWork::Command(proposer, entry, voters) => {
+                    let input = EpochInput::StreamVotes { index: entry.index, voters };
+                    self.handle_epoch_input(proposer, (entry.range, entry.epoch_number), input, 0);
+                }
+                DueWork::Read(id) => _ = self.ranges.schedule(id),
+            }
+        }
+        self.due_work = due_work;
     }
 
     /// Delivers the messages that arrived for the range's current epoch before it opened here.
@@ -58,8 +90,8 @@ impl Node {
         let Some(epoch_number) = self.ranges.find(id).map(|range| range.data.epoch_number) else {
             return;
         };
-        for (sender, message) in self.adjacent_epochs.take_early((id, epoch_number)) {
-            self.handle_consensus_message(sender, id, epoch_number, message, 0);
+        for (sender, input) in self.adjacent_epochs.take_early((id, epoch_number)) {
+            self.handle_epoch_input(sender, (id, epoch_number), input, 0);
         }
     }
 

@@ -1,12 +1,14 @@
 //! Hands each request, each message of a peer and each result of a job to the part that handles it.
 
-use epochkv_consensus::{Epoch, NodeId, RangeId};
+use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId};
 
 use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
-use crate::format::{FrameHeader, FrameKind, LinkHeader, PeerMessage, StreamItem};
+use crate::format::{FrameHeader, FrameKind, LinkHeader, PeerMessage, StreamId, StreamItem};
 use crate::job::JobOutcome;
 use crate::network::Peer;
+use crate::proposal_streams::StreamEntry;
+use crate::range::EpochInput;
 use crate::requests::Caller;
 use crate::transfer::{FollowRequest, StreamEvent};
 use crate::{Channel, ClusterVersion, FrameError, JobResult, Node, Request, StateDigest};
@@ -135,7 +137,7 @@ impl Node {
         if !arrival.is_in_order {
             return Ok(());
         }
-        let result = self.handle_body(sender, Some(header.channel), body);
+        let result = self.handle_body((sender, header.source.boot), Some(header.channel), body);
         if result.is_err() {
             self.context.links.reset_peer(sender);
             self.handle_link_reset(sender);
@@ -146,7 +148,7 @@ impl Node {
     /// Handles the messages of `body`. `channel` is `None` if it was assembled from fragments, and so can hold none.
     fn handle_body(
         &mut self,
-        sender: NodeId,
+        (sender, boot): (NodeId, BootId),
         channel: Option<Channel>,
         mut body: &[u8],
     ) -> postcard::Result<()> {
@@ -154,14 +156,38 @@ impl Node {
             let size = body.len();
             match decode_next(&mut body)? {
                 PeerMessage::Consensus { range, epoch_number, message } => {
-                    let size = size - body.len();
-                    self.handle_consensus_message(sender, range, epoch_number, message, size);
+                    let input = EpochInput::Message(message);
+                    self.handle_epoch_input(
+                        sender,
+                        (range, epoch_number),
+                        input,
+                        size - body.len(),
+                    );
+                }
+                PeerMessage::StreamProposal { position, range, epoch_number, message } => {
+                    let Message::ProposeEarly { index, instance } = message else {
+                        return Err(postcard::Error::DeserializeBadEncoding);
+                    };
+                    let Order::Timestamp(timestamp) = instance.order else {
+                        return Err(postcard::Error::DeserializeBadEncoding);
+                    };
+                    let stream = StreamId { proposer: sender, boot, number: position.number };
+                    let entry = StreamEntry { range, epoch_number, index, timestamp };
+                    self.context.streams.receive_proposal(stream, position, entry);
+                    let position = (stream, position.offset);
+                    let input = EpochInput::StreamProposal { position, index, instance };
+                    self.handle_epoch_input(
+                        sender,
+                        (range, epoch_number),
+                        input,
+                        size - body.len(),
+                    );
                 }
                 PeerMessage::Fragment { bytes, is_last } => {
                     let channel = channel.ok_or(postcard::Error::DeserializeBadEncoding)?;
                     let links = &mut self.context.links;
                     if let Some(whole) = links.add_fragment(sender, channel, &bytes, is_last) {
-                        self.handle_body(sender, None, &whole)?;
+                        self.handle_body((sender, boot), None, &whole)?;
                     }
                 }
                 message => self.handle_message(sender, message),
@@ -186,6 +212,8 @@ impl Node {
         self.wake_ranges();
         if self.context.links.is_suspected(node) {
             self.ranges.request_urgent_visits_of_waiting();
+            let waiting = self.context.streams.iter_waiting_ranges();
+            waiting.for_each(|id| self.ranges.request_urgent_visit(id));
             return self.requests.restart_forwarded_requests(
                 node,
                 &mut self.ranges,
@@ -197,8 +225,8 @@ impl Node {
 
     fn handle_message(&mut self, sender: NodeId, message: PeerMessage) {
         match message {
-            PeerMessage::Consensus { range, epoch_number, message } => {
-                self.handle_consensus_message(sender, range, epoch_number, message, 0)
+            PeerMessage::StreamVote { stream, offsets } => {
+                self.context.streams.receive_vote(sender, stream, offsets)
             }
             PeerMessage::Holds { epoch, is_ready } => self.handle_holding(sender, &epoch, is_ready),
             PeerMessage::QueryHolding(id) => {
@@ -274,7 +302,9 @@ impl Node {
             PeerMessage::FetchDirectory { since_version } => {
                 self.configuration.handle_directory_fetch(sender, since_version, &mut self.context)
             }
-            PeerMessage::Fragment { .. } => unreachable!("handle_body assembles the fragments"),
+            PeerMessage::Consensus { .. }
+            | PeerMessage::StreamProposal { .. }
+            | PeerMessage::Fragment { .. } => unreachable!("handle_body handles {message:?}"),
             PeerMessage::Directory(delta) => self.configuration.handle_directory_page(
                 sender,
                 *delta,

@@ -23,6 +23,7 @@ use crate::context::NodeContext;
 use crate::detection::{FailureDetector, FlushState};
 use crate::durability::{Checkpointer, DigestJobs, RecoveredNode, SetAsideFiles, recover_node};
 use crate::execution::{Executor, Parallelism};
+use crate::proposal_streams::DueWork;
 use crate::range::{AdjacentEpochs, RangeTable};
 use crate::requests::RequestRouter;
 use crate::transfer::{CatchUps, Donor};
@@ -46,6 +47,8 @@ pub struct Node {
     adjacent_epochs: AdjacentEpochs,
     /// The ranges whose replica had requests and was replaced since the last flush. Those must start again.
     ended_ranges: Vec<RangeId>,
+    /// A buffer that is empty between flushes.
+    due_work: Vec<DueWork>,
     background_budget: BackgroundBudget,
     catch_ups: CatchUps,
     cluster_choice: ClusterChoice,
@@ -95,6 +98,7 @@ impl Node {
             executor: Default::default(),
             adjacent_epochs: Default::default(),
             ended_ranges: Vec::new(),
+            due_work: Vec::new(),
             background_budget: Default::default(),
             catch_ups: Default::default(),
             cluster_choice: Default::default(),
@@ -207,6 +211,7 @@ impl Node {
             self.visit_background_ranges();
         }
         self.advance_switches();
+        self.schedule_due_ranges();
         self.poll_voters();
         self.context.events.assert_executed();
         self.donor.send_snapshots(&mut self.ranges, &mut self.context);
@@ -217,15 +222,25 @@ impl Node {
         }
     }
 
-    /// Gives the link frames, and the outputs of a sync that has ended since [`Self::advance`].
+    /// Gives the link frames, and the outputs of a sync that has ended since [`Self::advance`]. It must not be called while
+    /// [`Self::must_wait_for_sync`].
     pub fn take_frames(&mut self) -> Outputs {
         let context = &mut self.context;
-        // Only a scheduled replica can be waiting for that sync.
-        self.has_new_sync &= self.ranges.has_scheduled();
+        // Nothing else can be waiting for that sync.
+        self.has_new_sync &= self.ranges.has_scheduled()
+            || context.streams.has_new_majority()
+            || context.links.awaits_next_sync()
+            || context.outbox.awaits_next_sync();
         let mut outputs = context.outbox.take_outputs();
         let (log_position, frames) = match &mut outputs.batch {
             Some(batch) if !context.links.is_pipelined() => (batch.log_position, &mut batch.frames),
-            None if !context.links.is_pipelined() && context.log.is_syncing() => return outputs,
+            // These frames would not wait for the records that they rest on.
+            None if !context.links.is_pipelined()
+                && context.log.get_open_bytes() > 0
+                && !context.log.is_syncing() =>
+            {
+                return outputs;
+            }
             _ => (context.log.get_synced_position(), &mut outputs.frames),
         };
         context.links.build_link_frames(
@@ -243,7 +258,9 @@ impl Node {
     fn detect_failures(&mut self) {
         let (now_us, log) = (self.context.get_time_us(), &self.context.log);
         let state = FlushState {
-            has_work: self.ranges.has_scheduled() || self.requests.get_count() > 0,
+            has_work: self.ranges.has_scheduled()
+                || self.requests.get_count() > 0
+                || self.context.streams.has_recent_request(now_us),
             is_tick_due: now_us >= self.next_tick_us,
             sync_age_us: if log.is_syncing() { now_us - self.sync_started_at_us } else { 0 },
         };
@@ -295,6 +312,7 @@ impl Node {
         let context = &mut self.context;
         context.outbox.release_batch(batch);
         context.links.finish_sync();
+        context.streams.release_votes(context.log.get_synced_position(), &mut context.links);
         // Until the first batch of this boot is synced, a frame could get it named although a restart would not know it.
         if !context.links.is_pipelined() && context.log.get_open_bytes() == 0 {
             context.links.start_pipelining();
@@ -339,8 +357,9 @@ impl Node {
 
     /// Gives the answers that need no further sync, and no batch or link frame. Those wait for the next [`Self::flush`].
     pub fn flush_early(&mut self) -> Outputs {
+        self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
+        self.schedule_due_ranges();
         let context = &mut self.context;
-        self.executor.finish_tasks(&mut self.ranges, &mut self.requests, context);
         self.ranges
             .visit_scheduled(|range| range.run(context, |replica, host| replica.poll_early(host)));
         self.executor.start_executions(&mut self.ranges, &mut self.requests, context);
@@ -386,9 +405,11 @@ impl Node {
         self.next_lane_end_us = u64::MAX;
         for id in self.ranges.take_scheduled(|range| range.get_role().is_voter()) {
             let range = self.ranges.find_mut(id).expect("the ID was just listed");
-            let wakeup = range.run(&mut self.context, |replica, host| replica.poll(host));
+            let mut wakeup = range.run(&mut self.context, |replica, host| replica.poll(host));
+            let is_streaming = range.update_streaming(&self.context);
+            wakeup.on_link_change &= !is_streaming;
 
-            let needs_echo = std::mem::take(&mut range.has_new_reads);
+            let needs_echo = std::mem::take(&mut range.has_new_reads) && !is_streaming;
             let needs_promises =
                 wakeup.on_link_change && range.needs_frequent_promises(self.context.get_time_us());
             if needs_echo || needs_promises {

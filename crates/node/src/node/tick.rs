@@ -44,6 +44,7 @@ impl Node {
         }
         self.adjacent_epochs.remove_old(now_us, self.context.get_settings().max_link_buffer_bytes);
 
+        self.context.streams.handle_tick(now_us);
         self.context.update_wall_clock(self.ranges.iter_ids().next().is_some());
         let known_leader = self.requests.find_configuration_leader();
         self.configuration.synchronize_directory(known_leader, &mut self.ranges, &mut self.context);

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochkv_consensus::{Closing, EpochLog, EpochNumber, Message, NodeId, RangeId};
+use epochkv_consensus::{Closing, EpochLog, EpochNumber, Instance, Message, NodeId, RangeId};
 
 use super::membership::OPENING_GRACE_US;
+use crate::format::StreamId;
+use crate::proposal_streams::Voters;
 
 /// How long messages for an unopened epoch, and the log of a closed one, are kept.
 const RETENTION_US: u64 = 5_000_000;
@@ -13,12 +15,29 @@ const RETENTION_US: u64 = 5_000_000;
 /// A range and an epoch number.
 type EpochKey = (RangeId, EpochNumber);
 
+/// What a member gives to a replica.
+#[derive(Debug)]
+pub(crate) enum EpochInput {
+    Message(Message),
+    /// The instance at `index` of the member's lane, with its stream and offset.
+    StreamProposal {
+        position: (StreamId, u64),
+        index: u32,
+        instance: Instance,
+    },
+    /// The votes on such an instance.
+    StreamVotes {
+        index: u32,
+        voters: Voters,
+    },
+}
+
 /// The messages for an epoch that has not opened here yet. They are kept or dropped as a whole per sender, and start with
 /// [`Message::Opened`], so dropping them only leaves that sender unconnected.
 #[derive(Debug, Default)]
 struct EarlyMessages {
     first_at_us: u64,
-    messages: Vec<(NodeId, Message)>,
+    messages: Vec<(NodeId, EpochInput)>,
     size: usize,
 }
 
@@ -49,7 +68,7 @@ impl AdjacentEpochs {
     pub fn insert_early(
         &mut self,
         key: EpochKey,
-        message: (NodeId, Message),
+        message: (NodeId, EpochInput),
         size: usize,
         now_us: u64,
     ) {
@@ -57,12 +76,12 @@ impl AdjacentEpochs {
             self.early_order.push_back((now_us, key));
             EarlyMessages { first_at_us: now_us, ..Default::default() }
         });
-        early.size += size + size_of::<Message>();
-        self.early_bytes += size + size_of::<Message>();
+        early.size += size + size_of::<EpochInput>();
+        self.early_bytes += size + size_of::<EpochInput>();
         early.messages.push(message);
     }
 
-    pub fn take_early(&mut self, key: EpochKey) -> Vec<(NodeId, Message)> {
+    pub fn take_early(&mut self, key: EpochKey) -> Vec<(NodeId, EpochInput)> {
         let early = self.early.remove(&key).unwrap_or_default();
         self.early_bytes -= early.size;
         early.messages
@@ -105,7 +124,7 @@ mod tests {
             let mut epochs = AdjacentEpochs::default();
             let (start, end) = Default::default();
             let message = Message::Switch(SwitchMessage::Fetch { start, end });
-            epochs.insert_early(key, (NodeId(1), message), 20_000, 0);
+            epochs.insert_early(key, (NodeId(1), EpochInput::Message(message)), 20_000, 0);
             epochs.remove_old(now_us, 16_000);
             assert_eq!(epochs.take_early(key).len(), expected_count);
         }

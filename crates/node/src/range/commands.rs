@@ -54,6 +54,7 @@ impl Range {
             context.links.request_probe(context.get_time_us());
         }
         self.has_new_reads = true;
+        self.schedule_read(arrived_at_us, context);
         self.run(context, |replica, host| {
             replica.start_read(request_number, key_hash, arrived_at_us, host)
         });

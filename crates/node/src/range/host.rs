@@ -162,6 +162,10 @@ impl Effects for RangeHost<'_> {
         self.context.links.is_pipelined() && self.data.id != RangeId::CONFIGURATION
     }
 
+    fn send_in_stream(&mut self, message: &Message) -> bool {
+        self.data.send_in_stream(message, self.context)
+    }
+
     fn count_event(&mut self, name: &'static str) {
         self.context.count_event(name);
     }

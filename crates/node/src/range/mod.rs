@@ -18,6 +18,7 @@ mod slack;
 mod snapshot;
 
 mod stall;
+mod streaming;
 mod successors;
 mod supervisor;
 mod table;
@@ -33,7 +34,7 @@ use epochkv_consensus::{
 use epochkv_control::{EpochRecord, LoadSampler, RangePolicy};
 use smallvec::SmallVec;
 
-pub(crate) use self::adjacent_epochs::AdjacentEpochs;
+pub(crate) use self::adjacent_epochs::{AdjacentEpochs, EpochInput};
 use self::coordinator::CoordinatorState;
 pub(crate) use self::followers::{OutgoingStream, send_item};
 pub(crate) use self::host::RangeHost;
@@ -45,13 +46,11 @@ use crate::context::NodeContext;
 use crate::execution_task::StateCell;
 use crate::format::{LogRecord, PeerMessage};
 use crate::network::MAX_GRANT_DURATION_US;
+use crate::proposal_streams::{GroupKey, RECENT_REQUEST_AGE_US};
 
 pub(crate) use self::supervisor::Supervision;
 pub(crate) use self::table::{RangeTable, RemovedRange, Visit};
 pub(crate) use self::totals::RangeTotals;
-
-/// A command that is still unexecuted at this age waits for a failed member, not for a promise.
-const RECENT_REQUEST_AGE_US: u64 = 1_000_000;
 
 /// What a snapshot holds besides the epoch's log.
 #[derive(Debug)]
@@ -86,6 +85,10 @@ pub(crate) struct RangeData {
     pub nodes: SmallVec<[NodeId; MAX_MEMBERS]>,
     pub named_members: MemberSet,
     role: Role,
+    /// Present if the epoch may use streams.
+    group: Option<GroupKey>,
+    /// Whether proposals and requests need no poll, because the streams schedule one when they are due.
+    is_streaming: bool,
     pub durable: DurableState,
     pub volatile: VolatileState,
     pub supervision: Supervision,
@@ -149,6 +152,8 @@ impl Range {
             nodes: epoch.members.iter().map(|member| member.node).collect(),
             named_members: epoch.get_named_members(),
             role: Role::new(epoch, context.get_own_id(), context.get_boot(), durable.is_copy),
+            group: GroupKey::from_epoch(epoch, context.get_own_id()),
+            is_streaming: false,
             durable,
             volatile,
             slack: slack::Slack::new(epoch),
@@ -183,6 +188,7 @@ impl Range {
     ) -> R {
         let result = call(&mut self.replica, &mut RangeHost { data: &mut self.data, context });
         self.data.role.follow_replica(self.replica.is_voting());
+        self.data.is_streaming &= self.data.role.is_voter();
         result
     }
 

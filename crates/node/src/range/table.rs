@@ -38,6 +38,13 @@ pub(super) struct TableMarks {
     counted: RangeTotals,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum InputKind {
+    Message,
+    Deferred,
+    Request,
+}
+
 /// A replica whose turn for supervision has come.
 pub(crate) struct Visit<'a> {
     pub range: &'a mut Range,
@@ -110,24 +117,30 @@ impl RangeTable {
 
     /// Returns the range for an input, and schedules its poll and a visit.
     pub fn schedule(&mut self, id: RangeId) -> Option<&mut Range> {
-        self.schedule_input(id, false)
+        self.schedule_input(id, InputKind::Message)
     }
 
-    /// Like [`Self::schedule`], for a request that may wait at the replica. The visit is urgent.
+    /// Like [`Self::schedule`], for an input after which a streaming replica can wait for its next poll.
+    pub fn schedule_deferred(&mut self, id: RangeId) -> Option<&mut Range> {
+        self.schedule_input(id, InputKind::Deferred)
+    }
+
+    /// Like [`Self::schedule_deferred`], for a request that may wait at the replica. The visit is urgent.
     pub fn schedule_request(&mut self, id: RangeId) -> Option<&mut Range> {
-        self.schedule_input(id, true)
+        self.schedule_input(id, InputKind::Request)
     }
 
-    fn schedule_input(&mut self, id: RangeId, is_request: bool) -> Option<&mut Range> {
+    fn schedule_input(&mut self, id: RangeId, kind: InputKind) -> Option<&mut Range> {
         let range = self.ranges.get_mut(&id)?;
         range.prepare_mutation(&self.link_resets, &mut self.changed);
         let marks = &mut range.marks;
         self.visits.request_visit(id, &mut marks.visits);
-        if is_request {
+        if kind == InputKind::Request {
             marks.has_routed_requests = true;
             self.visits.request_urgent_visit(id, &mut marks.visits);
         }
-        if !std::mem::replace(&mut marks.is_scheduled, true) {
+        let needs_poll = kind == InputKind::Message || !range.data.is_streaming;
+        if needs_poll && !std::mem::replace(&mut marks.is_scheduled, true) {
             self.scheduled.push(id);
         }
         Some(range)
