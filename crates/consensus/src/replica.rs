@@ -138,6 +138,14 @@ impl Replica {
         base.is_some_and(|base| !self.log.get_executed().covers_all(&base))
     }
 
+    /// Returns the highest `Close` that another member has sent, and that member. A replica that replaces this one in the same
+    /// epoch needs it too, because the sealer does not repeat it.
+    pub fn find_received_close(&self) -> Option<(MemberIndex, Message)> {
+        let (ballot, closing) = self.role.find_switch()?.find_proposal()?.clone();
+        let message = Message::Switch(SwitchMessage::Close { ballot, closing });
+        (Some(ballot.member) != self.get_own_index()).then_some((ballot.member, message))
+    }
+
     /// Returns the closing that this replica knows to be chosen.
     pub fn get_chosen_closing(&self) -> Option<&Arc<Closing>> {
         self.role.find_switch()?.get_chosen()

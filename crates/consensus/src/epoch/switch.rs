@@ -96,6 +96,10 @@ impl Switch {
         self.chosen_ballot.is_some_and(Ballot::is_cutover)
     }
 
+    pub fn find_proposal(&self) -> Option<&(Ballot, Arc<Closing>)> {
+        self.proposal.as_ref()
+    }
+
     pub fn get_missing_base(&self) -> Option<Frontier> {
         self.missing_base
     }

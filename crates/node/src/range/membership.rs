@@ -11,8 +11,8 @@ use crate::context::NodeContext;
 
 /// How long after opening an epoch a named member may take to say that it has opened it too.
 pub(super) const OPENING_GRACE_US: u64 = 2_000_000;
-/// A member that has been silent for this long is the likelier one to blame for a broken link.
-const SILENCE_HINT_US: u64 = 450_000;
+/// A member that has been silent for this share of the failure timeout is the likelier one to blame for a broken link.
+const SILENCE_HINT_PER_MILLE: u64 = 560;
 /// A named member whose round trip to a majority exceeds this is distant. Each opening of an epoch would wait for it,
 /// and near [`OPENING_GRACE_US`] the members would disagree on whether it works.
 const DISTANT_ROUND_TRIP_US: u32 = 1_000_000;
@@ -29,6 +29,8 @@ pub(super) struct Selection {
     pub members: MemberSet,
     /// Those that are left out although they work, because they are slow or distant.
     pub impaired: MemberSet,
+    /// The members that have been silent for most of the failure timeout.
+    pub silent: MemberSet,
 }
 
 impl RangeData {
@@ -138,7 +140,8 @@ impl RangeData {
                     .iter()
                     .filter_map(|&node| epoch.find_member(node))
                     .collect();
-                if peer.get_silence_us(context.get_time_us()) > SILENCE_HINT_US {
+                let hint_us = context.get_settings().failure_timeout_ms * SILENCE_HINT_PER_MILLE;
+                if peer.get_silence_us(context.get_time_us()) > hint_us {
                     silent.insert(index);
                 }
             }
@@ -160,8 +163,12 @@ impl RangeData {
         let impaired = self.find_impaired_members(candidates, quorum_size, context);
         let preferred = find_clique(candidates.subtract(impaired));
         match preferred.len() >= quorum_size {
-            true => Selection { members: preferred, impaired },
-            false => Selection { members: find_clique(candidates), impaired: MemberSet::default() },
+            true => Selection { members: preferred, impaired, silent },
+            false => Selection {
+                members: find_clique(candidates),
+                impaired: MemberSet::default(),
+                silent,
+            },
         }
     }
 

@@ -117,7 +117,8 @@ impl Range {
         let has_missed_switch = self.replica.is_voting() && self.data.supervision.is_superseded;
         let is_cut_off = has_missed_switch
             || epoch.get_named_members().len() - suspected_count < epoch.get_quorum_size();
-        let can_close = selected.len() >= epoch.get_quorum_size();
+        let quorum_size = epoch.get_quorum_size();
+        let can_close = selected.len() >= quorum_size;
         let trigger = self.find_recovery_trigger(selection, context);
         self.data.supervision.is_cut_off = is_cut_off;
         // Holders with unusable or unverified disks may be a majority, and still need another member's answer.
@@ -130,6 +131,9 @@ impl Range {
         if !can_close {
             self.data.supervision.grace_until_us = context.get_time_us() + RETURN_GRACE_US;
         } else if trigger.is_some() && self.awaits_returning_member(selected, context) {
+            return false;
+        } else if trigger.is_some() && selected.subtract(selection.silent).len() < quorum_size {
+            // An isolated node suspects its peers one by one. Its seal would force a switch after its return.
             return false;
         }
 
@@ -297,7 +301,7 @@ impl Range {
     /// Returns the reason, if any, to replace the epoch by one that names the selected members.
     fn find_recovery_trigger(
         &self,
-        Selection { members: selected, impaired }: Selection,
+        Selection { members: selected, impaired, .. }: Selection,
         context: &NodeContext,
     ) -> Option<RecoveryTrigger> {
         let epoch = self.get_epoch();

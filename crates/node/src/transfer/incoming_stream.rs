@@ -170,7 +170,7 @@ impl IncomingStream {
         };
         let (trust, kept) =
             plan_installation(&snapshot, ranges, context).ok_or(StreamEnd::Obsolete)?;
-        let mut had_requests = false;
+        let (mut had_requests, mut close) = (false, None);
         if let Some(range) = ranges.find_mut(id) {
             // An earlier epoch would take back a closing that this replica has helped to choose.
             let (held_number, number) = (range.data.epoch_number, snapshot.log.get_epoch().number);
@@ -183,10 +183,14 @@ impl IncomingStream {
             }
             range.data.end_streams(context);
             had_requests = range.has_routed_requests();
+            close = range.replica.find_received_close().filter(|_| held_number == number);
         }
         ranges.install_snapshot(*snapshot, trust, kept.clone(), Some(position), context)?;
         context.log.append_record(&LogRecord::Install { range: id, trust, kept });
         context.count_event("image_installed");
+        if let Some(((sealer, message), range)) = close.zip(ranges.find_mut(id)) {
+            range.run(context, |replica, host| replica.handle_message(sealer, message, host));
+        }
         Ok(StreamEvent::Installed { had_requests })
     }
 }
