@@ -4,6 +4,7 @@
 //! reports the [`Cycle`]. The work of admitted requests, here and for peers, therefore always comes before new ones.
 //! See `journal/overload.md`.
 
+mod cycle_size;
 mod peer_load;
 mod processing_delay;
 mod queue_limit;
@@ -11,14 +12,13 @@ mod window;
 
 use epochkv_consensus::{EpochLog, NodeId};
 
+use self::cycle_size::CycleSize;
 use self::peer_load::PeerLoad;
 use self::processing_delay::ProcessingDelay;
 use self::queue_limit::QueueLimit;
 use self::window::Window;
 use crate::{Request, Settings};
 
-/// The most requests that one cycle takes, so that a burst does not make it long.
-const MAX_REQUESTS_PER_CYCLE: usize = 2_048;
 /// The time between cycles while the window limits requests. A node that shares its CPU would otherwise spend each time
 /// slice on short cycles, whose fixed cost is what it cannot afford.
 const LIMITED_CYCLE_INTERVAL_US: u64 = 15_000;
@@ -59,7 +59,7 @@ impl Default for Intake {
     /// Returns the limits until a node has run its first cycle.
     fn default() -> Self {
         Self {
-            request_count: MAX_REQUESTS_PER_CYCLE,
+            request_count: cycle_size::MAX_COUNT,
             large_write_bytes: 0,
             max_queue_length: queue_limit::MIN_BURST_LENGTH,
             min_cycle_interval_us: 0,
@@ -109,12 +109,14 @@ pub(crate) struct Admission {
     own_delay: ProcessingDelay,
     peers: PeerLoad,
     window: Window,
+    cycle_size: CycleSize,
     queue_limit: QueueLimit,
 }
 
 impl Admission {
     pub fn record_cycle(&mut self, cycle: Cycle, load: PendingLoad, now_us: u64) {
         let duration_us = cycle.processing_us.saturating_sub(cycle.sync_wait_us);
+        self.cycle_size.record_cycle(cycle.taken_count, duration_us);
         self.own_delay.record_cycle(duration_us, cycle.ended_at_us);
         self.window.record_in_flight(load.in_flight_count);
         let is_slow = self.is_limiting() && self.peers.is_slow_delay(self.get_own_delay_ms());
@@ -160,7 +162,7 @@ impl Admission {
 
     pub fn get_intake(&self, load: PendingLoad, large_write_bytes: usize, now_us: u64) -> Intake {
         Intake {
-            request_count: self.get_room(load).min(MAX_REQUESTS_PER_CYCLE),
+            request_count: self.get_room(load).min(self.cycle_size.get_count()),
             large_write_bytes,
             max_queue_length: self.queue_limit.get_max_length(now_us),
             min_cycle_interval_us: if self.is_limiting() { LIMITED_CYCLE_INTERVAL_US } else { 0 },
