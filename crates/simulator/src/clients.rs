@@ -386,7 +386,7 @@ impl Simulation {
             }
             _ => return,
         };
-        if self.random.draw_bool(read_probability) {
+        if self.random.draw_bool(read_probability) && self.scenario.has_follow_up_reads {
             self.queue.schedule_event(1, Event::Client(ClientEvent::Send(Request::Get(key))));
         }
     }

@@ -45,6 +45,8 @@ pub struct Scenario {
     pub max_sync_us: u64,
     /// The longest duration of a background job.
     pub max_job_us: u64,
+    /// Whether clients follow some results by a read through a random node.
+    pub has_follow_up_reads: bool,
     /// The most execution tasks of one flush.
     pub max_task_count: usize,
     /// The CPU time of inputs.
@@ -110,6 +112,7 @@ impl Scenario {
             spike_probability: random.choose_item(&[0.0, 0.0, 0.002, 0.02]),
             max_sync_us: random.choose_item(&[500, 4_000, 30_000]),
             max_job_us: random.choose_item(&[2_000, 100_000, 1_500_000]),
+            has_follow_up_reads: true,
             max_task_count: if seed % 3 == 2 { 3 } else { 0 },
             cpu_costs: CpuCosts::default(),
             max_drift_ppm: if settings.reads == ReadMode::Quorum { 200_000 } else { 2_000 },
@@ -151,6 +154,7 @@ impl Scenario {
             spike_probability: 0.0,
             max_sync_us: 500,
             max_job_us: 2_000,
+            has_follow_up_reads: true,
             max_task_count: 0,
             cpu_costs: CpuCosts::default(),
             max_drift_ppm: 0,

@@ -192,6 +192,8 @@ fn move_under_load_fetches_no_command_and_redirects_no_client_request() {
                 std::array::from_fn(|target| if source == target { 200 } else { 100_000 })
             }),
             max_sync_us: 10_000,
+            // A read that is sent to node 6 just before its closing is rightly redirected by node 1.
+            has_follow_up_reads: false,
             ..create_idle_scenario(protocol.clone(), &script)
         };
         let report = run_scenario(scenario, false);
