@@ -8,7 +8,7 @@ use epochkv_node::Channel;
 use rustc_hash::FxHashMap;
 
 use super::counters::{PacketCounts, TransportCounters};
-use super::datagram::{Datagram, SessionId};
+use super::datagram::{Datagram, SessionId, expand_time_us};
 use super::framing::{Frame, FrameKind, Hello};
 use crate::runtime::{FaultInjector, FaultRules};
 
@@ -111,7 +111,7 @@ impl DeliveryQueue {
         }
         // Counting from the send time keeps this node's own scheduling out of the delay.
         let delay_us = self.draw_delay_us(hello, frame.payload.len());
-        let delivery_us = frame.send_time_us.min(now_us).saturating_add(delay_us);
+        let delivery_us = expand_time_us(frame.send_time_us, now_us).saturating_add(delay_us);
         let arrival = Arrival::Frame { frame, session: hello.session, is_blocked };
         self.push_arrival(hello.get_source(), arrival, delivery_us);
     }
@@ -174,7 +174,7 @@ mod tests {
         queue.refresh_rules();
     }
 
-    fn push_frame(queue: &mut DeliveryQueue, sender: u32, send_time_us: u64, payload: u8) {
+    fn push_frame(queue: &mut DeliveryQueue, sender: u32, send_time_us: u32, payload: u8) {
         let hello = Hello {
             cluster_name: String::new(),
             sender: NodeId(sender),
@@ -183,9 +183,10 @@ mod tests {
             receiver: NodeId(0),
             channel: Channel::Control,
             session: None,
+            revision: 1,
         };
         let frame = Frame { kind: FrameKind::Payload, send_time_us, payload: vec![payload] };
-        queue.push_frame(&hello, frame, send_time_us + 30);
+        queue.push_frame(&hello, frame, u64::from(send_time_us) + 30);
     }
 
     fn pop_payloads(queue: &mut DeliveryQueue, now_us: u64) -> Vec<u8> {

@@ -1,7 +1,8 @@
 //! The bytes on a peer connection.
 //!
-//! A frame is its payload size (4 bytes), the sender's monotonic time (7), its kind (1), the CRC-32C of those
-//! and the payload (4), and the payload. Integers are little-endian. The first frame is a [`Hello`].
+//! A frame is its payload size (4 bytes), the low bits of the sender's monotonic time (4), the header's checksum (3),
+//! its kind (1), the CRC-32C of those and the payload (4), and the payload. Integers are little-endian. The first frame
+//! is a [`Hello`].
 
 use bytes::{Buf, BufMut, BytesMut};
 use epochkv_consensus::NodeId;
@@ -15,11 +16,15 @@ use super::delivery::Source;
 /// The version of the framing, of [`Hello`] and of the node's messages.
 pub const WIRE_VERSION: u16 = 1;
 
+/// The additions to [`WIRE_VERSION`] that this build sends, and that every receiver tolerates. Revision 0 has the high
+/// bits of the time instead of the header's checksum, and another datagram format.
+pub const WIRE_REVISION: u8 = 1;
+
 /// The largest payload before a connection's [`Hello`] is accepted.
 pub const MAX_HELLO_SIZE: usize = 4_096;
 
 pub const HEADER_SIZE: usize = 16;
-const TIME_SIZE: usize = 7;
+const HEADER_CHECKSUM_SIZE: usize = 3;
 const CHECKSUM_OFFSET: usize = 12;
 
 /// Identifies the sender of a connection's frames, and the receiver that it expects.
@@ -35,6 +40,9 @@ pub struct Hello {
     /// The datagram session that the sender offers. It follows the other fields, where older releases ignore it.
     #[serde(skip)]
     pub session: Option<SessionId>,
+    /// The sender's [`WIRE_REVISION`]. It follows the session, and is omitted if it is 0.
+    #[serde(skip)]
+    pub revision: u8,
 }
 
 impl Hello {
@@ -43,6 +51,7 @@ impl Hello {
         let mut payload =
             postcard::to_stdvec(&(WIRE_VERSION, self)).expect("encoding to a Vec cannot fail");
         payload.extend(self.session.into_iter().flat_map(SessionId::to_le_bytes));
+        payload.extend((self.revision > 0).then_some(self.revision));
         payload
     }
 
@@ -51,7 +60,9 @@ impl Hello {
         match postcard::take_from_bytes(payload)? {
             (WIRE_VERSION, fields) => {
                 let (hello, mut suffix) = postcard::take_from_bytes(fields)?;
-                Ok(Self { session: suffix.try_get_u32_le().ok(), ..hello })
+                let session = suffix.try_get_u32_le().ok();
+                let revision = suffix.try_get_u8().unwrap_or(0);
+                Ok(Self { session: session.filter(|_| revision > 0), revision, ..hello })
             }
             (version, _) => Err(ConnectionError::WireVersion(version)),
         }
@@ -79,13 +90,21 @@ pub fn encode_frame(output: &mut BytesMut, kind: FrameKind, send_time_us: u64, p
     output.reserve(HEADER_SIZE + payload_size);
     let start = output.len();
     output.put_u32_le(payload_size as u32);
-    output.put_uint_le(send_time_us, TIME_SIZE);
+    output.put_u32_le(send_time_us as u32);
+    let header_checksum = compute_header_checksum(&output[start..]);
+    output.put_uint_le(header_checksum, HEADER_CHECKSUM_SIZE);
     output.put_u8(kind as u8);
     let checksum = compute_checksum(&output[start..], parts);
     output.put_u32_le(checksum);
     for part in parts {
         output.put_slice(part);
     }
+}
+
+/// Covers the size and the time. The highest bit is set, so that a receiver of revision 0 reads a time in the future,
+/// which it replaces with the time of arrival.
+fn compute_header_checksum(header: &[u8]) -> u64 {
+    u64::from(crc32c::crc32c(&header[..8]) >> 9 | 1 << 23)
 }
 
 fn compute_checksum(header: &[u8], parts: &[&[u8]]) -> u32 {
@@ -97,7 +116,8 @@ fn compute_checksum(header: &[u8], parts: &[&[u8]]) -> u32 {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Frame {
     pub kind: FrameKind,
-    pub send_time_us: u64,
+    /// The low bits of the send time.
+    pub send_time_us: u32,
     pub payload: Vec<u8>,
 }
 
@@ -106,9 +126,21 @@ pub struct Frame {
 pub struct FrameDecoder {
     header: Vec<u8>,
     payload: Vec<u8>,
+    /// Whether the sender has, or may have, revision 0.
+    skips_header_checksum: bool,
 }
 
 impl FrameDecoder {
+    /// Sets the sender's revision for the following frames. The default is [`WIRE_REVISION`].
+    pub fn set_revision(&mut self, revision: u8) {
+        self.skips_header_checksum = revision == 0;
+    }
+
+    /// Returns the size of the received part of the incomplete frame.
+    pub fn get_pending_bytes(&self) -> usize {
+        self.header.len() + self.payload.len()
+    }
+
     /// Consumes `input` up to the end of the next frame. `None` means that all of it is consumed.
     pub fn decode(
         &mut self,
@@ -120,11 +152,16 @@ impl FrameDecoder {
         }
         let mut header = &self.header[..];
         let size = header.get_u32_le() as usize;
-        let send_time_us = header.get_uint_le(TIME_SIZE);
+        let send_time_us = header.get_u32_le();
+        let header_checksum = header.get_uint_le(HEADER_CHECKSUM_SIZE);
         let kind = header.get_u8();
         let checksum = header.get_u32_le();
         if size > max_size {
             return Err(ConnectionError::FrameSize { size, max_size });
+        }
+        // A wrong size would make the decoder wait for bytes that may never arrive.
+        if !self.skips_header_checksum && header_checksum != compute_header_checksum(&self.header) {
+            return Err(ConnectionError::Checksum);
         }
         if !fill_buffer(&mut self.payload, size, input) {
             return Ok(None);
@@ -175,9 +212,9 @@ mod tests {
         ) {
             let mut stream = BytesMut::new();
             let mut expected = Vec::new();
-            for (payload, send_time_us) in payloads.into_iter().zip(1..) {
+            for (payload, send_time_us) in payloads.into_iter().zip(1_u32..) {
                 let (header, body) = payload.split_at(payload.len() / 3);
-                encode_frame(&mut stream, FrameKind::Payload, send_time_us, &[header, body]);
+                encode_frame(&mut stream, FrameKind::Payload, send_time_us.into(), &[header, body]);
                 expected.push(Frame { kind: FrameKind::Payload, send_time_us, payload });
             }
             prop_assert_eq!(decode_stream(&stream, chunk_size).unwrap(), expected);
@@ -191,31 +228,41 @@ mod tests {
     }
 
     #[test]
-    fn no_frame_with_a_flipped_bit_is_delivered() {
+    fn any_flipped_bit_is_an_error_without_further_input() {
         let mut stream = BytesMut::new();
         encode_frame(&mut stream, FrameKind::Payload, 7, &[b"payload"]);
         for bit in 0..stream.len() * 8 {
             let mut damaged = stream.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(decode_stream(&damaged, 100).unwrap_or_default(), [], "bit {bit}");
+            assert!(decode_stream(&damaged, 100).is_err(), "bit {bit}");
         }
     }
 
     #[test]
     fn hello_and_its_frame_keep_the_encoding_of_version_1() {
         let expected = include_bytes!("../../../../../testdata/format-1/hello.bin");
-        let hello = Hello::decode(&decode_stream(expected, 100).unwrap()[0].payload).unwrap();
+        let mut decoder = FrameDecoder::default();
+        decoder.set_revision(0);
+        let frame = decoder.decode(&mut &expected[..], 100).unwrap().unwrap();
+        let hello = Hello::decode(&frame.payload).unwrap();
         let Hello { cluster_name, sender, region, address, receiver, channel, .. } = &hello;
         assert_eq!([cluster_name, region, address], ["name", "region", "host:1"]);
         assert_eq!((sender.0, receiver.0, *channel), (200, 3, Channel::Bulk));
         let mut stream = BytesMut::new();
         encode_frame(&mut stream, FrameKind::Payload, 7, &[&hello.encode()]);
+        // Only the high bits of the time differ, and with them the CRC.
+        stream[8..11].fill(0);
+        let checksum = compute_checksum(&stream, &[&stream[HEADER_SIZE..]]);
+        stream[CHECKSUM_OFFSET..HEADER_SIZE].copy_from_slice(&checksum.to_le_bytes());
         assert_eq!(stream, expected[..]);
 
-        let offer = Hello { session: Some(9), ..hello.clone() };
-        assert_eq!(Hello::decode(&offer.encode()).unwrap(), offer);
-        // This is how version 1 decodes it.
-        assert_eq!(postcard::from_bytes(&offer.encode()), Ok((WIRE_VERSION, hello)));
+        for session in [None, Some(9)] {
+            let offer = Hello { session, revision: WIRE_REVISION, ..hello.clone() };
+            assert_eq!(Hello::decode(&offer.encode()).unwrap(), offer);
+            // This is how version 1 decodes it.
+            assert_eq!(postcard::from_bytes(&offer.encode()), Ok((WIRE_VERSION, hello.clone())));
+            assert_eq!(Hello::decode(&Hello { session, ..hello.clone() }.encode()).unwrap(), hello);
+        }
     }
 
     #[test]

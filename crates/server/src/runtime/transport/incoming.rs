@@ -17,6 +17,7 @@ use super::datagram::IncomingSessions;
 use super::delivery::{DeliveryQueue, SEGMENT_SIZE, Source};
 use super::framing::{FrameDecoder, HEADER_SIZE, Hello, MAX_HELLO_SIZE};
 use super::senders::{Conflict, DUPLICATE_NOTICE, LastFrameTime, SenderTable};
+use super::stall::StallDetector;
 use super::stream::Stream;
 use super::{ConnectionError, Endpoint, FIRST_INCOMING_TOKEN, HANDSHAKE_TIMEOUT_US};
 use crate::descriptor_budget::DescriptorBudget;
@@ -46,6 +47,7 @@ struct Connection {
     stream: Stream,
     remote_address: SocketAddr,
     decoder: FrameDecoder,
+    stall_detector: StallDetector,
     hello: Option<Hello>,
     accepted_at_us: u64,
     last_frame_us: LastFrameTime,
@@ -149,10 +151,13 @@ impl IncomingConnections {
         self.endpoint.registry.register(&mut socket, token, INTEREST)?;
         self.accept_count += 1;
         self.readable_indexes.push(self.connections.vacant_key());
+        let mut decoder = FrameDecoder::default();
+        decoder.set_revision(0);
         self.connections.insert(Connection {
             stream: Stream::new(socket, session),
             remote_address,
-            decoder: FrameDecoder::default(),
+            decoder,
+            stall_detector: StallDetector::default(),
             hello: None,
             accepted_at_us: now_us,
             last_frame_us: LastFrameTime::default(),
@@ -227,10 +232,18 @@ impl IncomingConnections {
         self.connections.retain(|_, connection| !connection.is_from(source));
     }
 
-    /// Closes the connections whose handshake has timed out, and retries a failed `accept`.
+    /// Closes the connections that are stalled or whose handshake has timed out, and retries a failed `accept`.
     pub fn close_expired(&mut self, now_us: u64) {
         self.connections.retain(|_, connection| {
-            connection.hello.is_some() || now_us < connection.accepted_at_us + HANDSHAKE_TIMEOUT_US
+            let Some(hello) = &connection.hello else {
+                return now_us < connection.accepted_at_us + HANDSHAKE_TIMEOUT_US;
+            };
+            let pending_bytes = connection.decoder.get_pending_bytes();
+            let is_stalled = connection.stall_detector.detect_stall(pending_bytes, now_us);
+            if is_stalled {
+                tracing::warn!(peer = hello.sender.0, error = %ConnectionError::Stalled, "closed a peer connection");
+            }
+            !is_stalled
         });
         self.senders.remove_expired(now_us);
         self.is_listener_readable = true;
@@ -275,6 +288,7 @@ impl Connection {
                     let max_size =
                         if self.hello.is_some() { MAX_FRAME_SIZE } else { MAX_HELLO_SIZE };
                     let Some(frame) = self.decoder.decode(&mut input, max_size)? else { break };
+                    self.stall_detector.record_frame();
                     match &self.hello {
                         Some(hello) => {
                             if hello.region != endpoint.info.region {
@@ -289,6 +303,7 @@ impl Connection {
                             senders
                                 .admit_sender(&hello, &self.last_frame_us, now_us)
                                 .map_err(ConnectionError::Conflict)?;
+                            self.decoder.set_revision(hello.revision);
                             self.hello = Some(hello);
                         }
                     }

@@ -16,6 +16,7 @@ mod outgoing;
 mod resolver;
 mod senders;
 mod sockets;
+mod stall;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -75,6 +76,8 @@ enum ConnectionError {
     FrameSize { size: usize, max_size: usize },
     #[error("the frame's checksum is wrong")]
     Checksum,
+    #[error("no frame was completed within {} ms", stall::STALL_TIMEOUT_US / 1_000)]
+    Stalled,
     #[error("frame kind {0} is unknown")]
     FrameKind(u8),
     #[error("a chunk of the datagram stream has an invalid offset or size")]
@@ -232,6 +235,10 @@ impl Transport {
             self.incoming.close_expired(now_us);
             self.outgoing.close_expired(now_us);
             self.sessions.remove_closed(|session| self.queue.has_arrivals(session));
+            for source in self.sessions.remove_stalled(now_us) {
+                tracing::warn!(peer = source.0.0, error = %ConnectionError::Stalled, "closed a peer connection");
+                self.incoming.close_source(source);
+            }
         }
     }
 

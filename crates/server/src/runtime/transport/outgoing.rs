@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::datagram::{
     Datagram, DatagramSender, DatagramSocket, ETHERNET_DATAGRAM_SIZE, Outbox, SessionId,
 };
-use super::framing::{FrameKind, Hello, encode_frame};
+use super::framing::{FrameKind, Hello, WIRE_REVISION, encode_frame};
 use super::resolver::Resolver;
 use super::senders::{Conflict, DUPLICATE_NOTICE};
 use super::stream::Stream;
@@ -239,6 +239,7 @@ impl OutgoingConnections {
             receiver: connection.node,
             channel: connection.channel,
             session: connection.session,
+            revision: WIRE_REVISION,
         };
         encode_frame(&mut connection.output, FrameKind::Payload, now_us, &[&hello.encode()]);
         connection.opened_at_us = now_us;

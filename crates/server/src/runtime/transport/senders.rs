@@ -147,6 +147,7 @@ mod tests {
             receiver: NodeId(1),
             channel: Channel::Control,
             session: None,
+            revision: 1,
         };
         let last_frame_us = LastFrameTime::default();
         table.admit_sender(&hello, &last_frame_us, now_us).map(|()| last_frame_us)

@@ -327,3 +327,36 @@ fn node_without_a_certificate_of_the_authority_is_rejected() {
     let sender = TestNode::start(1, "a", Some(Tls::load(&files).unwrap()));
     check_rejection(sender, 2, TestNode::start(2, "a", Some(tls)));
 }
+
+#[test]
+fn connection_whose_frame_has_a_wrong_size_is_closed() {
+    use std::io::{Read, Write};
+
+    use super::framing::{FrameKind, Hello, WIRE_REVISION, encode_frame};
+
+    // Revision 0 has no header checksum, so only the timeout can end its connection.
+    for revision in [0, WIRE_REVISION] {
+        let mut nodes = [TestNode::start(2, "a", None)];
+        let hello = Hello {
+            cluster_name: "a".to_owned(),
+            sender: NodeId(1),
+            region: "region-1".to_owned(),
+            address: "127.0.0.1:0".to_owned(),
+            receiver: NodeId(2),
+            channel: Channel::Control,
+            session: None,
+            revision,
+        };
+        let mut bytes = bytes::BytesMut::new();
+        encode_frame(&mut bytes, FrameKind::Payload, 0, &[&hello.encode()]);
+        encode_frame(&mut bytes, FrameKind::Payload, 0, &[b"intact"]);
+        let size_offset = bytes.len();
+        encode_frame(&mut bytes, FrameKind::Payload, 0, &[b"damaged"]);
+        bytes[size_offset + 3] ^= 1;
+        let mut socket = std::net::TcpStream::connect(nodes[0].address).unwrap();
+        socket.write_all(&bytes).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        poll_until(&mut nodes, |_| matches!(socket.read(&mut [0]), Ok(0)));
+        assert_eq!(nodes[0].payloads, [b"intact"]);
+    }
+}

@@ -21,7 +21,7 @@ mod socket;
 mod tests;
 
 pub use self::packet::{
-    Cipher, Datagram, ETHERNET_DATAGRAM_SIZE, KEY_MATERIAL_SIZE, Outbox, SessionId,
+    Cipher, Datagram, ETHERNET_DATAGRAM_SIZE, KEY_MATERIAL_SIZE, Outbox, SessionId, expand_time_us,
 };
 pub use self::sender::DatagramSender;
 pub use self::sessions::IncomingSessions;

@@ -2,7 +2,8 @@
 //!
 //! A datagram is its session (4 bytes), kind (1), number (6), the sender's monotonic time (4), the window's start (6)
 //! and length (1), and a payload. Integers are little-endian. With TLS, ChaCha20-Poly1305 encrypts the payload and
-//! authenticates the header. Each direction of a session has its own key, and the number is the nonce.
+//! authenticates the header. Each direction of a session has its own key, and the number is the nonce. Without TLS a
+//! checksum of both follows the payload: that of UDP has only 16 bits, and network adapters compute it again.
 
 use std::ops::Range;
 
@@ -20,6 +21,9 @@ pub const ETHERNET_DATAGRAM_SIZE: usize = 1_472;
 pub const MAX_DATAGRAM_SIZE: usize = 16_000;
 const HEADER_SIZE: usize = 22;
 const TAG_SIZE: usize = 16;
+const CHECKSUM_SIZE: usize = 4;
+/// The code of the first [`Kind`]. Lower codes belong to wire revision 0, so nodes of different revisions use TCP.
+const FIRST_KIND_CODE: u8 = 4;
 /// The size of a datagram beyond its payload.
 pub const DATAGRAM_OVERHEAD: usize = HEADER_SIZE + TAG_SIZE;
 /// The size of a number, an index or an offset. At 25 MB/s an offset lasts 130 days.
@@ -68,7 +72,7 @@ impl Header {
         }
         let session = bytes.get_u32_le();
         let kinds = [Kind::Source, Kind::Repair, Kind::Probe, Kind::Acknowledgement];
-        let kind = *kinds.get(usize::from(bytes.get_u8()))?;
+        let kind = *kinds.get(usize::from(bytes.get_u8().checked_sub(FIRST_KIND_CODE)?))?;
         let (number, time_us) = (bytes.get_uint_le(COUNTER_SIZE), bytes.get_u32_le());
         let (start, length) = (bytes.get_uint_le(COUNTER_SIZE), u64::from(bytes.get_u8()));
         let window = start..start + length;
@@ -77,7 +81,7 @@ impl Header {
 
     fn encode(&self, output: &mut Vec<u8>) {
         output.put_u32_le(self.session);
-        output.put_u8(self.kind as u8);
+        output.put_u8(FIRST_KIND_CODE + self.kind as u8);
         output.put_uint_le(self.number, COUNTER_SIZE);
         output.put_u32_le(self.time_us);
         output.put_uint_le(self.window.start, COUNTER_SIZE);
@@ -190,16 +194,26 @@ impl Cipher {
             let (header, payload) = outbox.bytes[start..].split_at_mut(HEADER_SIZE);
             let tag = key.seal_in_place_separate_tag(nonce, Aad::from(header), payload);
             outbox.bytes.put_slice(tag.expect("a datagram is within the cipher's limit").as_ref());
+        } else {
+            let checksum = compute_checksum(&outbox.bytes[start..]);
+            outbox.bytes.put_slice(&checksum);
         }
         outbox.sizes.push(outbox.bytes.len() - start);
     }
 
     /// Authenticates and decrypts `bytes`, from which `header` was decoded.
     pub(super) fn open_datagram(&self, header: Header, bytes: &mut [u8]) -> Option<Datagram> {
-        let (header_bytes, mut payload) = bytes.split_at_mut(HEADER_SIZE);
-        if let Some((key, nonce)) = self.find_key(&header) {
-            payload = key.open_in_place(nonce, Aad::from(header_bytes), payload).ok()?;
-        }
+        let payload: &[u8] = if let Some((key, nonce)) = self.find_key(&header) {
+            let (header_bytes, payload) = bytes.split_at_mut(HEADER_SIZE);
+            key.open_in_place(nonce, Aad::from(header_bytes), payload).ok()?
+        } else {
+            let (content, checksum) = bytes.split_last_chunk()?;
+            content.get(HEADER_SIZE..).filter(|_| compute_checksum(content) == *checksum)?
+        };
         Some(Datagram { header, payload: Bytes::copy_from_slice(payload) })
     }
+}
+
+fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_SIZE] {
+    (xxhash_rust::xxh3::xxh3_64(bytes) as u32).to_le_bytes()
 }

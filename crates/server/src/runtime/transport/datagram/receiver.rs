@@ -165,6 +165,11 @@ impl DatagramReceiver {
         Ok(())
     }
 
+    /// Returns the size of the received bytes that are in no delivered frame.
+    pub fn get_pending_bytes(&self) -> usize {
+        self.reassembler.chunk_bytes + self.frame_decoder.get_pending_bytes() + self.waiting_bytes
+    }
+
     /// Removes the payload of the next frame.
     pub fn take_payload(&mut self) -> Option<Vec<u8>> {
         loop {

@@ -14,12 +14,14 @@ use crate::runtime::transport::counters::DatagramEvent;
 use crate::runtime::transport::delivery::Source;
 use crate::runtime::transport::framing::{Frame, Hello};
 use crate::runtime::transport::senders::LastFrameTime;
+use crate::runtime::transport::stall::StallDetector;
 use crate::runtime::transport::{ConnectionError, Endpoint};
 
 struct Session {
     hello: Hello,
     cipher: Cipher,
     receiver: DatagramReceiver,
+    stall_detector: StallDetector,
     /// Belongs to the TCP connection. Once that has ended, no datagram is accepted.
     last_frame_us: Weak<AtomicU64>,
     /// The highest datagram number, and that datagram's source address.
@@ -54,6 +56,7 @@ impl IncomingSessions {
             hello: hello.clone(),
             cipher,
             receiver: DatagramReceiver::default(),
+            stall_detector: StallDetector::default(),
             last_frame_us: Arc::downgrade(last_frame_us),
             latest: None,
             acknowledgement_count: 0,
@@ -142,6 +145,15 @@ impl IncomingSessions {
             .retain(|&id, session| session.last_frame_us.strong_count() > 0 || has_arrivals(id));
     }
 
+    /// Removes the sessions that deliver no frames, and returns the sources of their open connections.
+    pub fn remove_stalled(&mut self, now_us: u64) -> Vec<Source> {
+        let stalled = self.sessions.extract_if(|_, session| {
+            session.last_frame_us.strong_count() > 0
+                && session.stall_detector.detect_stall(session.receiver.get_pending_bytes(), now_us)
+        });
+        stalled.map(|(_, session)| session.hello.get_source()).collect()
+    }
+
     /// Removes session `id` after an error.
     pub fn remove_session(&mut self, id: SessionId) {
         self.sessions.remove(&id);
@@ -151,6 +163,7 @@ impl IncomingSessions {
 impl Session {
     fn drain_payloads(&mut self, payloads: &mut VecDeque<(Source, Vec<u8>)>) {
         while let Some(payload) = self.receiver.take_payload() {
+            self.stall_detector.record_frame();
             payloads.push_back((self.hello.get_source(), payload));
         }
     }

@@ -410,16 +410,30 @@ fn datagram_is_encrypted_and_any_change_or_other_key_is_rejected() {
 }
 
 #[test]
+fn datagram_with_a_flipped_bit_is_rejected_without_tls() {
+    let (cipher, mut outbox) = (Cipher::new(None), Outbox::default());
+    cipher.seal_datagram(&create_header(Kind::Source, 1), b"payload", &mut outbox);
+    let open_copy = |mut bytes: Vec<u8>| cipher.open_datagram(Header::decode(&bytes)?, &mut bytes);
+    assert_eq!(open_copy(outbox.bytes.clone()).unwrap().payload, &b"payload"[..]);
+    for bit in 0..outbox.bytes.len() * 8 {
+        let mut damaged = outbox.bytes.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(open_copy(damaged).is_none(), "bit {bit}");
+    }
+}
+
+#[test]
 fn arbitrary_datagrams_give_no_frame_and_no_panic() {
     let mut simulation = Simulation::start_busy(8);
     simulation.send_frames(2_000, 100_000);
-    let (cipher, mut receiver) = (Cipher::new(None), DatagramReceiver::default());
+    let mut receiver = DatagramReceiver::default();
     for _ in 0..100_000 {
         let random = &mut simulation.random;
         let mut draw_byte = |_| [0, 0, 0, 0, 0, 1, 3, random.random()][random.random_range(0..8)];
         let mut bytes: Vec<u8> = (0..50).map(&mut draw_byte).collect();
+        bytes[4] = random.random_range(4..8);
         let Some(header) = Header::decode(&bytes) else { continue };
-        let datagram = cipher.open_datagram(header, &mut bytes).unwrap();
+        let datagram = Datagram { header, payload: bytes.split_off(22).into() };
         let Simulation { sender, output, outbox, now_us, .. } = &mut simulation;
         sender.handle_acknowledgement(&datagram, output, outbox, *now_us);
         if receiver.handle_datagram(datagram, *now_us).is_err() {
