@@ -131,6 +131,8 @@ pub struct OutgoingFrame {
     pub node: NodeId,
     /// The connection to use.
     pub channel: Channel,
+    /// Whether the frame belongs to a link whose nodes share a range. Such a connection is opened before others.
+    pub is_range_peer: bool,
     /// The first part of the frame.
     pub header: Vec<u8>,
     /// The second part. The receiver's `handle_frame` takes both parts as one slice.

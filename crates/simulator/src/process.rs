@@ -275,7 +275,7 @@ impl Simulation {
     ) -> Result<(), Failure> {
         let sent_us = self.get_time_us();
         self.tear_flush(sender, &mut frames);
-        for OutgoingFrame { node, channel, header: mut frame, body } in frames {
+        for OutgoingFrame { node, channel, header: mut frame, body, .. } in frames {
             let receiver = get_machine_index(node);
             assert_ne!(sender, receiver, "node {node} sent a frame to itself");
             if !self.machines[sender].knows_address[receiver] {

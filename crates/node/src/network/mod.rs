@@ -529,7 +529,8 @@ impl Links {
                         sender: self.own_id,
                         kind: FrameKind::Link(header),
                     };
-                    frames.push(build_frame(self.cluster_version, node, channel, &header, body));
+                    let frame = build_frame(self.cluster_version, node, channel, &header, body);
+                    frames.push(OutgoingFrame { is_range_peer: peer.shares_range, ..frame });
                 }
             }
             let due_us = peer.channels[Channel::Control as usize].get_deadline_us();
@@ -553,7 +554,13 @@ fn build_frame(
     body: Bytes,
 ) -> OutgoingFrame {
     header.kind.assert_supported(version);
-    OutgoingFrame { node, channel, header: encode_value(&(version, header)), body }
+    OutgoingFrame {
+        node,
+        channel,
+        is_range_peer: false,
+        header: encode_value(&(version, header)),
+        body,
+    }
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 pub use authority_rotation::{revoke_old_authority, rotate_authority};
 pub use certificates::{CA_FILE_NAME, CertificateAuthority};
 pub use credentials::{Credentials, ReloadHistory};
-pub use tls::{PEER_SERVER_NAME, Tls, TlsFiles};
+pub use tls::{PEER_SERVER_NAME, RANGE_PEER_PROTOCOL, Tls, TlsFiles};
 pub use token_files::{
     TOKEN_FILE_NAME, create_token_files, get_token_path, revoke_old_token, rotate_token,
 };

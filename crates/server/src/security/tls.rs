@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -19,6 +21,10 @@ use crate::Interface;
 /// The DNS name that every node's certificate must have. Peers verify it instead of an address,
 /// so a node can change its address without a new certificate.
 pub const PEER_SERVER_NAME: &str = "node.epochkv";
+
+/// The application protocol that a node offers to a peer with which it shares a range. The peer selects none, and only
+/// reads it to order its handshakes.
+pub const RANGE_PEER_PROTOCOL: &[u8] = b"epochkv-range-peer";
 
 /// The PEM files of a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,9 +90,10 @@ impl Tls {
     }
 
     /// Starts the session of a connection to a peer.
-    pub fn connect_peer(&self) -> Result<Connection, rustls::Error> {
+    pub fn connect_peer(&self, is_range_peer: bool) -> Result<Connection, rustls::Error> {
         let config = self.configs.read().outgoing_peers.clone();
-        ClientConnection::new(config, get_peer_server_name()).map(Into::into)
+        let protocols = is_range_peer.then(|| RANGE_PEER_PROTOCOL.to_vec()).into_iter().collect();
+        ClientConnection::new_with_alpn(config, get_peer_server_name(), protocols).map(Into::into)
     }
 }
 
@@ -125,16 +132,20 @@ fn build_configs(
     #[allow(deprecated)]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let expiry = verify_chain(&chain, authorities, &provider)?;
-    let server = ServerConfig::builder_with_provider(provider.clone())
-        .with_safe_default_protocol_versions()?;
-    let other_clients =
-        server.clone().with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
+    let other_clients = ServerConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain.clone(), key.clone_key())?;
     let mut grpc = other_clients.clone();
     grpc.alpn_protocols = vec![b"h2".to_vec()];
 
+    // `ring` has no assembly for P-384, which the provider prefers.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    let provider = Arc::new(CryptoProvider { kx_groups, ..Arc::unwrap_or_clone(provider) });
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-    let mut incoming_peers = server
+    let mut incoming_peers = ServerConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain.clone(), key.clone_key())?;
     incoming_peers.send_tls13_tickets = 0;

@@ -16,11 +16,13 @@ use slab::Slab;
 use super::datagram::IncomingSessions;
 use super::delivery::{DeliveryQueue, SEGMENT_SIZE, Source};
 use super::framing::{FrameDecoder, HEADER_SIZE, Hello, MAX_HELLO_SIZE};
+use super::handshakes::{HandshakeQueue, Priority};
 use super::senders::{Conflict, DUPLICATE_NOTICE, LastFrameTime, SenderTable};
 use super::stall::StallDetector;
 use super::stream::Stream;
 use super::{ConnectionError, Endpoint, FIRST_INCOMING_TOKEN, HANDSHAKE_TIMEOUT_US};
 use crate::descriptor_budget::DescriptorBudget;
+use crate::security::RANGE_PEER_PROTOCOL;
 
 /// The largest count of connections, with and without an accepted [`Hello`].
 const MAX_CONNECTIONS: usize = 8_192;
@@ -41,6 +43,9 @@ const SEGMENT_HEADER_SIZE: usize = 52;
 const RECORD_OVERHEAD: usize = 22;
 const MAX_RECORD_SIZE: usize = 16 << 10;
 
+/// The bytes of a `ClientHello` in which [`RANGE_PEER_PROTOCOL`] is searched.
+const MAX_CLIENT_HELLO_SIZE: usize = 2_048;
+
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 struct Connection {
@@ -49,12 +54,20 @@ struct Connection {
     decoder: FrameDecoder,
     stall_detector: StallDetector,
     hello: Option<Hello>,
+    priority: Priority,
     accepted_at_us: u64,
     last_frame_us: LastFrameTime,
     /// Increases in the order of `accept`.
     sequence_number: u64,
     /// The peer has closed, so a short read no longer shows that there is nothing left to see.
     is_closing: bool,
+}
+
+/// Where a read puts its bytes and frames.
+pub struct ReadTargets<'a> {
+    pub buffer: &'a mut [u8],
+    pub queue: &'a mut DeliveryQueue,
+    pub sessions: &'a mut IncomingSessions,
 }
 
 /// The peer listener and its connections.
@@ -69,6 +82,8 @@ pub struct IncomingConnections {
     /// The connections that may have unread bytes. Events are edge-triggered and do not repeat.
     readable_indexes: Vec<usize>,
     next_warning_us: u64,
+    /// The nodes that have just connected, with their addresses.
+    new_addresses: Vec<(NodeId, String)>,
 }
 
 impl IncomingConnections {
@@ -82,6 +97,7 @@ impl IncomingConnections {
             is_listener_readable: false,
             readable_indexes: Vec::new(),
             next_warning_us: 0,
+            new_addresses: Vec::new(),
         })
     }
 
@@ -159,6 +175,7 @@ impl IncomingConnections {
             decoder,
             stall_detector: StallDetector::default(),
             hello: None,
+            priority: Priority::default(),
             accepted_at_us: now_us,
             last_frame_us: LastFrameTime::default(),
             sequence_number: self.accept_count,
@@ -171,18 +188,16 @@ impl IncomingConnections {
         self.readable_indexes.extend(record_event(&mut self.connections, event));
     }
 
-    /// Reads frames into `queue`. Returns the nodes that have just connected, with their addresses.
+    /// Reads frames into `targets`, and queues the handshakes that can take a step.
     pub fn read_frames(
         &mut self,
-        buffer: &mut [u8],
-        queue: &mut DeliveryQueue,
-        sessions: &mut IncomingSessions,
+        targets: &mut ReadTargets,
+        handshakes: &mut HandshakeQueue,
         now_us: u64,
-    ) -> Vec<(NodeId, String)> {
+    ) {
         if self.is_listener_readable {
             self.accept_batch(now_us);
         }
-        let mut addresses = Vec::new();
         let mut indexes = std::mem::take(&mut self.readable_indexes);
         // Accepted senders come first, so that a handshake is judged by their latest frames.
         let has_hello =
@@ -191,27 +206,59 @@ impl IncomingConnections {
         indexes.dedup();
         indexes.retain(|&index| {
             let Some(connection) = self.connections.get_mut(index) else { return false };
-            let had_hello = connection.hello.is_some();
-            let mut result =
-                connection.read_frames(&self.endpoint, &mut self.senders, buffer, queue, now_us);
-            // The frames that precede an error are delivered, so they need their session too.
-            if !had_hello && let Err(error) = connection.open_session(sessions) {
-                result = Err(error);
+            if !connection.stream.is_handshaking() {
+                return self.read_connection(index, targets, now_us);
             }
-            if let Err(ConnectionError::Conflict(Conflict { is_confirmed: true })) = result {
-                let _ = connection.stream.write(&mut DUPLICATE_NOTICE.into());
+            if let Some(priority) = connection.find_step_priority() {
+                handshakes.push_step(Token(FIRST_INCOMING_TOKEN + index), priority);
             }
-            if let Err(error) = &result {
-                let address = self.connections.remove(index).remote_address;
-                self.log_failure(address, error, now_us);
-            } else if !had_hello && let Some(hello) = connection.hello.clone() {
-                self.close_superseded(hello.get_source());
-                addresses.push((hello.sender, hello.address));
-            }
-            result.unwrap_or(false)
+            false
         });
         self.readable_indexes = indexes;
-        addresses
+    }
+
+    /// Runs the step that [`Self::read_frames`] has queued for `token`.
+    pub fn run_handshake_step(&mut self, token: Token, targets: &mut ReadTargets, now_us: u64) {
+        let index = token.0 - FIRST_INCOMING_TOKEN;
+        let Some(connection) = self.connections.get_mut(index) else { return };
+        if !connection.stream.is_handshaking() {
+            return;
+        }
+        connection.priority.is_started = true;
+        if connection.stream.check_handshake().is_err() {
+            self.connections.remove(index);
+        } else if self.read_connection(index, targets, now_us) {
+            self.readable_indexes.push(index);
+        }
+    }
+
+    /// Returns whether the connection may have more bytes.
+    fn read_connection(&mut self, index: usize, targets: &mut ReadTargets, now_us: u64) -> bool {
+        let ReadTargets { buffer, queue, sessions } = targets;
+        let connection = &mut self.connections[index];
+        let had_hello = connection.hello.is_some();
+        let mut result =
+            connection.read_frames(&self.endpoint, &mut self.senders, buffer, queue, now_us);
+        // The frames that precede an error are delivered, so they need their session too.
+        if !had_hello && let Err(error) = connection.open_session(sessions) {
+            result = Err(error);
+        }
+        if let Err(ConnectionError::Conflict(Conflict { is_confirmed: true })) = result {
+            let _ = connection.stream.write(&mut DUPLICATE_NOTICE.into());
+        }
+        if let Err(error) = &result {
+            let address = self.connections.remove(index).remote_address;
+            self.log_failure(address, error, now_us);
+        } else if !had_hello && let Some(hello) = connection.hello.clone() {
+            self.close_superseded(hello.get_source());
+            self.new_addresses.push((hello.sender, hello.address));
+        }
+        result.unwrap_or(false)
+    }
+
+    /// Returns the nodes that have connected since the last call, with their addresses.
+    pub fn take_new_addresses(&mut self) -> Vec<(NodeId, String)> {
+        std::mem::take(&mut self.new_addresses)
     }
 
     /// A sender uses only its latest connection. An older one is dead, or holds only stale frames.
@@ -262,6 +309,17 @@ impl IncomingConnections {
 impl Connection {
     fn is_from(&self, source: Source) -> bool {
         self.hello.as_ref().is_some_and(|hello| hello.get_source() == source)
+    }
+
+    /// Returns `None` if the handshake's next step has no input.
+    fn find_step_priority(&mut self) -> Option<Priority> {
+        if !self.priority.is_started {
+            let mut buffer = [0; MAX_CLIENT_HELLO_SIZE];
+            let mut windows =
+                self.stream.peek_bytes(&mut buffer)?.windows(RANGE_PEER_PROTOCOL.len());
+            self.priority.is_range_peer = windows.any(|window| window == RANGE_PEER_PROTOCOL);
+        }
+        Some(self.priority)
     }
 
     fn open_session(&self, sessions: &mut IncomingSessions) -> Result<(), ConnectionError> {

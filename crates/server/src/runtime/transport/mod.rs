@@ -11,8 +11,11 @@ mod counters;
 mod datagram;
 mod delivery;
 mod framing;
+mod handshakes;
 mod incoming;
 mod outgoing;
+mod outgoing_connection;
+mod redial;
 mod resolver;
 mod senders;
 mod sockets;
@@ -37,11 +40,13 @@ use self::datagram::{DatagramSocket, ETHERNET_DATAGRAM_SIZE, IncomingSessions, S
 pub use self::delivery::Source;
 use self::delivery::{Arrival, DeliveryQueue};
 use self::framing::WIRE_VERSION;
-use self::incoming::IncomingConnections;
+use self::handshakes::HandshakeQueue;
+use self::incoming::{IncomingConnections, ReadTargets};
 use self::outgoing::OutgoingConnections;
 use self::resolver::Resolver;
 pub use self::sockets::{bind_listener, bind_peer_listener, check_kernel_limits};
 use super::FaultInjector;
+use super::clock::get_monotonic_us;
 use crate::config::RuntimeSettings;
 use crate::security::Tls;
 
@@ -133,6 +138,7 @@ pub struct Endpoint {
 pub struct Transport {
     incoming: IncomingConnections,
     outgoing: OutgoingConnections,
+    handshakes: HandshakeQueue,
     /// `None` if datagrams are turned off or the port is in use.
     socket: Option<DatagramSocket>,
     is_socket_readable: bool,
@@ -155,7 +161,8 @@ impl Transport {
         faults: Option<FaultInjector>,
     ) -> io::Result<Self> {
         endpoint.registry.register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
-        let socket = bind_datagram_socket(&endpoint, listener.local_addr()?);
+        let address = listener.local_addr()?;
+        let socket = bind_datagram_socket(&endpoint, address);
         let endpoint = Arc::new(endpoint);
         Ok(Self {
             socket,
@@ -164,7 +171,12 @@ impl Transport {
             payloads: VecDeque::new(),
             endpoint: endpoint.clone(),
             incoming: IncomingConnections::new(endpoint.clone(), listener)?,
-            outgoing: OutgoingConnections::new(endpoint.clone(), Resolver::new(waker)),
+            outgoing: OutgoingConnections::new(
+                endpoint.clone(),
+                address.ip(),
+                Resolver::new(waker),
+            ),
+            handshakes: HandshakeQueue::default(),
             queue: DeliveryQueue::new(faults, endpoint.counters.clone()),
             read_buffer: vec![0; READ_BUFFER_SIZE].into(),
             next_expiry_us: 0,
@@ -203,9 +215,13 @@ impl Transport {
                 WAKE_TOKEN => {}
                 DATAGRAM_TOKEN => self.is_socket_readable = true,
                 LISTENER_TOKEN => self.incoming.handle_listener_event(),
-                Token(token @ FIRST_OUTGOING_TOKEN..) => {
-                    let index = token - FIRST_OUTGOING_TOKEN;
-                    self.outgoing.handle_event(index, event, &mut self.read_buffer, now_us);
+                Token(FIRST_OUTGOING_TOKEN..) => {
+                    self.outgoing.handle_event(
+                        event,
+                        &mut self.read_buffer,
+                        &mut self.handshakes,
+                        now_us,
+                    );
                 }
                 _ => self.incoming.handle_event(event),
             }
@@ -213,13 +229,9 @@ impl Transport {
         self.queue.refresh_rules();
         // The datagrams come first: those that a process sent before it exited precede the end of its connection.
         self.read_datagrams(now_us);
-        let addresses = self.incoming.read_frames(
-            &mut self.read_buffer,
-            &mut self.queue,
-            &mut self.sessions,
-            now_us,
-        );
-        for (node, address) in addresses {
+        self.read_connections(now_us);
+        for (node, address) in self.incoming.take_new_addresses() {
+            self.outgoing.reset_delays(node);
             self.outgoing.set_address(node, address);
             if let Some(address) = self.seed_addresses.get(&node) {
                 self.outgoing.set_address(node, address.clone());
@@ -239,6 +251,23 @@ impl Transport {
                 tracing::warn!(peer = source.0.0, error = %ConnectionError::Stalled, "closed a peer connection");
                 self.incoming.close_source(source);
             }
+        }
+    }
+
+    /// Reads the TCP connections, and runs as many steps of TLS handshakes as their share of the time allows.
+    fn read_connections(&mut self, now_us: u64) {
+        let Self { read_buffer: buffer, queue, sessions, handshakes, .. } = self;
+        let mut targets = ReadTargets { buffer, queue, sessions };
+        self.incoming.read_frames(&mut targets, handshakes, now_us);
+        let mut time_us = now_us;
+        while let Some(token) = handshakes.pop_step(time_us) {
+            let start_us = get_monotonic_us();
+            match token.0 >= FIRST_OUTGOING_TOKEN {
+                true => self.outgoing.run_handshake_step(token, targets.buffer, now_us),
+                false => self.incoming.run_handshake_step(token, &mut targets, now_us),
+            }
+            time_us = get_monotonic_us();
+            handshakes.record_step(start_us, time_us);
         }
     }
 
@@ -303,6 +332,7 @@ impl Transport {
         // The slack lets an earlier wake-up for another reason do the expiry check.
         deadline_us
             .min(self.incoming.get_next_deadline_us())
+            .min(self.handshakes.get_next_deadline_us())
             .min(self.next_expiry_us + EXPIRY_INTERVAL_US)
     }
 

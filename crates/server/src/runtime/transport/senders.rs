@@ -102,8 +102,9 @@ impl SenderTable {
         }
     }
 
-    /// Forgets the duplicates that have stopped connecting.
+    /// Forgets the closed connections, and the duplicates that have stopped connecting.
     pub fn remove_expired(&mut self, now_us: u64) {
+        self.incumbents.retain(|_, incumbent| incumbent.last_frame_us.strong_count() > 0);
         let count = self.duplicates.len();
         self.duplicates.retain(|_, (_, attempt_us)| now_us < *attempt_us + REPORT_DURATION_US);
         self.has_changed |= self.duplicates.len() != count;

@@ -1,7 +1,7 @@
 //! Creates peer sockets with the options that a long, fast link needs.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -40,14 +40,30 @@ pub fn bind_peer_listener(
     listen(socket, address).map(mio::net::TcpListener::from_std)
 }
 
-/// Starts a connection to a peer.
-pub fn connect(address: SocketAddr, settings: &RuntimeSettings) -> io::Result<mio::net::TcpStream> {
+/// Starts a connection to a peer from `local_ip`, the address of the peer listener.
+pub fn connect(
+    address: SocketAddr,
+    local_ip: IpAddr,
+    max_segment_size: Option<u32>,
+    settings: &RuntimeSettings,
+) -> io::Result<mio::net::TcpStream> {
     let socket = create_socket(address)?;
     DescriptorBudget::read_current().check_socket(&socket)?;
     if settings.socket_buffer_bytes > 0 {
         socket.set_send_buffer_size(settings.socket_buffer_bytes)?;
     }
     socket.set_tcp_nodelay(true)?;
+    if let Some(size) = max_segment_size {
+        socket.set_tcp_mss(size)?;
+    }
+    if !local_ip.is_unspecified()
+        && local_ip.is_ipv4() == address.is_ipv4()
+        && local_ip.is_loopback() == address.ip().is_loopback()
+    {
+        // The port is then chosen by `connect`, which can share it between destinations.
+        set_socket_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
+        socket.bind(&SocketAddr::new(local_ip, 0).into())?;
+    }
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
     // `check_kernel_limits` has reported a failure at start-up, and the default algorithm works.
     let _ = socket.set_tcp_congestion(settings.congestion_control.as_bytes());
@@ -61,9 +77,25 @@ pub fn connect(address: SocketAddr, settings: &RuntimeSettings) -> io::Result<mi
     }
 }
 
-/// Returns the counts of the socket's sent segments with data and of its retransmitted ones. Both wrap.
+/// Sets an integer option that `socket2` lacks.
 #[allow(unsafe_code)]
-pub fn read_segment_counts(socket: &mio::net::TcpStream) -> io::Result<[u32; 2]> {
+pub fn set_socket_option(
+    socket: &impl AsRawFd,
+    level: i32,
+    name: i32,
+    value: i32,
+) -> io::Result<()> {
+    let (pointer, size) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the kernel reads at most `size` bytes at `pointer`.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, size) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Returns the kernel's state of the connection.
+#[allow(unsafe_code)]
+pub fn read_tcp_info(socket: &mio::net::TcpStream) -> io::Result<libc::tcp_info> {
     let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` has only integer fields, and the kernel writes at most `size` bytes into it.
     let (result, info) = unsafe {
@@ -81,7 +113,7 @@ pub fn read_segment_counts(socket: &mio::net::TcpStream) -> io::Result<[u32; 2]>
         )
     };
     match result {
-        0 => Ok([info.tcpi_data_segs_out, info.tcpi_total_retrans]),
+        0 => Ok(info),
         _ => Err(io::Error::last_os_error()),
     }
 }

@@ -15,11 +15,16 @@ const TLS_BUFFER_SIZE: usize = 256 << 10;
 /// The label under which the keys of the connection's datagrams are exported (RFC 5705).
 const DATAGRAM_KEY_LABEL: &[u8] = b"EXPORTER-epochkv-datagrams";
 
+/// The kernel's `TCP_ESTABLISHED`.
+const ESTABLISHED_STATE: u8 = 1;
+/// More unread bytes than this hold a handshake message, and not only an alert.
+const MAX_ALERT_SIZE: usize = 64;
+
 /// A socket and its TLS session.
 pub struct Stream {
     socket: TcpStream,
     session: Option<Box<rustls::Connection>>,
-    /// The result of the last [`sockets::read_segment_counts`].
+    /// The kernel's last counts of sent segments with data and of retransmitted ones. Both wrap.
     segment_counts: [u32; 2],
 }
 
@@ -36,6 +41,24 @@ impl Stream {
         self.session.as_ref().is_some_and(|session| session.is_handshaking())
     }
 
+    /// Returns the unread bytes that fit in `buffer`, and leaves them in the socket. `None` means that a read would block.
+    pub fn peek_bytes<'a>(&self, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        let size = convert_would_block(self.socket.peek(buffer)).unwrap_or(Some(0))?;
+        Some(&buffer[..size])
+    }
+
+    /// Fails if the peer has closed the connection behind a handshake message, so that no cryptography is spent on it.
+    pub fn check_handshake(&self) -> Result<(), ConnectionError> {
+        let mut buffer = [0; MAX_ALERT_SIZE + 1];
+        let is_abandoned = sockets::read_tcp_info(&self.socket)?.tcpi_state != ESTABLISHED_STATE
+            && self.peek_bytes(&mut buffer).is_some_and(|bytes| bytes.len() > MAX_ALERT_SIZE);
+        if is_abandoned { Err(ConnectionError::Closed) } else { Ok(()) }
+    }
+
+    pub fn has_retransmitted(&self) -> bool {
+        sockets::read_tcp_info(&self.socket).is_ok_and(|info| info.tcpi_total_retrans > 0)
+    }
+
     /// Returns the payload size of the connection's TCP segments, which follows the path's MTU.
     pub fn get_segment_size(&self) -> io::Result<usize> {
         Ok(socket2::SockRef::from(&self.socket).tcp_mss()? as usize)
@@ -43,7 +66,8 @@ impl Stream {
 
     /// Returns the counts of the segments since the last call.
     pub fn take_packet_counts(&mut self) -> PacketCounts {
-        let current = sockets::read_segment_counts(&self.socket).unwrap_or(self.segment_counts);
+        let Ok(info) = sockets::read_tcp_info(&self.socket) else { return PacketCounts::default() };
+        let current = [info.tcpi_data_segs_out, info.tcpi_total_retrans];
         let previous = std::mem::replace(&mut self.segment_counts, current);
         let [sent_count, lost_count] =
             [0, 1].map(|index| u64::from(current[index].wrapping_sub(previous[index])));

@@ -7,7 +7,6 @@ use epochkv_node::Channel;
 use mio::Poll;
 
 use super::*;
-use crate::runtime::clock::get_monotonic_us;
 use crate::security::CertificateAuthority;
 
 struct TestNode {
@@ -20,8 +19,12 @@ struct TestNode {
 
 impl TestNode {
     fn start(id: u32, cluster_name: &str, tls: Option<Tls>) -> Self {
+        Self::start_at(id, cluster_name, tls, [127, 0, 0, 1])
+    }
+
+    fn start_at(id: u32, cluster_name: &str, tls: Option<Tls>, ip: [u8; 4]) -> Self {
         let settings = RuntimeSettings { max_send_buffer_bytes: 32 << 20, ..Default::default() };
-        let listener = bind_peer_listener(([127, 0, 0, 1], 0).into(), &settings).unwrap();
+        let listener = bind_peer_listener((ip, 0).into(), &settings).unwrap();
         let address = listener.local_addr().unwrap();
         let poll = Poll::new().unwrap();
         let waker = Arc::new(Waker::new(poll.registry(), WAKE_TOKEN).unwrap());
@@ -49,7 +52,8 @@ impl TestNode {
     fn send_payload(&mut self, receiver: u32, channel: Channel, payload: &[u8]) {
         let (header, body) = payload.split_at(1);
         let (header, body) = (header.to_vec(), body.to_vec().into());
-        let frame = OutgoingFrame { node: NodeId(receiver), channel, header, body };
+        let frame =
+            OutgoingFrame { node: NodeId(receiver), channel, is_range_peer: true, header, body };
         self.transport.send_frames(&[frame], get_monotonic_us());
     }
 
@@ -359,4 +363,75 @@ fn connection_whose_frame_has_a_wrong_size_is_closed() {
         poll_until(&mut nodes, |_| matches!(socket.read(&mut [0]), Ok(0)));
         assert_eq!(nodes[0].payloads, [b"intact"]);
     }
+}
+
+/// Opens a connection to `address` and sends the first message of a TLS handshake.
+fn send_client_hello(
+    address: std::net::SocketAddr,
+    tls: &Tls,
+    is_range_peer: bool,
+) -> std::net::TcpStream {
+    let mut socket = std::net::TcpStream::connect(address).unwrap();
+    tls.connect_peer(is_range_peer).unwrap().write_tls(&mut socket).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    socket
+}
+
+fn has_answer(socket: &std::net::TcpStream) -> bool {
+    socket.peek(&mut [0]).is_ok_and(|size| size > 0)
+}
+
+#[test]
+fn burst_of_handshakes_serves_the_range_peer_first_and_skips_abandoned_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    let tls = create_tls(directory.path());
+    let mut nodes = [TestNode::start(2, "a", Some(tls.clone()))];
+    let address = nodes[0].address;
+    // The share is used up until all connections are accepted.
+    nodes[0].transport.handshakes.record_step(u64::MAX / 2, u64::MAX / 2);
+    let abandoned = send_client_hello(address, &tls, false);
+    abandoned.shutdown(std::net::Shutdown::Write).unwrap();
+    let sockets: Vec<_> =
+        (0..200).map(|index| send_client_hello(address, &tls, index == 100)).collect();
+    (0..20).for_each(|_| nodes[0].poll_once());
+    nodes[0].transport.handshakes.restore_share();
+
+    nodes[0].poll_once();
+    assert!(has_answer(&sockets[100]));
+    assert!(!sockets.iter().all(has_answer), "one cycle has run all handshakes");
+    let is_open = |error: io::Error| error.kind() == io::ErrorKind::WouldBlock;
+    poll_until(&mut nodes, |_| !abandoned.peek(&mut [0]).is_err_and(is_open));
+    assert!(!has_answer(&abandoned));
+}
+
+#[test]
+fn peers_agree_on_x25519_in_one_round_trip() {
+    let directory = tempfile::tempdir().unwrap();
+    let tls = create_tls(directory.path());
+    let (mut bytes, mut server) = (Vec::new(), tls.accept_peer().unwrap());
+    tls.connect_peer(true).unwrap().write_tls(&mut bytes).unwrap();
+    server.read_tls(&mut &bytes[..]).unwrap();
+    server.process_new_packets().unwrap();
+    assert_eq!(server.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
+    assert_eq!(server.handshake_kind(), Some(rustls::HandshakeKind::Full));
+}
+
+#[test]
+fn idle_peer_is_forgotten_and_can_be_dialed_again() {
+    let mut nodes = start_pair(None);
+    for payload_count in 1..=2 {
+        nodes[0].send_payload(2, Channel::Control, b"frame");
+        poll_until(&mut nodes, |nodes| nodes[1].payloads.len() == payload_count);
+        nodes[0].transport.outgoing.close_expired(get_monotonic_us() + 31_000_000);
+        assert_eq!(nodes[0].transport.outgoing.count_connections(), 0);
+    }
+}
+
+#[test]
+fn connection_leaves_from_the_address_of_the_listener() {
+    let peer = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut node = TestNode::start_at(1, "a", None, [127, 0, 0, 5]);
+    node.transport.set_address(NodeId(2), peer.local_addr().unwrap().to_string());
+    node.send_payload(2, Channel::Control, b"frame");
+    assert_eq!(peer.accept().unwrap().1.ip(), node.address.ip());
 }

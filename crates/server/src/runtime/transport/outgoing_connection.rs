@@ -1,0 +1,250 @@
+//! One channel to one peer, through its successive TCP connections.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+use bytes::BytesMut;
+use epochkv_consensus::NodeId;
+use epochkv_node::{Channel, OutgoingFrame};
+use mio::event::Event;
+use mio::net::TcpStream;
+
+use super::datagram::{DatagramSender, ETHERNET_DATAGRAM_SIZE, SessionId};
+use super::framing::{FrameKind, Hello, WIRE_REVISION, encode_frame};
+use super::handshakes::Priority;
+use super::redial::{Failure, RedialPolicy, Stage};
+use super::senders::{Conflict, DUPLICATE_NOTICE};
+use super::stream::Stream;
+use super::{ConnectionError, EXPIRY_INTERVAL_US, Endpoint, HANDSHAKE_TIMEOUT_US};
+
+/// The time without a frame after which a connection is closed and forgotten.
+const IDLE_TIMEOUT_US: u64 = 30_000_000;
+
+#[derive(Default)]
+pub enum State {
+    /// Frames are dropped until the redial is due; the first one afterwards opens a connection.
+    #[default]
+    Closed,
+    Resolving,
+    /// Nothing is spent on TLS before the peer's kernel has accepted the connection.
+    Connecting {
+        socket: TcpStream,
+        address: SocketAddr,
+    },
+    Open {
+        stream: Stream,
+        address: SocketAddr,
+        is_writable: bool,
+        is_established: bool,
+    },
+}
+
+pub struct OutgoingConnection {
+    pub node: NodeId,
+    pub channel: Channel,
+    pub state: State,
+    pub redial: RedialPolicy,
+    /// Whole frames, apart from the first, of which the socket may have taken a prefix.
+    pub output: BytesMut,
+    /// The session that the connection's `Hello` offers, and its sending end once the connection is established.
+    pub session: Option<SessionId>,
+    pub datagram_sender: Option<Box<DatagramSender>>,
+    is_range_peer: bool,
+    opened_at_us: u64,
+    last_frame_us: u64,
+}
+
+impl OutgoingConnection {
+    pub fn new(node: NodeId, channel: Channel) -> Self {
+        Self {
+            node,
+            channel,
+            state: State::Closed,
+            redial: RedialPolicy::default(),
+            output: BytesMut::new(),
+            session: None,
+            datagram_sender: None,
+            is_range_peer: false,
+            opened_at_us: 0,
+            last_frame_us: 0,
+        }
+    }
+
+    /// Starts the output of a new connection with its `Hello`.
+    pub fn buffer_hello(&mut self, endpoint: &Endpoint, now_us: u64) {
+        let Endpoint { cluster_name, info, settings, .. } = endpoint;
+        self.session =
+            (settings.use_datagrams && self.channel == Channel::Control).then(rand::random);
+        let hello = Hello {
+            cluster_name: cluster_name.clone(),
+            sender: info.id,
+            region: info.region.clone(),
+            address: info.peer_address.clone(),
+            receiver: self.node,
+            channel: self.channel,
+            session: self.session,
+            revision: WIRE_REVISION,
+        };
+        encode_frame(&mut self.output, FrameKind::Payload, now_us, &[&hello.encode()]);
+        self.opened_at_us = now_us;
+    }
+
+    /// Returns whether `frame` is buffered. It is dropped without a connection, and from `max_bytes` of output.
+    pub fn buffer_frame(&mut self, frame: &OutgoingFrame, max_bytes: usize, now_us: u64) -> bool {
+        self.last_frame_us = now_us;
+        self.is_range_peer |= frame.is_range_peer;
+        if matches!(self.state, State::Closed) || self.output.len() >= max_bytes {
+            return false;
+        }
+        let parts = [&frame.header[..], &frame.body];
+        match &mut self.datagram_sender {
+            Some(sender) => sender.buffer_frame(&parts, &mut self.output, now_us),
+            None => encode_frame(&mut self.output, FrameKind::Payload, now_us, &parts),
+        }
+        true
+    }
+
+    /// Returns the priority of the TLS handshake's step that `event` allows, which [`Self::advance_state`] then runs.
+    pub fn handle_event(
+        &mut self,
+        event: &Event,
+        buffer: &mut [u8],
+        endpoint: &Endpoint,
+    ) -> Result<Option<Priority>, ConnectionError> {
+        let is_readable = event.is_readable() || event.is_error();
+        let priority = Priority { is_range_peer: self.is_range_peer, is_started: false };
+        match &mut self.state {
+            State::Closed | State::Resolving => return Ok(None),
+            State::Connecting { socket, .. } => {
+                socket.take_error()?.map_or(Ok(()), Err)?;
+                if endpoint.tls.is_some() {
+                    return Ok(Some(priority));
+                }
+            }
+            State::Open { stream, is_writable, .. } => {
+                *is_writable |= event.is_writable();
+                if !is_readable {
+                    return self.write_output().map(|()| None);
+                }
+                if stream.is_handshaking() {
+                    return Ok(Some(Priority { is_started: true, ..priority }));
+                }
+            }
+        }
+        self.advance_state(buffer, endpoint).map(|()| None)
+    }
+
+    /// Starts the session of a connected socket, handles what the peer has sent, and writes the output.
+    pub fn advance_state(
+        &mut self,
+        buffer: &mut [u8],
+        endpoint: &Endpoint,
+    ) -> Result<(), ConnectionError> {
+        self.state = match std::mem::take(&mut self.state) {
+            State::Connecting { socket, address } if socket.peer_addr().is_ok() => {
+                let tls = endpoint.tls.as_ref();
+                let session = tls.map(|tls| tls.connect_peer(self.is_range_peer)).transpose()?;
+                let stream = Stream::new(socket, session);
+                State::Open { stream, address, is_writable: true, is_established: false }
+            }
+            state => state,
+        };
+        let State::Open { stream, address, is_established, .. } = &mut self.state else {
+            return Ok(());
+        };
+        if stream.is_handshaking() {
+            stream.check_handshake()?;
+        }
+        // The peer sends nothing but TLS handshake records, alerts and the end of the stream.
+        while stream.read(buffer, |data| Err(classify_data(data)))? > 0 {}
+        *is_established = !stream.is_handshaking();
+        if let (true, Some(session), None) = (*is_established, self.session, &self.datagram_sender)
+        {
+            // A local cluster stands in for a real network, whose packets are far smaller than those of loopback.
+            let segment_size = match address.ip().is_loopback() {
+                true => ETHERNET_DATAGRAM_SIZE,
+                false => stream.get_segment_size()?,
+            };
+            let counters = endpoint.counters.clone();
+            let sender =
+                DatagramSender::new(session, stream.derive_cipher()?, segment_size, counters);
+            self.datagram_sender = Some(Box::new(sender));
+        }
+        self.write_output()
+    }
+
+    pub fn write_output(&mut self) -> Result<(), ConnectionError> {
+        if let State::Open { stream, is_writable: is_writable @ true, .. } = &mut self.state {
+            *is_writable = stream.write(&mut self.output)?;
+        }
+        Ok(())
+    }
+
+    pub fn is_idle(&self, now_us: u64) -> bool {
+        now_us >= self.last_frame_us + IDLE_TIMEOUT_US
+    }
+
+    /// Closes the connection if its handshake has timed out, frees an empty buffer, and publishes the packet counts.
+    pub fn handle_expiry(&mut self, endpoint: &Endpoint, now_us: u64) {
+        if let State::Open { stream, .. } = &mut self.state
+            && now_us < self.last_frame_us + 2 * EXPIRY_INTERVAL_US
+        {
+            let datagram_counts =
+                self.datagram_sender.as_mut().map(|sender| sender.take_packet_counts());
+            for counts in datagram_counts.into_iter().chain([stream.take_packet_counts()]) {
+                endpoint.counters.add_packets(self.node, counts);
+            }
+        }
+        let is_opening = matches!(
+            self.state,
+            State::Connecting { .. } | State::Open { is_established: false, .. }
+        );
+        if is_opening && now_us >= self.opened_at_us + HANDSHAKE_TIMEOUT_US {
+            self.handle_failure(&io::Error::from(ErrorKind::TimedOut).into(), now_us);
+        } else if self.datagram_sender.as_ref().is_some_and(|sender| sender.is_exhausted()) {
+            self.close_connection();
+        } else if self.output.is_empty() {
+            self.output = BytesMut::new();
+        }
+    }
+
+    /// Drops the connection and its buffered frames.
+    pub fn close_connection(&mut self) {
+        (self.state, self.output, self.session, self.datagram_sender) = Default::default();
+    }
+
+    /// Closes the connection and schedules the next one. Logs only the first of consecutive failures.
+    pub fn handle_failure(&mut self, error: &ConnectionError, now_us: u64) {
+        let (stage, has_retransmitted) = match &self.state {
+            State::Open { stream, is_established: true, .. } => {
+                (Stage::Established, stream.has_retransmitted())
+            }
+            State::Open { stream, .. } => (Stage::Handshaking, stream.has_retransmitted()),
+            _ => (Stage::Connecting, false),
+        };
+        let is_timeout =
+            matches!(error, ConnectionError::Io(error) if error.kind() == ErrorKind::TimedOut);
+        let lifetime_us = now_us.saturating_sub(self.opened_at_us);
+        let failure = Failure { stage, lifetime_us, is_timeout, has_retransmitted };
+        self.redial.record_failure(failure, self.is_range_peer, now_us);
+        let (peer, channel) = (self.node.0, self.channel);
+        let next_segment_size = self.redial.get_max_segment_size();
+        match self.redial.get_failure_count() {
+            1 if error.is_disconnection() => {
+                tracing::info!(peer, ?channel, %error, "peer connection ended")
+            }
+            1 => {
+                tracing::warn!(peer, ?channel, %error, next_segment_size, "peer connection failed")
+            }
+            _ => {}
+        }
+        self.close_connection();
+    }
+}
+
+fn classify_data(data: &[u8]) -> ConnectionError {
+    match data {
+        DUPLICATE_NOTICE => ConnectionError::Conflict(Conflict { is_confirmed: true }),
+        _ => ConnectionError::UnexpectedData,
+    }
+}
