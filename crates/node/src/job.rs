@@ -1,29 +1,33 @@
 //! The work that the runtime does away from the core's thread, and its results.
 
-use epochkv_consensus::{EpochNumber, RangeId};
+use std::sync::Arc;
+
+use epochkv_consensus::{Closing, EpochNumber, RangeId};
 use epochkv_storage::{SnapshotHeader, StorageError};
 
 use crate::StateDigest;
-use crate::encoding::encode_value;
+use crate::encoding::{encode_into, encode_value};
 use crate::format::{SnapshotChunk, SnapshotParts};
 use crate::state_machine::StateMachine;
 
 /// A copy of what one snapshot file will hold.
 pub(crate) enum FileContent {
     Replica(SnapshotParts),
-    RemovedRange { epoch_number: EpochNumber },
+    RemovedRange { epoch_number: EpochNumber, split: Option<Arc<Closing>> },
 }
 
 impl FileContent {
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> {
         let (parts, removal) = match self {
             Self::Replica(parts) => (Some(parts), None),
-            Self::RemovedRange { epoch_number } => {
-                (None, Some(SnapshotChunk::RemovedRange { epoch_number }))
+            Self::RemovedRange { epoch_number, split } => {
+                let mut chunk = encode_value(&SnapshotChunk::RemovedRange { epoch_number });
+                split.iter().for_each(|closing| encode_into(closing, &mut chunk));
+                (None, Some(chunk))
             }
         };
-        let chunks = parts.into_iter().flatten().map(SnapshotChunk::Replica).chain(removal);
-        chunks.map(|chunk| encode_value(&chunk))
+        let chunks = parts.into_iter().flatten().map(SnapshotChunk::Replica);
+        chunks.map(|chunk| encode_value(&chunk)).chain(removal)
     }
 }
 

@@ -90,11 +90,9 @@ impl Checkpoint {
             PendingFile::RemovedRange { id, epoch_number } => {
                 // With another number, the replica has returned and was split since the search.
                 let removed = ranges.removed.get_mut(&id);
-                removed
-                    .filter(|removed| removed.epoch_number == epoch_number)?
-                    .dirty_since
-                    .take()?;
-                Some((FileContent::RemovedRange { epoch_number }, 0))
+                let removed = removed.filter(|removed| removed.epoch_number == epoch_number)?;
+                removed.dirty_since.take()?;
+                Some((FileContent::from_removed(removed), 0))
             }
         }
     }
@@ -174,6 +172,7 @@ impl Checkpointer {
             return;
         };
         checkpoint.next_search_us = context.get_time_us() + SEARCH_INTERVAL_US;
+        ranges.forget_recorded_splits(context);
         checkpoint.search_files(ranges);
         if !checkpoint.pending_files.is_empty() || checkpoint.is_needed(find_incoming_position()) {
             return;

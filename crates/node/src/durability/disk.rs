@@ -9,7 +9,7 @@ use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 use super::trust::LogMarker;
 use super::verification;
 use crate::job::{FileContent, JobKind, JobOutcome, VerifiedFiles};
-use crate::range::{Range, SnapshotTarget};
+use crate::range::{Range, RemovedRange, SnapshotTarget};
 use crate::{Batch, Job, JobResult, StateDigest, SyncedBatch};
 
 /// The pause after fewer bytes would be shorter than a timer's resolution.
@@ -37,6 +37,10 @@ impl<F: FileSystem> Storage<F> {
 impl FileContent {
     pub(super) fn from_replica(range: &Range) -> Self {
         Self::Replica(range.export_snapshot(SnapshotTarget::Disk))
+    }
+
+    pub(super) fn from_removed(removed: &RemovedRange) -> Self {
+        Self::RemovedRange { epoch_number: removed.epoch_number, split: removed.split.clone() }
     }
 }
 

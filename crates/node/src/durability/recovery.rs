@@ -153,7 +153,7 @@ fn save_replicas<F: FileSystem>(
     }
     let removed = node.ranges.removed.iter_mut().filter_map(|(&id, removed)| {
         removed.dirty_since.take()?;
-        Some((id, FileContent::RemovedRange { epoch_number: removed.epoch_number }))
+        Some((id, FileContent::from_removed(removed)))
     });
     // The parts of a split have their files before the parent loses its own.
     for mut contents in [replicas, removed.collect()] {

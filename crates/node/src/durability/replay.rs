@@ -152,8 +152,8 @@ impl Replay {
                 let trust = snapshot.header.trust;
                 ranges.install_snapshot(*snapshot, trust, Vec::new(), None, context)?;
             }
-            (Some(SnapshotContent::RemovedRange { epoch_number }), None) => {
-                ranges.removed.insert(id, RemovedRange { epoch_number, dirty_since: None });
+            (Some(SnapshotContent::RemovedRange(removed)), None) => {
+                ranges.removed.insert(id, removed);
             }
             (Some(SnapshotContent::Records(store)), Some(defect)) => {
                 self.remnants.extend(SalvagedRange::from_records(id, store, defect));
@@ -334,18 +334,15 @@ impl Replay {
                     self.require_parts(id, &closing, position);
                 }
                 if closing.successors[0].range != id {
-                    // If the parts are lost, the other members may have to close the parent again. As a lost replica it
-                    // can then be copied and answer as unusable, which a removed one never does.
-                    let has_lost_parts = closing
-                        .successors
-                        .iter()
-                        .any(|part| self.defects.contains_key(&part.range));
-                    if !has_lost_parts {
-                        if !is_held {
-                            self.node.ranges.remove_replica(id, epoch_number, position);
-                        }
-                        self.defects.remove(&id);
+                    if !is_held {
+                        let removed = RemovedRange {
+                            epoch_number,
+                            dirty_since: Some(position),
+                            split: Some(closing),
+                        };
+                        self.node.ranges.insert_removed(id, removed);
                     }
+                    self.defects.remove(&id);
                 }
             }
             (LogRecord::Remove { epoch_number, .. }, _) => {

@@ -1,21 +1,19 @@
 //! Loads one snapshot file, or the sound chunks of a damaged one.
 
 use bytes::Bytes;
-use epochkv_consensus::{EpochNumber, KeyInterval, RangeId};
+use epochkv_consensus::{KeyInterval, RangeId};
 use epochkv_kv::{RestoredRecord, Store};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
 
 use super::OpenError;
 use super::salvage::Defect;
 use crate::format::{SnapshotChunk, SnapshotPart};
-use crate::range::{SnapshotBuilder, SnapshotError};
+use crate::range::{RemovedRange, SnapshotBuilder, SnapshotError};
 
 /// The content of a snapshot file.
 pub(super) enum SnapshotContent {
     Replica(Box<SnapshotBuilder>),
-    RemovedRange {
-        epoch_number: EpochNumber,
-    },
+    RemovedRange(RemovedRange),
     /// The records of a file whose first chunk is lost, and with it the epoch.
     Records(Store),
 }
@@ -53,7 +51,14 @@ pub(super) fn load_file<F: FileSystem>(
 fn load_snapshot(chunks: impl Iterator<Item = Chunk>) -> Result<SnapshotContent, OpenError> {
     let mut content = None;
     for chunk in chunks {
-        add_chunk(&mut content, postcard::from_bytes(&chunk?)?)?;
+        let bytes = chunk?;
+        let (chunk, rest) = postcard::take_from_bytes(&bytes)?;
+        add_chunk(&mut content, chunk)?;
+        if let Some(SnapshotContent::RemovedRange(removed)) = &mut content
+            && !rest.is_empty()
+        {
+            removed.split = Some(postcard::from_bytes(rest)?);
+        }
     }
     Ok(content.ok_or(SnapshotError::Incomplete)?)
 }
@@ -68,7 +73,8 @@ fn add_chunk(
                 Some(SnapshotContent::Replica(Box::new(SnapshotBuilder::new(*header, None)?)));
         }
         (SnapshotChunk::RemovedRange { epoch_number }, None) => {
-            *content = Some(SnapshotContent::RemovedRange { epoch_number });
+            let removed = RemovedRange { epoch_number, ..Default::default() };
+            *content = Some(SnapshotContent::RemovedRange(removed));
         }
         (SnapshotChunk::Replica(part), Some(SnapshotContent::Replica(snapshot))) => {
             snapshot.add_part(part)?

@@ -125,7 +125,8 @@ pub(crate) enum LogRecord<R = Record> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum SnapshotChunk {
     Replica(SnapshotPart),
-    /// The only chunk of a removed replica's file.
+    /// The only chunk of a removed replica's file. The closing of an unrecorded split follows it in the same chunk, where
+    /// earlier releases ignore it, so that it needs no cluster version.
     RemovedRange {
         epoch_number: EpochNumber,
     },

@@ -113,7 +113,8 @@ impl Node {
         }
         match message {
             Message::Switch(SwitchMessage::Seal(_)) => {
-                self.announce_closed(sender, id, epoch_number)
+                self.announce_closed(sender, id, epoch_number);
+                self.announce_split(id, epoch_number)
             }
             &Message::Switch(SwitchMessage::Fetch { start, end }) => {
                 let log =
@@ -142,6 +143,24 @@ impl Node {
         }
         if let Some(range) = self.ranges.find(id) {
             self.context.links.send_message(node, &range.describe_holding());
+        }
+    }
+
+    /// Sends the closing of an unrecorded split to all members, because the sealer may lack its commands.
+    fn announce_split(&mut self, id: RangeId, epoch_number: EpochNumber) {
+        let removed =
+            self.ranges.removed.get(&id).filter(|removed| removed.epoch_number == epoch_number);
+        let Some(closing) = removed.and_then(|removed| removed.split.clone()) else { return };
+        self.context.count_event("split_announced");
+        for member in &closing.successors[0].members {
+            if self.context.is_usable_peer(member.node) {
+                self.send_switch_message(
+                    member.node,
+                    id,
+                    epoch_number,
+                    SwitchMessage::Closed(closing.clone()),
+                );
+            }
         }
     }
 

@@ -2,6 +2,8 @@
 //!
 //! The running node and the replay of its log make them through the same functions.
 
+use std::sync::Arc;
+
 use epochkv_consensus::{
     Closing, DiskTrust, Epoch, EpochLog, EpochNumber, LogPosition, RangeId, Record,
 };
@@ -34,7 +36,7 @@ impl RangeTable {
     pub fn replay_closing(
         &mut self,
         id: RangeId,
-        closing: &Closing,
+        closing: &Arc<Closing>,
         trust: DiskTrust,
         context: &NodeContext,
     ) {
@@ -48,7 +50,7 @@ impl RangeTable {
     pub fn open_successors(
         &mut self,
         id: RangeId,
-        closing: &Closing,
+        closing: &Arc<Closing>,
         trust: DiskTrust,
         context: &NodeContext,
     ) -> EpochLog {
@@ -65,7 +67,11 @@ impl RangeTable {
             self.remove_keys(id, &data.interval);
             self.insert_removed(
                 id,
-                RemovedRange { epoch_number: data.epoch_number, dirty_since: data.dirty_since },
+                RemovedRange {
+                    epoch_number: data.epoch_number,
+                    dirty_since: data.dirty_since,
+                    split: Some(closing.clone()),
+                },
             );
         }
         for (epoch, state) in divide_state(state, &closing.successors) {
@@ -135,12 +141,26 @@ impl RangeTable {
         position: LogPosition,
     ) {
         let dirty_since = self.find(id).and_then(|range| range.data.dirty_since).or(Some(position));
-        self.insert_removed(id, RemovedRange { epoch_number, dirty_since });
+        self.insert_removed(id, RemovedRange { epoch_number, dirty_since, split: None });
+    }
+
+    /// Drops the closings of the splits whose parts are all recorded, and so held by a majority.
+    pub fn forget_recorded_splits(&mut self, context: &NodeContext) {
+        let directory = context.get_directory();
+        let is_recorded = |part: &Epoch| {
+            directory
+                .iter_overlapping_routes(&part.interval)
+                .all(|route| route.number >= part.number)
+                && directory.find_unrouted_key(&part.interval).is_none()
+        };
+        for removed in self.removed.values_mut() {
+            removed.split.take_if(|closing| closing.successors.iter().all(is_recorded));
+        }
     }
 
     /// Drops everything that is known of range `id`, whose files are damaged.
     pub fn forget_replica(&mut self, id: RangeId) {
-        self.insert_removed(id, RemovedRange { epoch_number: EpochNumber(0), dirty_since: None });
+        self.insert_removed(id, RemovedRange::default());
         self.removed.remove(&id);
     }
 }

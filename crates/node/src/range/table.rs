@@ -4,8 +4,9 @@
 //! tick independent of the count of idle replicas.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use epochkv_consensus::{Epoch, EpochNumber, KeyInterval, LogPosition, NodeId, RangeId};
+use epochkv_consensus::{Closing, Epoch, EpochNumber, KeyInterval, LogPosition, NodeId, RangeId};
 use epochkv_control::IntervalMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -15,13 +16,16 @@ use super::visits::{VisitMarks, VisitSchedule};
 use super::{Range, RangeTotals};
 
 /// What remains of a replica that was split or moved away.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct RemovedRange {
     /// The last epoch that the replica held. It must never hold an empty log of that epoch or an earlier one: its report
     /// would deny the votes that it gave.
     pub epoch_number: EpochNumber,
     /// See [`super::RangeData::dirty_since`].
     pub dirty_since: Option<LogPosition>,
+    /// The closing that split the range, until the parts are recorded. If this node is the only one that has executed it,
+    /// and loses a part, the other members get it from here: they may lack the quorum to choose it again.
+    pub split: Option<Arc<Closing>>,
 }
 
 /// What the table stores in each replica.

@@ -30,7 +30,7 @@ impl Fixture {
         let expected_count = self.process.node.get_status().replica_count + 1;
         let split = ConfigCommand::Split { keys: vec![key.into()], reason: "test".into() };
         self.process.run_step([Request::Configure(split)]);
-        (0..200).for_each(|_| drop(self.process.run_step([])));
+        (0..200).for_each(|_| self.run_step([]));
         assert_eq!(self.process.node.get_status().replica_count, expected_count);
     }
 
@@ -93,8 +93,7 @@ fn parts_of_a_split_are_lost_with_the_snapshot_of_their_parent() {
             true => fixture.data.remove_file("3.snapshot").unwrap(),
             false => overwrite_bytes(&fixture.data, "3.snapshot", size.unwrap() - 10_000),
         }
-        // The parent counts too: the other members may still need its answer.
-        fixture.check_losses(3, &[0, 2]);
+        fixture.check_losses(2, &[0, 2]);
     }
 }
 
@@ -126,6 +125,20 @@ fn part_without_its_file_is_lost_once_the_parent_has_none() {
     assert_eq!(fixture.process.get_counter("checkpoint"), 1);
     fixture.data.remove_file("4.snapshot").unwrap();
     fixture.check_losses(1, &[0, 3, 5]);
+}
+
+/// A crash interrupts a checkpoint after the file of the first parent. The parents between it and the parts have none.
+#[test]
+fn nested_splits_lose_no_replica_when_only_the_first_parent_has_its_file() {
+    let mut fixture = Fixture::new();
+    let position = read_header(&fixture.data, 2).position;
+    ["c", "d", "e"].into_iter().for_each(|key| fixture.split_range(key));
+    fixture.write_until(|fixture| read_header(&fixture.data, 2).position > position);
+    assert_eq!(fixture.process.get_counter("checkpoint"), 1);
+    for name in ["5.snapshot", "7.snapshot"] {
+        fixture.data.remove_file(name).unwrap();
+    }
+    fixture.check_losses(0, &[0, 3, 4, 6, 8, 9]);
 }
 
 #[test]

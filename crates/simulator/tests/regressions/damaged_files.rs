@@ -8,12 +8,12 @@ use epochkv_simulator::{Action, Counters, FileChange, NodeFault, Scenario};
 
 use crate::scripts::*;
 
-fn send_put(time_ms: u64, key: &'static str, value_size: usize) -> Script {
+fn send_put(time_ms: u64, node: u32, key: &'static str, value_size: usize) -> Script {
     let (value, condition) = (vec![b'v'; value_size].into(), Condition::Always);
     let operation = Operation::Put { value, condition, returns_previous: false };
     let command =
         Command { key: key.into(), request_id: format!("put-{time_ms}").into(), operation };
-    create_script(time_ms, Action::Send(NodeId(2), Request::Write(command)))
+    create_script(time_ms, Action::Send(NodeId(node), Request::Write(command)))
 }
 
 fn damage_file(time_ms: u64, node: u32, change: FileChange) -> Script {
@@ -28,14 +28,14 @@ fn delta_is_not_replayed_on_an_older_snapshot_when_the_checkpoint_is_lost() {
     for filler_size in (20_000..60_000).step_by(4_000) {
         let script = [
             send_command(START_MS, 2, create_split("key-00")),
-            send_put(4_000, "filler", 30_000),
+            send_put(4_000, 2, "filler", 30_000),
             create_script(5_000, Action::Backup(NodeId(1))),
-            send_put(5_500, "key-00", 1),
-            send_put(7_000, "other", 1),
-            send_put(8_500, "other", 1),
-            send_put(10_000, "filler", 30_000),
+            send_put(5_500, 2, "key-00", 1),
+            send_put(7_000, 2, "other", 1),
+            send_put(8_500, 2, "other", 1),
+            send_put(10_000, 2, "filler", 30_000),
             inject_fault(11_000, &[1], NodeFault::Kill, 5_000),
-            send_put(12_000, "filler", filler_size),
+            send_put(12_000, 2, "filler", filler_size),
             send_command(13_000, 2, ConfigCommand::Verify),
             inject_fault(19_000, &[1], NodeFault::Kill, 500),
             damage_file(19_100, 1, FileChange::CorruptLastMetadata),
@@ -48,4 +48,44 @@ fn delta_is_not_replayed_on_an_older_snapshot_when_the_checkpoint_is_lost() {
         counters.add_all(&run_counters.0);
     }
     assert_ne!(counters.get_count("quarantined_replica_replaced"), 0);
+}
+
+/// Only node 1 executes a split before all machines lose power. Node 5 is emptied, so the three others cannot close the
+/// parent again without node 1, which suffers `change` with a log of at most `max_log_bytes`.
+fn check_split_after_damage(change: FileChange, max_log_bytes: u64) {
+    let mut counters = Counters::default();
+    for cut_ms in (5_150..5_220).step_by(5) {
+        let script = [
+            send_put(2_000, 1, "key-00", 40_000),
+            send_command(5_000, 1, create_split("key-00")),
+            // The other members accept the closing, but only node 1 receives the acceptances.
+            cut_links(cut_ms, &[2, 3, 4, 5], &[2, 3, 4, 5], 1_000),
+            inject_fault(cut_ms + 40, &[2, 3, 4], NodeFault::PowerLoss, 4_000),
+            inject_fault(cut_ms + 40, &[5], NodeFault::Wipe, 4_000),
+            send_put(cut_ms + 50, 1, "key-00", 20_000),
+            inject_fault(8_000, &[1], NodeFault::PowerLoss, 500),
+            damage_file(8_100, 1, change),
+            send_reads(12_000..12_020, 2),
+        ];
+        let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+        scenario.settings.max_log_bytes = max_log_bytes;
+        counters.add_all(&assert_passes(scenario).0);
+    }
+    assert_ne!(counters.get_count("sim_file_changed"), 0);
+    assert_ne!(counters.get_count("split_announced"), 0);
+}
+
+#[test]
+fn parent_closes_when_its_only_closer_loses_the_snapshot_of_a_part() {
+    check_split_after_damage(FileChange::Remove("3.snapshot"), 4_000);
+}
+
+#[test]
+fn parent_closes_when_its_only_closer_loses_the_parts_with_the_snapshot_of_the_parent() {
+    check_split_after_damage(FileChange::Remove("1.snapshot"), 36_000);
+}
+
+#[test]
+fn parent_closes_when_its_only_closer_has_quarantined_parts() {
+    check_split_after_damage(FileChange::CorruptLastMetadata, 4_000);
 }

@@ -1,7 +1,7 @@
 //! Splits that members miss or lose.
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_simulator::{Action, NodeFault, Scenario};
+use epochkv_simulator::{Action, NodeFault};
 
 use crate::scripts::*;
 
@@ -53,14 +53,6 @@ fn voter_that_missed_the_split_of_its_range_is_deleted() {
     ];
     let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
     assert_ne!(counters.get_count("replica_removed"), 0);
-}
-
-// No script reproduces the next four schedules. Each seed failed before its fix, and may take another course after a
-// change to the messages.
-
-#[test]
-fn member_that_lost_the_parts_of_a_split_helps_to_close_the_parent_again() {
-    assert_passes(Scenario::from_seed(15_533));
 }
 
 #[test]
