@@ -120,7 +120,7 @@ async fn the_histories_of_several_generators_pass_only_together() {
         run_share(&["east"], 0, 1)
     );
     assert_eq!(first.report.check, CheckStatus::Deferred);
-    let options = CheckOptions { clock_uncertainty_us: 50_000, has_unknown_initial_state: false };
+    let options = CheckOptions { clock_uncertainty_us: 50_000, ..CheckOptions::default() };
     assert!(!check_history(&first.history, &options).is_ok());
     first.history.merge(second.history);
     first.history.merge(third.history);

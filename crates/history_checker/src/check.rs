@@ -24,6 +24,9 @@ pub struct CheckOptions {
     pub clock_uncertainty_us: u64,
     /// Whether keys may have values from before the history. If false, every key starts absent.
     pub has_unknown_initial_state: bool,
+    /// The steps after which the search of one key ends as [`ViolationKind::Undecided`], besides a few per operation.
+    /// The default is 20 million. A search takes up to about 2 bytes of memory per step.
+    pub step_limit: Option<usize>,
 }
 
 /// The result of [`check_history`].
@@ -45,6 +48,12 @@ impl CheckReport {
     /// Returns whether every key's history is linearizable.
     pub fn is_ok(&self) -> bool {
         self.violation_count == 0
+    }
+
+    /// Returns whether a search reached its step limit, and no explained violation is certain.
+    pub fn is_undecided(&self) -> bool {
+        !self.is_ok()
+            && self.violations.iter().all(|violation| violation.kind == ViolationKind::Undecided)
     }
 
     fn merge(mut self, other: Self) -> Self {

@@ -16,7 +16,7 @@ use crate::model::{KeyState, get_observed_version, infer_observed_value, is_appl
 use crate::requests::Operations;
 use crate::{CheckOptions, Event, Operation, Outcome, Violation, ViolationKind};
 
-/// The search visits at most this many operations, plus [`STEP_LIMIT_PER_OPERATION`] for each operation.
+/// By default the search visits at most this many operations, plus [`STEP_LIMIT_PER_OPERATION`] for each operation.
 const BASE_STEP_LIMIT: usize = 20_000_000;
 const STEP_LIMIT_PER_OPERATION: usize = 16;
 /// The steps that are charged for a queued prefix, so that the step limit also bounds the memory.
@@ -93,7 +93,7 @@ pub(crate) fn replay_operations(
         .sort_unstable_by_key(|event| (get_observed_version(event), is_applied(event)));
     operations.scanned_absent.sort_unstable_by_key(|event| event.invoked_us);
     operations.unknown.sort_unstable_by_key(|event| event.invoked_us);
-    let mut search = Search::new(operations, options.clock_uncertainty_us);
+    let mut search = Search::new(operations, options);
     let step_limit = search.step_limit;
     let mut prefix =
         Prefix { is_state_unknown: options.has_unknown_initial_state, ..Prefix::default() };
@@ -118,7 +118,8 @@ pub(crate) fn replay_operations(
 }
 
 impl<'a> Search<'a> {
-    fn new(operations: &'a Operations, uncertainty_us: u64) -> Self {
+    fn new(operations: &'a Operations, options: &CheckOptions) -> Self {
+        let uncertainty_us = options.clock_uncertainty_us;
         let mut deadlines_us = Vec::new();
         if !operations.unknown.is_empty() || !operations.scanned_absent.is_empty() {
             deadlines_us = vec![u64::MAX; operations.versioned.len() + 1];
@@ -139,7 +140,8 @@ impl<'a> Search<'a> {
             visited: FxHashSet::default(),
             unknown_counts,
             step_count: 0,
-            step_limit: BASE_STEP_LIMIT + STEP_LIMIT_PER_OPERATION * operations.versioned.len(),
+            step_limit: options.step_limit.unwrap_or(BASE_STEP_LIMIT)
+                + STEP_LIMIT_PER_OPERATION * operations.versioned.len(),
             is_truncated: false,
         }
     }

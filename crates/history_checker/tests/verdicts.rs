@@ -266,6 +266,25 @@ fn an_exhausted_search_is_a_failure() {
 }
 
 #[test]
+fn a_higher_step_limit_decides_an_exhausted_search() {
+    let mut events: Vec<_> = (1..=10)
+        .map(|index| create_write([10, 20], index, create_add(2 * index as i64), Outcome::Unknown))
+        .collect();
+    events.push(create_write(
+        [0, 1],
+        1000,
+        create_put(10),
+        create_result(Status::Applied, 1, false, None),
+    ));
+    events.push(create_get([30, 40], Some(61), 6));
+    let check = |step_limit| {
+        check_with_options(&events, CheckOptions { step_limit, ..CheckOptions::default() })
+    };
+    assert_eq!(check(Some(100)), Some(ViolationKind::Undecided));
+    assert!(check(None).is_some_and(|kind| kind != ViolationKind::Undecided));
+}
+
+#[test]
 fn the_step_limit_bounds_a_search_over_many_unknown_writes() {
     let create_unknown =
         |index| create_write([10, 20], index, create_add(2 * index as i64), Outcome::Unknown);

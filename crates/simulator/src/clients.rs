@@ -17,6 +17,8 @@ use crate::{Failure, FailureKind, Scenario};
 
 /// The outcome of an expired write stays unknown, and the checker's search is exponential in the count of those.
 const MAX_UNCERTAIN_ID_COUNT: usize = 16;
+/// The checker's step limits. An undecided history is searched again with the next one.
+const STEP_LIMITS: [usize; 3] = [200_000, 20_000_000, 2_000_000_000];
 
 #[derive(Debug)]
 pub(crate) enum ClientEvent {
@@ -408,7 +410,15 @@ impl Simulation {
         for attempt in std::mem::take(&mut self.clients.attempts).values() {
             self.clients.record_attempt(attempt, Outcome::Unknown, now_us);
         }
-        let report = checker::check_history(&self.clients.history, &CheckOptions::default());
+        let mut report = checker::CheckReport::default();
+        for step_limit in STEP_LIMITS {
+            let options = CheckOptions { step_limit: Some(step_limit), ..CheckOptions::default() };
+            report = checker::check_history(&self.clients.history, &options);
+            if !report.is_undecided() {
+                break;
+            }
+            self.counters.add_count("sim_history_undecided", 1);
+        }
         report
             .is_ok()
             .then_some(())

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use epochkv_consensus::Epoch;
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, NodeState};
 use epochkv_kv::{Command, Operation, WriteStatus, format_request_id};
-use epochkv_node::{ReplicaState, ReplicaStatus, Request, Response};
+use epochkv_node::{Refusal, ReplicaState, ReplicaStatus, Request, Response};
 
 use crate::machine::{get_machine_index, get_node_id};
 use crate::simulation::Simulation;
@@ -18,6 +18,9 @@ const VERIFICATION_INTERVAL_US: u64 = 8_000_000;
 const REPAIR_INTERVAL_US: u64 = 4_000_000;
 /// The largest count of acknowledged writes that are retried at the end, to find lost request records.
 const MAX_RETRY_COUNT: usize = 24;
+/// The most writes that share one [`STEP_TIMEOUT_US`]. With the smallest `max_pending_bytes` and the longest delays, a
+/// cluster admits only 5 large writes per second, and a run can leave a thousand without a result.
+const MAX_CONCURRENT_RETRY_COUNT: usize = 64;
 
 impl Simulation {
     pub(crate) fn check_convergence(&mut self) -> Result<(), Failure> {
@@ -27,7 +30,6 @@ impl Simulation {
                 .then_some(())
                 .ok_or_else(|| "a fault has not ended".into())
         })?;
-        self.lift_data_limit()?;
         self.repeat_membership_commands()?;
         if !excluded.is_empty() {
             self.check_progress()?;
@@ -38,6 +40,12 @@ impl Simulation {
             }
         }
         self.wait_for_latest_version()?;
+        if self.has_data_limit() {
+            // The restarts would end any stall in volatile state.
+            self.check_progress()?;
+            self.wait_for_epochs(|simulation, epochs| simulation.check_members(epochs))?;
+            self.lift_data_limit()?;
+        }
         self.resolve_open_writes()?;
         self.check_progress()?;
         self.check_new_ids()?;
@@ -83,14 +91,19 @@ impl Simulation {
         if let Some(call_id) = call.call_id {
             let Some(response) = self.clients.take_response(call_id) else { return };
             call.call_id = None;
-            call.result = Some(response)
-                .filter(|response| !matches!(response, Response::Refused(_) | Response::Unknown));
+            call.was_overloaded = matches!(response, Response::Refused(Refusal::Overloaded));
+            call.result = Some(response).filter(|response| match response {
+                Response::Refused(Refusal::Full(_)) => self.has_data_limit(),
+                response => !matches!(response, Response::Refused(_) | Response::Unknown),
+            });
+        }
+        // Without jitter, two nodes can fill their request tables with forwards to each other at every attempt.
+        if call.result.is_some() || (call.was_overloaded && self.random.draw_bool(0.25)) {
+            return;
         }
         let mut members = self.list_running_members();
         members.retain(|&index| call.machine_index.is_none_or(|expected| index == expected));
-        if call.result.is_none()
-            && let Some(index) = self.random.find_item(&members)
-        {
+        if let Some(index) = self.random.find_item(&members) {
             let call_id = self.send_request(index, call.request.clone());
             self.clients.await_response(call_id);
             call.call_id = Some(call_id);
@@ -126,7 +139,9 @@ impl Simulation {
         for command in commands.iter_mut().filter(|_| self.random.draw_bool(0.5)) {
             command.operation = Operation::Resolve;
         }
-        self.execute_requests(commands.into_iter().map(Request::Write).collect()).map(drop)
+        commands.chunks(MAX_CONCURRENT_RETRY_COUNT).try_for_each(|commands| {
+            self.execute_requests(commands.iter().cloned().map(Request::Write).collect()).map(drop)
+        })
     }
 
     /// Checks that the request IDs that clients generate with corrected clocks work on every key.
@@ -314,11 +329,12 @@ struct Call {
     request: Request,
     /// The attempt in flight.
     call_id: Option<u64>,
+    was_overloaded: bool,
     result: Option<Response>,
 }
 
 impl Call {
     fn new(request: Request, machine_index: Option<usize>) -> Self {
-        Self { machine_index, request, call_id: None, result: None }
+        Self { machine_index, request, call_id: None, was_overloaded: false, result: None }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use epochkv_simulator::{Counters, Failure, FailureKind, Family, Scenario, run_scenario};
 
 #[global_allocator]
@@ -25,6 +25,9 @@ struct Arguments {
     /// The distribution from which each seed draws its scenario.
     #[arg(long, value_enum, default_value_t)]
     family: Family,
+    /// Prints the name of each family, and runs nothing.
+    #[arg(long, exclusive = true)]
+    list_families: bool,
     /// Prints every fault, request, response and change of a replica.
     #[arg(long, requires = "seed")]
     trace: bool,
@@ -92,6 +95,11 @@ fn run_seeds(arguments: &Arguments, next_seed: &AtomicU64, end_seed: u64, totals
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    if arguments.list_families {
+        let values = Family::value_variants().iter().filter_map(Family::to_possible_value);
+        values.for_each(|value| println!("{}", value.get_name()));
+        return ExitCode::SUCCESS;
+    }
     let seeds = arguments.seed.map_or(arguments.seeds.clone(), |seed| seed..seed.saturating_add(1));
     match arguments.seed {
         Some(seed) => println!("{:?}", Scenario::from_family(arguments.family, seed)),

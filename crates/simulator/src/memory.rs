@@ -76,6 +76,12 @@ impl Simulation {
         Ok(())
     }
 
+    /// Returns whether a node still has the small `max_data_bytes` of memory pressure.
+    pub(crate) fn has_data_limit(&self) -> bool {
+        let max_data_bytes = Settings::default().max_data_bytes;
+        self.machines.iter().any(|machine| machine.config.settings.max_data_bytes < max_data_bytes)
+    }
+
     /// Restarts the nodes with the default `max_data_bytes`, as an operator would, so that the final writes have room.
     pub(crate) fn lift_data_limit(&mut self) -> Result<(), Failure> {
         let max_data_bytes = Settings::default().max_data_bytes;

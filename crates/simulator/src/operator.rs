@@ -12,6 +12,9 @@ use crate::process::Input;
 use crate::scenario::{REGION_COUNT, draw_protocol};
 use crate::simulation::Simulation;
 
+/// An upper bound of the time from an input of an idle process to the flush that logs it.
+const MAX_FLUSH_DELAY_US: u64 = 25_000;
+
 /// A command that an operator sends once, through any node, without waiting for its effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OperatorCommand {
@@ -59,14 +62,17 @@ impl Simulation {
             let delay_us = self.random.draw_log_uniform(100..=60_000);
             self.run_for(delay_us)?;
         }
+        let durable_at_us =
+            self.get_time_us() + 2 * (self.scenario.max_sync_us + MAX_FLUSH_DELAY_US);
         let split = (self.scenario.initial_split_count > 0)
             .then(|| self.draw_split(self.scenario.initial_split_count));
         let pin = self.scenario.initial_protocol.clone().map(|protocol| ConfigCommand::Pin {
             interval: KeyInterval::default(),
             pin: Some(self.draw_pin(protocol, false)),
         });
-        self.execute_requests(split.into_iter().chain(pin).map(Request::Configure).collect())
-            .map(drop)
+        self.execute_requests(split.into_iter().chain(pin).map(Request::Configure).collect())?;
+        // `cluster init` returns only when the nodes are ready. A crash before the sync of the genesis empties a disk.
+        self.run_for(durable_at_us.saturating_sub(self.get_time_us()))
     }
 
     pub(crate) fn run_operator_command(&mut self, command: OperatorCommand) -> Result<(), Failure> {

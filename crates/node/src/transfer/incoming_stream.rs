@@ -178,6 +178,17 @@ impl IncomingStream {
                 held_number <= number,
                 "a snapshot of epoch {number} replaces epoch {held_number} of range {id}"
             );
+            // A sealer would start its ballot again, and an acceptor would break its promise.
+            let promised = range.replica.get_log().get_header().promised;
+            if let Some(ballot) = promised.filter(|_| held_number == number) {
+                assert!(
+                    kept.contains(&Record::Promise(ballot)),
+                    "a snapshot of range {id} drops {ballot:?}"
+                );
+                if trust == DiskTrust::Unusable && ballot.boot == context.get_boot() {
+                    context.count_event("unusable_sealer_kept_ballot");
+                }
+            }
             if range.data.is_quarantined {
                 context.count_event("quarantined_replica_replaced");
             }

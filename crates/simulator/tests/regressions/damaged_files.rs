@@ -4,7 +4,7 @@ use epochkv_consensus::NodeId;
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::Request;
-use epochkv_simulator::{Action, Counters, FileChange, NodeFault, Scenario};
+use epochkv_simulator::{Action, Counters, FileChange, NodeFault, Scenario, run_scenario};
 
 use crate::scripts::*;
 
@@ -88,4 +88,46 @@ fn parent_closes_when_its_only_closer_loses_the_parts_with_the_snapshot_of_the_p
 #[test]
 fn parent_closes_when_its_only_closer_has_quarantined_parts() {
     check_split_after_damage(FileChange::CorruptLastMetadata, 4_000);
+}
+
+/// All nodes restart at 7 s, and nodes 4 and 5 after `downtime_ms`. Node 1 has a damaged log, is the first to seal, and
+/// needs several seconds for its snapshot.
+fn create_quarantined_sealer_scenario(downtime_ms: u64, rest: Script) -> Scenario {
+    let script = [
+        send_put(START_MS, 1, "key-00", 200_000),
+        send_put(2_200, 1, "other", 200_000),
+        inject_fault(3_000, &[1], NodeFault::Kill, 100),
+        inject_fault(7_000, &[1, 2, 3], NodeFault::Kill, 100),
+        inject_fault(7_000, &[4, 5], NodeFault::Kill, downtime_ms),
+        damage_file(7_050, 1, FileChange::CorruptLastMetadata),
+        cut_links(7_000, &[2, 3, 4, 5], &[2, 3, 4, 5], 700),
+        rest,
+    ];
+    let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+    scenario.settings.transfer_bytes_per_s = 30_000;
+    scenario
+}
+
+/// Nodes 2 and 3 are no quorum, so the snapshot arrives during the ballot of node 1.
+#[test]
+fn unusable_sealer_keeps_its_ballot_across_a_snapshot() {
+    let counters = assert_passes(create_quarantined_sealer_scenario(20_000, Script::new()));
+    assert_ne!(counters.get_count("unusable_sealer_kept_ballot"), 0);
+}
+
+/// Node 1 names itself, but cannot execute its closing. It stays reachable, and no request wakes the range.
+#[test]
+fn idle_range_replaces_a_named_member_that_never_opens_its_epoch() {
+    let samples = (7_500..20_000)
+        .step_by(500)
+        .flat_map(|time_ms| create_script(time_ms, Action::RecordEpoch));
+    let report = run_scenario(create_quarantined_sealer_scenario(100, samples.collect()), false);
+    assert_eq!(report.failure, None);
+    let mut epochs = report.recorded_epochs;
+    epochs.dedup();
+    let [_, named, replaced, ..] = &epochs[..] else { panic!("expected 3 epochs: {epochs:?}") };
+    assert!(named.members[0].boot.is_some() && replaced.members[0].boot.is_none(), "{epochs:?}");
+    // The wait for leases after a restart, the grace period of the opening, and two ticks.
+    let delay_ms = replaced.opened_at_ms - named.opened_at_ms;
+    assert!(delay_ms < 900 + 2_000 + 200, "Liveness at delay_ms {delay_ms}");
 }

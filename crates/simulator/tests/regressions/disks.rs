@@ -76,14 +76,51 @@ fn stale_and_foreign_markers_on_all_nodes_leave_the_data_usable() {
     }
 }
 
+/// The closing names boots that 25 later ones follow before it is executed. Only three trusted members can then close
+/// its successor.
 #[test]
 fn replica_stays_trusted_when_a_switch_outlasts_25_restarts() {
-    assert_passes(Scenario::from_seed(1_375));
+    let all = [1, 2, 3, 4, 5];
+    let first_restart = inject_fault(5_000, &all, NodeFault::Kill, 100);
+    let create_scenario = |script: &[Script]| create_idle_scenario(pin_leader_to_node_1(), script);
+    let switch_ms =
+        find_switch_time_ms(create_scenario(std::slice::from_ref(&first_restart)), 5_000..9_000);
+    let mut counters = Counters::default();
+    for cut_ms in (switch_ms - 30..switch_ms).step_by(5) {
+        let restart_nodes =
+            |index: u64| inject_fault(cut_ms + 50 * index, &[1, 2, 3], NodeFault::Kill, 20);
+        let script = [
+            first_restart.clone(),
+            cut_links(cut_ms, &all, &all, 2_000),
+            inject_fault(cut_ms + 50, &[4, 5], NodeFault::Kill, 20_000),
+            (1..=25).flat_map(restart_nodes).collect(),
+            send_reads(20_000..20_020, 1),
+        ];
+        counters.add_all(&assert_last_request_is_answered(create_scenario(&script)).0);
+    }
+    assert_ne!(counters.get_count("closing_adopted"), 0);
 }
 
+/// Only node 3 remembers how far node 1 had written before its rollback, and it is cut off until node 1 is repaired and
+/// has restarted. Nodes 1 to 3 are then the only majority.
 #[test]
 fn late_report_of_a_repaired_rollback_leaves_a_trusted_replica_usable() {
-    assert_passes(Scenario::from_seed(36_402));
+    let writes = (3_000..6_000).step_by(10).flat_map(|time_ms| send_puts(time_ms, &[1], 1));
+    let script = [
+        create_script(2_500, Action::Backup(NodeId(1))),
+        writes.collect(),
+        cut_links(7_000, &[3], &[1, 2, 4, 5], 8_000),
+        cut_links(7_000, &[1, 2, 4, 5], &[3], 8_000),
+        inject_fault(7_100, &[2, 4, 5], NodeFault::Kill, 100),
+        inject_fault(7_100, &[1], NodeFault::PowerLoss, 100),
+        inject_fault(7_100, &[1], NodeFault::Rollback, 100),
+        inject_fault(14_000, &[1], NodeFault::Kill, 100),
+        inject_fault(14_000, &[4, 5], NodeFault::Kill, 20_000),
+        send_reads(26_000..26_020, 1),
+    ];
+    let counters =
+        assert_last_request_is_answered(create_idle_scenario(pin_leader_to_node_1(), &script));
+    assert_ne!(counters.get_count("rollback_detected_by_peer"), 0);
 }
 
 #[test]

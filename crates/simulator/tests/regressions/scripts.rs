@@ -95,6 +95,28 @@ pub fn assert_passes(scenario: Scenario) -> Counters {
     report.counters
 }
 
+/// Like [`assert_passes`], and requires a result for the script's last request.
+#[track_caller]
+pub fn assert_last_request_is_answered(scenario: Scenario) -> Counters {
+    let report = run_scenario(scenario, false);
+    assert_eq!(report.failure, None);
+    let request = report.scripted_requests.last().expect("the script has a request");
+    assert!(request.latency_us.is_some(), "Liveness at {} us: no result", request.time_us);
+    report.counters
+}
+
+/// Returns the first of `times_ms`, in steps of 5 ms, at which `scenario` has switched the first key range.
+pub fn find_switch_time_ms(mut scenario: Scenario, times_ms: Range<u64>) -> u64 {
+    let samples =
+        times_ms.clone().step_by(5).flat_map(|time_ms| create_script(time_ms, Action::RecordEpoch));
+    scenario.script.splice(0..0, samples);
+    let epochs = run_scenario(scenario, false).recorded_epochs;
+    let later_count =
+        epochs.iter().rev().take_while(|epoch| epoch.number > epochs[0].number).count();
+    assert_ne!(later_count, 0, "the range has no switch in {times_ms:?}");
+    times_ms.end - 5 * later_count as u64
+}
+
 pub fn create_split(key: &'static str) -> ConfigCommand {
     ConfigCommand::Split { keys: vec![key.into()], reason: "test".into() }
 }

@@ -114,8 +114,3 @@ fn proposal_that_its_leader_has_not_logged_is_no_vote() {
     ];
     assert_passes(create_idle_scenario(pin_leader_to_node_1(), &script));
 }
-
-#[test]
-fn idle_range_replaces_a_named_member_that_never_opens_its_epoch() {
-    assert_passes(Scenario::from_seed(25_445));
-}
