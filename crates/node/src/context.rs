@@ -14,6 +14,7 @@ use crate::log_buffer::LogBuffer;
 use crate::memory::{Capacity, Fullness};
 use crate::network::Links;
 use crate::outbox::Outbox;
+use crate::overlay::Overlay;
 use crate::proposal_streams::ProposalStreams;
 use crate::wall_clock::WallClock;
 use crate::{NodeConfig, ReadMode, Settings, Time};
@@ -32,6 +33,7 @@ pub(crate) struct NodeContext {
     wall_clock: WallClock,
     metadata: Metadata,
     directory: Directory,
+    overlay: Overlay,
     capacity: Capacity,
     is_leaving: bool,
     is_slow: bool,
@@ -81,6 +83,24 @@ impl NodeContext {
 
     pub fn get_directory(&self) -> &Directory {
         &self.directory
+    }
+
+    pub fn get_overlay(&self) -> &Overlay {
+        &self.overlay
+    }
+
+    /// See [`Overlay::select_next_hop`]. Below cluster version 3 no node relays.
+    pub fn select_next_hop(&self, target: NodeId, rotation: usize) -> Option<NodeId> {
+        match self.get_cluster_version() >= ClusterVersion::V3 {
+            true => self.overlay.select_next_hop(target, rotation, &self.links),
+            false => Some(target),
+        }
+    }
+
+    /// Like [`Self::select_next_hop`], but takes a longer path if the relays of the shortest ones have failed.
+    pub fn select_hop_or_detour(&self, target: NodeId, rotation: usize) -> Option<NodeId> {
+        self.select_next_hop(target, rotation)
+            .or_else(|| self.overlay.select_detour(rotation, &self.links))
     }
 
     pub fn get_capacity(&self) -> &Capacity {
@@ -186,6 +206,7 @@ impl NodeContext {
             wall_clock: WallClock::default(),
             metadata,
             directory: Directory::default(),
+            overlay: Overlay::default(),
             capacity: Capacity::default(),
             is_leaving: false,
             is_slow: false,
@@ -217,6 +238,7 @@ impl NodeContext {
     /// Starts from the node list that the replayed metadata holds.
     pub fn restore_directory(&mut self) {
         self.directory = self.metadata.directory.clone();
+        self.rebuild_overlay();
         let nodes = self.directory.iter_nodes();
         self.outbox
             .push_addresses(nodes.map(|entry| (entry.info.id, entry.info.peer_address.clone())));
@@ -264,8 +286,18 @@ impl NodeContext {
             let node_list = directory.without_key_routes();
             self.outbox.push_addresses(addresses);
             self.update_metadata(|metadata| metadata.directory = node_list);
+            self.rebuild_overlay();
         }
         has_changed
+    }
+
+    fn rebuild_overlay(&mut self) {
+        let width = self.config.settings.overlay_width;
+        self.overlay = Overlay::new(self.get_own_id(), &self.directory, width);
+    }
+
+    pub fn monitor_failed_neighbors(&mut self) {
+        self.overlay.monitor_failed_neighbors(&mut self.links, self.now.monotonic_us);
     }
 
     /// A node without replicas compares its clock with those of the configuration log's members, and has no time until
@@ -283,7 +315,12 @@ impl NodeContext {
     }
 
     pub fn select_second_clock(&mut self) {
-        self.links.select_second_clock(&self.config.info, &self.directory, self.now.monotonic_us);
+        self.links.select_second_clock(
+            &self.config.info,
+            self.overlay.get_neighbors(),
+            &self.directory,
+            self.now.monotonic_us,
+        );
     }
 
     pub fn handle_clock_frame(&mut self, sender: NodeId, kind: FrameKind) {

@@ -18,10 +18,11 @@
 //! | `detection` | `FailureDetector` suspects a failed peer early, and finds out whether this node is slow |
 //! | `background_budget` | Limits the work on ranges that no request waits for |
 //! | `range` | `RangeTable` holds the replicas, each with its role, its supervision and its policy |
-//! | `context` | `NodeContext` has the facts that every part reads, and the services of the next four rows |
+//! | `context` | `NodeContext` has the facts that every part reads, and the services of the next five rows |
 //! | `outbox`, `batch`, `job`, `log_buffer`, `events` | What the parts produce: for the runtime, the log and each other |
 //! | `wall_clock`, `memory` | The trusted Unix time, and the limits on data, writes in flight and responses |
 //! | `proposal_streams` | `ProposalStreams` votes for all ranges at once, and finds the ranges that are due |
+//! | `overlay` | The neighbors through which a node reaches those with which it shares no range |
 //! | `network` | `Links`: gap-free channels, failure detection, gossip, the protocol clock and the second clock |
 //! | `state_machine` | The payloads of commands, and their effect |
 //! | `format` | Frames, log records and snapshots, and the cluster version that each needs |
@@ -48,6 +49,7 @@ mod memory;
 mod network;
 mod node;
 mod outbox;
+mod overlay;
 mod proposal_streams;
 mod range;
 mod range_copy;

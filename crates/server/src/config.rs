@@ -363,6 +363,7 @@ impl ServerConfig {
                 max_count,
             ),
             ("settings.max_pending_requests", settings.max_pending_requests as u64, 1, max_count),
+            ("settings.overlay_width", settings.overlay_width as u64, 1, max_count),
             ("settings.max_range_backlog", settings.max_range_backlog as u64, 1, max_count),
             (
                 "settings.replacement_timeout_ms",

@@ -22,6 +22,7 @@ mod clients;
 mod clock;
 mod convergence;
 mod cpu;
+mod dials;
 mod disk;
 mod event_queue;
 mod families;

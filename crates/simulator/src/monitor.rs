@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochkv_consensus::{Cause, Epoch, EpochNumber, RangeId};
+use epochkv_consensus::{Cause, Epoch, EpochNumber, NodeId, RangeId};
 use epochkv_node::{ReplicaStatus, StateDigest};
 
 use crate::simulation::Simulation;
@@ -32,6 +32,11 @@ impl Monitor {
     /// Returns any observed epoch of `range`.
     pub fn find_epoch(&self, range: RangeId) -> Option<&Epoch> {
         self.epochs.values().flatten().find(|epoch| epoch.range == range)
+    }
+
+    pub fn has_common_epoch(&self, first: NodeId, second: NodeId) -> bool {
+        let mut epochs = self.epochs.values().flatten();
+        epochs.any(|epoch| epoch.find_member(first).and(epoch.find_member(second)).is_some())
     }
 
     /// Returns whether `epoch` is new, or the error that it has a rival.

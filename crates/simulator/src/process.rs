@@ -281,6 +281,7 @@ impl Simulation {
             if !self.machines[sender].knows_address[receiver] {
                 continue;
             }
+            self.record_frame_receiver(sender, node);
             frame.extend_from_slice(&body);
             self.update_fingerprint(&frame);
             if let Some(delay_us) =

@@ -19,6 +19,8 @@ pub enum FailureKind {
     Liveness,
     /// A node holds more than its limits allow.
     Memory,
+    /// A node opened a link that the placement does not need.
+    Links,
 }
 
 /// The first failed check of a run.

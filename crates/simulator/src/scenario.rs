@@ -98,7 +98,9 @@ impl Scenario {
         let initial_node_count = random.choose_item(&[5, 5, 5, 5, 5, 6, 7, 10]);
         let machine_count = (initial_node_count + random.draw_index(0..3)).min(10);
         let region_count = random.choose_item(&[5, 5, 5, 5, 3, 1]);
-        let settings = draw_settings(random);
+        // With the default width every drawn cluster would be a full mesh.
+        let overlay_width = [1, 1, 2, Settings::default().overlay_width][(seed % 4) as usize];
+        let settings = Settings { overlay_width, ..draw_settings(random) };
         let fault_probability = random.choose_item(&[0.1, 0.2, 0.4]);
         let duration_us = random.draw_uniform(8_000_000..=24_000_000);
         Self {

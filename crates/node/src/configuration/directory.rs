@@ -5,8 +5,9 @@ use epochkv_control::{DirectoryDelta, NodeState};
 
 use super::assignments::Assignments;
 use super::find_local_state;
+use super::relay::send_to_node;
 use crate::context::NodeContext;
-use crate::format::PeerMessage;
+use crate::format::RelayedMessage;
 use crate::range::RangeTable;
 use crate::{ClusterVersion, MAX_FRAME_SIZE};
 
@@ -53,10 +54,7 @@ impl DirectorySync {
             && let Some(node) = self.select_source(known_leader, ranges, context)
         {
             self.next_fetch_us = context.get_time_us() + FETCH_INTERVAL_US;
-            context.links.monitor_peer(node, context.get_time_us());
-            context
-                .links
-                .send_message(node, &PeerMessage::FetchDirectory { since_version: version });
+            send_to_node(node, RelayedMessage::FetchDirectory { since_version: version }, context);
         }
     }
 
@@ -94,7 +92,7 @@ impl DirectorySync {
         self.select_polled_node(known_leader, ranges, context)
     }
 
-    /// Alternates between the known members of the configuration log and all other known nodes, because the log may
+    /// Alternates between the known members of the configuration log and the seeds and neighbors, because the log may
     /// have left every member that this node knows.
     fn select_polled_node(
         &self,
@@ -113,12 +111,11 @@ impl DirectorySync {
         let members = local.chain(routed).copied().chain(known_leader);
         let mut sources: Vec<_> = members.filter(is_usable).collect();
         if sources.is_empty() || self.poll_count.is_multiple_of(2) {
-            let listed = context
-                .get_directory()
-                .iter_nodes()
-                .filter(|entry| entry.state != NodeState::Removed);
-            let others =
-                context.get_config().seeds.iter().copied().chain(listed.map(|entry| entry.info.id));
+            let listed = (context.get_directory().iter_nodes())
+                .filter(|entry| entry.state != NodeState::Removed)
+                .map(|entry| entry.info.id)
+                .filter(|&node| context.get_overlay().permits_link(node));
+            let others = context.get_config().seeds.iter().copied().chain(listed);
             sources = others.filter(is_usable).collect();
         }
         // Without the offset, all nodes of a large cluster would connect to one node at once.
@@ -139,7 +136,7 @@ impl DirectorySync {
         let since_version = context.get_directory().get_version();
         if is_full && since_version > old_version {
             self.next_fetch_us = context.get_time_us() + FETCH_INTERVAL_US;
-            context.links.send_message(sender, &PeerMessage::FetchDirectory { since_version });
+            send_to_node(sender, RelayedMessage::FetchDirectory { since_version }, context);
         }
     }
 
@@ -162,6 +159,6 @@ pub(super) fn send_directory_page(node: NodeId, since_version: u64, context: &mu
     let max_bytes = if has_pages { DirectoryDelta::PAGE_BYTES } else { MAX_FRAME_SIZE / 2 };
     if context.get_directory().get_version() > since_version {
         let page = Box::new(context.get_directory().get_delta_page(since_version, max_bytes));
-        context.links.send_message(node, &PeerMessage::Directory(page));
+        send_to_node(node, RelayedMessage::Directory(page), context);
     }
 }

@@ -5,10 +5,11 @@ use epochkv_consensus::{NodeId, RangeId};
 use epochkv_control::{ConfigCommand, NodeState};
 use rustc_hash::FxHashMap;
 
+use super::relay::send_to_node;
 use super::version_survey::{SurveyStep, VersionSurvey};
 use super::{DueEntry, find_local_state};
 use crate::context::NodeContext;
-use crate::format::{PeerMessage, VersionMessage};
+use crate::format::{RelayedMessage, VersionMessage};
 use crate::range::RangeTable;
 
 /// The shortest time between two entries: the global limit on the configuration log's load.
@@ -75,7 +76,7 @@ impl ConfigurationLeader {
             SurveyStep::Complete(_) => return,
         };
         for node in nodes {
-            send_version_message(node, &VersionMessage::Query { round }, context);
+            send_to_node(node, RelayedMessage::Version(VersionMessage::Query { round }), context);
         }
     }
 
@@ -92,7 +93,7 @@ impl ConfigurationLeader {
             VersionMessage::Query { round } => {
                 let directory_version = own_directory_version;
                 let answer = VersionMessage::Answer { round, supported_version, directory_version };
-                send_version_message(sender, &answer, context);
+                send_to_node(sender, RelayedMessage::Version(answer), context);
             }
             // A deposed leader may lack nodes that were added since, and must not decide without them.
             VersionMessage::Answer { round, supported_version, directory_version }
@@ -134,13 +135,8 @@ impl ConfigurationLeader {
             if node == context.get_own_id() {
                 ranges.accept_planned_change(planned);
             } else if !context.links.is_suspected(node) {
-                context.links.send_message(node, &PeerMessage::Plan(Box::new(planned)));
+                send_to_node(node, RelayedMessage::Plan(Box::new(planned)), context);
             }
         }
     }
-}
-
-fn send_version_message(node: NodeId, message: &VersionMessage, context: &mut NodeContext) {
-    let frame = context.links.build_version_frame(context.get_metadata().cluster_id, node, message);
-    context.outbox.push_frame(frame);
 }

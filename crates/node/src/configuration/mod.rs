@@ -4,6 +4,7 @@ mod assignments;
 mod directory;
 mod leader;
 mod recording;
+mod relay;
 mod version_survey;
 
 use epochkv_consensus::{NodeId, RangeId};
@@ -13,7 +14,7 @@ use self::directory::{DirectorySync, send_directory_page};
 use self::leader::ConfigurationLeader;
 use self::recording::Recorder;
 use crate::context::NodeContext;
-use crate::format::VersionMessage;
+use crate::format::{Envelope, RelayedMessage, VersionMessage};
 use crate::range::{Range, RangeTable};
 
 /// Spreads the directory, reports to the configuration log, and leads that log when this node's replica does.
@@ -73,6 +74,34 @@ impl ConfigurationClient {
         context: &mut NodeContext,
     ) {
         self.directory_sync.handle_page(sender, page, ranges, context);
+    }
+
+    /// Handles a relayed message, or passes it on. The first node with a newer directory answers a fetch.
+    pub fn handle_envelope(
+        &mut self,
+        envelope: Envelope,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        let (source, own_id) = (envelope.source, context.get_own_id());
+        match envelope.message {
+            // A detour can lead back.
+            _ if source == own_id => {}
+            RelayedMessage::FetchDirectory { since_version }
+                if since_version < context.get_directory().get_version() =>
+            {
+                send_directory_page(source, since_version, context)
+            }
+            _ if envelope.path.target != own_id => relay::forward_envelope(envelope, context),
+            RelayedMessage::FetchDirectory { .. } => {}
+            RelayedMessage::Directory(page) => {
+                self.handle_directory_page(source, *page, ranges, context)
+            }
+            RelayedMessage::Plan(planned) => ranges.accept_planned_change(*planned),
+            RelayedMessage::Version(message) => {
+                self.handle_version_message(source, message, context)
+            }
+        }
     }
 
     /// Returns whether this node has, or has deleted, a replica of every range that the directory assigns to it.

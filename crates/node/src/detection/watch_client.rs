@@ -10,6 +10,8 @@ use crate::context::NodeContext;
 const HEARTBEATS_PER_TIMEOUT: u64 = 3;
 /// The time between two requests for the watcher's confirmation, and the wait for one before the next node is tried.
 const CONFIRMATION_INTERVAL_US: u64 = 1_000_000;
+/// The count of nodes that may become the watcher. Each one that does links to all peers of this node.
+const MAX_CANDIDATE_COUNT: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct WatchClient {
@@ -70,17 +72,17 @@ impl WatchClient {
     }
 }
 
-/// Returns the node of this region that follows `previous` by ID, on another host if there is one.
+/// Returns the candidate that follows `previous`. The candidates are neighbors in this region, on other hosts if possible.
 fn select_next_watcher(previous: Option<NodeId>, context: &NodeContext) -> Option<NodeId> {
-    let own = &context.get_config().info;
-    let first_id = previous.unwrap_or(own.id).0.wrapping_add(1);
-    let active =
-        context.get_directory().iter_nodes().filter(|entry| entry.state == NodeState::Active);
-    active
+    let (own, neighbors) = (&context.get_config().info, context.get_overlay().get_neighbors());
+    let mut candidates: Vec<_> = (neighbors.iter())
+        .filter_map(|&node| context.get_directory().get_node(node))
+        .filter(|entry| entry.state == NodeState::Active && entry.info.region == own.region)
         .map(|entry| &entry.info)
-        .filter(|info| info.region == own.region && info.id != own.id)
-        .min_by_key(|info| {
-            (Some(info.id) == previous, info.host == own.host, info.id.0.wrapping_sub(first_id))
-        })
-        .map(|info| info.id)
+        .collect();
+    candidates.sort_by_key(|info| info.host == own.host);
+    candidates.truncate(MAX_CANDIDATE_COUNT);
+    let previous_index = candidates.iter().position(|info| Some(info.id) == previous);
+    let index = previous_index.map_or(0, |index| (index + 1) % candidates.len());
+    candidates.get(index).map(|info| info.id)
 }

@@ -33,6 +33,13 @@ pub(super) struct Watcher {
     nodes: BTreeMap<NodeId, WatchedNode>,
 }
 
+impl super::FailureDetector {
+    /// Returns whether `node` is a peer of a node that this one watches.
+    pub fn reports_to(&self, node: NodeId) -> bool {
+        self.watcher.nodes.values().any(|watched| watched.peers.contains(&node))
+    }
+}
+
 impl Watcher {
     /// Returns when the next timeout ends, or half of it: a late flush at that time reveals a pause of the whole machine.
     pub fn get_deadline_us(&self, now_us: u64) -> u64 {

@@ -10,6 +10,7 @@ use epochkv_consensus::{
 use epochkv_control::{ClusterVersion, DirectoryDelta, PlannedChange};
 use serde::{Deserialize, Serialize};
 
+use super::relay::{Envelope, RelayPath};
 use super::snapshot::SnapshotPart;
 use crate::{Channel, Request, Response, StateDigest};
 
@@ -370,4 +371,11 @@ pub(crate) enum PeerMessage<M = Message> {
         stream: StreamId,
         offsets: std::ops::Range<u64>,
     },
+    /// `Forward`, for the replica on `path.target`. The receiver answers it like a `Forward`.
+    RelayRequest {
+        request_number: u64,
+        path: RelayPath,
+        request: Box<Request>,
+    },
+    Relay(Box<Envelope>),
 }

@@ -7,6 +7,7 @@ mod frame;
 mod record;
 #[cfg(test)]
 mod recorded_formats;
+mod relay;
 mod snapshot;
 mod transition;
 mod versions;
@@ -14,6 +15,7 @@ mod versions;
 pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
 pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};
+pub(crate) use self::relay::{Envelope, RelayPath, RelayedMessage};
 pub(crate) use self::snapshot::*;
 pub(crate) use self::transition::Transition;
 pub(crate) use self::versions::VersionedContent;

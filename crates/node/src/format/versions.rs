@@ -15,6 +15,7 @@ use epochkv_kv::{Condition, Operation, RestoredRecord, WriteStatus};
 
 use super::frame::{FrameKind, PeerMessage, StreamItem};
 use super::record::LogRecord;
+use super::relay::RelayedMessage;
 use super::snapshot::SnapshotPart;
 use crate::{Refusal, Request, Response};
 
@@ -78,6 +79,19 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             | Self::PreviousPosition { .. } => V1,
             Self::Fragment { .. } => V2,
             Self::StreamProposal { .. } | Self::StreamVote { .. } => ClusterVersion::V3,
+            Self::RelayRequest { request, .. } => request.get_min_version().max(ClusterVersion::V3),
+            Self::Relay(envelope) => envelope.message.get_min_version(),
+        }
+    }
+}
+
+impl VersionedContent for RelayedMessage {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Plan(planned) => planned.change.get_min_version().max(ClusterVersion::V3),
+            Self::FetchDirectory { .. } | Self::Directory(_) | Self::Version(_) => {
+                ClusterVersion::V3
+            }
         }
     }
 }

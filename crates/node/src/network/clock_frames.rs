@@ -26,8 +26,15 @@ impl Links {
         self.second_clock.request_probe(now_us);
     }
 
-    /// Runs at each tick: chooses the nearest node on another host than `own`, if the second clock needs one.
-    pub fn select_second_clock(&mut self, own: &NodeInfo, directory: &Directory, now_us: u64) {
+    /// Runs at each tick: chooses the nearest of the peers and `neighbors` on another host than `own`, if the second
+    /// clock needs one.
+    pub fn select_second_clock(
+        &mut self,
+        own: &NodeInfo,
+        neighbors: &[NodeId],
+        directory: &Directory,
+        now_us: u64,
+    ) {
         if !self.second_clock.handle_tick(now_us) {
             return;
         }
@@ -36,7 +43,8 @@ impl Links {
             .filter(|entry| entry.state == NodeState::Active)
             .filter(|entry| entry.info.has_host() && entry.info.host != own.host)
             .map(|entry| entry.info.id)
-            .filter(|&node| node != own.id && !self.is_suspected(node))
+            .filter(|&node| self.shares_range(node) || neighbors.contains(&node))
+            .filter(|&node| !self.is_suspected(node))
             .filter(|&node| !self.second_clock.is_excluded(node, now_us));
         // The order of IDs from the previous choice on spreads the probes, and passes over a node that is silent.
         let first_id = previous.unwrap_or(own.id).0 + 1;

@@ -139,6 +139,10 @@ impl Links {
         self.iter_peers().filter(|(_, peer)| peer.shares_range)
     }
 
+    pub fn shares_range(&self, node: NodeId) -> bool {
+        self.find_peer(node).is_some_and(|peer| peer.shares_range)
+    }
+
     pub fn get_link_state(&self, node: NodeId) -> LinkState {
         self.find_peer(node).map(|peer| peer.link_state).unwrap_or_default()
     }

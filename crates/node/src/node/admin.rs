@@ -176,6 +176,18 @@ impl Node {
         self.context.get_directory()
     }
 
+    /// Returns whether the placement gives this node a reason to open a link to `node`. No request, timeout or failure
+    /// may open another one, which the simulator checks.
+    pub fn may_dial(&self, node: NodeId) -> bool {
+        let context = &self.context;
+        context.get_config().seeds.contains(&node)
+            || context.get_cluster_version() < ClusterVersion::V3
+            || context.get_overlay().permits_link(node)
+            || self.ranges.iter().any(|range| range.has_member_or_learner(node))
+            || self.catch_ups.has_donor(node)
+            || self.failure_detector.reports_to(node)
+    }
+
     /// Returns the state of the node.
     pub fn get_status(&self) -> NodeStatus {
         let context = &self.context;

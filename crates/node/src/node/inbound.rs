@@ -4,7 +4,9 @@ use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId};
 
 use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
-use crate::format::{FrameHeader, FrameKind, LinkHeader, PeerMessage, StreamId, StreamItem};
+use crate::format::{
+    FrameHeader, FrameKind, LinkHeader, PeerMessage, RelayPath, StreamId, StreamItem,
+};
 use crate::job::JobOutcome;
 use crate::network::Peer;
 use crate::proposal_streams::StreamEntry;
@@ -262,7 +264,13 @@ impl Node {
             }
             PeerMessage::Digest { range, digest } => self.compare_digest(sender, range, digest),
             PeerMessage::Forward { request_number, request } => {
-                self.handle_forward(sender, request_number, *request)
+                self.handle_forward(sender, request_number, None, *request)
+            }
+            PeerMessage::RelayRequest { request_number, path, request } => {
+                self.handle_forward(sender, request_number, Some(path), *request)
+            }
+            PeerMessage::Relay(envelope) => {
+                self.configuration.handle_envelope(*envelope, &mut self.ranges, &mut self.context)
             }
             PeerMessage::Reply { request_number, response } => {
                 self.requests.handle_reply(sender, request_number, *response, &mut self.context)
@@ -319,10 +327,16 @@ impl Node {
         }
     }
 
-    fn handle_forward(&mut self, sender: NodeId, request_number: u64, request: Request) {
+    fn handle_forward(
+        &mut self,
+        sender: NodeId,
+        request_number: u64,
+        path: Option<RelayPath>,
+        request: Request,
+    ) {
         let peer = self.context.links.find_peer(sender);
         let boot = peer.and_then(Peer::get_boot).expect("the link is established");
-        self.start_request(request, Caller::Peer { node: sender, boot, request_number });
+        self.start_request(request, Caller::Peer { node: sender, boot, request_number, path });
     }
 
     fn handle_stream_item(&mut self, donor: NodeId, id: RangeId, stream: u64, item: StreamItem) {

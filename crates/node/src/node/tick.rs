@@ -56,6 +56,7 @@ impl Node {
         self.requests.handle_tick(TICK_US, &mut self.ranges, &mut self.context);
         self.context.exchange_fullness();
         self.maintain_files(self.ranges.get_totals().data_bytes);
+        self.context.monitor_failed_neighbors();
         self.context.select_second_clock();
         self.context.send_gossip();
     }

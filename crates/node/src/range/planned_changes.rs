@@ -28,6 +28,13 @@ impl RangeTable {
 }
 
 impl Range {
+    pub fn has_member_or_learner(&self, node: NodeId) -> bool {
+        let change =
+            self.data.volatile.coordination.planned.as_ref().map(|planned| &planned.change);
+        self.data.nodes.contains(&node)
+            || matches!(change, Some(Change::Move { nodes }) if nodes.contains(&node))
+    }
+
     /// Returns the intent of the planned change once it can start, and abandons a change that cannot.
     pub(super) fn take_planned_change(
         &mut self,

@@ -20,6 +20,7 @@ use self::redirecting_peers::RedirectingPeers;
 use crate::Request;
 use crate::admission::{Admission, Cycle, Intake, PendingLoad};
 use crate::context::NodeContext;
+use crate::format::RelayPath;
 use crate::memory::{Recipient, ResponseBudget, WriteCharge};
 
 /// Who waits for the answer.
@@ -29,11 +30,12 @@ pub(crate) enum Caller {
         client: u32,
         call_id: u64,
     },
-    /// A node that forwarded the request. It is not forwarded again.
+    /// A node that forwarded the request. It is forwarded again only along `path`, and only once: its origin makes the retries.
     Peer {
         node: NodeId,
         boot: BootId,
         request_number: u64,
+        path: Option<RelayPath>,
     },
     /// This node's own use of the configuration log.
     Internal,
@@ -56,6 +58,7 @@ enum Location {
     Queued,
     /// It was submitted to the local replica, or waits for that replica's switch.
     Local(RangeId),
+    /// It was sent to this replica, or to this relay.
     Forwarded(NodeId),
 }
 
@@ -69,7 +72,7 @@ struct PendingRequest {
     moved_at_us: u64,
     /// The attempts that may have taken effect.
     open_attempt_count: u32,
-    /// The nodes that were tried, in order.
+    /// The replicas that were tried, in order.
     tried: SmallVec<[NodeId; 4]>,
     /// The answer to a write that must not execute, unless a read finds the result of its request ID.
     deferred_refusal: Option<Box<crate::Refusal>>,

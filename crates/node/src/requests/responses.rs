@@ -69,7 +69,7 @@ impl RequestRouter {
             Caller::Client { call_id, .. } => {
                 context.outbox.push_response(call_id, response, release)
             }
-            Caller::Peer { node, boot, request_number } => {
+            Caller::Peer { node, boot, request_number, .. } => {
                 reply_to_boot(
                     node,
                     boot,

@@ -3,7 +3,7 @@
 use epochkv_consensus::Release;
 
 use super::routing::ATTEMPT_TIMEOUT_US;
-use super::{Location, PendingRequest, RequestRouter};
+use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::context::NodeContext;
 use crate::range::RangeTable;
 use crate::{Refusal, Response};
@@ -84,6 +84,7 @@ fn is_stalled(pending: &PendingRequest, ranges: &RangeTable, context: &NodeConte
         _ if context.get_time_us() <= pending.moved_at_us + ATTEMPT_TIMEOUT_US => false,
         Location::Queued => false,
         Location::Local(id) => ranges.find(id).is_none_or(|range| !range.is_serving()),
-        Location::Forwarded(_) => true,
+        // A relay that gave up would drop the late answer, which the origin still takes.
+        Location::Forwarded(_) => !matches!(pending.caller, Caller::Peer { .. }),
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! A request may be tried several times, at one replica across a switch or at several. Its request ID makes that safe. A
 //! stale route costs a redirect and never a wrong answer, because only the voter of the key's current epoch can answer.
+//!
+//! A replica without a link is reached through relays of the overlay. Each relay holds the request as one of its own, so
+//! an outcome that is unknown on any link is unknown at the origin too.
 
 use epochkv_consensus::{MAX_MEMBERS, NodeId, ProtocolKind, RangeId, Release};
 use rustc_hash::FxHashSet;
@@ -13,8 +16,9 @@ use super::submission::has_command_time;
 use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::admission::Admission;
 use crate::context::NodeContext;
-use crate::format::PeerMessage;
+use crate::format::{PeerMessage, RelayPath};
 use crate::memory::WriteCharge;
+use crate::overlay::MAX_HOP_COUNT;
 use crate::range::{Range, RangeTable};
 use crate::{Refusal, Request, Response};
 
@@ -73,6 +77,15 @@ fn get_majority_outage_us(members: &[NodeId], context: &NodeContext) -> u64 {
     let mut outages_us: SmallVec<[u64; MAX_MEMBERS]> = members.iter().map(get_outage_us).collect();
     outages_us.sort_unstable();
     outages_us[members.len() / 2]
+}
+
+/// Returns the node to which a relay passes a request, unless the path ends here or its next node has failed.
+fn select_relay_hop(path: RelayPath, context: &NodeContext) -> Option<NodeId> {
+    if path.remaining_hop_count == 0 || !context.is_usable_peer(path.target) {
+        return None;
+    }
+    let node = context.select_hop_or_detour(path.target, path.rotation.into())?;
+    (!context.links.is_unresponsive(node)).then_some(node)
 }
 
 impl PendingRequest {
@@ -176,10 +189,21 @@ impl RequestRouter {
             return self.refuse_request(pending, Refusal::Unavailable, context);
         }
         let local = find_local_range(&pending.request, ranges).and_then(|id| ranges.find(id));
-        if let Caller::Peer { node, boot, request_number: peer_request_number } = pending.caller {
+        if let Caller::Peer { node, boot, request_number: peer_request_number, path } =
+            pending.caller
+        {
+            let path = path.filter(|_| pending.tried.is_empty());
+            if let Some(hop) = path.and_then(|path| Some((select_relay_hop(path, context)?, path)))
+            {
+                self.send_request(request_number, &mut pending, hop, context);
+                return self.store_request(request_number, pending);
+            }
+            let is_relayed_command =
+                !pending.tried.is_empty() && matches!(pending.request, Request::Configure(_));
             let hint = local
                 .filter(|range| range.data.id == RangeId::CONFIGURATION)
-                .and_then(find_leader_node);
+                .and_then(find_leader_node)
+                .or(self.configuration_leader.filter(|_| is_relayed_command));
             let redirect = PeerMessage::Redirect {
                 request_number: peer_request_number,
                 may_have_effect: pending.open_attempt_count > 0,
@@ -189,25 +213,10 @@ impl RequestRouter {
         }
         pending.location = Location::Queued;
         let members = find_members(&pending.request, local, context);
-        if let Some(node) =
-            members.and_then(|members| self.select_target(&pending, members, context))
+        if let Some(hop) =
+            members.and_then(|members| self.select_first_hop(&pending, members, context))
         {
-            context.links.monitor_peer(node, context.get_time_us());
-            if context.get_region(node) == context.get_config().info.region {
-                context.links.request_local_echo(node, context.get_time_us());
-            }
-            let forward =
-                PeerMessage::Forward { request_number, request: Box::new(pending.request.clone()) };
-            match pending.caller {
-                // The node's own command can report an epoch whose closing it has not synced.
-                Caller::Internal => context.links.send_message(node, &forward),
-                _ => context.links.send_early_message(node, &forward),
-            }
-            self.admission.record_dependency(node);
-            self.redirecting_peers.record_forward(node, context.get_time_us());
-            pending.location = Location::Forwarded(node);
-            pending.open_attempt_count += 1;
-            pending.tried.push(node);
+            self.send_request(request_number, &mut pending, hop, context);
         } else {
             let outage_us = members.map_or(0, |(nodes, _)| get_majority_outage_us(nodes, context));
             context.events.report_stale_directory();
@@ -219,13 +228,46 @@ impl RequestRouter {
         self.store_request(request_number, pending);
     }
 
-    /// Returns the nearest of the least often tried members that may serve, and a slow one only after the others.
-    fn select_target(
+    /// Starts an attempt of `pending` by sending it to `node`, the next one on `path`.
+    fn send_request(
+        &mut self,
+        request_number: u64,
+        pending: &mut PendingRequest,
+        (node, path): (NodeId, RelayPath),
+        context: &mut NodeContext,
+    ) {
+        context.links.monitor_peer(node, context.get_time_us());
+        if context.get_region(node) == context.get_config().info.region {
+            context.links.request_local_echo(node, context.get_time_us());
+        }
+        let request = Box::new(pending.request.clone());
+        let message = if node == path.target {
+            PeerMessage::Forward { request_number, request }
+        } else {
+            context.count_event("request_relayed");
+            let path = RelayPath { remaining_hop_count: path.remaining_hop_count - 1, ..path };
+            PeerMessage::RelayRequest { request_number, path, request }
+        };
+        match pending.caller {
+            // The node's own command can report an epoch whose closing it has not synced.
+            Caller::Internal => context.links.send_message(node, &message),
+            _ => context.links.send_early_message(node, &message),
+        }
+        self.admission.record_dependency(node);
+        self.redirecting_peers.record_forward(node, context.get_time_us());
+        pending.location = Location::Forwarded(node);
+        pending.open_attempt_count += 1;
+        pending.tried.push(path.target);
+    }
+
+    /// Returns the path to the nearest of the least often tried members that may serve, and its first node. A slow member
+    /// comes after the others.
+    fn select_first_hop(
         &self,
         pending: &PendingRequest,
         (nodes, local): (&[NodeId], Option<&Range>),
         context: &NodeContext,
-    ) -> Option<NodeId> {
+    ) -> Option<(NodeId, RelayPath)> {
         let leader = local
             .filter(|range| range.is_serving())
             .and_then(find_leader_node)
@@ -240,15 +282,12 @@ impl RequestRouter {
                     .any(|member| member.node == node && member.boot.is_none())
             })
         };
-        let get_cost = |&node: &NodeId| {
-            let attempt_count = pending.tried.iter().filter(|&&tried| tried == node).count();
-            let is_slow = self.admission.is_slow_peer(node);
+        let count_attempts = |node| pending.tried.iter().filter(|&&tried| tried == node).count();
+        let get_preference = |node| {
             (
-                context.links.is_unresponsive(node),
-                attempt_count,
                 leader != Some(node),
                 is_unnamed(node),
-                is_slow,
+                self.admission.is_slow_peer(node),
                 context.get_distance(node),
             )
         };
@@ -258,7 +297,18 @@ impl RequestRouter {
                 && (!lacks_majority
                     || self.redirecting_peers.accepts_request(node, context.get_time_us()))
         };
-        nodes.iter().copied().filter(may_serve).min_by_key(get_cost)
+        let find_hop = |target| {
+            let rotation = count_attempts(target);
+            let shortest = context.select_next_hop(target, rotation);
+            let node = shortest.or_else(|| context.select_hop_or_detour(target, rotation))?;
+            let is_unresponsive = context.links.is_unresponsive(target);
+            let cost = (is_unresponsive, rotation, shortest.is_none(), get_preference(target));
+            let path =
+                RelayPath { target, remaining_hop_count: MAX_HOP_COUNT, rotation: rotation as u8 };
+            Some((cost, (node, path)))
+        };
+        let hops = nodes.iter().copied().filter(may_serve).filter_map(find_hop);
+        hops.min_by_key(|&(cost, _)| cost).map(|(_, hop)| hop)
     }
 
     fn store_request(&mut self, request_number: u64, pending: PendingRequest) {

@@ -49,6 +49,10 @@ impl CatchUp {
         }
     }
 
+    pub fn has_donor(&self, node: NodeId) -> bool {
+        self.epoch.find_member(node).is_some() || self.known_holder == Some(node)
+    }
+
     /// Notes that the coordinator still moves the range to this node.
     pub fn renew_learner(&mut self, now_us: u64) {
         self.learner_until_us = now_us + LEARNER_TIMEOUT_US;

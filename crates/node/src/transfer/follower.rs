@@ -40,6 +40,11 @@ impl CatchUps {
         self.by_range.contains_key(&id)
     }
 
+    /// Returns whether a catch-up may ask `node` for a copy.
+    pub fn has_donor(&self, node: NodeId) -> bool {
+        self.by_range.values().any(|catch_up| catch_up.has_donor(node))
+    }
+
     /// Returns whether the local replica of `id` receives a donor's records.
     pub fn is_following(&self, id: RangeId) -> bool {
         self.find_stream(id).is_some_and(|stream| stream.is_following() && self.is_intact(stream))

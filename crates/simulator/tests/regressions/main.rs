@@ -6,6 +6,7 @@ mod disks;
 mod id_removal;
 mod leases;
 mod moves;
+mod overlay;
 mod request_ids;
 mod salvage;
 mod scripts;

@@ -1,0 +1,58 @@
+//! Carries the messages of the configuration log between nodes that have no link, so that its members need none to
+//! every node.
+
+use epochkv_consensus::NodeId;
+
+use crate::context::NodeContext;
+use crate::format::{Envelope, PeerMessage, RelayPath, RelayedMessage};
+use crate::overlay::MAX_HOP_COUNT;
+
+/// The time after which messages take another path. It is no divisor of the intervals at which they are repeated.
+const ROTATION_INTERVAL_US: u64 = 1_300_000;
+
+/// Sends `message` to `target`, or drops it if every neighbor has failed.
+pub(super) fn send_to_node(target: NodeId, message: RelayedMessage, context: &mut NodeContext) {
+    let rotation = (context.get_time_us() / ROTATION_INTERVAL_US) as u8;
+    let path = RelayPath { target, remaining_hop_count: MAX_HOP_COUNT, rotation };
+    let is_direct = match context.select_hop_or_detour(target, rotation.into()) {
+        Some(node) => node == target,
+        // All neighbors in an old node list may have left the cluster.
+        None => context.get_config().seeds.contains(&target),
+    };
+    if is_direct {
+        send_directly(target, message, context);
+    } else {
+        forward_envelope(Envelope { source: context.get_own_id(), path, message }, context);
+    }
+}
+
+/// Sends `envelope` over the next link of its path, unless it has crossed too many.
+pub(super) fn forward_envelope(mut envelope: Envelope, context: &mut NodeContext) {
+    let RelayPath { target, remaining_hop_count, rotation } = envelope.path;
+    let node = context.select_hop_or_detour(target, rotation.into());
+    if let Some(node) = node.filter(|&node| remaining_hop_count > 0 && context.is_usable_peer(node))
+    {
+        envelope.path.remaining_hop_count -= 1;
+        context.count_event("message_relayed");
+        context.links.monitor_peer(node, context.get_time_us());
+        context.links.send_message(node, &PeerMessage::Relay(Box::new(envelope)));
+    }
+}
+
+/// Sends `message` in the form that every cluster version has.
+fn send_directly(node: NodeId, message: RelayedMessage, context: &mut NodeContext) {
+    let message = match message {
+        RelayedMessage::Plan(planned) => PeerMessage::Plan(planned),
+        RelayedMessage::Directory(page) => PeerMessage::Directory(page),
+        RelayedMessage::FetchDirectory { since_version } => {
+            context.links.monitor_peer(node, context.get_time_us());
+            PeerMessage::FetchDirectory { since_version }
+        }
+        RelayedMessage::Version(message) => {
+            let cluster_id = context.get_metadata().cluster_id;
+            let frame = context.links.build_version_frame(cluster_id, node, &message);
+            return context.outbox.push_frame(frame);
+        }
+    };
+    context.links.send_message(node, &message);
+}

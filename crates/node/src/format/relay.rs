@@ -1,0 +1,34 @@
+//! The messages that cross the overlay.
+
+use epochkv_consensus::NodeId;
+use epochkv_control::{DirectoryDelta, PlannedChange};
+use serde::{Deserialize, Serialize};
+
+use super::frame::VersionMessage;
+
+/// Where a relayed message goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RelayPath {
+    pub target: NodeId,
+    /// The count of links that the message may still cross.
+    pub remaining_hop_count: u8,
+    /// Selects among a relay's paths, so that a repetition takes another one.
+    pub rotation: u8,
+}
+
+/// A message between any two nodes. It may be lost, so its source repeats it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub source: NodeId,
+    pub path: RelayPath,
+    pub message: RelayedMessage,
+}
+
+/// Each variant has the meaning of the message that two linked nodes exchange.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RelayedMessage {
+    Plan(Box<PlannedChange>),
+    FetchDirectory { since_version: u64 },
+    Directory(Box<DirectoryDelta>),
+    Version(VersionMessage),
+}
