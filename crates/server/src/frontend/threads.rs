@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::runtime::{get_monotonic_us, get_thread_cpu_us};
+use crate::runtime::{get_monotonic_us, get_thread_cpu_us, record_connection_poll};
 
 /// The time between two readings of a thread's CPU time.
 const SAMPLE_INTERVAL_US: u64 = 10_000;
@@ -205,6 +205,7 @@ impl Placement {
         mut future: Pin<Box<F>>,
     ) -> Option<Pin<Box<F>>> {
         let is_moved = poll_fn(|context| {
+            record_connection_poll();
             if self.0.pool.max_thread_count > 1 {
                 self.0.pool.sample_load();
             }

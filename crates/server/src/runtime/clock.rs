@@ -1,5 +1,6 @@
 //! The node's clocks, and a timer with microsecond resolution.
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 
@@ -25,6 +26,13 @@ pub fn get_time() -> Time {
 /// Returns the user and system CPU time of the calling thread.
 pub fn get_thread_cpu_us() -> u64 {
     read_clock_us(ClockId::ThreadCPUTime)
+}
+
+/// Returns the CPU time of the calling thread since its last call of this function.
+pub fn take_thread_cpu_us() -> u64 {
+    thread_local!(static TAKEN_US: Cell<u64> = const { Cell::new(0) });
+    let cpu_us = get_thread_cpu_us();
+    cpu_us - TAKEN_US.replace(cpu_us)
 }
 
 fn read_clock_us(clock: ClockId) -> u64 {

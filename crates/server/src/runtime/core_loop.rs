@@ -1,7 +1,8 @@
-//! The core thread: the only owner of the node.
+//! The only owner of the node. Its driver repeats three things: the pause, the wait for input, and a step.
 //!
-//! A cycle reads all input, advances the node, gives its new log records to the log thread, and sends its outputs. What
-//! waits for those records leaves in the first cycle after their sync.
+//! A step is a cycle, or between two cycles a pass for lease reads. A busy node's cycle reads all input, starts the sync,
+//! and executes and answers while that runs. Its frames leave during the pause, as soon as the sync has ended, so each
+//! peer gets one frame with the proposals and the votes. A node that is not busy sends at once, and again after the sync.
 
 use std::collections::VecDeque;
 use std::io;
@@ -12,34 +13,34 @@ use epochkv_consensus::LogPosition;
 use epochkv_kv::{Operation, prefetch_value};
 use epochkv_node::{FrameError, Job, Node, Outputs, Request, SyncedBatch};
 
-use super::clock::{get_monotonic_us, get_thread_cpu_us, get_time};
+use super::clock::{get_monotonic_us, get_time, take_thread_cpu_us};
 use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::handle::{Inputs, NodeHandle};
 use super::log_writer::LogWriter;
 use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
-use super::pacer::Pacer;
 use super::peer_sockets::{Command, Inbox, PeerSockets};
 use super::responses::PendingRequests;
-use super::thread_policy::ThreadPolicy;
-use crate::ServerError;
+use super::schedule::Schedule;
+use super::thread_policy::{ThreadPlan, ThreadPolicy};
+use crate::{ServerError, machine};
 
 /// The count of requests between the one that the node handles and the one that is prefetched.
 const PREFETCH_DISTANCE: usize = 4;
 
-/// What the core thread holds between taking an input and answering it.
+/// What the loop holds between taking an input and answering it.
 #[derive(Default)]
-struct Cycle {
+pub struct Cycle {
     inputs: Inputs,
     pending: PendingRequests,
     /// What the node is told after the flush.
     measurements: epochkv_node::Cycle,
     /// The results of calls, each with the log position whose sync it waits for.
-    call_replies: VecDeque<(LogPosition, Box<dyn FnOnce()>)>,
+    call_replies: VecDeque<(LogPosition, Box<dyn FnOnce() + Send>)>,
 }
 
-/// The parts that the core thread owns.
+/// The parts that the loop owns.
 pub struct CoreLoop {
     pub node: Node,
     pub log_writer: LogWriter,
@@ -49,123 +50,178 @@ pub struct CoreLoop {
     pub handle: NodeHandle,
     /// Unbounded, because the node limits its unfinished jobs.
     pub jobs: Sender<Job>,
-    pub pacer: Pacer,
+    pub schedule: Schedule,
+    pub cycle: Cycle,
     pub disk_monitor: DiskMonitor,
     pub memory_prefaulter: MemoryPrefaulter,
     pub memory_purger: MemoryPurger,
-    /// A frame has shown that the process must exit before its next flush.
-    pub fatal_frame_error: Option<FrameError>,
 }
 
 impl CoreLoop {
-    /// Runs cycles until the log thread or the poll fails.
-    pub fn run_cycles(mut self) -> Result<(), ServerError> {
-        let convert_error = |cause| ServerError::System { action: "wait for events", cause };
-        let mut cycle = Cycle::default();
-        let mut thread_cpu_us = get_thread_cpu_us();
-        loop {
+    /// Returns whether the loop must leave the frontends' thread, which it would otherwise block.
+    pub fn needs_own_thread(&self) -> bool {
+        self.thread_policy.is_busy(get_monotonic_us()) || self.node.must_wait_for_sync()
+    }
+
+    /// Drives the loop on the calling thread until it no longer needs one of its own.
+    pub fn run_while_busy(&mut self) -> Result<(), ServerError> {
+        self.thread_policy.set_busy(get_monotonic_us());
+        while self.needs_own_thread() {
+            self.wait_for_log();
+            while self.run_pause() {}
+            let (deadline_us, intake) = (self.get_deadline_us(), self.node.get_intake());
+            self.sockets.wait_for_input(deadline_us, intake).map_err(convert_poll_error)?;
+            self.run_step()?;
+        }
+        self.apply_thread_plan(ThreadPlan::default(), get_monotonic_us())
+    }
+
+    /// Waits for the running sync if the node may get no input before its end.
+    fn wait_for_log(&mut self) {
+        if self.node.must_wait_for_sync() {
             let start_us = get_monotonic_us();
-            let plan = self.thread_policy.plan_cycle(start_us, get_thread_cpu_us);
-            self.sockets.select_thread(plan.has_transport_thread).map_err(convert_error)?;
-            self.executors.limit_threads(plan.parallelism.max_task_count);
-            self.node.set_parallelism(plan.parallelism);
-            let prefaults = plan.has_prefaulter && !self.memory_purger.has_recent_purge(start_us);
-            self.memory_prefaulter.record_cycle(prefaults, start_us);
-            let has_backlog = self.handle_inputs(&mut cycle);
-            if let Some(error) = self.fatal_frame_error.take() {
-                return Err(ServerError::Frame(error));
-            }
-            let previous_us = std::mem::replace(&mut thread_cpu_us, get_thread_cpu_us());
-            self.node.add_processor_time(thread_cpu_us - previous_us);
-            let outputs = self.node.flush();
-            let starts_sync = outputs.batch.is_some();
-            self.release_outputs(outputs, &mut cycle);
-            let end_us = get_monotonic_us();
-            self.node.record_cycle(epochkv_node::Cycle {
-                ended_at_us: end_us,
-                processing_us: end_us - start_us,
-                ..std::mem::take(&mut cycle.measurements)
-            });
-            if self.node.must_wait_for_sync() {
-                let Some(batch) = self.log_writer.wait_for_sync() else { return Ok(()) };
+            let Some(batch) = self.log_writer.wait_for_sync(Duration::MAX) else {
+                // The log thread reports its failure, and the process exits.
+                loop {
+                    std::thread::park();
+                }
+            };
+            self.finish_sync(batch);
+            self.answer_early();
+            self.cycle.measurements.sync_wait_us = get_monotonic_us() - start_us;
+        }
+    }
+
+    /// Sleeps until the next step may start. Unlike the poll, this wait is not ended by frames and requests. Returns true
+    /// if it has instead released outputs, and must be called again.
+    pub fn run_pause(&mut self) -> bool {
+        let end_us = self.schedule.get_next_step_us(self.node.serves_lease_reads());
+        let compute_timeout =
+            |end_us: u64| Duration::from_micros(end_us.saturating_sub(get_monotonic_us()));
+        if let Some(due_at_us) = self.schedule.get_frame_deadline_us() {
+            let timeout = compute_timeout(due_at_us.min(end_us));
+            if let Some(batch) = self.log_writer.wait_for_sync(timeout) {
                 self.finish_sync(batch);
-                self.answer_early(&mut cycle);
             }
-            cycle.measurements.sync_wait_us = get_monotonic_us() - end_us;
-            let next_start_us = start_us + self.node.get_intake().min_cycle_interval_us;
-            let pause_us = self
-                .pacer
-                .record_cycle(start_us, end_us, starts_sync)
-                .max(next_start_us.saturating_sub(end_us));
-            let has_input = pause_us > 0
-                && !has_backlog
-                && self.run_pause(end_us + pause_us, &mut cycle).map_err(convert_error)?;
-            let deadline_us = if has_input { 0 } else { self.node.get_next_deadline_us() };
-            self.wait_for_work(deadline_us).map_err(convert_error)?;
+            self.send_held_frames();
+            return true;
         }
+        if end_us > get_monotonic_us() && self.finish_executions() {
+            return true;
+        }
+        std::thread::sleep(compute_timeout(end_us));
+        false
     }
 
-    /// Passes the time until `end_us`. Returns whether the node has got input meanwhile.
-    fn run_pause(&mut self, end_us: u64, cycle: &mut Cycle) -> io::Result<bool> {
-        self.finish_executions(cycle);
-        if self.node.serves_lease_reads() {
-            return self.serve_lease_reads(end_us, cycle);
-        }
-        // Unlike the poll, this wait is not ended by frames and requests.
-        std::thread::sleep(Duration::from_micros(end_us.saturating_sub(get_monotonic_us())));
-        Ok(false)
+    /// Returns the time of the next step if no input arrives.
+    fn get_deadline_us(&self) -> u64 {
+        self.schedule.get_deadline_us(self.node.get_next_deadline_us())
     }
 
-    /// Handles input until `end_us` without a sync, so that a lease read waits for no pause, here or at its second
-    /// clock. Returns whether there was any.
-    fn serve_lease_reads(&mut self, end_us: u64, cycle: &mut Cycle) -> io::Result<bool> {
-        let mut has_input = false;
-        loop {
-            self.wait_for_work(end_us)?;
-            if get_monotonic_us() >= end_us {
-                return Ok(has_input);
+    /// Serves the peer sockets without blocking. Returns `None` if a step is due. Otherwise it returns the step's
+    /// deadline, and that or any input makes the sockets' poll readable.
+    pub fn poll_input(&mut self) -> Result<Option<u64>, ServerError> {
+        let deadline_us = self.get_deadline_us();
+        let has_input = self.sockets.poll_input(deadline_us, self.node.get_intake());
+        Ok((!has_input.map_err(convert_poll_error)?).then_some(deadline_us))
+    }
+
+    /// Runs a cycle if one is due. Otherwise it answers what needs no sync, so that a lease read waits for no cycle, here
+    /// or at its second clock.
+    pub fn run_step(&mut self) -> Result<(), ServerError> {
+        let start_us = get_monotonic_us();
+        if self.schedule.is_cycle_due(start_us) {
+            return self.run_cycle(start_us);
+        }
+        let has_backlog = self.handle_inputs()?;
+        self.answer_early();
+        self.schedule.record_pass(start_us, get_monotonic_us(), has_backlog);
+        Ok(())
+    }
+
+    fn run_cycle(&mut self, start_us: u64) -> Result<(), ServerError> {
+        let plan = self.thread_policy.plan_cycle(start_us, machine::get_cpu_time_us);
+        self.apply_thread_plan(plan, start_us)?;
+        let has_backlog = self.handle_inputs()?;
+        self.node.add_processor_time(take_thread_cpu_us());
+        let was_syncing = self.log_writer.is_syncing();
+        let outputs = if self.schedule.is_busy(start_us) {
+            self.schedule.hold_frames(get_monotonic_us());
+            if let Some(batch) = self.node.start_sync() {
+                self.log_writer.start_sync(batch);
             }
-            has_input = true;
-            if self.handle_inputs(cycle) {
-                return Ok(true);
+            self.node.advance()
+        } else {
+            self.node.flush()
+        };
+        self.release_outputs(outputs);
+        let starts_sync = self.log_writer.is_syncing() && !was_syncing;
+        if !starts_sync || self.node.must_wait_for_sync() {
+            self.send_held_frames();
+        }
+        let end_us = get_monotonic_us();
+        self.node.record_cycle(epochkv_node::Cycle {
+            ended_at_us: end_us,
+            processing_us: end_us - start_us,
+            ..std::mem::take(&mut self.cycle.measurements)
+        });
+        let min_interval_us = self.node.get_intake().min_cycle_interval_us;
+        self.schedule.record_cycle(start_us..end_us, starts_sync, min_interval_us, has_backlog);
+        Ok(())
+    }
+
+    fn apply_thread_plan(&mut self, plan: ThreadPlan, now_us: u64) -> Result<(), ServerError> {
+        self.sockets.select_thread(plan.has_transport_thread).map_err(convert_poll_error)?;
+        self.executors.limit_threads(plan.parallelism.max_task_count);
+        self.node.set_parallelism(plan.parallelism);
+        let prefaults = plan.has_prefaulter && !self.memory_purger.has_recent_purge(now_us);
+        self.memory_prefaulter.record_cycle(prefaults, now_us);
+        Ok(())
+    }
+
+    /// Sends the frames that the last cycle has held, if any. The node has had no input since, except the end of its sync.
+    fn send_held_frames(&mut self) {
+        if self.schedule.release_frames() {
+            self.node.set_time(get_time());
+            if !self.node.must_wait_for_sync() {
+                let outputs = self.node.take_frames();
+                self.release_outputs(outputs);
             }
-            self.answer_early(cycle);
         }
     }
 
     /// Releases the answers that need no sync.
-    fn answer_early(&mut self, cycle: &mut Cycle) {
+    fn answer_early(&mut self) {
         let outputs = self.node.flush_early();
-        self.release_outputs(outputs, cycle);
-        self.finish_executions(cycle);
+        self.release_outputs(outputs);
+        self.finish_executions();
     }
 
-    /// Answers the requests of the running tasks, which otherwise wait for the next cycle.
-    fn finish_executions(&mut self, cycle: &mut Cycle) {
+    /// Answers the requests of the running tasks, which otherwise wait for the next cycle. Returns whether there were any.
+    fn finish_executions(&mut self) -> bool {
         let responses = self.node.finish_executions();
-        cycle.pending.complete_requests(responses, self.handle.get_request_metrics());
-    }
-
-    fn wait_for_work(&mut self, deadline_us: u64) -> io::Result<()> {
-        self.sockets.wait_for_input(deadline_us, self.node.get_intake())
+        let has_responses = !responses.is_empty();
+        self.cycle.pending.complete_requests(responses, self.handle.get_request_metrics());
+        has_responses
     }
 
     /// Gives the node its input. Returns whether it would take more of the queue.
-    fn handle_inputs(&mut self, cycle: &mut Cycle) -> bool {
-        let Cycle { inputs, pending, call_replies, measurements } = cycle;
+    fn handle_inputs(&mut self) -> Result<bool, ServerError> {
+        let Cycle { inputs, measurements, .. } = &mut self.cycle;
         measurements.queue_length = self.handle.take_inputs(inputs, self.node.get_intake());
         measurements.taken_count += inputs.requests.len();
-        if let Some(batch) = self.log_writer.take_synced() {
+        if let Some(batch) = self.log_writer.wait_for_sync(Duration::ZERO) {
             self.finish_sync(batch);
         }
         let now_us = get_monotonic_us();
         if let Some(is_full) = self.disk_monitor.check_space(now_us) {
             self.node.set_disk_full(is_full);
         }
-        let sizes = inputs.requests.iter().map(|(request, _)| request.get_size());
+        let sizes = self.cycle.inputs.requests.iter().map(|(request, _)| request.get_size());
         self.memory_purger.record_cycle(sizes, self.node.get_large_record_bytes(), now_us);
         // A lease read is safe only if the clock is read after the request has arrived.
-        self.deliver_frames();
+        self.deliver_frames()?;
+        let Cycle { inputs, pending, call_replies, measurements } = &mut self.cycle;
         let mut requests = inputs.requests.drain(..);
         while let Some((request, caller)) = requests.next() {
             if let Some((later_request, _)) = requests.as_slice().get(PREFETCH_DISTANCE) {
@@ -185,11 +241,11 @@ impl CoreLoop {
             call_replies.push_back((self.node.request_sync(), send_reply));
         }
         self.node.set_time(get_time());
-        measurements.queue_length > 0 && self.node.get_intake().request_count > 0
+        Ok(measurements.queue_length > 0 && self.node.get_intake().request_count > 0)
     }
 
-    /// Gives the node the time, and the frames that are due.
-    fn deliver_frames(&mut self) {
+    /// Gives the node the time, and the frames that are due. After an error the process must exit without another flush.
+    fn deliver_frames(&mut self) -> Result<(), ServerError> {
         // The clock is read after the frames have arrived. An earlier reading would shorten the grants that they renew.
         let Inbox { frames, duplicates, .. } = self.sockets.take_inbox();
         self.node.set_time(get_time());
@@ -201,21 +257,21 @@ impl CoreLoop {
                 tracing::warn!(peer = source.0.0, %error, "rejected a frame");
                 self.sockets.run_command(Command::Close(source));
                 if matches!(error, FrameError::ResumedImage { .. }) {
-                    self.fatal_frame_error = Some(error);
-                    return;
+                    return Err(ServerError::Frame(error));
                 }
             }
         }
+        Ok(())
     }
 
     fn finish_sync(&mut self, batch: SyncedBatch) {
         self.node.finish_sync(batch);
         if self.node.has_sequential_writes() {
-            self.pacer.restore_credit();
+            self.schedule.restore_credit();
         }
     }
 
-    fn release_outputs(&mut self, outputs: Outputs, cycle: &mut Cycle) {
+    fn release_outputs(&mut self, outputs: Outputs) {
         let Outputs { frames, responses, jobs, tasks, addresses, batch } = outputs;
         if let Some(batch) = batch {
             self.log_writer.start_sync(batch);
@@ -227,16 +283,20 @@ impl CoreLoop {
             self.sockets.run_command(Command::Send(frames));
         }
         self.executors.start_tasks(tasks);
-        cycle.pending.complete_requests(responses, self.handle.get_request_metrics());
+        self.cycle.pending.complete_requests(responses, self.handle.get_request_metrics());
         let synced_position = self.node.get_synced_position();
         while let Some((_, send_reply)) =
-            cycle.call_replies.pop_front_if(|(position, _)| *position <= synced_position)
+            self.cycle.call_replies.pop_front_if(|(position, _)| *position <= synced_position)
         {
             send_reply();
         }
         // The snapshot thread reports its own failure.
         jobs.into_iter().for_each(|job| drop(self.jobs.send(job)));
     }
+}
+
+pub fn convert_poll_error(cause: io::Error) -> ServerError {
+    ServerError::System { action: "wait for events", cause }
 }
 
 /// Starts to load the bytes of `request`, which are in the cache of a frontend's core.

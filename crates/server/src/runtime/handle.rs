@@ -28,7 +28,7 @@ const MAX_LIGHT_QUEUE_LENGTH: usize = 768;
 const MAX_QUEUED_CALLS: usize = 64;
 
 /// Runs on the node, and returns the step that sends its result after the following sync.
-type Call = Box<dyn FnOnce(&mut Node) -> Box<dyn FnOnce()> + Send>;
+type Call = Box<dyn FnOnce(&mut Node) -> Box<dyn FnOnce() + Send> + Send>;
 
 /// What the core thread takes from the queue in one cycle.
 #[derive(Default)]

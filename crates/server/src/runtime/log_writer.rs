@@ -1,6 +1,7 @@
 //! Syncs the write-ahead log on a thread of its own, so that a slow disk delays this node's votes and nothing else.
 
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
 
 use epochkv_node::{Batch, Storage, SyncedBatch};
 use epochkv_storage::OsFileSystem;
@@ -9,10 +10,11 @@ use super::NodeHandle;
 use super::clock::get_monotonic_us;
 use crate::ServerError;
 
-/// The core thread's end of the log thread.
+/// The core loop's end of the log thread.
 pub struct LogWriter {
     batches: Sender<Batch>,
     synced_batches: Receiver<SyncedBatch>,
+    is_syncing: bool,
 }
 
 impl LogWriter {
@@ -36,21 +38,23 @@ impl LogWriter {
             }
             Ok(())
         };
-        (Self { batches, synced_batches }, sync_batches)
+        (Self { batches, synced_batches, is_syncing: false }, sync_batches)
     }
 
     /// Starts the sync of `batch`. The log thread reports its own failure.
-    pub fn start_sync(&self, batch: Batch) {
+    pub fn start_sync(&mut self, batch: Batch) {
+        self.is_syncing = true;
         let _ = self.batches.send(batch);
     }
 
-    /// Returns the batch whose sync has ended, if there is one.
-    pub fn take_synced(&self) -> Option<SyncedBatch> {
-        self.synced_batches.try_recv().ok()
+    pub fn is_syncing(&self) -> bool {
+        self.is_syncing
     }
 
-    /// Waits for the running sync. Returns `None` if the log has failed.
-    pub fn wait_for_sync(&self) -> Option<SyncedBatch> {
-        self.synced_batches.recv().ok()
+    /// Returns the batch of the running sync if that ends within `timeout`.
+    pub fn wait_for_sync(&mut self, timeout: Duration) -> Option<SyncedBatch> {
+        let batch = self.synced_batches.recv_timeout(timeout).ok()?;
+        self.is_syncing = false;
+        Some(batch)
     }
 }

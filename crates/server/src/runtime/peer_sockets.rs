@@ -70,19 +70,29 @@ impl Sockets {
         }
     }
 
+    /// Returns whether to wait, because nothing is due and `may_wait` agrees. The poll is then readable by `deadline_us`.
+    fn prepare_wait(
+        &mut self,
+        deadline_us: u64,
+        may_wait: impl FnOnce() -> bool,
+    ) -> io::Result<bool> {
+        let deadline_us = deadline_us
+            .min(self.transport.get_next_delivery_us())
+            .min(self.transport.get_next_deadline_us());
+        let is_waiting = deadline_us > get_monotonic_us() && may_wait();
+        if is_waiting {
+            self.timer.set_deadline(deadline_us)?;
+        }
+        Ok(is_waiting)
+    }
+
     /// Handles the sockets' events. It waits for one, at most until `deadline_us`, if `may_block` agrees.
     fn handle_events(
         &mut self,
         deadline_us: u64,
         may_block: impl FnOnce() -> bool,
     ) -> io::Result<()> {
-        let deadline_us = deadline_us
-            .min(self.transport.get_next_delivery_us())
-            .min(self.transport.get_next_deadline_us());
-        let is_blocking = deadline_us > get_monotonic_us() && may_block();
-        if is_blocking {
-            self.timer.set_deadline(deadline_us)?;
-        }
+        let is_blocking = self.prepare_wait(deadline_us, may_block)?;
         match self.poll.poll(&mut self.events, (!is_blocking).then_some(Duration::ZERO)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
             result => result?,
@@ -224,6 +234,22 @@ impl PeerSockets {
             inbox.append(sockets.take_received());
         }
         inbox
+    }
+
+    /// Serves the sockets, which must have no transport thread. Returns whether the node has input or `deadline_us` has
+    /// passed. Otherwise either of them makes the poll readable.
+    pub fn poll_input(&mut self, deadline_us: u64, intake: Intake) -> io::Result<bool> {
+        let Owner::Core(sockets) = &mut self.owner else { return Ok(true) };
+        loop {
+            sockets.handle_events(0, || false)?;
+            let deadline_us = deadline_us.min(sockets.transport.get_next_delivery_us());
+            if deadline_us <= get_monotonic_us() || self.handle.has_inputs(intake) {
+                return Ok(true);
+            }
+            if sockets.prepare_wait(deadline_us, || self.handle.request_wake_up(intake))? {
+                return Ok(false);
+            }
+        }
     }
 
     /// Returns once the node has input or `deadline_us` has passed. If the core thread owns the sockets, it serves them

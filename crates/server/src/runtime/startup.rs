@@ -2,23 +2,25 @@
 
 use std::io;
 use std::sync::{Arc, mpsc};
+use std::thread::Thread;
 
 use epochkv_consensus::BootId;
 use epochkv_node::{Node, SnapshotWorker, Storage};
 use epochkv_storage::{OsFileSystem, SyncDelay};
 use futures::FutureExt;
 use mio::net::TcpListener;
-use mio::{Poll, Waker};
+use mio::{Poll, Registry, Waker};
 use tokio::sync::oneshot;
 
+use super::core_driver::CoreDriver;
 use super::core_loop::CoreLoop;
 use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::log_writer::LogWriter;
 use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
-use super::pacer::Pacer;
 use super::peer_sockets::PeerSockets;
+use super::schedule::Schedule;
 use super::thread_policy::ThreadPolicy;
 use super::transport::{Endpoint, Transport, WAKE_TOKEN, check_kernel_limits};
 use super::{FaultInjector, NodeHandle, clock};
@@ -37,7 +39,7 @@ pub fn start_runtime(
     let faults = config.fault_injection.clone().map(FaultInjector::new);
     let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
     let (node, storage, mut worker) = recover_node(config, sync_delay)?;
-    let (sockets, handle) = create_transport(config, listener, tls, faults)
+    let (sockets, handle, peer_poll) = create_transport(config, listener, tls, faults)
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
     let (jobs, job_receiver) = mpsc::channel();
     let settings = &config.runtime;
@@ -50,22 +52,32 @@ pub fn start_runtime(
         thread_policy: ThreadPolicy::new(machine::get_core_count(), settings.thread_toggle_ms),
         handle: handle.clone(),
         jobs,
-        pacer: Pacer::new(settings.flush_interval_us),
+        schedule: Schedule::new(settings.flush_interval_us),
+        cycle: Default::default(),
         disk_monitor: DiskMonitor::new(config.data_directory.clone(), settings.min_free_disk_bytes),
-        fatal_frame_error: None,
         memory_prefaulter: MemoryPrefaulter::new(config.settings.get_buffer_budget_bytes() / 2),
         memory_purger: MemoryPurger::new(tokio::runtime::Handle::current()),
     };
     let worker_handle = handle.clone();
-    let worker_failure = spawn_thread("snapshots", move || {
+    let (_, worker_failure) = spawn_thread("snapshots", move || {
         job_receiver
             .into_iter()
             .for_each(|job| worker_handle.submit_job_result(worker.run(job, std::thread::sleep)));
         Ok(())
     })?;
-    let core_failure = spawn_thread("core", move || core.run_cycles())?;
-    let log_failure = spawn_thread("log", sync_batches)?;
-    let failures = [core_failure.boxed(), worker_failure.boxed(), log_failure.boxed()];
+    let driver = Arc::new(CoreDriver::new(core));
+    let thread_driver = driver.clone();
+    let (core_thread, core_failure) =
+        spawn_thread("core", move || thread_driver.run_core_thread())?;
+    let task =
+        tokio::spawn(async move { driver.run_main_task(Arc::new(peer_poll), core_thread).await });
+    let task_failure = task.map(|result| match result {
+        Ok(Err(error)) => error,
+        Err(_) => ServerError::ThreadPanicked("core"),
+    });
+    let (_, log_failure) = spawn_thread("log", sync_batches)?;
+    let failures =
+        [core_failure.boxed(), task_failure.boxed(), worker_failure.boxed(), log_failure.boxed()];
     Ok((handle, futures::future::select_all(failures).map(|(error, ..)| error)))
 }
 
@@ -93,7 +105,7 @@ fn create_transport(
     listener: TcpListener,
     tls: Option<Tls>,
     faults: Option<FaultInjector>,
-) -> io::Result<(PeerSockets, NodeHandle)> {
+) -> io::Result<(PeerSockets, NodeHandle, Registry)> {
     // Loopback has no round-trip time for the kernel's limits to matter.
     if !config.listen.peer.ip().is_loopback() {
         for message in check_kernel_limits(&config.runtime)? {
@@ -115,25 +127,27 @@ fn create_transport(
     for seed in &config.seeds {
         transport.set_seed_address(seed.id, seed.address.clone());
     }
-    Ok((PeerSockets::new(transport, poll, waker, handle.clone())?, handle))
+    let registry = poll.registry().try_clone()?;
+    Ok((PeerSockets::new(transport, poll, waker, handle.clone())?, handle, registry))
 }
 
-/// Returns a future that ends if `run` fails or panics.
+/// Returns the thread, and a future that ends if `run` fails or panics.
 fn spawn_thread(
     name: &'static str,
     run: impl FnOnce() -> Result<(), ServerError> + Send + 'static,
-) -> Result<impl Future<Output = ServerError>, ServerError> {
+) -> Result<(Thread, impl Future<Output = ServerError>), ServerError> {
     let (sender, receiver) = oneshot::channel();
-    std::thread::Builder::new()
+    let handle = std::thread::Builder::new()
         .name(name.to_owned())
         .stack_size(8 << 20)
         .spawn(move || sender.send(run()))
         .map_err(|cause| ServerError::System { action: "start a thread", cause })?;
-    Ok(async move {
+    let failure = async move {
         match receiver.await {
             Ok(Ok(())) => std::future::pending().await,
             Ok(Err(error)) => error,
             Err(_) => ServerError::ThreadPanicked(name),
         }
-    })
+    };
+    Ok((handle.thread().clone(), failure))
 }

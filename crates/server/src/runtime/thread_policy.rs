@@ -1,4 +1,4 @@
-//! Decides from the core thread's CPU time which work it gives to other threads.
+//! Decides from the process's CPU time whether the core loop gets its own thread, and which work it gives to others.
 //!
 //! Each hand-off costs a wake-up, which a node with little load would pay without any gain. See `journal/several-cores.md`.
 
@@ -7,14 +7,13 @@ use std::num::NonZeroU32;
 use epochkv_node::Parallelism;
 
 /// The time between two readings of the CPU time.
-const WINDOW_US: u64 = 50_000;
-/// The share of a window from which the core thread is busy, and the share below which it is idle. Giving work away must
-/// not take it from the first to the second.
-const BUSY_PERCENT: u64 = 45;
-const IDLE_PERCENT: u64 = 15;
-/// The time for which the core thread must be idle to take its work back.
+const WINDOW_US: u64 = 100_000;
+/// The share of a window from which the node is busy, and the share below which it is idle.
+const BUSY_PERCENT: u64 = 55;
+const IDLE_PERCENT: u64 = 40;
+/// The time for which the node must be idle to return to one thread.
 const IDLE_DURATION_US: u64 = 2_000_000;
-/// The least mean CPU time of a busy thread's cycles. A client that waits for each answer causes short cycles, and
+/// The least mean CPU time of a busy node's cycles. A client that waits for each answer causes short cycles, and
 /// hand-offs would only delay it.
 const MIN_CYCLE_US: u64 = 250;
 
@@ -36,7 +35,7 @@ pub struct ThreadPlan {
     pub parallelism: Parallelism,
 }
 
-/// Measures the core thread's load, and chooses the [`ThreadPlan`].
+/// Measures the node's load, and chooses the [`ThreadPlan`].
 #[derive(Default)]
 pub struct ThreadPolicy {
     core_count: usize,
@@ -53,17 +52,18 @@ impl ThreadPolicy {
         Self { core_count, toggle_ms, ..Self::default() }
     }
 
-    /// Returns the plan of the cycle that starts at `now_us`. `get_cpu_us` reads the core thread's CPU time.
+    /// Returns the plan of the cycle that starts at `now_us`. `get_cpu_us` reads the process's CPU time.
     pub fn plan_cycle(&mut self, now_us: u64, get_cpu_us: impl FnOnce() -> u64) -> ThreadPlan {
-        let (is_busy, core_count, min_task_size) = match self.toggle_ms {
-            Some(toggle_ms) => {
-                ((now_us / 1_000 / u64::from(toggle_ms.get())).is_multiple_of(2), usize::MAX, 1)
-            }
-            None => (self.record_cycle(now_us, get_cpu_us), self.core_count, MIN_TASK_SIZE),
-        };
+        // The plan follows the earlier cycles, so that the loop has its own thread before it starts others.
+        let is_busy = self.is_busy(now_us);
+        self.record_cycle(now_us, get_cpu_us);
         if !is_busy {
             return ThreadPlan::default();
         }
+        let (core_count, min_task_size) = match self.toggle_ms {
+            Some(_) => (usize::MAX, 1),
+            None => (self.core_count, MIN_TASK_SIZE),
+        };
         let max_task_count = (core_count / 2).min(MAX_EXECUTOR_COUNT);
         ThreadPlan {
             has_transport_thread: core_count >= MIN_TRANSPORT_CORE_COUNT,
@@ -72,8 +72,19 @@ impl ThreadPolicy {
         }
     }
 
-    /// Returns whether the core thread is busy.
-    fn record_cycle(&mut self, now_us: u64, get_cpu_us: impl FnOnce() -> u64) -> bool {
+    pub fn is_busy(&self, now_us: u64) -> bool {
+        match self.toggle_ms {
+            Some(toggle_ms) => (now_us / 1_000 / u64::from(toggle_ms.get())).is_multiple_of(2),
+            None => now_us < self.busy_until_us,
+        }
+    }
+
+    /// Makes the node count as busy for as long as after a busy window.
+    pub fn set_busy(&mut self, now_us: u64) {
+        self.busy_until_us = now_us + IDLE_DURATION_US;
+    }
+
+    fn record_cycle(&mut self, now_us: u64, get_cpu_us: impl FnOnce() -> u64) {
         self.cycle_count += 1;
         let elapsed_us = now_us - self.window_start_us;
         if elapsed_us >= WINDOW_US {
@@ -81,12 +92,11 @@ impl ThreadPolicy {
             let used_us = cpu_us - self.window_start_cpu_us;
             let percent = if now_us < self.busy_until_us { IDLE_PERCENT } else { BUSY_PERCENT };
             if 100 * used_us >= percent * elapsed_us && used_us >= MIN_CYCLE_US * self.cycle_count {
-                self.busy_until_us = now_us + IDLE_DURATION_US;
+                self.set_busy(now_us);
             }
             (self.window_start_us, self.window_start_cpu_us, self.cycle_count) =
                 (now_us, cpu_us, 0);
         }
-        now_us < self.busy_until_us
     }
 }
 
@@ -110,7 +120,8 @@ mod tests {
 
     #[test]
     fn threads_run_from_a_high_load_until_a_low_one() {
-        let phases = [(3_000, 1_000), (3_000, 1_500), (3_000, 600), (3_000, 300), (3_000, 1_000)];
+        let phases =
+            [(3_000, 1_500), (3_000, 1_800), (3_000, 1_300), (3_000, 1_000), (3_000, 1_500)];
         assert_eq!(count_threads(8, phases), [0, 5, 5, 0, 0]);
     }
 

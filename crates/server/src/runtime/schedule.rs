@@ -1,0 +1,224 @@
+//! Spaces the steps of the core loop, so that their fixed costs are shared by many requests.
+//!
+//! A cycle costs a wake-up, a sync and a frame per peer. An idle node starts one for each input, and a busy one runs them
+//! on a fixed grid. The options and the measurements are in `journal/cycle-pacing.md` and `journal/one-wake-up.md`.
+
+use std::ops::Range;
+
+/// A step is charged this multiple of its duration, up to its interval. Cheap steps, such as those of a single client's
+/// reads, can therefore repeat much faster than the interval.
+const CHARGE_FACTOR: u64 = 16;
+/// The credit that an idle node accumulates, in intervals.
+const BURST_INTERVALS: u64 = 4;
+/// The most passes for lease reads in one flush interval of a busy node.
+const PASSES_PER_INTERVAL: u64 = 8;
+/// The share of the flush interval for which frames wait for their cycle's sync. A slower disk delays only the votes.
+const MAX_HOLD_PERCENT: u64 = 50;
+
+/// A token bucket of time.
+struct Pacer {
+    interval_us: u64,
+    next_step_us: u64,
+}
+
+impl Pacer {
+    /// Charges the step that has run during `step_us`, at least `min_charge_us`.
+    fn record_step(&mut self, step_us: Range<u64>, min_charge_us: u64) {
+        let duration_us = step_us.end - step_us.start;
+        let charge_us = (duration_us * CHARGE_FACTOR).min(self.interval_us).max(min_charge_us);
+        let full_credit_us = step_us.start.saturating_sub(BURST_INTERVALS * self.interval_us);
+        // A backlog of requests skips pauses. As a debt, they would add up to one long pause after it.
+        self.next_step_us =
+            self.next_step_us.clamp(full_credit_us, step_us.start) + charge_us.max(duration_us);
+    }
+}
+
+/// The times of the next cycle, of the next pass for lease reads, and of the held frames.
+pub struct Schedule {
+    cycles: Pacer,
+    passes: Pacer,
+    next_cycle_us: u64,
+    /// Whether a pass has given the node input since the last cycle.
+    has_pass: bool,
+    frame_deadline_us: Option<u64>,
+}
+
+impl Schedule {
+    /// Creates the schedule of a node that delays no input by more than `flush_interval_us`.
+    pub fn new(flush_interval_us: u64) -> Self {
+        Self {
+            cycles: Pacer { interval_us: flush_interval_us, next_step_us: 0 },
+            passes: Pacer { interval_us: flush_interval_us / PASSES_PER_INTERVAL, next_step_us: 0 },
+            next_cycle_us: 0,
+            has_pass: false,
+            frame_deadline_us: None,
+        }
+    }
+
+    pub fn is_cycle_due(&self, now_us: u64) -> bool {
+        now_us >= self.next_cycle_us
+    }
+
+    /// Returns whether a cycle with a sync that starts at `now_us` uses up the credit.
+    pub fn is_busy(&self, now_us: u64) -> bool {
+        now_us < self.cycles.next_step_us.max(self.next_cycle_us) + self.cycles.interval_us
+    }
+
+    /// Returns the end of the pause.
+    pub fn get_next_step_us(&self, serves_lease_reads: bool) -> u64 {
+        match serves_lease_reads {
+            true => self.next_cycle_us.min(self.passes.next_step_us),
+            false => self.next_cycle_us,
+        }
+    }
+
+    /// Returns the time of the next cycle without further input, for a node that must flush by `flush_deadline_us`.
+    pub fn get_deadline_us(&self, flush_deadline_us: u64) -> u64 {
+        self.next_cycle_us.max(if self.has_pass { 0 } else { flush_deadline_us })
+    }
+
+    /// Charges a cycle. The next one starts at once if the queue `has_backlog`, and otherwise at least `min_interval_us`
+    /// after this one.
+    pub fn record_cycle(
+        &mut self,
+        cycle_us: Range<u64>,
+        starts_sync: bool,
+        min_interval_us: u64,
+        has_backlog: bool,
+    ) {
+        let earliest_us = cycle_us.start + min_interval_us;
+        // Most of a sync's cost is on the log thread.
+        self.cycles
+            .record_step(cycle_us.clone(), if starts_sync { self.cycles.interval_us } else { 0 });
+        self.passes.record_step(cycle_us, 0);
+        self.next_cycle_us =
+            if has_backlog { 0 } else { self.cycles.next_step_us.max(earliest_us) };
+        self.has_pass = false;
+    }
+
+    /// Charges a pass for lease reads.
+    pub fn record_pass(&mut self, start_us: u64, end_us: u64, has_backlog: bool) {
+        self.passes.record_step(start_us..end_us, 0);
+        self.has_pass = true;
+        if has_backlog {
+            self.next_cycle_us = 0;
+        }
+    }
+
+    /// Restores the credit of an idle node, for when a pause would only delay the one waiting client.
+    pub fn restore_credit(&mut self) {
+        (self.cycles.next_step_us, self.next_cycle_us) = (0, 0);
+    }
+
+    /// Notes that the frames wait for the sync that starts at `now_us`.
+    pub fn hold_frames(&mut self, now_us: u64) {
+        self.frame_deadline_us = Some(now_us + self.cycles.interval_us * MAX_HOLD_PERCENT / 100);
+    }
+
+    /// Returns the time at which the held frames leave without the votes, or `None` if there are none.
+    pub fn get_frame_deadline_us(&self) -> Option<u64> {
+        self.frame_deadline_us
+    }
+
+    /// Ends the hold, and returns whether there was one.
+    pub fn release_frames(&mut self) -> bool {
+        self.frame_deadline_us.take().is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INTERVAL_US: u64 = 2_000;
+
+    /// Runs 100 cycles of `duration_us` from `now_us`, each as early as `schedule` allows, and returns the pauses.
+    fn collect_pauses(
+        schedule: &mut Schedule,
+        mut now_us: u64,
+        duration_us: u64,
+        starts_sync: bool,
+    ) -> Vec<u64> {
+        let run_cycle = |_| {
+            schedule.record_cycle(now_us..now_us + duration_us, starts_sync, 0, false);
+            let pause_us = schedule.get_next_step_us(false).saturating_sub(now_us + duration_us);
+            now_us += duration_us + pause_us;
+            pause_us
+        };
+        (0..100).map(run_cycle).collect()
+    }
+
+    #[test]
+    fn busy_node_runs_one_cycle_per_interval_after_a_burst() {
+        let mut schedule = Schedule::new(INTERVAL_US);
+        for (start_us, duration_us, starts_sync) in
+            [(1_000_000, 300, false), (2_000_000, 10, true), (3_000_000, 300, true)]
+        {
+            assert!(!schedule.is_busy(start_us));
+            let pauses = collect_pauses(&mut schedule, start_us, duration_us, starts_sync);
+            assert_eq!(pauses[..4], [0; 4]);
+            assert_eq!(pauses[10..], [INTERVAL_US - duration_us; 90]);
+            assert!(schedule.is_busy(schedule.get_next_step_us(false) + 100));
+        }
+    }
+
+    #[test]
+    fn late_start_does_not_shift_the_grid() {
+        let mut schedule = Schedule::new(INTERVAL_US);
+        collect_pauses(&mut schedule, 1_000_000, 300, true);
+        let due_us = schedule.get_next_step_us(false);
+        schedule.record_cycle(due_us + 700..due_us + 1_000, true, 0, false);
+        assert_eq!(schedule.get_next_step_us(false), due_us + INTERVAL_US);
+    }
+
+    #[test]
+    fn restored_credit_allows_another_burst() {
+        let mut schedule = Schedule::new(INTERVAL_US);
+        assert_eq!(collect_pauses(&mut schedule, 1_000_000, 300, true)[99], 1_700);
+        schedule.restore_credit();
+        assert!(schedule.is_cycle_due(1_191_000) && !schedule.is_busy(1_191_000));
+        let pauses = collect_pauses(&mut schedule, 1_191_000, 300, true);
+        assert_eq!(pauses[..4], [0; 4]);
+        assert_eq!(pauses[10..], [1_700; 90]);
+    }
+
+    #[test]
+    fn pauses_that_a_backlog_skips_do_not_lengthen_a_later_one() {
+        let mut schedule = Schedule::new(INTERVAL_US);
+        for start_us in (1_000_000..2_000_000).step_by(1_000) {
+            schedule.record_cycle(start_us..start_us + 1_000, true, 0, true);
+            assert!(schedule.is_cycle_due(start_us + 1_000));
+        }
+        assert_eq!(collect_pauses(&mut schedule, 2_000_000, 1_000, true), [1_000; 100]);
+    }
+
+    #[test]
+    fn cheap_cycles_repeat_faster_than_the_interval() {
+        assert_eq!(collect_pauses(&mut Schedule::new(INTERVAL_US), 1_000_000, 10, false)[99], 150);
+    }
+
+    #[test]
+    fn cycles_above_the_interval_have_no_pause_and_earn_no_credit() {
+        let mut schedule = Schedule::new(INTERVAL_US);
+        collect_pauses(&mut schedule, 1_000_000, 300, true);
+        let start_us = schedule.get_next_step_us(false);
+        assert_eq!(collect_pauses(&mut schedule, start_us, 4_500, true), [0; 100]);
+        assert!(schedule.is_busy(start_us + 100 * 4_500));
+    }
+
+    #[test]
+    fn passes_have_their_own_interval_and_make_the_next_cycle_due() {
+        let mut schedule = Schedule::new(INTERVAL_US);
+        collect_pauses(&mut schedule, 1_000_000, 300, true);
+        let cycle_us = schedule.get_next_step_us(false);
+        assert_eq!(schedule.get_deadline_us(u64::MAX), u64::MAX);
+        let mut now_us = cycle_us - 1_700;
+        for _ in 0..6 {
+            schedule.record_pass(now_us, now_us + 20, false);
+            now_us = schedule.get_next_step_us(true).max(now_us + 20);
+        }
+        schedule.record_pass(now_us, now_us + 20, false);
+        assert_eq!(schedule.get_next_step_us(true), now_us + INTERVAL_US / PASSES_PER_INTERVAL);
+        assert_eq!(schedule.get_deadline_us(u64::MAX), cycle_us);
+    }
+}
