@@ -1,12 +1,14 @@
 //! The node under a replica: a disk, a clock and an outbox.
 
+use std::collections::BTreeMap;
+
 use epochkv_consensus::{
-    Application, Effects, Environment, Epoch, EpochLog, Frontier, Instance, Lease, LinkState,
-    LogPosition, MemberIndex, MemberSet, Message, Record, Release, Timestamp,
+    Application, Effects, Environment, Epoch, EpochLog, Frontier, Instance, InstanceId, Lease,
+    LinkState, LogPosition, MemberIndex, MemberSet, Message, Record, Release, Timestamp,
 };
 
-use crate::MEMBER_COUNT;
 use crate::member::Input;
+use crate::{MEMBER_COUNT, QUORUM_SIZE};
 
 /// The constant monotonic time. No timer fires, so a replica sends one progress message at most.
 pub const TIME_US: u64 = 1;
@@ -83,6 +85,8 @@ pub struct ModelHost {
     has_held_answers: bool,
     /// The messages that wait for the next sync.
     held_messages: Vec<(MemberSet, Input)>,
+    /// The voters on each instance of a stream, until they are a majority.
+    stream_voters: BTreeMap<InstanceId, MemberSet>,
 }
 
 impl ModelHost {
@@ -100,6 +104,7 @@ impl ModelHost {
             synced,
             has_held_answers: false,
             held_messages,
+            stream_voters: BTreeMap::new(),
         }
     }
 
@@ -118,6 +123,20 @@ impl ModelHost {
     /// Returns whether `input` waits for the next sync.
     pub fn is_holding(&self, input: &Input) -> bool {
         self.held_messages.iter().any(|(_, held)| held == input)
+    }
+
+    /// Sends the vote on `id` to every member, this one included, after the next sync.
+    pub fn hold_stream_vote(&mut self, id: InstanceId) {
+        let members = self.observation.log.get_epoch().get_all_members();
+        self.held_messages.push((members, Input::StreamVote(id)));
+    }
+
+    /// Returns the voters on `id` if `voter` completes their majority.
+    pub fn count_stream_vote(&mut self, voter: MemberIndex, id: InstanceId) -> Option<MemberSet> {
+        let voters = Some(self.stream_voters.entry(id).or_default())
+            .filter(|voters| voters.len() < QUORUM_SIZE)?;
+        voters.insert(voter);
+        Some(*voters).filter(|voters| voters.len() == QUORUM_SIZE)
     }
 
     /// Makes every record durable, and releases the messages that waited for that.
@@ -191,6 +210,15 @@ impl Effects for ModelHost {
     fn get_synced_position(&self) -> LogPosition {
         let log = &self.synced.as_deref().unwrap_or(&self.observation).log;
         LogPosition(u64::from(!self.has_unsynced_opening) + count_instances(log))
+    }
+
+    fn send_in_stream(&mut self, message: &Message) -> bool {
+        let Message::ProposeEarly { index, instance } = message.clone() else { return false };
+        let members = self.observation.log.get_epoch().get_all_members();
+        let peers = members.subtract(MemberSet::from_member(self.own_index));
+        self.outbox.push((peers, Input::StreamProposal(index, instance)));
+        self.hold_stream_vote(InstanceId { lane: self.own_index, index });
+        true
     }
 
     fn may_propose_early(&self) -> bool {

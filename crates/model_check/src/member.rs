@@ -3,8 +3,8 @@
 use std::hash::Hash;
 
 use epochkv_consensus::{
-    BootId, DependencyMessage, DiskTrust, Epoch, InstanceId, Lease, MemberIndex, MemberSet,
-    Message, Proposal, ProtocolKind, Replica, SwitchMessage, Timestamp,
+    BootId, DependencyMessage, DiskTrust, Epoch, Instance, InstanceId, Lease, MemberIndex,
+    MemberSet, Message, Proposal, ProtocolKind, Replica, SwitchMessage, Timestamp,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -13,10 +13,14 @@ use crate::host::{Command, ModelHost, Observation, TIME_US};
 /// The key of every read.
 pub const READ_KEY_HASH: u64 = 0;
 
-/// What can happen to a member. The first five come from other members, and the rest from its script.
+/// What can happen to a member. The first seven come from other members, and the rest from its script.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
     Message(Message),
+    /// The instance at this index of the sender's lane, from [`epochkv_consensus::Effects::send_in_stream`].
+    StreamProposal(u32, Instance),
+    /// The sender, which may be the receiver, has synced its vote on such an instance.
+    StreamVote(InstanceId),
     /// A frame that the sender sent after its read arrived.
     Ping,
     /// A frame of the leader. Its echo grants a lease that never ends.
@@ -38,6 +42,8 @@ pub enum Input {
     ShareLane(MemberIndex),
     /// Sends [`Input::LeaseRequest`], and relies on every echo from now on.
     RequestLease,
+    /// Loses the later messages of this member.
+    ResetLink(MemberIndex),
     /// From now on, records are synced only by [`Input::Sync`].
     SlowDisk,
     Sync,
@@ -102,6 +108,18 @@ impl Member {
         let Self { replica, host, backup } = self;
         match input {
             Input::Message(message) => replica.handle_message(sender, message, host),
+            Input::StreamProposal(index, instance) => {
+                let id = InstanceId { lane: sender, index };
+                if replica.handle_stream_proposal(id, instance, host) {
+                    host.hold_stream_vote(id);
+                }
+            }
+            Input::StreamVote(id) => {
+                if let Some(voters) = host.count_stream_vote(sender, id) {
+                    replica.record_stream_votes(voters, id);
+                }
+            }
+            Input::ResetLink(member) => replica.disconnect_member(member),
             Input::Ping => host.outbox.push((MemberSet::from_member(sender), Input::Echo)),
             Input::LeaseRequest => {
                 host.links[usize::from(sender)].grant_expiry_us = u64::MAX;

@@ -61,3 +61,8 @@ fn cutover_has_one_closing_that_keeps_every_execution() {
 fn no_closing_is_chosen_under_a_lease_while_echoes_overtake_held_messages() {
     assert_bounds_hold(&["lease-slow-opening", "lease-slow-sealer", "lease-slow-cutover"]);
 }
+
+#[test]
+fn closings_keep_every_command_that_stream_votes_have_committed() {
+    assert_bounds_hold(&["stream-1-slow-opening", "stream-cutover"]);
+}

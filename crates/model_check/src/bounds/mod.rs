@@ -2,6 +2,7 @@
 
 mod cutover;
 mod openings;
+mod streams;
 
 use epochkv_consensus::{DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, Timestamp};
 
@@ -117,6 +118,7 @@ pub fn list_bounds() -> Vec<Bound> {
         list_choice_bounds(),
         cutover::list_bounds(),
         openings::list_bounds(),
+        streams::list_bounds(),
     ];
     groups.into_iter().flatten().collect()
 }
@@ -334,6 +336,7 @@ fn add_read(mut scripts: Script, reader: MemberIndex) -> Script {
 fn select_collection_route(_receiver: MemberIndex, input: &Input) -> Route {
     match input {
         Input::Message(Message::Switch(_)) => Route::Dropped,
+        Input::StreamVote(_) => Route::Unordered,
         _ => Route::Ordered,
     }
 }

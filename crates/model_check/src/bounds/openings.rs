@@ -17,7 +17,7 @@ const SEALER: MemberIndex = 1;
 
 impl Bound {
     /// Lets `member` open the epoch before its first sync. See [`Bound::with_slow_disk`].
-    fn with_slow_opening(mut self, member: MemberIndex, sync_count: usize) -> Self {
+    pub(super) fn with_slow_opening(mut self, member: MemberIndex, sync_count: usize) -> Self {
         self.scenario.slow_openers.insert(member);
         self.with_slow_disk(member, sync_count)
     }
