@@ -7,9 +7,9 @@ use crate::grants::Grants;
 use crate::role::Role;
 use crate::voter::Voter;
 use crate::{
-    Ballot, BootId, Closing, CutoverMessage, CutoverPlan, DiskTrust, Entry, Epoch, EpochLog, Host,
-    Instance, InstanceId, LogPosition, MemberIndex, MemberSet, Message, Proposal, ProtocolKind,
-    Record, Status, SwitchMessage,
+    Ballot, BootId, Closing, CutoverMessage, CutoverPlan, DiskTrust, Entry, Epoch, EpochLog,
+    Frontier, Host, Instance, InstanceId, LogPosition, MemberIndex, MemberSet, Message, Proposal,
+    ProtocolKind, Record, Status, SwitchMessage,
 };
 
 /// How far back a survivor shares a failed member's lane. The others have its earlier instances, unless packets were lost.
@@ -120,6 +120,11 @@ impl Replica {
     /// Returns the members known to be voting, with no gap in their messages. It includes a voter itself.
     pub fn get_connected_members(&self) -> MemberSet {
         self.role.find_voter().map_or_else(MemberSet::default, |voter| voter.votes.connected)
+    }
+
+    /// Returns the votes of `member` that a voter has counted.
+    pub fn get_counted_votes(&self, member: MemberIndex) -> Frontier {
+        self.role.find_voter().map(|voter| voter.votes.get_frontier(member)).unwrap_or_default()
     }
 
     /// Returns the members that have answered this replica's latest attempt to close the epoch.

@@ -24,6 +24,8 @@ pub enum Family {
     SlowSync,
     /// Leaders that freeze together with the other node of their region.
     FrozenHost,
+    /// Several ranges that share streams of proposals, while they switch and their links are reset.
+    Streams,
 }
 
 impl Scenario {
@@ -37,6 +39,7 @@ impl Scenario {
             Family::SlowOpening => Self::draw_replicated(seed).with_slow_openings(random),
             Family::SlowSync => Self::draw_replicated(seed).with_slow_syncs(random),
             Family::FrozenHost => Self::draw_replicated(seed).with_frozen_hosts(random),
+            Family::Streams => Self::draw_replicated(seed).with_shared_streams(random),
         }
     }
 

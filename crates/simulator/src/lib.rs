@@ -40,6 +40,7 @@ mod scenario;
 mod script;
 mod simulation;
 mod upgrade;
+mod votes;
 mod workload;
 
 pub use cpu::CpuCosts;

@@ -280,7 +280,7 @@ impl Simulation {
         }
         if let Some(batch) = process.batch.take() {
             self.machines[index].disk.set_crash_point(&mut self.random);
-            if let Ok(batch) = process.storage.persist_batch(batch) {
+            if let Ok(batch) = self.votes.persist_batch(get_node_id(index), &mut process, batch) {
                 self.count_event(index, "sim_crash_in_sends");
                 process.node.finish_sync(batch);
                 let mut outputs = process.node.flush();

@@ -198,7 +198,9 @@ impl Simulation {
             self.schedule_step(index, pause_us);
             return self.handle_outputs(index, outputs);
         }
-        let outputs = process.node.flush();
+        let batch = self.random.draw_bool(0.5).then(|| process.node.start_sync()).flatten();
+        let mut outputs = process.node.flush();
+        outputs.batch = outputs.batch.or(batch);
         process.node.record_cycle(process.inputs.take_cycle(time.monotonic_us));
         self.trace_changes(index);
         self.schedule_next_step(index);
@@ -206,6 +208,7 @@ impl Simulation {
     }
 
     fn handle_outputs(&mut self, index: usize, outputs: Outputs) -> Result<(), Failure> {
+        self.check_counted_votes(index)?;
         let Outputs { frames, responses, jobs, tasks, addresses, batch } = outputs;
         // The node runs the others itself, as it does when a thread is late.
         tasks.iter().step_by(2).for_each(ExecutionTask::run);
@@ -242,13 +245,17 @@ impl Simulation {
         if !self.admit_event(index, boot, Event::Synced(index, boot)) {
             return Ok(());
         }
-        let process = self.get_process(index);
+        let process = self.machines[index].process.as_mut().expect("the process is running");
         let batch = process.batch.take().expect("a sync has a batch");
-        match process.storage.persist_batch(batch) {
+        match self.votes.persist_batch(get_node_id(index), process, batch) {
             Ok(batch) => process.node.finish_sync(batch),
             Err(error) => return self.handle_disk_error(index, &error),
         }
+        // A busy runtime sends its frames as soon as the sync has ended, without a poll.
+        let outputs =
+            self.random.draw_bool(0.5).then(|| self.get_process(index).node.take_frames());
         self.schedule_step(index, 0);
+        outputs.map_or(Ok(()), |outputs| self.handle_outputs(index, outputs))?;
         self.fire_trigger(index, Trigger::SwitchStep)
     }
 

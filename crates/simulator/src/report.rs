@@ -13,6 +13,8 @@ pub enum FailureKind {
     Response,
     /// Replicas disagree on an epoch or on a digest.
     Divergence,
+    /// A replica counted a vote that is not on its voter's disk, or connected members lost one.
+    Vote,
     /// A node rejected a peer's frame, or failed to use a healthy disk.
     NodeError,
     /// The cluster did not recover after the faults had ended.

@@ -6,11 +6,13 @@
 //! | `tick` | The timer |
 //! | `epochs` | Consensus messages and closings |
 //! | `admin` | Operators and the runtime |
+//! | `vote_audit` | The simulator's check of the votes |
 
 mod admin;
 mod epochs;
 mod inbound;
 mod tick;
+mod vote_audit;
 
 use epochkv_consensus::{BootId, LogPosition, RangeId};
 use epochkv_storage::FileSystem;

@@ -1,4 +1,4 @@
-//! The families of slow syncs and of leases.
+//! The families of slow syncs, of leases and of streams.
 
 use epochkv_consensus::PinnedProtocol;
 use epochkv_node::ReadMode;
@@ -39,6 +39,29 @@ impl Scenario {
         (self.shares_hosts, self.max_fault_us) = (true, 4_000_000);
         self.duration_us = self.duration_us.min(12_000_000);
         self.with_leases(random)
+    }
+
+    pub(super) fn with_shared_streams(mut self, random: &mut Random) -> Self {
+        self.faults = vec![
+            FaultKind::TornFlush,
+            FaultKind::SlowOpening,
+            FaultKind::Operator(OperatorCommand::Verify),
+            FaultKind::Operator(OperatorCommand::Verify),
+            FaultKind::Operator(random.choose_item(&OperatorCommand::ALL)),
+            FaultKind::Node(NodeFault::Kill),
+            FaultKind::Node(NodeFault::SlowDisk),
+            FaultKind::Node(random.choose_item(&NodeFault::ALL)),
+            FaultKind::Network(NetworkFault::PartialPartition),
+            FaultKind::Network(NetworkFault::Delay),
+        ];
+        self.faults.retain(|_| random.draw_bool(0.6));
+        self.initial_protocol = Some(PinnedProtocol::Timestamp);
+        (self.key_count, self.initial_split_count) = (12, random.draw_index(2..6));
+        self.operation_interval_us = random.draw_log_uniform(8_000..=50_000);
+        self = self.with_small_frames();
+        self.settings.max_link_buffer_bytes = random.choose_item(&[2_000, 16_000, 1 << 20]);
+        self.fault_interval_us = random.draw_log_uniform(300_000..=2_000_000);
+        self
     }
 
     /// Makes a link close a frame after about 60 bytes, so that most messages have a frame of their own.

@@ -1,0 +1,31 @@
+//! What a test needs to compare the votes that a node has counted with those that are on the disks.
+
+use epochkv_consensus::{EpochNumber, InstanceId, RangeId, Record, Replica, Status};
+
+use crate::encoding::decode_next;
+use crate::format::LogRecord;
+use crate::{Batch, Node};
+
+impl Node {
+    /// Iterates over the replicas that propose and vote.
+    pub fn iter_voters(&self) -> impl Iterator<Item = &Replica> {
+        self.ranges.iter().map(|range| &range.replica).filter(|replica| replica.is_voting())
+    }
+}
+
+impl Batch {
+    /// Returns the instances that the records append as votes. A copy is no vote.
+    pub fn list_votes(&self) -> Vec<(RangeId, EpochNumber, InstanceId)> {
+        let (mut records, mut votes) = (self.get_records(), Vec::new());
+        while !records.is_empty() {
+            let record = decode_next(&mut records).expect("the node has encoded the batch");
+            if let LogRecord::Consensus { range, epoch_number, record: Record::Append(id, entry) } =
+                record
+                && matches!(entry.status, Status::Agreed | Status::Disagreed)
+            {
+                votes.push((range, epoch_number, id));
+            }
+        }
+        votes
+    }
+}

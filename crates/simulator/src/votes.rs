@@ -1,0 +1,127 @@
+//! Compares the votes that the replicas count with the records on the voters' disks.
+//!
+//! A false vote loses a write only if further faults follow, and a lost vote is repaired by the next switch. Neither would
+//! show in most histories.
+
+use std::collections::BTreeMap;
+
+use epochkv_consensus::{EpochNumber, Frontier, NodeId, RangeId, Replica, get_quorum_value};
+use epochkv_node::{Batch, SyncedBatch};
+use epochkv_storage::StorageError;
+
+use crate::machine::get_node_id;
+use crate::process::Process;
+use crate::simulation::Simulation;
+use crate::{Failure, FailureKind};
+
+/// The time in which a command must execute, without faults. It is far below the age at which it would cause a switch.
+const EXECUTION_TIMEOUT_US: u64 = 3_000_000;
+
+type EpochKey = (RangeId, EpochNumber);
+
+#[derive(Debug, Default)]
+pub(crate) struct VoteLedger {
+    /// The votes that have ever been durable on each node.
+    durable: BTreeMap<(EpochKey, NodeId), Frontier>,
+    /// For the epochs whose members are all connected: an earlier time, and every instance that had been appended then.
+    appended: BTreeMap<EpochKey, (u64, Frontier)>,
+}
+
+impl VoteLedger {
+    /// Syncs `batch` of `process` on `node`, and records its votes if that succeeds.
+    pub fn persist_batch(
+        &mut self,
+        node: NodeId,
+        process: &mut Process,
+        batch: Batch,
+    ) -> Result<SyncedBatch, StorageError> {
+        let votes = batch.list_votes();
+        let batch = process.storage.persist_batch(batch)?;
+        for (range, epoch_number, id) in votes {
+            self.durable.entry(((range, epoch_number), node)).or_default()[id.lane] = id.index;
+        }
+        Ok(batch)
+    }
+
+    /// Checks that each vote that `replica` has counted is durable, and that a majority's are for what it has executed.
+    fn check_replica(&self, replica: &Replica) -> Result<(), String> {
+        let (key, epoch) = (get_epoch_key(replica), replica.get_log().get_epoch());
+        let durable = std::array::from_fn(|index| {
+            let votes =
+                epoch.members.get(index).and_then(|member| self.durable.get(&(key, member.node)));
+            votes.copied().unwrap_or_default()
+        });
+        for (member, durable) in epoch.get_all_members().iter().zip(durable) {
+            let (voter, counted) =
+                (epoch.get_member(member).node, replica.get_counted_votes(member));
+            if !durable.covers_all(&counted) {
+                return Err(format!(
+                    "counts the votes {counted:?} of node {voter} in {key:?}, which has synced {durable:?}"
+                ));
+            }
+        }
+        let executed = replica.get_log().get_executed();
+        let committed = Frontier(std::array::from_fn(|lane| {
+            get_quorum_value(durable.map(|votes: Frontier| votes.0[lane]), epoch.get_quorum_size())
+        }));
+        match committed.covers_all(&executed) {
+            true => Ok(()),
+            false => Err(format!(
+                "has executed {executed:?} in {key:?}, and a majority has synced {committed:?}"
+            )),
+        }
+    }
+}
+
+impl Simulation {
+    /// Runs after each step of the process at `index`.
+    pub fn check_counted_votes(&self, index: usize) -> Result<(), Failure> {
+        let mut voters =
+            self.machines[index].process.iter().flat_map(|process| process.node.iter_voters());
+        voters.try_for_each(|replica| self.votes.check_replica(replica)).map_err(|message| {
+            self.create_failure(FailureKind::Vote, format!("node {} {message}", get_node_id(index)))
+        })
+    }
+
+    /// After the faults, checks that members that are all connected execute what any of them has appended.
+    pub fn check_complete_votes(&mut self) -> Result<(), Failure> {
+        let now_us = self.get_time_us();
+        if self.faults.is_running || now_us <= self.faults.end_us {
+            self.votes.appended.clear();
+            return Ok(());
+        }
+        let mut connected: BTreeMap<EpochKey, Vec<&Replica>> = BTreeMap::new();
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        for replica in processes.flat_map(|process| process.node.iter_voters()) {
+            if replica.get_connected_members() == replica.get_log().get_epoch().get_named_members()
+            {
+                connected.entry(get_epoch_key(replica)).or_default().push(replica);
+            }
+        }
+        connected.retain(|_, replicas| replicas.len() == replicas[0].get_connected_members().len());
+        let mut previous = std::mem::take(&mut self.votes.appended);
+        for (key, replicas) in connected {
+            let iter_logs = || replicas.iter().map(|replica| replica.get_log());
+            let executed = iter_logs()
+                .map(|log| log.get_executed())
+                .reduce(Frontier::meet)
+                .unwrap_or_default();
+            let end = iter_logs().map(|log| log.get_end()).fold(executed, Frontier::join);
+            let waiting = previous.remove(&key).filter(|(_, end)| !executed.covers_all(end));
+            let (since_us, end) = waiting.unwrap_or((now_us, end));
+            if now_us > since_us + EXECUTION_TIMEOUT_US {
+                let message = format!(
+                    "the connected members of {key:?} have all executed {executed:?}, expected {end:?} since {since_us} us"
+                );
+                return Err(self.create_failure(FailureKind::Vote, message));
+            }
+            self.votes.appended.insert(key, (since_us, end));
+        }
+        Ok(())
+    }
+}
+
+fn get_epoch_key(replica: &Replica) -> EpochKey {
+    let epoch = replica.get_log().get_epoch();
+    (epoch.range, epoch.number)
+}
