@@ -54,7 +54,8 @@ fn delta_is_not_replayed_on_an_older_snapshot_when_the_checkpoint_is_lost() {
 /// parent again without node 1, which suffers `change` with a log of at most `max_log_bytes`.
 fn check_split_after_damage(change: FileChange, max_log_bytes: u64) {
     let mut counters = Counters::default();
-    for cut_ms in (5_150..5_220).step_by(5) {
+    // The split starts at a tick, whose phase depends on the random draws.
+    for cut_ms in (5_050..5_250).step_by(5) {
         let script = [
             send_put(2_000, 1, "key-00", 40_000),
             send_command(5_000, 1, create_split("key-00")),
