@@ -179,8 +179,10 @@ impl Admission {
     ) -> bool {
         let exceeds_window =
             self.window.get_limit().is_some_and(|limit| load.in_flight_count >= 4 * limit);
+        // Two nodes that have filled their tables with forwards to each other must still serve those.
+        let max_count = settings.max_pending_requests * if is_forwarded { 2 } else { 1 };
         let is_overloaded = (is_forwarded && exceeds_window)
-            || load.count >= settings.max_pending_requests
+            || load.count >= max_count
             || load.bytes >= settings.get_buffer_budget_bytes() / 2
             || load.slot_count >= SLOTS_PER_PENDING_REQUEST * settings.max_pending_requests;
         !is_overloaded || (request.has_priority() && load.count < 2 * settings.max_pending_requests)

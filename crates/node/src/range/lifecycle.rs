@@ -127,6 +127,7 @@ impl RangeTable {
         };
         let mut range =
             Range::new(log, durable, trust, VolatileState::new(context.get_time_us()), context);
+        range.remove_expired_requests();
         range.data.dirty_since = dirty_since.into_iter().chain(previous_dirty_since).min();
         self.lost_replicas.restrict_trust(&mut range, context);
         self.insert(range);

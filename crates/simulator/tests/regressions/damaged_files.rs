@@ -4,7 +4,7 @@ use epochkv_consensus::NodeId;
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::Request;
-use epochkv_simulator::{Action, Counters, FileChange, NodeFault, Scenario, run_scenario};
+use epochkv_simulator::{Action, Counters, FileChange, NodeFault, Scenario};
 
 use crate::scripts::*;
 
@@ -122,8 +122,7 @@ fn idle_range_replaces_a_named_member_that_never_opens_its_epoch() {
     let samples = (7_500..20_000)
         .step_by(500)
         .flat_map(|time_ms| create_script(time_ms, Action::RecordEpoch));
-    let report = run_scenario(create_quarantined_sealer_scenario(100, samples.collect()), false);
-    assert_eq!(report.failure, None);
+    let report = run_passing_scenario(create_quarantined_sealer_scenario(100, samples.collect()));
     let mut epochs = report.recorded_epochs;
     epochs.dedup();
     let [_, named, replaced, ..] = &epochs[..] else { panic!("expected 3 epochs: {epochs:?}") };

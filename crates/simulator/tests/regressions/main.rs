@@ -3,6 +3,7 @@
 mod damaged_files;
 mod directory;
 mod disks;
+mod forwarding;
 mod id_removal;
 mod leases;
 mod moves;

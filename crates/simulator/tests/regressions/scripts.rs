@@ -6,7 +6,7 @@ use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::{ConfigCommand, NodeState};
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::Request;
-use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
+use epochkv_simulator::{Action, Counters, NodeFault, RunReport, Scenario, run_scenario};
 
 pub type Script = Vec<(u64, Action)>;
 
@@ -87,19 +87,23 @@ pub fn create_idle_scenario(protocol: PinnedProtocol, parts: &[Script]) -> Scena
 }
 
 #[track_caller]
-pub fn assert_passes(scenario: Scenario) -> Counters {
+pub fn run_passing_scenario(scenario: Scenario) -> RunReport {
     let report = run_scenario(scenario, false);
-    if let Some(failure) = report.failure {
+    if let Some(failure) = &report.failure {
         panic!("{failure}");
     }
-    report.counters
+    report
+}
+
+#[track_caller]
+pub fn assert_passes(scenario: Scenario) -> Counters {
+    run_passing_scenario(scenario).counters
 }
 
 /// Like [`assert_passes`], and requires a result for the script's last request.
 #[track_caller]
 pub fn assert_last_request_is_answered(scenario: Scenario) -> Counters {
-    let report = run_scenario(scenario, false);
-    assert_eq!(report.failure, None);
+    let report = run_passing_scenario(scenario);
     let request = report.scripted_requests.last().expect("the script has a request");
     assert!(request.latency_us.is_some(), "Liveness at {} us: no result", request.time_us);
     report.counters
