@@ -100,4 +100,4 @@ In seed 15533 at `eea6f0b`, only node 1 had executed a split when the parent's s
 copied it again and never answered a seal. One of the other disks was unverified and another unusable, so their closing waited for that answer for ever.
 The parent now counts as lost too. The first guess, that node 1 postponed its catch-up as a slow node, was wrong: without that rule the seed failed alike.
 
-A member that loses the parts after they have snapshots of their own still counts the parent as removed. No seed was traced to that case.
+That was the wrong depth, and [has been replaced](verified-bases.md#a-split-that-one-node-has-executed).
