@@ -1,15 +1,16 @@
 //! The time and memory of a node's state: 100 ranges with 6.7 million records.
 //!
-//! Usage: `cargo bench -p epochkv-kv`. A third of the records are counters; the others have values
+//! Usage: `cargo bench -p epochkv-kv [-- RANGE_COUNT]`. A third of the records are counters; the others have values
 //! of 100 to 300 bytes. Keys are uniformly random unless a line says otherwise, which is the worst
-//! case for the caches.
+//! case for the caches. Operations are prefetched in groups, as in a node. With 1,000 ranges, each range's own state
+//! also leaves the cache between two operations, as it does on a node that shares its cores.
 
 use std::hint::black_box;
 use std::time::Instant;
 
 use bytes::Bytes;
 use epochkv_kv::{
-    Command, Condition, Operation, Store, WriteStatus, encode_command, format_request_id,
+    ACCESS_GROUP_SIZE, Access, Command, Condition, Operation, Store, WriteStatus, encode_command, format_request_id, prefetch_accesses,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -17,18 +18,20 @@ use rand::{Rng, SeedableRng};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const RANGE_COUNT: usize = 100;
-const KEYS_PER_RANGE: usize = 67_000;
-const KEY_COUNT: usize = RANGE_COUNT * KEYS_PER_RANGE;
+const DEFAULT_RANGE_COUNT: usize = 100;
+const KEY_COUNT: usize = 6_700_000;
+/// The size of the key intervals whose first third is counters.
+const KEYS_PER_INTERVAL: usize = 6_700;
 const OPERATION_COUNT: usize = 2_000_000;
 const BATCH_SIZE: usize = 1000;
-/// The write rate of one node, which sets how many request records it holds.
-const WRITES_PER_MS: u64 = 17;
+/// The write rate of one range, which sets how many request records it holds.
+const RANGE_WRITES_PER_S: u64 = 170;
 
 struct Node {
     stores: Vec<Store>,
     rng: SmallRng,
     write_count: u64,
+    horizon_s: u32,
 }
 
 fn format_key(index: usize) -> Bytes {
@@ -36,13 +39,13 @@ fn format_key(index: usize) -> Bytes {
 }
 
 fn create_put(index: usize, rng: &mut SmallRng) -> Operation {
-    let is_counter = index % KEYS_PER_RANGE < KEYS_PER_RANGE / 3;
+    let is_counter = index % KEYS_PER_INTERVAL < KEYS_PER_INTERVAL / 3;
     let value = if is_counter { b"5000".into() } else { vec![b'v'; rng.random_range(100..=300)] };
     Operation::Put { value: value.into(), condition: Condition::Always, returns_previous: false }
 }
 
 fn create_add(index: usize) -> (usize, Operation) {
-    let index = index - index % KEYS_PER_RANGE + index % (KEYS_PER_RANGE / 3);
+    let index = index - index % KEYS_PER_INTERVAL + index % (KEYS_PER_INTERVAL / 3);
     (index, Operation::Add { delta: 1, min: Some(0), max: None, if_present: true })
 }
 
@@ -57,7 +60,7 @@ impl Node {
         let mut seconds = 0.0;
         for first in (0..count).step_by(BATCH_SIZE) {
             self.write_count += BATCH_SIZE as u64;
-            let now_ms = 1_800_000_000_000 + self.write_count / WRITES_PER_MS;
+            let now_ms = 1_800_000_000_000 + 1000 * self.write_count / (RANGE_WRITES_PER_S * self.stores.len() as u64);
             let encode_write = |number| {
                 let (index, operation) = create_write(number, &mut self.rng);
                 let unix_ms = now_ms - self.rng.random_range(0..200);
@@ -65,20 +68,20 @@ impl Node {
                 let command = Command { key: format_key(index), request_id, operation };
                 let mut payload = Vec::new();
                 encode_command(&command, &mut payload);
-                (index / KEYS_PER_RANGE, payload)
+                (index * self.stores.len() / KEY_COUNT, payload)
             };
             let batch: Vec<_> = (first..first + BATCH_SIZE).map(encode_write).collect();
             let (horizon_s, start) = ((now_ms / 1000) as u32, Instant::now());
-            for (range, payload) in &batch {
-                assert_eq!(
-                    self.stores[*range]
-                        .apply_at(payload, horizon_s, Some(horizon_s))
-                        .unwrap()
-                        .status,
-                    WriteStatus::Applied
-                );
+            for group in batch.chunks(ACCESS_GROUP_SIZE) {
+                prefetch_accesses(group.iter().map(|(range, payload)| (&self.stores[*range], Access::Apply(payload))));
+                for (range, payload) in group {
+                    let result = self.stores[*range].apply_at(payload, horizon_s, Some(horizon_s));
+                    assert_eq!(result.unwrap().status, WriteStatus::Applied);
+                }
             }
-            self.stores.iter_mut().for_each(|store| store.remove_expired_requests(horizon_s - 5));
+            if std::mem::replace(&mut self.horizon_s, horizon_s) < horizon_s {
+                self.stores.iter_mut().for_each(|store| store.remove_expired_requests(horizon_s - 5));
+            }
             seconds += start.elapsed().as_secs_f64();
         }
         print_result(name, seconds, count);
@@ -88,10 +91,13 @@ impl Node {
         let mut seconds = 0.0;
         for _ in 0..OPERATION_COUNT / BATCH_SIZE {
             let indexes = (0..BATCH_SIZE).map(|_| self.rng.random_range(0..KEY_COUNT));
-            let keys: Vec<_> = indexes.map(|at| (at / KEYS_PER_RANGE, format_key(at))).collect();
+            let keys: Vec<_> = indexes.map(|at| (at * self.stores.len() / KEY_COUNT, format_key(at))).collect();
             let start = Instant::now();
-            for (range, key) in &keys {
-                assert!(black_box(self.stores[*range].get(key)).value.is_some());
+            for group in keys.chunks(ACCESS_GROUP_SIZE) {
+                prefetch_accesses(group.iter().map(|(range, key)| (&self.stores[*range], Access::Get(key))));
+                for (range, key) in group {
+                    assert!(black_box(self.stores[*range].get(key)).value.is_some());
+                }
             }
             seconds += start.elapsed().as_secs_f64();
         }
@@ -130,8 +136,9 @@ fn print_result(name: &str, seconds: f64, count: usize) {
 }
 
 fn main() {
-    let stores = vec![Store::new(0); RANGE_COUNT];
-    let mut node = Node { stores, rng: SmallRng::seed_from_u64(1), write_count: 0 };
+    let range_count = std::env::args().find_map(|argument| argument.parse().ok());
+    let stores = vec![Store::new(0); range_count.unwrap_or(DEFAULT_RANGE_COUNT)];
+    let mut node = Node { stores, rng: SmallRng::seed_from_u64(1), write_count: 0, horizon_s: 0 };
     node.measure_writes("nearly sequential load", KEY_COUNT, |number, rng| {
         (number ^ 0x15, create_put(number ^ 0x15, rng))
     });

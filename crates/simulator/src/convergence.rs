@@ -51,7 +51,20 @@ impl Simulation {
         self.check_new_ids()?;
         let epochs = self.wait_for_epochs(|simulation, epochs| simulation.check_members(epochs))?;
         self.check_digests(&epochs)?;
+        self.wait_until(STEP_TIMEOUT_US, |simulation| simulation.check_directories())?;
         self.wait_until(STEP_TIMEOUT_US, |simulation| simulation.clients.check_all_answered())
+    }
+
+    /// Checks that every running member has the same version of the directory.
+    fn check_directories(&self) -> Result<(), String> {
+        let find_version = |index: usize| {
+            let directory = self.machines[index].process.as_ref()?.node.get_directory();
+            Some((get_node_id(index), directory.get_version()))
+        };
+        let versions =
+            Vec::from_iter(self.list_running_members().into_iter().filter_map(find_version));
+        let are_equal = versions.iter().all(|(_, version)| *version == versions[0].1);
+        are_equal.then_some(()).ok_or_else(|| format!("the directory versions are {versions:?}"))
     }
 
     /// In some runs, keeps a minority down, so that the others must recover without it. They need trusted disks for that.

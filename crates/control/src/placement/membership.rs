@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use epochkv_consensus::NodeId;
 
 use super::{COPYSETS_PER_NODE, Copyset, Placement, count_differences};
-use crate::NodeInfo;
+use crate::{ClusterVersion, NodeInfo};
 
 /// A copyset is removed when each of its nodes is in more copysets than this.
 const MAX_COPYSETS_PER_NODE: usize = COPYSETS_PER_NODE + 1;
@@ -27,9 +27,9 @@ impl Swap {
 
 impl Placement {
     /// Gives a new or reactivated node its share of the copysets.
-    pub fn activate_node(&mut self, info: &NodeInfo) {
+    pub fn activate_node(&mut self, info: &NodeInfo, version: ClusterVersion) {
         self.register_node(info);
-        self.replace_inactive_nodes();
+        self.replace_inactive_nodes(version);
         self.spread_over_regions(info.id);
         self.assign_copysets(info.id);
         // A node that stood in for another region can lose its last copyset to the joining node.
@@ -49,15 +49,15 @@ impl Placement {
     }
 
     /// Replaces a drained, removed or lost node in all copysets for which a substitute exists.
-    pub fn deactivate_node(&mut self, node: NodeId) {
+    pub fn deactivate_node(&mut self, node: NodeId, version: ClusterVersion) {
         self.update_availability(node, |node| node.is_active = false);
-        self.replace_inactive_nodes();
+        self.replace_inactive_nodes(version);
         self.remove_surplus_copysets();
     }
 
     /// Takes nodes from each region in turn. Each pass over a region starts at a different offset, so that the
     /// copysets of one node have few other nodes in common.
-    pub(super) fn create_initial_copysets(&mut self) {
+    pub(super) fn create_initial_copysets(&mut self, copysets_per_node: usize) {
         let mut regions = vec![Vec::new(); self.regions.len()];
         for (&id, node) in &self.nodes {
             regions[node.region].push(id);
@@ -66,7 +66,7 @@ impl Placement {
         while regions
             .iter()
             .zip(&use_counts)
-            .any(|(nodes, &count)| count < nodes.len() * COPYSETS_PER_NODE)
+            .any(|(nodes, &count)| count < nodes.len() * copysets_per_node)
         {
             let mut copyset = Copyset::new();
             let mut member_counts = vec![0; regions.len()];
@@ -89,13 +89,15 @@ impl Placement {
         }
     }
 
-    fn replace_inactive_nodes(&mut self) {
+    fn replace_inactive_nodes(&mut self, version: ClusterVersion) {
         let inactive_nodes =
             self.nodes.iter().filter(|(_, node)| !node.is_active && node.copyset_count > 0);
         for node in inactive_nodes.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let is_undivided =
+                version >= ClusterVersion::V3 && self.nodes[&node].copyset_count == 1;
             let copysets = self.copysets.keys().filter(|copyset| copyset.contains(&node));
             for copyset in copysets.cloned().collect::<Vec<_>>() {
-                let successors = self.choose_successors(&copyset, node);
+                let successors = self.choose_successors(&copyset, node, is_undivided);
                 if !successors.is_empty() {
                     self.replace_copyset(&copyset, &successors);
                 }
@@ -104,8 +106,14 @@ impl Placement {
     }
 
     /// Returns `copyset` with a substitute for `leaving`. While the other nodes have few copysets it returns two
-    /// variants, so that a substitute receives a quarter of a node's load instead of half.
-    fn choose_successors(&self, copyset: &Copyset, leaving: NodeId) -> Vec<Copyset> {
+    /// variants, so that a substitute receives a quarter of a node's load instead of half. With `is_undivided`,
+    /// `copyset` has the whole load of `leaving`, and that takes four variants.
+    fn choose_successors(
+        &self,
+        copyset: &Copyset,
+        leaving: NodeId,
+        is_undivided: bool,
+    ) -> Vec<Copyset> {
         let mut candidates: Vec<_> = (self.nodes.iter())
             .filter(|(id, node)| node.is_active && !copyset.contains(id))
             .map(|(&id, node)| {
@@ -124,7 +132,12 @@ impl Placement {
                 *node != leaving && self.nodes[node].copyset_count <= COPYSETS_PER_NODE
             });
         let best = candidates.into_iter().take_while(|(rank, ..)| *rank == best_rank);
-        best.take(1 + usize::from(is_divisible)).map(|(.., result)| result).collect()
+        let variant_count = match best_copyset_count {
+            // A node without a copyset, such as one that has just joined, has room for the whole load.
+            1.. if is_undivided => 2 * COPYSETS_PER_NODE,
+            _ => 1 + usize::from(is_divisible),
+        };
+        best.take(variant_count).map(|(.., result)| result).collect()
     }
 
     /// Merges copysets that a shrinking cluster no longer needs into the most similar remaining one.

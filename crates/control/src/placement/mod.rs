@@ -1,7 +1,7 @@
 //! Decides which nodes each range should be on.
 //!
 //! Every range is assigned to a *copyset*: a set of `replica_count` nodes, spread over as many regions as possible.
-//! A node is in about two copysets, so its peer count does not grow with the cluster. `membership` edits the copysets
+//! A node is in one or two copysets, so its peer count does not grow with the cluster. `membership` edits the copysets
 //! when an operator changes the node list, `balance` assigns ranges to them, and `target` substitutes nodes that are
 //! temporarily unreachable. Nothing here knows where replicas are; the state machine plans the moves.
 
@@ -15,9 +15,9 @@ use epochkv_consensus::{NodeId, RangeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::NodeInfo;
+use crate::{ClusterVersion, NodeInfo};
 
-/// The copyset count per node that placement aims for.
+/// The copyset count per node that placement aims for, unless disjoint copysets cover all initial nodes.
 const COPYSETS_PER_NODE: usize = 2;
 
 /// Nodes in ascending order.
@@ -53,10 +53,22 @@ pub(crate) struct Placement {
 
 impl Placement {
     /// Builds the copysets of a new cluster, which has at least `replica_count` nodes.
-    pub fn new<'a>(nodes: impl Iterator<Item = &'a NodeInfo>, replica_count: usize) -> Self {
+    pub fn new<'a>(
+        nodes: impl Iterator<Item = &'a NodeInfo>,
+        replica_count: usize,
+        version: ClusterVersion,
+    ) -> Self {
         let mut placement = Self { replica_count, ..Self::default() };
         nodes.for_each(|info| placement.register_node(info));
-        placement.create_initial_copysets();
+        if version >= ClusterVersion::V3 {
+            // Half the copysets give half the links, each with twice the commands per frame.
+            let mut sparse = placement.clone();
+            sparse.create_initial_copysets(1);
+            if sparse.nodes.values().all(|node| node.copyset_count == 1) {
+                return sparse;
+            }
+        }
+        placement.create_initial_copysets(COPYSETS_PER_NODE);
         placement
     }
 

@@ -27,7 +27,11 @@ impl ConfigState {
         let mut state = ConfigState {
             cluster_id: genesis.cluster_id,
             last_range_id: FIRST_KEY_RANGE.0,
-            placement: Placement::new(infos.clone(), genesis.replica_count.into()),
+            placement: Placement::new(
+                infos.clone(),
+                genesis.replica_count.into(),
+                genesis.cluster_version,
+            ),
             ..ConfigState::default()
         };
         state.raise_cluster_version(genesis.cluster_version);

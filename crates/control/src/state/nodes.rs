@@ -15,7 +15,7 @@ impl ConfigState {
         }
         Arc::make_mut(&mut self.directory)
             .set_node(NodeEntry { info: info.clone(), state: NodeState::Active });
-        self.placement.activate_node(info);
+        self.placement.activate_node(info, self.get_cluster_version());
         Ok(())
     }
 
@@ -64,8 +64,8 @@ impl ConfigState {
             self.check_no_replicas(node)?;
         }
         match state {
-            NodeState::Active => self.placement.activate_node(&info),
-            _ => self.placement.deactivate_node(node),
+            NodeState::Active => self.placement.activate_node(&info, self.get_cluster_version()),
+            _ => self.placement.deactivate_node(node, self.get_cluster_version()),
         }
         // The fence of a lost node outlasts its removal.
         if old_state != NodeState::Lost {

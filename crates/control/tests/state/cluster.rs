@@ -114,7 +114,11 @@ pub fn carry_out_change(planned: &PlannedChange, old: &Epoch) -> Vec<EpochRecord
 impl Cluster {
     /// Returns a settled cluster.
     pub fn new(region_sizes: &[usize], replica_count: u8, range_count: usize) -> Self {
-        let (state, _) = ConfigState::from_genesis(&make_genesis(region_sizes, replica_count));
+        Self::from_genesis(&make_genesis(region_sizes, replica_count), range_count)
+    }
+
+    pub fn from_genesis(genesis: &Genesis, range_count: usize) -> Self {
+        let (state, _) = ConfigState::from_genesis(genesis);
         let mut cluster = Self {
             state,
             wall_ms: 1_000_000,

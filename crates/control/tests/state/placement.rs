@@ -26,7 +26,7 @@ fn presplit_takes_one_wave_of_moves_and_spreads_every_prefix() {
     assert_eq!(cluster.execute_and_settle(make_split(1..900)), 2);
     print_figures("900 ranges on 45 nodes", &cluster);
     assert_eq!(cluster.get_member_regions().len(), 1, "every range has the same region order");
-    assert_eq!(cluster.get_max_peer_count(), 8);
+    assert_eq!(cluster.get_max_peer_count(), 4);
     assert!(cluster.get_imbalance() < 1.02);
     for window in cluster.get_ranges().windows(90) {
         let mut counts = BTreeMap::<NodeId, usize>::new();
@@ -50,9 +50,32 @@ fn presplit_of_a_large_cluster_bounds_the_replicas_per_node_and_the_links() {
     assert!(entry_count <= 30, "entry_count {entry_count}");
     assert!(cluster.peak_replica_count < 500, "peak_replica_count {}", cluster.peak_replica_count);
     assert!(cluster.get_imbalance() < 1.1);
-    assert_eq!(cluster.get_max_peer_count(), 8);
+    assert_eq!(cluster.get_max_peer_count(), 4);
     let link_count = cluster.move_links.len();
     assert!(link_count < 100_000, "link_count {link_count}");
+}
+
+#[test]
+fn node_has_one_copyset_only_where_disjoint_copysets_cover_all_nodes() {
+    let shapes: [(&[usize], u8, usize); 4] =
+        [(&[2; 5], 5, 4), (&[6; 5], 3, 2), (&[15], 5, 4), (&[9, 9, 9, 9, 10], 5, 8)];
+    for (region_sizes, replica_count, expected_peer_count) in shapes {
+        let cluster = Cluster::new(region_sizes, replica_count, 900);
+        let peer_count = cluster.get_max_peer_count();
+        assert!(
+            (expected_peer_count..2 * expected_peer_count).contains(&peer_count),
+            "{region_sizes:?}: {peer_count}"
+        );
+        assert!(cluster.get_imbalance() < 1.15, "{region_sizes:?}");
+    }
+}
+
+#[test]
+fn cluster_of_version_2_keeps_its_copysets_when_the_version_rises() {
+    let genesis = Genesis { cluster_version: ClusterVersion::V2, ..make_genesis(&[9; 5], 5) };
+    let mut cluster = Cluster::from_genesis(&genesis, 900);
+    cluster.execute_and_settle(ConfigCommand::RaiseClusterVersion(ClusterVersion::V3));
+    assert_eq!((cluster.get_max_peer_count(), cluster.moved_count), (8, 0));
 }
 
 #[test]

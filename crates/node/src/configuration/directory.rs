@@ -14,6 +14,8 @@ use crate::{ClusterVersion, MAX_FRAME_SIZE};
 const FETCH_INTERVAL_US: u64 = 400_000;
 /// The time between fetches from the configuration log's members, for a node whose peers have no path to them.
 const POLL_INTERVAL_US: u64 = 5_000_000;
+/// The time between those fetches for the node that makes them on behalf of its peers.
+const GROUP_POLL_INTERVAL_US: u64 = 1_000_000;
 /// A prime that spreads the polls of nodes with adjacent IDs, which may share a machine.
 const POLL_OFFSET_STEP: usize = 7_919;
 
@@ -23,6 +25,7 @@ pub(super) struct DirectorySync {
     next_assignment_check_us: u64,
     next_fetch_us: u64,
     next_poll_us: u64,
+    next_group_poll_us: u64,
     poll_count: usize,
 }
 
@@ -84,12 +87,37 @@ impl DirectorySync {
         let is_due = context.events.take_stale_directory_report()
             || (needs_poll && context.get_time_us() >= self.next_poll_us);
         if !is_due {
-            return None;
+            return self.select_group_source(ranges, context);
         }
         self.next_poll_us =
             context.get_time_us() + if version == 0 { FETCH_INTERVAL_US } else { POLL_INTERVAL_US };
         self.poll_count += 1;
         self.select_polled_node(known_leader, ranges, context)
+    }
+
+    /// Copysets need not overlap, so gossip alone may never connect a node to the configuration log. Each group of
+    /// connected nodes has one with a lower ID than all its peers, and that polls the log's nearest member.
+    fn select_group_source(
+        &mut self,
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) -> Option<NodeId> {
+        if context.get_time_us() < self.next_group_poll_us {
+            return None;
+        }
+        self.next_group_poll_us = context.get_time_us() + GROUP_POLL_INTERVAL_US;
+        let members = &context.get_directory().get_configuration_route()?.nodes;
+        let peers = context.links.iter_range_peers().filter(|(_, peer)| peer.is_reachable());
+        let is_closer = |node| node < context.get_own_id() || members.contains(&node);
+        let closer_flags: Vec<bool> = peers.map(|(node, _)| is_closer(node)).collect();
+        if closer_flags.is_empty()
+            || closer_flags.contains(&true)
+            || find_local_state(ranges).is_some()
+        {
+            return None;
+        }
+        let usable = members.iter().copied().filter(|&node| context.is_usable_peer(node));
+        usable.min_by_key(|&node| context.get_distance(node))
     }
 
     /// Alternates between the known members of the configuration log and the seeds and neighbors, because the log may

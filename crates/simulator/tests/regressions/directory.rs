@@ -39,3 +39,14 @@ fn redirect_to_an_unknown_configuration_leader_refreshes_the_directory() {
         });
     }
 }
+
+#[test]
+fn copyset_that_shares_no_node_with_another_learns_of_a_new_node() {
+    // Nodes 1, 3 and 5 hold the configuration log, and the others the keys. The spare node changes no route.
+    assert_passes(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 0, 1, 1, 2, 2, 0],
+        initial_node_count: 6,
+        ..create_idle_scenario(LEADER, &[create_script(8_000, Action::AddNode)])
+    });
+}
