@@ -10,7 +10,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use epochkv_kv::{
-    ACCESS_GROUP_SIZE, Access, Command, Condition, Operation, Store, WriteStatus, encode_command, format_request_id, prefetch_accesses,
+    ACCESS_GROUP_SIZE, Access, Command, Condition, Operation, Store, WriteStatus, encode_command,
+    format_request_id, prefetch_accesses,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -60,7 +61,8 @@ impl Node {
         let mut seconds = 0.0;
         for first in (0..count).step_by(BATCH_SIZE) {
             self.write_count += BATCH_SIZE as u64;
-            let now_ms = 1_800_000_000_000 + 1000 * self.write_count / (RANGE_WRITES_PER_S * self.stores.len() as u64);
+            let now_ms = 1_800_000_000_000
+                + 1000 * self.write_count / (RANGE_WRITES_PER_S * self.stores.len() as u64);
             let encode_write = |number| {
                 let (index, operation) = create_write(number, &mut self.rng);
                 let unix_ms = now_ms - self.rng.random_range(0..200);
@@ -73,14 +75,20 @@ impl Node {
             let batch: Vec<_> = (first..first + BATCH_SIZE).map(encode_write).collect();
             let (horizon_s, start) = ((now_ms / 1000) as u32, Instant::now());
             for group in batch.chunks(ACCESS_GROUP_SIZE) {
-                prefetch_accesses(group.iter().map(|(range, payload)| (&self.stores[*range], Access::Apply(payload))));
+                prefetch_accesses(
+                    group
+                        .iter()
+                        .map(|(range, payload)| (&self.stores[*range], Access::Apply(payload))),
+                );
                 for (range, payload) in group {
                     let result = self.stores[*range].apply_at(payload, horizon_s, Some(horizon_s));
                     assert_eq!(result.unwrap().status, WriteStatus::Applied);
                 }
             }
             if std::mem::replace(&mut self.horizon_s, horizon_s) < horizon_s {
-                self.stores.iter_mut().for_each(|store| store.remove_expired_requests(horizon_s - 5));
+                self.stores
+                    .iter_mut()
+                    .for_each(|store| store.remove_expired_requests(horizon_s - 5));
             }
             seconds += start.elapsed().as_secs_f64();
         }
@@ -91,10 +99,13 @@ impl Node {
         let mut seconds = 0.0;
         for _ in 0..OPERATION_COUNT / BATCH_SIZE {
             let indexes = (0..BATCH_SIZE).map(|_| self.rng.random_range(0..KEY_COUNT));
-            let keys: Vec<_> = indexes.map(|at| (at * self.stores.len() / KEY_COUNT, format_key(at))).collect();
+            let keys: Vec<_> =
+                indexes.map(|at| (at * self.stores.len() / KEY_COUNT, format_key(at))).collect();
             let start = Instant::now();
             for group in keys.chunks(ACCESS_GROUP_SIZE) {
-                prefetch_accesses(group.iter().map(|(range, key)| (&self.stores[*range], Access::Get(key))));
+                prefetch_accesses(
+                    group.iter().map(|(range, key)| (&self.stores[*range], Access::Get(key))),
+                );
                 for (range, key) in group {
                     assert!(black_box(self.stores[*range].get(key)).value.is_some());
                 }

@@ -4,6 +4,7 @@
 //! few KiB. A clone shares the root; a later write copies one path. Entries are removed only in
 //! bulk, by expiry, purge and split, so there is no rebalancing.
 
+mod buffered;
 mod entry;
 mod index;
 mod page;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+pub(crate) use buffered::{BufferedMap, BufferedPosition};
 use entry::compute_separator;
 pub(crate) use entry::{Entry, KeyBuffer};
 use index::{INLINE_CHILD_COUNT, Index};

@@ -9,7 +9,7 @@ use super::key_table::PurgeState;
 use super::request_table::split_request_key;
 use crate::MAX_KEY_SIZE;
 use crate::codec::{DecodeError, Reader, Writer};
-use crate::packed_map::{Entry, Page, PageCursor};
+use crate::packed_map::{Entry, PackedMap, Page, PageCursor};
 use crate::records::{KeyRecord, RequestRecord, get_stamp_s};
 
 const FORMAT_VERSION: u8 = 1;
@@ -29,6 +29,8 @@ const MAX_CHUNK_PAGE_COUNT: usize = 512;
 /// The chunks of a store; see [`Store::into_chunks`].
 pub struct StoreChunks {
     store: Store,
+    /// The store's request records, all in pages.
+    requests: PackedMap,
     since_s: u32,
     key_cursor: PageCursor,
     request_cursor: PageCursor,
@@ -46,6 +48,7 @@ impl Store {
     /// There is at least one chunk, and each takes bounded work.
     pub fn into_chunks(self, since_s: Option<u32>) -> StoreChunks {
         StoreChunks {
+            requests: self.requests.get_map().to_tree(),
             store: self,
             since_s: since_s.unwrap_or(0),
             key_cursor: PageCursor::default(),
@@ -142,10 +145,10 @@ impl Iterator for StoreChunks {
         }
         let mut entries = Vec::new();
         for _ in 0..MAX_CHUNK_PAGE_COUNT {
-            let Store { keys, requests } = &self.store;
+            let (keys, requests) = (&self.store.keys, &self.requests);
             let (tag, page) = if let Some(page) = keys.get_map().read_page(&mut self.key_cursor) {
                 (KEYS_KIND, page)
-            } else if let Some(page) = requests.get_map().read_page(&mut self.request_cursor) {
+            } else if let Some(page) = requests.read_page(&mut self.request_cursor) {
                 (REQUESTS_KIND, page)
             } else {
                 break;

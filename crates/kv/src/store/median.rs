@@ -12,7 +12,7 @@ const SAMPLE_COUNT: u64 = 1_024;
 impl Store {
     /// Returns a key that divides the key records and request records into halves by size; never the lowest key.
     pub fn find_median_key(&self) -> Option<Bytes> {
-        let (keys, requests) = (self.keys.get_map(), self.requests.get_map());
+        let (keys, requests) = (self.keys.get_map(), &self.requests.get_map().to_tree());
         let interval_bytes = (keys.get_size() + requests.get_size()).div_ceil(SAMPLE_COUNT).max(1);
         let copy_key = |entry: Entry| Bytes::copy_from_slice(&entry.copy_key());
         let copy_command_key = |entry: Entry| {

@@ -215,7 +215,7 @@ impl Store {
             let key = Bytes::copy_from_slice(&entry.copy_key());
             BackupItem { key, record: RestoredRecord::Key { value, version } }
         });
-        let requests = self.requests.get_map().iter_entries().map(|entry| {
+        let requests = self.requests.get_map().iter_entries_from(&[]).map(|entry| {
             let request_key = entry.copy_key();
             let (id, key) = split_request_key(&request_key).expect("a stored request key is valid");
             let stored = RequestRecord::decode_stored(entry.value);

@@ -28,9 +28,10 @@ pub fn prefetch_accesses<'a>(accesses: impl Iterator<Item = (&'a Store, Access<'
             Access::Apply(payload) => {
                 let mut reader = Reader(payload);
                 lookups.extend(reader.read_sized().map(|key| (store.keys.get_map(), key)));
-                lookups.extend(
-                    EncodedId::read(&mut reader).map(|id| (store.requests.get_map(), id.bytes)),
-                );
+                let id = EncodedId::read(&mut reader);
+                lookups.extend(id.and_then(|id| {
+                    Some((store.requests.get_map().prefetch_buffer(id.bytes)?, id.bytes))
+                }));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! The request records of a range.
 //!
 //! A record's key is the encoded request ID followed by the command's key. That order is by expiry,
-//! so new records land in the last few pages and expiry drops the first ones. A record never
+//! so new records land in the map's buffer and expiry drops the first pages. A record never
 //! changes once it is stored.
 
 use std::ops::Range;
@@ -11,13 +11,13 @@ use bytes::Bytes;
 use super::id_removal::IdRemoval;
 use super::retention::Retention;
 use crate::codec::{Reader, Scratch};
-use crate::packed_map::{Entry, KeyBuffer, PackedMap, Position};
+use crate::packed_map::{BufferedMap, BufferedPosition, Entry, KeyBuffer};
 use crate::records::RequestRecord;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY, find_case_variants};
 
 #[derive(Clone, Default)]
 pub(super) struct RequestTable {
-    map: PackedMap,
+    map: BufferedMap,
     pub retention: Retention,
     pub removal: Box<IdRemoval>,
     /// No record's expiry is in the expired intervals of this horizon.
@@ -58,7 +58,7 @@ pub(super) struct RequestSlot {
     key: KeyBuffer,
     id_size: usize,
     expiry_s: u32,
-    position: Position,
+    position: BufferedPosition,
 }
 
 impl RequestSlot {
@@ -87,7 +87,7 @@ fn measure_record(entry: Entry) -> u64 {
 }
 
 impl RequestTable {
-    pub fn get_map(&self) -> &PackedMap {
+    pub fn get_map(&self) -> &BufferedMap {
         &self.map
     }
 
@@ -128,7 +128,7 @@ impl RequestTable {
     }
 
     pub fn get_record(&self, slot: &RequestSlot) -> Option<RequestRecord<'_>> {
-        self.map.get_value(slot.position).map(|(bytes, _)| RequestRecord::decode_stored(bytes))
+        self.map.get_value(slot.position).map(RequestRecord::decode_stored)
     }
 
     /// Returns whether every command that has yet to execute finds `id` expired.
@@ -141,7 +141,7 @@ impl RequestTable {
     pub fn insert(&mut self, slot: &RequestSlot, record: &[u8]) {
         if !self.is_given_up(slot.get_id()) && self.map.get_value(slot.position).is_none() {
             self.summary.count_record(slot.get_id(), Entry::new(&slot.key, record));
-            self.map.put(slot.position, &slot.key, record);
+            self.map.insert(slot.position, &slot.key, record);
         }
     }
 
@@ -150,11 +150,11 @@ impl RequestTable {
         let is_needed = |&entry: &Entry| {
             !self.retention.intervals.contains_expiry(get_expiry_s(entry), self.floor_s)
         };
-        if self.map.ends_before(entries[0]) && entries.iter().all(is_needed) {
+        if self.map.merge_buffer().ends_before(entries[0]) && entries.iter().all(is_needed) {
             for &entry in entries {
                 self.summary.count_record(split_stored_key(&entry.copy_key()).0, entry);
             }
-            return self.map.append_entries(entries);
+            return self.map.merge_buffer().append_entries(entries);
         }
         for entry in entries {
             let request_key = entry.copy_key();
@@ -168,15 +168,8 @@ impl RequestTable {
         self.floor_s = self.floor_s.max(floor_s);
         for interval in self.retention.intervals.clone().get_intervals() {
             let (start_s, end_s) = (interval.start_s, interval.get_end_s(self.floor_s));
-            let Some(first_s) = self.find_next_expiry_s(start_s).filter(|&first_s| first_s < end_s)
-            else {
-                continue;
-            };
-            let (start, end) = (start_s.to_be_bytes(), end_s.to_be_bytes());
-            if self.find_next_expiry_s(0) == Some(first_s) {
-                self.map.remove_before(&end);
-            } else {
-                self.map.remove_entries_between(&start, Some(&end), |_| true);
+            if self.find_next_expiry_s(start_s).is_some_and(|first_s| first_s < end_s) {
+                self.map.remove_between(&start_s.to_be_bytes(), &end_s.to_be_bytes());
             }
         }
     }
@@ -191,8 +184,9 @@ impl RequestTable {
     /// Calls `visit` with the ID, the key and the bytes of each record that is not about to expire.
     pub fn visit_lasting_records(&self, mut visit: impl FnMut(EncodedId, &[u8], &[u8])) {
         let Range { start, end } = self.get_imminent_expiries();
-        let earlier = self.map.iter_entries().take_while(|&entry| get_expiry_s(entry) < start);
-        let later = self.map.iter_entries_from(&end.to_be_bytes()).map(|(entry, _)| entry);
+        let earlier =
+            self.map.iter_entries_from(&[]).take_while(|&entry| get_expiry_s(entry) < start);
+        let later = self.map.iter_entries_from(&end.to_be_bytes());
         for entry in earlier.chain(later) {
             let request_key = entry.copy_key();
             let (id, key) = split_stored_key(&request_key);
@@ -211,10 +205,9 @@ impl RequestTable {
         let Range { start, end } = self.get_imminent_expiries();
         let [skip_start, skip_end] = [start, end].map(u32::to_be_bytes);
         let start = if cursor >= &skip_start[..] { cursor.max(&skip_end) } else { cursor };
-        let next =
-            self.map.iter_entries_from(start).nth(max_count).map(|(entry, _)| entry.copy_key());
+        let next = self.map.iter_entries_from(start).nth(max_count).map(Entry::copy_key);
         let stats = &mut self.summary.permanent;
-        self.map.remove_entries_between(start, next.as_deref(), |entry| {
+        self.map.merge_buffer().remove_entries_between(start, next.as_deref(), |entry| {
             let request_key = entry.copy_key();
             let (id, key) = split_stored_key(&request_key);
             let is_selected = is_selected(id, key, entry.value);
@@ -228,26 +221,26 @@ impl RequestTable {
     }
 
     pub fn find_next_expiry_s(&self, start_s: u32) -> Option<u32> {
-        let (entry, _) = self.map.iter_entries_from(&start_s.to_be_bytes()).next()?;
+        let entry = self.map.iter_entries_from(&start_s.to_be_bytes()).next()?;
         Some(get_expiry_s(entry)).filter(|&expiry_s| expiry_s != NO_EXPIRY)
     }
 
     /// Iterates over the records that have not expired at `horizon_s`. For `NO_EXPIRY` those are the permanent ones.
     pub fn iter_unexpired(&self, horizon_s: u32) -> impl Iterator<Item = Entry<'_>> {
         let start_s = if horizon_s == NO_EXPIRY { NO_EXPIRY } else { 0 };
-        let entries = self.map.iter_entries_from(&start_s.to_be_bytes()).map(|(entry, _)| entry);
+        let entries = self.map.iter_entries_from(&start_s.to_be_bytes());
         entries.filter(move |&entry| {
             !self.retention.intervals.contains_expiry(get_expiry_s(entry), horizon_s)
         })
     }
 
     pub fn has_expiring_records(&self) -> bool {
-        self.map.iter_entries().next().is_some_and(|entry| get_expiry_s(entry) != NO_EXPIRY)
+        self.map.iter_entries_from(&[]).next().is_some_and(|entry| get_expiry_s(entry) != NO_EXPIRY)
     }
 
     pub fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
         let mut summaries = vec![Summary::default(); split_keys.len() + 1];
-        let maps = self.map.partition_entries(summaries.len(), |entry| {
+        let maps = self.map.to_tree().partition_entries(summaries.len(), |entry| {
             let request_key = entry.copy_key();
             let (id, key) = split_stored_key(&request_key);
             let index = split_keys.partition_point(|split_key| split_key[..] <= *key);
@@ -255,7 +248,7 @@ impl RequestTable {
             Some(index)
         });
         maps.into_iter().zip(summaries).map(|(map, summary)| Self {
-            map,
+            map: map.into(),
             retention: self.retention.clone(),
             removal: self.removal.clone(),
             floor_s: self.floor_s,
