@@ -25,8 +25,8 @@ const KEY_COUNT: usize = 6_700_000;
 const KEYS_PER_INTERVAL: usize = 6_700;
 const OPERATION_COUNT: usize = 2_000_000;
 const BATCH_SIZE: usize = 1000;
-/// The write rate of one range, which sets how many request records it holds.
-const RANGE_WRITES_PER_S: u64 = 170;
+/// The write rate of one node, which sets how many request records it holds.
+const WRITES_PER_MS: u64 = 17;
 
 struct Node {
     stores: Vec<Store>,
@@ -61,8 +61,7 @@ impl Node {
         let mut seconds = 0.0;
         for first in (0..count).step_by(BATCH_SIZE) {
             self.write_count += BATCH_SIZE as u64;
-            let now_ms = 1_800_000_000_000
-                + 1000 * self.write_count / (RANGE_WRITES_PER_S * self.stores.len() as u64);
+            let now_ms = 1_800_000_000_000 + self.write_count / WRITES_PER_MS;
             let encode_write = |number| {
                 let (index, operation) = create_write(number, &mut self.rng);
                 let unix_ms = now_ms - self.rng.random_range(0..200);
