@@ -21,6 +21,7 @@ const EXPIRY_KIND: u8 = 3;
 pub(crate) const HORIZON_REQUEST_NUMBER: u64 = 0;
 
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a box would add a cache miss to every operation")]
 pub(crate) enum Contents {
     Keys(Store),
     Configuration(Box<ConfigState>),

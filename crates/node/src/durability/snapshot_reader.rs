@@ -11,6 +11,7 @@ use crate::format::{SnapshotChunk, SnapshotPart};
 use crate::range::{RemovedRange, SnapshotBuilder, SnapshotError};
 
 /// The content of a snapshot file.
+#[allow(clippy::large_enum_variant, reason = "one exists per file that is being read")]
 pub(super) enum SnapshotContent {
     Replica(Box<SnapshotBuilder>),
     RemovedRange(RemovedRange),
