@@ -1,10 +1,11 @@
 //! The log under crashes, damage and a full disk.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use epochkv_storage::{
-    Caching, FileHandle, FileSystem, Log, MemoryFileSystem, OsFileSystem, StorageError, read_log,
-    set_aside_log,
+    Caching, FileHandle, FileSystem, Log, MemoryFileSystem, OsFileSystem, StorageError, SyncDelay,
+    read_log, set_aside_log,
 };
 use fastrand::Rng;
 
@@ -280,4 +281,22 @@ fn a_real_directory_holds_small_and_large_batches_and_is_locked() {
     let (_, last_position, batches) = recover_log(&OsFileSystem::open(&path).unwrap()).unwrap();
     assert_eq!(last_position, 159);
     assert!(batches == expected);
+}
+
+#[test]
+fn slow_disk_has_no_byte_of_a_batch_until_its_delay_has_passed() {
+    const DELAY: Duration = Duration::from_millis(500);
+    let (directory, delay) = (tempfile::tempdir().unwrap(), SyncDelay::default());
+    let disk = OsFileSystem::open(&directory).unwrap().with_sync_delay(delay.clone());
+    let (mut log, ..) = recover_log(&disk).unwrap();
+    delay.set_duration_us(DELAY.as_micros() as u64);
+    log.append(1, b"batch").unwrap();
+    let started_at = Instant::now();
+    let writer = std::thread::spawn(move || log.sync().unwrap());
+    // This is what the next process would find after a kill.
+    while !read_log(&disk).unwrap().any(|batch| batch.is_ok()) {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    assert!(started_at.elapsed() >= DELAY, "the batch is there after {:?}", started_at.elapsed());
+    writer.join().unwrap();
 }

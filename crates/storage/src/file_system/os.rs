@@ -72,7 +72,7 @@ impl OsFileSystem {
         open_directory().map_err(|error| convert_error("open", path, error))
     }
 
-    /// Makes the syncs of the directory, and of the files opened afterwards, last at least `sync_delay`.
+    /// Makes the syncs of the directory, and of the files opened afterwards, slower by `sync_delay`.
     pub fn with_sync_delay(self, sync_delay: SyncDelay) -> Self {
         Self { sync_delay, ..self }
     }
@@ -88,6 +88,7 @@ impl OsFileSystem {
             file,
             name,
             aligned_buffer: is_direct.then(Vec::new),
+            has_unsynced_write: false,
             sync_delay: self.sync_delay.clone(),
         })
     }
@@ -157,9 +158,8 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self) -> Result<()> {
-        self.sync_delay
-            .run_sync(|| self.directory.sync_all())
-            .map_err(|error| convert_error("sync", &self.path, error))
+        self.sync_delay.wait_for_disk();
+        self.directory.sync_all().map_err(|error| convert_error("sync", &self.path, error))
     }
 
     fn get_reader_count(&self) -> usize {
@@ -178,6 +178,7 @@ pub struct OsFile {
     name: String,
     /// Present if the file has `O_DIRECT`, which requires a sector-aligned source address.
     aligned_buffer: Option<Vec<u8>>,
+    has_unsynced_write: bool,
     sync_delay: SyncDelay,
 }
 
@@ -197,6 +198,9 @@ impl FileHandle for OsFile {
     }
 
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
+        if !std::mem::replace(&mut self.has_unsynced_write, true) {
+            self.sync_delay.wait_for_disk();
+        }
         let result = match &mut self.aligned_buffer {
             Some(buffer) => write_aligned(&self.file, buffer, offset, bytes),
             None => self.file.write_all_at(bytes, offset),
@@ -205,9 +209,10 @@ impl FileHandle for OsFile {
     }
 
     fn sync_data(&mut self) -> Result<()> {
-        self.sync_delay
-            .run_sync(|| self.file.sync_data())
-            .map_err(|error| StorageError::from_io("sync", &self.name, error))
+        if !std::mem::take(&mut self.has_unsynced_write) {
+            self.sync_delay.wait_for_disk();
+        }
+        self.file.sync_data().map_err(|error| StorageError::from_io("sync", &self.name, error))
     }
 
     #[cfg(target_os = "linux")]

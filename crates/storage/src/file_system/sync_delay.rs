@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-/// The shortest duration of each sync of a file system. It is 0 unless a fault is injected. Clones share the value.
+/// The time that a file system adds to each sync. It is 0 unless a fault is injected. Clones share the value.
+///
+/// A file waits before the first write that the sync covers. A process that is killed meanwhile then loses those
+/// bytes, as a machine that loses power does. After the write, the kernel would keep them.
 #[derive(Clone, Debug, Default)]
 pub struct SyncDelay(Arc<AtomicU64>);
 
@@ -14,11 +17,11 @@ impl SyncDelay {
         self.0.store(duration_us, Ordering::Relaxed);
     }
 
-    /// Runs `sync`, and then waits for the rest of the duration.
-    pub(super) fn run_sync<R>(&self, sync: impl FnOnce() -> R) -> R {
-        let end = Instant::now() + Duration::from_micros(self.0.load(Ordering::Relaxed));
-        let result = sync();
-        std::thread::sleep(end.saturating_duration_since(Instant::now()));
-        result
+    /// Sleeps for the duration.
+    pub(super) fn wait_for_disk(&self) {
+        let duration_us = self.0.load(Ordering::Relaxed);
+        if duration_us > 0 {
+            std::thread::sleep(Duration::from_micros(duration_us));
+        }
     }
 }
