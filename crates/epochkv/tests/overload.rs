@@ -13,6 +13,8 @@ use epochkv_local_cluster::ClusterOptions;
 
 const BURST_REQUEST_COUNT: u64 = 60_000;
 const LARGE_READ_COUNT: u64 = 4_000;
+/// The nodes admit more than this many of those reads before they refuse the first.
+const MIN_LARGE_RESULT_COUNT: u64 = 16;
 const LARGE_VALUE_SIZE: usize = 1 << 20;
 
 async fn execute_all(
@@ -85,11 +87,18 @@ async fn forwarded_reads_of_a_large_value_do_not_grow_memory() {
     let reader = Client::connect(options).await.unwrap();
     let create_read =
         |tag| Submission { tag, request: Request::Get("large".into()), uses_another_node: true };
-    let reads = execute_all(&reader, (0..LARGE_READ_COUNT).map(create_read), |completion| {
-        if let Ok(Reply::Get(result)) = completion.outcome {
-            assert_eq!(result.value.unwrap().len(), LARGE_VALUE_SIZE);
-        }
-    });
+    let mut result_count = 0;
+    let reads =
+        execute_all(&reader, (0..LARGE_READ_COUNT).map(create_read), |completion| match completion
+            .outcome
+        {
+            Ok(Reply::Get(result)) => {
+                assert_eq!(result.value.unwrap().len(), LARGE_VALUE_SIZE);
+                result_count += 1;
+            }
+            Err(Error::Refused(_)) => {}
+            outcome => panic!("a read ends with {outcome:?}"),
+        });
     let admin = cluster.create_admin_client().unwrap();
     let check_memory = async {
         loop {
@@ -108,5 +117,6 @@ async fn forwarded_reads_of_a_large_value_do_not_grow_memory() {
         () = reads => {}
         () = check_memory => {}
     }
+    assert!(result_count >= MIN_LARGE_RESULT_COUNT, "result_count {result_count}");
     assert_eq!(writer.get("large").await.unwrap().value.unwrap().len(), LARGE_VALUE_SIZE);
 }

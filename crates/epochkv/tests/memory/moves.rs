@@ -13,7 +13,7 @@ const MAX_DATA_BYTES: u64 = 32 * MIB;
 
 #[tokio::test]
 async fn replicas_of_a_failed_node_fill_its_neighbor_only_up_to_the_limit() {
-    let settings = ["replacement_timeout_ms=3000"];
+    let settings = ["replacement_timeout_ms=1000"];
     let cluster = start_cluster(10, MAX_DATA_BYTES, &settings).await;
     let (client, admin) =
         (connect_client(&cluster, None).await, cluster.create_admin_client().unwrap());
