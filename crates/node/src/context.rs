@@ -329,7 +329,20 @@ impl NodeContext {
 
     /// Takes the total of this node's replicas. Returns whether that has changed the fullness.
     pub fn record_memory_use(&mut self, memory: MemoryUse) -> bool {
-        self.capacity.record_memory_use(memory, &self.config.settings)
+        let has_changed = self.capacity.record_memory_use(memory, &self.config.settings);
+        // Only the start and the end of an exemption are logged: a restart shrinks it again.
+        let exempt_bytes = self.capacity.get_exempt_record_bytes();
+        if (exempt_bytes == 0) != (self.metadata.extension.exempt_record_bytes == 0)
+            && self.get_cluster_version() >= ClusterVersion::V3
+        {
+            self.update_metadata(|metadata| metadata.extension.exempt_record_bytes = exempt_bytes);
+        }
+        has_changed
+    }
+
+    /// See [`Capacity::exempt_records`].
+    pub fn exempt_records(&mut self, record_bytes: u64) {
+        self.capacity.exempt_records(record_bytes);
     }
 
     pub fn set_disk_full(&mut self, is_full: bool) {

@@ -34,13 +34,17 @@ struct Contents {
     is_cancelled: bool,
 }
 
-/// Starts a cluster of `release` whose data is partly in snapshots and partly in the log.
-async fn write_data(release: Release, node_count: u32) -> (TestCluster, Contents) {
-    let cluster = release.start_cluster(node_count, &["max_log_bytes=262144"]).await;
+async fn import_rows(release: Release, cluster: &TestCluster) {
     let rows: String = (0..20_000).map(|index| format!("cap/{index:05},500\n")).collect();
     let path = cluster.get_layout().get_directory().join("capacity.csv");
     std::fs::write(path, format!("key,value\n{rows}")).unwrap();
-    release.run_line(&cluster, "import capacity.csv").await;
+    release.run_line(cluster, "import capacity.csv").await;
+}
+
+/// Starts a cluster of `release` whose data is partly in snapshots and partly in the log.
+async fn write_data(release: Release, node_count: u32) -> (TestCluster, Contents) {
+    let cluster = release.start_cluster(node_count, &["max_log_bytes=262144"]).await;
+    import_rows(release, &cluster).await;
     release.run_line(&cluster, "range split cap/00008 cap/15000").await;
     for node in cluster.list_nodes() {
         let has_checkpoint = async || cluster.get_event_count(node, "checkpoint").await > 0;
@@ -135,4 +139,23 @@ async fn rolling_restart_of_the_first_release_loses_nothing() {
     assert_eq!(Current.run_line(&cluster, "get later").await.trim_end(), "1");
     assert_eq!(Current.run_line(&cluster, "export").await.lines().count(), 20_001);
     cluster.verify_replicas().await;
+}
+
+/// The first release did not count request records, which after an import are several times as large as the data.
+#[tokio::test]
+async fn request_records_of_an_import_stop_no_write_after_the_upgrade() {
+    const MAX_DATA_BYTES: u64 = 800_000;
+    let setting = format!("max_data_bytes={MAX_DATA_BYTES}");
+    let cluster = Release::First.start_cluster(3, &[&setting]).await;
+    import_rows(Release::First, &cluster).await;
+    let nodes = cluster.list_nodes();
+    for round in 0..2 {
+        cluster.terminate_nodes(&nodes).await.unwrap();
+        Current.start_nodes(&cluster, &nodes).await;
+        wait_for_rise(&cluster, &nodes).await;
+        let status = cluster.get_node(nodes[0]).get_status().await.unwrap();
+        assert!(status.data_bytes > MAX_DATA_BYTES, "data_bytes {}", status.data_bytes);
+        Current.run_line(&cluster, &format!("put new-{round} 1")).await;
+        Current.run_line(&cluster, "cluster status --wait 1m").await;
+    }
 }

@@ -113,11 +113,13 @@ pub(crate) fn recover_node<F: FileSystem>(
 /// version from the genesis or from its first frame.
 fn raise_old_version(context: &mut NodeContext) {
     let version = ClusterVersion::OLDEST_RUNNING;
+    context.exempt_records(context.get_metadata().extension.exempt_record_bytes);
     if context.get_cluster_version() < version && context.get_metadata().cluster_id.is_some() {
         tracing::warn!(
             "the data directory has cluster version 1; nodes that support no other cannot work with this one, so upgrade all of them"
         );
         context.adopt_cluster_version(version);
+        context.exempt_records(u64::MAX);
     }
 }
 

@@ -36,7 +36,10 @@ pub(crate) struct Metadata {
 
 /// The fields of [`Metadata`] that cluster version 1 lacks. Append new ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct MetadataExtension {}
+pub(crate) struct MetadataExtension {
+    /// Since cluster version 3: the size of the records from version 1 that do not count against `max_data_bytes`.
+    pub exempt_record_bytes: u64,
+}
 
 /// [`Metadata`] without its extension.
 #[derive(Serialize, Deserialize)]

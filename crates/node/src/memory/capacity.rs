@@ -16,6 +16,9 @@ use crate::network::Links;
 /// How long a peer's report of an exhausted reserve counts. The peer repeats it at each tick.
 const REPORT_DURATION_US: u64 = 1_000_000;
 
+/// The share of `max_data_bytes`, in percent, at which a node has room for all of its records.
+const EXEMPTION_END_PERCENT: u64 = 80;
+
 /// Which writes a node accepts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fullness {
@@ -35,6 +38,8 @@ pub(crate) struct Capacity {
     /// The size of the records when the data passed the limit. The reserve counts from there, so that a node whose limit
     /// was lowered far below its data still accepts deletes.
     base_record_bytes: Option<u64>,
+    /// The size of the records that do not count, because they come from cluster version 1, which counted none.
+    exempt_record_bytes: u64,
     is_disk_full: bool,
     /// The reachable peers that say they are at their limit.
     full_peers: Vec<NodeId>,
@@ -59,10 +64,26 @@ impl Capacity {
         self.is_disk_full = is_full;
     }
 
+    pub fn get_exempt_record_bytes(&self) -> u64 {
+        self.exempt_record_bytes
+    }
+
+    /// Exempts up to `record_bytes` of the present records from the limit, so that an upgrade refuses no write. The
+    /// exemption shrinks with the records, and ends when the node has room for them.
+    pub fn exempt_records(&mut self, record_bytes: u64) {
+        self.exempt_record_bytes = record_bytes;
+    }
+
     /// Takes the total of this node's replicas. Returns whether that has changed the fullness.
     pub fn record_memory_use(&mut self, memory: MemoryUse, settings: &Settings) -> bool {
         let (limit_bytes, reserve_bytes) = (settings.max_data_bytes, settings.get_reserve_bytes());
         self.stored_bytes = memory.stored_bytes;
+        self.exempt_record_bytes =
+            match memory.stored_bytes > limit_bytes / 100 * EXEMPTION_END_PERCENT {
+                true => self.exempt_record_bytes.min(memory.record_bytes),
+                false => 0,
+            };
+        let limit_bytes = limit_bytes.saturating_add(self.exempt_record_bytes);
         self.base_record_bytes = (memory.stored_bytes > limit_bytes)
             .then(|| self.base_record_bytes.unwrap_or(memory.record_bytes));
         let fullness = match self.base_record_bytes {
@@ -139,8 +160,14 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     fn list_fullness<const COUNT: usize>(sizes_mib: [(u64, u64); COUNT]) -> [Fullness; COUNT] {
+        record_sizes(Capacity::default(), sizes_mib)
+    }
+
+    fn record_sizes<const COUNT: usize>(
+        mut capacity: Capacity,
+        sizes_mib: [(u64, u64); COUNT],
+    ) -> [Fullness; COUNT] {
         let settings = Settings { max_data_bytes: 80 * MIB, ..Settings::default() };
-        let mut capacity = Capacity::default();
         sizes_mib.map(|(stored_mib, record_mib)| {
             let memory =
                 MemoryUse { stored_bytes: stored_mib * MIB, record_bytes: record_mib * MIB };
@@ -162,6 +189,18 @@ mod tests {
     fn node_far_above_a_lowered_limit_has_its_whole_reserve() {
         use Fullness::{Exhausted, Full};
         assert_eq!(list_fullness([(500, 50), (510, 60), (511, 61)]), [Full, Full, Exhausted]);
+    }
+
+    #[test]
+    fn exemption_shrinks_with_the_records_and_ends_when_they_fit() {
+        use Fullness::{Available, Full};
+        let mut capacity = Capacity::default();
+        capacity.exempt_records(u64::MAX);
+        let sizes_mib = [(124, 100), (181, 100), (90, 20), (101, 31), (60, 20), (81, 41)];
+        assert_eq!(
+            record_sizes(capacity, sizes_mib),
+            [Available, Full, Available, Full, Available, Full]
+        );
     }
 
     #[test]

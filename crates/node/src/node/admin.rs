@@ -219,7 +219,8 @@ impl Node {
             voting_replica_count: totals.voting_count as u32,
             stalled_replica_count: totals.stalled_count as u32,
             data_bytes: totals.data_bytes,
-            max_data_bytes: context.get_settings().max_data_bytes,
+            max_data_bytes: (context.get_settings().max_data_bytes)
+                .saturating_add(context.get_capacity().get_exempt_record_bytes()),
             is_disk_full: context.get_capacity().is_disk_full(),
             needs_host: context.get_settings().reads == crate::ReadMode::Lease
                 && !context.get_config().info.has_host(),
