@@ -1,6 +1,7 @@
 //! The outputs of a node, and the batches of its log with the outputs that wait for their sync.
 
 use epochkv_consensus::{LogPosition, NodeId};
+use epochkv_storage::SpareSpace;
 
 use crate::{Job, OutgoingFrame, Response};
 
@@ -27,8 +28,8 @@ pub struct Batch {
     /// The position of `log` in the write-ahead log.
     pub(crate) log_position: LogPosition,
     pub(crate) log: Vec<u8>,
-    /// After the sync, the batches below this position are no longer needed.
-    pub(crate) truncate_before: Option<LogPosition>,
+    /// After the sync, the batches below this position are no longer needed, and the log keeps this spare space.
+    pub(crate) truncation: Option<(LogPosition, SpareSpace)>,
     pub(crate) frames: Vec<OutgoingFrame>,
     pub(crate) responses: Vec<(u64, Response)>,
     pub(crate) jobs: Vec<Job>,

@@ -49,15 +49,19 @@ impl Outbox {
     }
 
     /// Drops the batches below `position` after the sync of the open batch.
-    pub fn truncate_log(&mut self, position: LogPosition) {
-        self.batch.truncate_before = Some(position);
+    pub fn truncate_log(
+        &mut self,
+        position: LogPosition,
+        spare_space: epochkv_storage::SpareSpace,
+    ) {
+        self.batch.truncation = Some((position, spare_space));
     }
 
     /// Ends the open batch, whose records are `log`.
     pub fn close_batch(&mut self, log: Vec<u8>, log_position: LogPosition) -> Batch {
         // A truncation without a record would never reach the disk, and one beyond the batch would drop its checkpoint
         // record.
-        if let Some(target) = self.batch.truncate_before {
+        if let Some((target, _)) = self.batch.truncation {
             assert!(!log.is_empty(), "the truncation before {target} has no checkpoint record");
             assert!(target <= log_position, "batch {log_position} truncates before {target}");
         }

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{EpochNumber, LogPosition, RangeId};
-use epochkv_storage::{SnapshotHeader, StorageError};
+use epochkv_kv::MemoryUse;
+use epochkv_storage::{SnapshotHeader, SpareSpace, StorageError};
 
+use super::checkpoint_trigger::CheckpointTrigger;
 use super::verification::VerificationCursor;
 use crate::Job;
 use crate::context::NodeContext;
@@ -12,8 +14,6 @@ use crate::format::LogRecord;
 use crate::job::{FileContent, JobKind, VerifiedFiles};
 use crate::range::RangeTable;
 
-/// A smaller log is not worth a checkpoint, however little data the node holds.
-const MIN_LOG_BYTES: u64 = 32 << 20;
 /// The slowest that snapshots are written, and the longest that one job may take, since other jobs wait behind it.
 const MIN_SNAPSHOT_BYTES_PER_S: u64 = 4 << 20;
 const MAX_JOB_DURATION_S: f64 = 4.0;
@@ -103,6 +103,9 @@ impl Checkpoint {
 pub(crate) struct Checkpointer {
     files: BTreeMap<RangeId, SnapshotHeader>,
     checkpoint: Option<Checkpoint>,
+    trigger: CheckpointTrigger,
+    /// The last truncation takes effect only with another batch, which a node with a full disk must not wait for.
+    needs_batch: bool,
     has_job: bool,
     next_attempt_us: u64,
     /// The rate at which a checkpoint ends before the log has grown by its limit again.
@@ -128,14 +131,17 @@ impl Checkpointer {
         Self { files, ..Self::default() }
     }
 
-    /// Runs at each tick. Starts a checkpoint once replaying the log would cost more than loading `data_bytes` twice,
-    /// and otherwise continues the verification.
-    pub fn handle_tick(&mut self, data_bytes: u64, context: &mut NodeContext) {
-        let limit_bytes =
-            (2 * data_bytes).max(MIN_LOG_BYTES).min(context.get_settings().max_log_bytes);
-        // Nodes that share a disk fill their logs at the same rate, so each takes a different limit.
-        let limit_bytes =
-            (limit_bytes - limit_bytes / 32 * u64::from(context.get_own_id().0 % 16)).max(1);
+    /// Runs at each tick. Starts a checkpoint if one is due for replicas that hold `memory`, and otherwise continues the
+    /// verification.
+    pub fn handle_tick(&mut self, memory: MemoryUse, context: &mut NodeContext) {
+        if std::mem::take(&mut self.needs_batch) {
+            context.log_metadata();
+        }
+        let is_disk_full = context.get_capacity().is_disk_full();
+        let max_log_bytes = context.get_settings().max_log_bytes;
+        self.trigger.record_state(memory, is_disk_full, max_log_bytes);
+        let (data_bytes, limit_bytes) =
+            (memory.stored_bytes, self.trigger.get_limit_bytes(context.get_own_id()));
         let (now_us, total_bytes) = (context.get_time_us(), context.log.get_total_bytes());
         let (sampled_at_us, sampled_bytes) = self.rate_sample;
         if now_us >= sampled_at_us + 1_000_000 {
@@ -145,8 +151,13 @@ impl Checkpointer {
                 (log_bytes_per_s * (1.0 + 1.5 * data_bytes as f64 / limit_bytes as f64)) as u64;
             self.rate_sample = (now_us, total_bytes);
         }
-        if context.log.get_retained_bytes() > limit_bytes && now_us >= self.next_attempt_us {
-            self.checkpoint.get_or_insert_with(|| Checkpoint::new(context));
+        if self.checkpoint.is_none()
+            && now_us >= self.next_attempt_us
+            && self
+                .trigger
+                .take_due_checkpoint(context.log.get_retained_bytes(), context.get_own_id())
+        {
+            self.checkpoint = Some(Checkpoint::new(context));
         }
         if !self.has_job {
             let files = self.verification.select_files(&self.files, now_us);
@@ -183,7 +194,9 @@ impl Checkpointer {
         ranges.log_losses_for_checkpoint(context);
         self.log_files(context);
         context.log.record_truncation(target);
-        context.outbox.truncate_log(target);
+        self.needs_batch = context.get_capacity().is_disk_full();
+        let size = self.trigger.get_limit_bytes(context.get_own_id());
+        context.outbox.truncate_log(target, SpareSpace { size, is_urgent: self.needs_batch });
         context.count_event("checkpoint");
     }
 
@@ -249,6 +262,7 @@ impl Checkpointer {
                 // Each of the files is now the previous or the new one, so neither header can be verified.
                 self.files.retain(|id, _| !ids.contains(id));
                 self.checkpoint = None;
+                self.trigger.request_checkpoint();
                 self.next_attempt_us = context.get_time_us() + RETRY_INTERVAL_US;
                 // A range may have been split since the job started, so any replica may depend on a missing file.
                 ranges.iter_mut().for_each(|range| range.data.dirty_since = Some(LogPosition(0)));

@@ -27,7 +27,8 @@ impl<F: FileSystem> Storage<F> {
         self.log.append(batch.log_position.0, &batch.log)?;
         self.log.sync()?;
         self.marker.write_position(batch.log_position)?;
-        if let Some(position) = batch.truncate_before {
+        if let Some((position, spare_space)) = batch.truncation {
+            self.log.set_spare_space(spare_space);
             self.log.truncate_before(position.0);
         }
         Ok(SyncedBatch(batch))

@@ -4,6 +4,7 @@
 //! covers the batches up to its position. A checkpoint rewrites the files that need old batches, and then truncates.
 
 mod checkpoint;
+mod checkpoint_trigger;
 mod deferred_records;
 mod digests;
 mod disk;

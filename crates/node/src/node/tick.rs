@@ -55,7 +55,7 @@ impl Node {
         self.submit_internal_commands();
         self.requests.handle_tick(TICK_US, &mut self.ranges, &mut self.context);
         self.context.exchange_fullness();
-        self.maintain_files(self.ranges.get_totals().data_bytes);
+        self.maintain_files();
         self.context.monitor_failed_neighbors();
         self.context.select_second_clock();
         self.context.send_gossip();
@@ -78,9 +78,9 @@ impl Node {
         }
     }
 
-    /// Runs at each tick. The replicas hold `data_bytes`.
-    fn maintain_files(&mut self, data_bytes: u64) {
-        self.checkpointer.handle_tick(data_bytes, &mut self.context);
+    /// Runs at each tick.
+    fn maintain_files(&mut self) {
+        self.checkpointer.handle_tick(self.ranges.get_totals().get_memory_use(), &mut self.context);
         if self.set_aside_files.is_check_due(self.context.get_time_us()) {
             let is_replaced = self.votes_in_assigned_ranges();
             self.set_aside_files.handle_check(is_replaced, &mut self.context);

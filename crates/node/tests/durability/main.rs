@@ -1,6 +1,7 @@
 //! What a single node may answer and trust, given what its disk holds.
 
 mod damaged_files;
+mod disk_space;
 mod parallel_recovery;
 
 use epochkv_consensus::{BootId, NodeId};

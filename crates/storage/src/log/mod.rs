@@ -18,6 +18,7 @@ use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem};
 pub(crate) use format::is_log_file;
 use format::{FRAME_HEADER_SIZE, SegmentHeader, encode_batch, format_name};
+pub use pool::SpareSpace;
 use pool::{FilePool, SegmentFile};
 use recovery::{Inventory, Tail, create_log_if_absent, read_inventory};
 pub use recovery::{RecoveredBatches, RecoveredLog, read_log};
@@ -130,6 +131,11 @@ impl<F: FileSystem> Log<F> {
         }
     }
 
+    /// Limits the unused files from the next sync on. Without a call, all are kept.
+    pub fn set_spare_space(&mut self, spare_space: SpareSpace) {
+        self.pool.spare_space = spare_space;
+    }
+
     /// Returns the size of the segments that recovery would read.
     pub fn get_size(&self) -> u64 {
         self.iter_segments().map(|segment| segment.file.size).sum()
@@ -192,7 +198,7 @@ impl<F: FileSystem> Log<F> {
         {
             self.pool.release_file(segment.file);
         }
-        self.pool.remove_surplus_file()?;
+        self.pool.remove_surplus_files()?;
         if frame_size < BULK_FRAME_SECTOR_COUNT * F::SECTOR_SIZE {
             self.pool.prepare_file(self.get_size(), self.get_remaining_size())?;
         }

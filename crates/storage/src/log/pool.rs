@@ -14,8 +14,15 @@ const MIN_SEGMENT_SECTOR_COUNT: u64 = 64;
 const MAX_SEGMENT_SECTOR_COUNT: u64 = 4096;
 /// 256 KiB: the zeros written at once, which delay one sync.
 const FILL_SECTOR_COUNT: u64 = 64;
-/// 512 MiB: the unused files that are kept.
-const MAX_UNUSED_SECTOR_COUNT: u64 = 32 * MAX_SEGMENT_SECTOR_COUNT;
+
+/// How much space the log keeps in unused files.
+#[derive(Clone, Copy, Debug)]
+pub struct SpareSpace {
+    /// The size that the log is expected to gain before its next truncation. One segment more is kept.
+    pub size: u64,
+    /// Whether the next sync removes all surplus files. Otherwise each sync removes one, so that none is delayed much.
+    pub is_urgent: bool,
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct SegmentFile {
@@ -36,6 +43,7 @@ pub(super) struct FilePool<F: FileSystem> {
     unused_files: Vec<SegmentFile>,
     new_file: Option<NewFile<F>>,
     next_number: u64,
+    pub spare_space: SpareSpace,
 }
 
 fn convert_sectors<F: FileSystem>(sector_count: u64) -> u64 {
@@ -51,7 +59,8 @@ pub(super) fn create_zeroed_file<F: FileSystem>(file_system: &F, name: &str) -> 
 
 impl<F: FileSystem> FilePool<F> {
     pub fn new(file_system: F, unused_files: Vec<SegmentFile>, next_number: u64) -> Self {
-        Self { file_system, unused_files, new_file: None, next_number }
+        let spare_space = SpareSpace { size: u64::MAX, is_urgent: false };
+        Self { file_system, unused_files, new_file: None, next_number, spare_space }
     }
 
     /// Adds the file of a segment that recovery no longer needs.
@@ -59,17 +68,22 @@ impl<F: FileSystem> FilePool<F> {
         self.unused_files.push(file);
     }
 
-    /// Removes one surplus file, so that a large truncation does not delay a single sync.
-    pub fn remove_surplus_file(&mut self) -> Result<()> {
-        let unused_size: u64 = self.unused_files.iter().map(|file| file.size).sum();
-        let max_size = convert_sectors::<F>(2 * MAX_SEGMENT_SECTOR_COUNT);
-        let has_surplus = unused_size > convert_sectors::<F>(MAX_UNUSED_SECTOR_COUNT);
-        match self.unused_files.iter().position(|file| has_surplus || file.size > max_size) {
-            Some(index) => {
-                self.file_system.remove_file(&format_name(self.unused_files.remove(index).number))
+    /// Removes the unused files beyond the spare space, and those that a large frame has extended.
+    pub fn remove_surplus_files(&mut self) -> Result<()> {
+        while let Some(index) = self.find_surplus_file() {
+            self.file_system.remove_file(&format_name(self.unused_files.remove(index).number))?;
+            if !self.spare_space.is_urgent {
+                break;
             }
-            None => Ok(()),
         }
+        Ok(())
+    }
+
+    fn find_surplus_file(&self) -> Option<usize> {
+        let segment_size = convert_sectors::<F>(MAX_SEGMENT_SECTOR_COUNT);
+        let unused_size: u64 = self.unused_files.iter().map(|file| file.size).sum();
+        let has_surplus = unused_size > self.spare_space.size.saturating_add(segment_size);
+        self.unused_files.iter().position(|file| has_surplus || file.size > 2 * segment_size)
     }
 
     /// Writes one step of zeros if the next file would otherwise not be ready in time.

@@ -1,0 +1,74 @@
+//! The space that a data directory takes, after its keys were deleted.
+
+use epochkv_kv::{Command, Condition, Operation};
+use epochkv_node::Request;
+use epochkv_storage::OsFileSystem;
+use tempfile::TempDir;
+
+use crate::Process;
+
+const MIB: u64 = 1 << 20;
+const KEY_COUNT: u64 = 60;
+
+impl Process<OsFileSystem> {
+    /// Takes `step_count` steps, and runs their jobs. Only the first step has `requests`.
+    fn run_with_jobs(&mut self, mut requests: Vec<Request>, step_count: u64) {
+        for _ in 0..step_count {
+            for job in self.run_step(requests.drain(..)).jobs {
+                self.node.handle_job_result(self.worker.run(job, drop));
+            }
+        }
+    }
+
+    fn write_keys(&mut self, round: u64, operation: &Operation) {
+        for index in 0..KEY_COUNT {
+            let (key, request_id) =
+                (format!("key-{index}").into(), format!("round-{round}").into());
+            let command = Command { key, request_id, operation: operation.clone() };
+            self.run_with_jobs(vec![Request::Write(command)], 3);
+        }
+    }
+}
+
+fn start_process(boot: u64, directory: &TempDir) -> Process<OsFileSystem> {
+    let [data, marker] =
+        ["data", "marker"].map(|name| OsFileSystem::open(directory.path().join(name)).unwrap());
+    Process::try_start_with_log_limit(boot, &data, &marker, 512 * MIB).unwrap()
+}
+
+fn get_size_mib(directory: &TempDir) -> u64 {
+    let files = directory.path().join("data").read_dir().unwrap();
+    files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() / MIB
+}
+
+/// Returns a node that has overwritten 60 MiB of values beyond a checkpoint, and then deleted them.
+fn write_and_delete_keys(data: &TempDir, is_disk_full: bool) -> Process<OsFileSystem> {
+    let mut process = start_process(1, data).apply_genesis();
+    let (value, condition) = (vec![7; MIB as usize].into(), Condition::Always);
+    let put = Operation::Put { value, condition, returns_previous: false };
+    (0..3).for_each(|round| process.write_keys(round, &put));
+    assert_eq!(process.get_counter("checkpoint"), 1);
+    assert!(get_size_mib(data) > 170, "size_mib {}", get_size_mib(data));
+    process.node.set_disk_full(is_disk_full);
+    process.run_with_jobs(Vec::new(), 100);
+    process.write_keys(3, &Operation::Delete { condition: Condition::Always });
+    assert!(process.node.get_status().data_bytes < MIB);
+    process
+}
+
+#[test]
+fn idle_node_with_a_full_disk_releases_the_space_of_deleted_keys() {
+    let data = TempDir::new().unwrap();
+    write_and_delete_keys(&data, true).run_with_jobs(Vec::new(), 100);
+    assert!(get_size_mib(&data) < 90, "size_mib {}", get_size_mib(&data));
+}
+
+#[test]
+fn node_releases_the_space_of_deleted_keys_when_it_starts_with_a_full_disk() {
+    let data = TempDir::new().unwrap();
+    drop(write_and_delete_keys(&data, false));
+    let mut process = start_process(2, &data);
+    process.node.set_disk_full(true);
+    process.run_with_jobs(Vec::new(), 200);
+    assert!(get_size_mib(&data) < 90, "size_mib {}", get_size_mib(&data));
+}
