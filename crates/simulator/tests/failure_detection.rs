@@ -325,5 +325,5 @@ fn slow_member_votes_again_when_a_majority_needs_it() {
 fn forwarded_request_leaves_a_paused_node_of_its_region() {
     let mut trial = Trial { writers: vec![2], ..Trial::new(&[], 2_000) };
     trial.add_action(0, Action::Stop(NodeId(7), 3_000_000));
-    trial.run_trial().assert_cost(1_000, 1, 4, "forwarded");
+    trial.run_trial().assert_cost(900, 1, 4, "forwarded");
 }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::configuration_entries::ConfigurationEntries;
 use super::responses::reply_to_boot;
-use super::submission::has_command_time;
+use super::submission::{find_carried_result, has_command_time};
 use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::admission::Admission;
 use crate::context::NodeContext;
@@ -157,6 +157,15 @@ impl RequestRouter {
             return self.forward_request(request_number, pending, ranges, context);
         };
 
+        if let Some(result) = find_carried_result(range, &pending) {
+            context.count_event("answered_from_record");
+            return self.answer_request(
+                pending,
+                Response::Write(result),
+                Release::AfterSync,
+                context,
+            );
+        }
         let is_forwarded = matches!(pending.caller, Caller::Peer { .. });
         let is_about_to_serve = (range.is_about_to_serve()
             || (is_forwarded && range.is_about_to_join()))

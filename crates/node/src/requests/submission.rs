@@ -1,10 +1,10 @@
 //! Refuses invalid requests and overload before anything is proposed, and submits the rest to the local replica.
 
 use epochkv_control::ClusterVersion;
-use epochkv_kv::{Command, Operation, is_permanent_id};
+use epochkv_kv::{Command, Operation, WriteResult, WriteStatus, is_permanent_id};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Caller, PendingRequest, RequestRouter};
+use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::VersionedContent;
@@ -185,6 +185,18 @@ impl RequestRouter {
         };
         if is_accepted { Ok(()) } else { Err(Refusal::Full(format_reason())) }
     }
+}
+
+/// Returns the stored result of a write that has waited at `range` for a switch. Its closing may have carried an attempt
+/// through a failed replica, and a duplicate would take another round only to find that result.
+pub(super) fn find_carried_result(range: &Range, pending: &PendingRequest) -> Option<WriteResult> {
+    let (Request::Write(command), Location::Local(_)) = (&pending.request, pending.location) else {
+        return None;
+    };
+    let state = &range.data.durable.state;
+    let result = range.is_serving().then(|| state.find_store()?.find_result(command))??;
+    // These two are not stored: they describe the key's present state, which this replica may not have.
+    (!matches!(result.status, WriteStatus::IdExpired | WriteStatus::IdMismatch)).then_some(result)
 }
 
 /// Returns whether this node knows enough clocks to propose `request`. Otherwise another replica must, or this one later.
