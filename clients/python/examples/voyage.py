@@ -44,10 +44,22 @@ class Booking:
     """Created when the cancellation starts, which can be months after the booking."""
     was_confirmed: bool = False
     """Whether every leg is known to be reserved, also after `reserve_id` has expired."""
+    stored_value: bytes = dataclasses.field(default=b"", compare=False, repr=False)
+    """The value from which the record was decoded, for the next compare-and-swap."""
 
-    def encode(self) -> str:
+    @classmethod
+    def decode(cls, value: bytes) -> "Booking":
+        """Decodes a record. One without request IDs has those that derive from its reference."""
+        fields = json.loads(value)
+        fields.setdefault("reserve_id", f"{fields['reference']}/reserve")
+        fields.setdefault("release_id", f"{fields['reference']}/release")
+        return cls(**fields, stored_value=value)
+
+    def encode(self) -> bytes:
         """Returns the record's value."""
-        return json.dumps(dataclasses.asdict(self))
+        fields = dataclasses.asdict(self)
+        del fields["stored_value"]
+        return json.dumps(fields).encode()
 
 
 def read_booking(client: Client, reference: str) -> Booking:
@@ -55,7 +67,7 @@ def read_booking(client: Client, reference: str) -> Booking:
     value = client.get(RECORD_PREFIX + reference).value
     if value is None:
         raise LookupError(f"booking {reference!r} does not exist")
-    return Booking(**json.loads(value))
+    return Booking.decode(value)
 
 
 def change_state(client: Client, booking: Booking, state: State) -> Booking:
@@ -65,9 +77,9 @@ def change_state(client: Client, booking: Booking, state: State) -> Booking:
         release_id = create_request_id(REQUEST_ID_LIFETIME_S)
         was_confirmed = booking.state == "confirmed"
         changed = dataclasses.replace(changed, release_id=release_id, was_confirmed=was_confirmed)
-    key, condition = RECORD_PREFIX + booking.reference, ValueEquals(booking.encode())
+    key, condition = RECORD_PREFIX + booking.reference, ValueEquals(booking.stored_value)
     if client.put(key, changed.encode(), condition=condition).is_applied:
-        return changed
+        return Booking.decode(changed.encode())
     return read_booking(client, booking.reference)
 
 
@@ -76,8 +88,9 @@ def book_voyage(client: Client, reference: str, legs: Sequence[str], units: int)
     if units <= 0 or len(set(legs)) < len(legs):
         raise ValueError(f"units {units} is not positive, or legs {legs} has a duplicate")
     reserve_id = create_request_id(REQUEST_ID_LIFETIME_S)
-    booking = Booking(reference, list(legs), units, "pending", reserve_id)
-    if not client.put(RECORD_PREFIX + reference, booking.encode(), condition=Absent()).is_applied:
+    value = Booking(reference, list(legs), units, "pending", reserve_id).encode()
+    booking = Booking.decode(value)
+    if not client.put(RECORD_PREFIX + reference, value, condition=Absent()).is_applied:
         booking = read_booking(client, reference)
         if (booking.legs, booking.units) != (list(legs), units):
             raise ValueError(f"reference {reference!r} belongs to another booking: {booking}")
@@ -97,12 +110,20 @@ def cancel_voyage(client: Client, reference: str) -> State:
     return finish_cancellation(client, booking).state
 
 
+def is_leg_reserved(client: Client, booking: Booking, leg: str) -> bool:
+    """Returns whether `booking` has reserved `leg`. If it has not, it never will."""
+    result = client.resolve(leg, booking.reserve_id)
+    if result.status is WriteStatus.ID_EXPIRED:
+        raise RuntimeError(f"request ID {booking.reserve_id!r} has expired; audit leg {leg!r}")
+    return result.is_applied
+
+
 def finish_cancellation(client: Client, booking: Booking) -> Booking:
     """If the booking is being cancelled, releases exactly the legs that were reserved."""
     if booking.state != "cancelling":
         return booking
     for leg in booking.legs:
-        if booking.was_confirmed or client.resolve(leg, booking.reserve_id).is_applied:
+        if booking.was_confirmed or is_leg_reserved(client, booking, leg):
             release = client.add(leg, booking.units, request_id=booking.release_id)
             if release.status is not WriteStatus.APPLIED:
                 raise RuntimeError(f"the release of leg {leg!r} has status {release.status.name}")
@@ -113,7 +134,7 @@ def recover_bookings(client: Client) -> list[Booking]:
     """Cancels every unfinished booking, and returns them. Safe beside running bookings."""
     recovered = []
     for entry in client.scan(RECORD_PREFIX):
-        booking = Booking(**json.loads(entry.value))
+        booking = Booking.decode(entry.value)
         if booking.state == "pending":
             booking = change_state(client, booking, "cancelling")
         if booking.state == "cancelling":

@@ -1,6 +1,7 @@
 """The voyage example neither oversells nor leaks capacity."""
 
 import itertools
+import json
 import os
 import signal
 import subprocess
@@ -120,3 +121,20 @@ def test_concurrent_bookings_and_recoveries_conserve_capacity(client: Client, pr
     held_units = UNITS * states.count("confirmed")
     assert held_units <= min(capacities)
     assert read_capacities(client, legs) == [capacity - held_units for capacity in capacities]
+
+
+@pytest.mark.parametrize("state", ["pending", "confirmed", "cancelling"])
+def test_record_without_request_ids_is_cancelled_once(
+    client: Client, prefix: str, state: str
+) -> None:
+    """The first release's example wrote such records, and derived its IDs from the reference."""
+    legs = create_legs(client, prefix, [5, 5, 5])
+    record = {"reference": prefix, "legs": legs, "units": UNITS, "state": state}
+    client.put(voyage.RECORD_PREFIX + prefix, json.dumps(record))
+    for leg in legs if state == "confirmed" else legs[:2]:
+        client.reserve(leg, UNITS, request_id=f"{prefix}/reserve")
+    if state == "cancelling":
+        client.add(legs[0], UNITS, request_id=f"{prefix}/release")
+    voyage.recover_bookings(client)
+    assert voyage.cancel_voyage(client, prefix) == "cancelled"
+    assert read_capacities(client, legs) == [5, 5, 5]
