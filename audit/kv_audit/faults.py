@@ -11,7 +11,6 @@ from kv_audit.bulk_data import BackupReader
 from kv_audit.clients import Clients
 from kv_audit.command_line import CommandLine
 from kv_audit.leases import LeaseProbe
-from kv_audit.metrics import fetch_event_counts
 
 PROTOCOLS = ["multi-paxos", "leaderless", "leaderless-timestamp"]
 
@@ -33,7 +32,6 @@ class FaultSchedule:
         self.regions = clients.workload.regions
         nodes = json.loads(cluster_file.read_text())["nodes"]
         self.data_directories = {node["id"]: Path(node["data_dir"]) for node in nodes}
-        self.http_endpoints = {node["id"]: node["http"] for node in nodes}
         self.node_ids = list(self.data_directories)
 
     async def run_round(self) -> None:
@@ -120,19 +118,7 @@ class FaultSchedule:
     async def restore_health(self) -> None:
         """Heals the network and waits for all replicas, so that disk losses do not add up."""
         await self.cli.run_command("fault", "heal")
-        await self.restart_relapsed_nodes()
         await self.cli.wait_until_healthy()
-
-    async def restart_relapsed_nodes(self) -> None:
-        """Restarts each node that has been slow more than once, which ends its hold.
-
-        A slow node stays out of its ranges for 10 s, and each relapse doubles that up to 320 s.
-        """
-        for node_id, endpoint in self.http_endpoints.items():
-            counts = await asyncio.to_thread(fetch_event_counts, endpoint)
-            if counts and counts["node_slow"] > 1:
-                await self.cli.run_command("fault", "kill", node_id)
-                await self.cli.run_command("fault", "start", node_id)
 
     async def kill_two_regions(self) -> None:
         """Requires the other three regions to serve while two are down."""

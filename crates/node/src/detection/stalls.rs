@@ -17,8 +17,9 @@ const SLOW_EXCESS_US: u64 = 1_200_000;
 /// How long a node stays slow after the last such excess. The hold doubles with each relapse.
 const MIN_HOLD_US: u64 = 10_000_000;
 const MAX_HOLD_US: u64 = 320_000_000;
-/// A node that becomes slow within this time after a hold has relapsed.
-const RELAPSE_WINDOW_US: u64 = 120_000_000;
+/// A node that becomes slow within this time after a hold has relapsed: the load has shown that the cause remains. A
+/// later stall is a fault of its own.
+const RELAPSE_WINDOW_US: u64 = 30_000_000;
 const NOTICE_INTERVAL_US: u64 = 1_000_000;
 
 /// A leaky bucket of the time for which this node did not run, or waited for a slow sync.
