@@ -190,7 +190,7 @@ pub enum LogFormat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// The longest time that a busy node collects input before it syncs its log and sends frames.
+    /// The time between a busy node's cycles, each of which syncs its log and sends one frame per peer.
     pub flush_interval_us: u64,
     /// The kernel buffer of each peer socket. 0 leaves it to the kernel's autotuning.
     pub socket_buffer_bytes: usize,
@@ -204,7 +204,7 @@ pub struct RuntimeSettings {
     pub min_free_disk_bytes: u64,
     /// The longest time between SIGTERM and the exit.
     pub shutdown_timeout_ms: u64,
-    /// For tests: the node starts and ends its executor and transport threads at this interval, whatever its load and cores.
+    /// For tests: the node starts and ends its core, executor and transport threads at this interval, whatever its load and cores.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub thread_toggle_ms: Option<NonZeroU32>,
 }
@@ -212,7 +212,7 @@ pub struct RuntimeSettings {
 impl Default for RuntimeSettings {
     fn default() -> Self {
         Self {
-            flush_interval_us: 3_000,
+            flush_interval_us: 6_000,
             socket_buffer_bytes: 8 << 20,
             congestion_control: "cubic".to_owned(),
             use_datagrams: true,
