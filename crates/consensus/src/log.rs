@@ -5,11 +5,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use epochkv_types::prefetch::{prefetch_next, prefetch_whole};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ballot, Closing, Effects, Entry, Epoch, Frontier, Instance, InstanceId, MAX_MEMBERS, MemberSet,
-    Status, SwitchMessage, iter_lanes,
+    Ballot, Closing, Effects, Entry, Epoch, Frontier, Instance, InstanceId, MAX_MEMBERS,
+    MemberIndex, MemberSet, Status, SwitchMessage, iter_lanes,
 };
 
 /// One change to an [`EpochLog`].
@@ -74,16 +75,6 @@ pub struct EpochLog {
     executed_ahead_counts: [u32; MAX_MEMBERS],
     unexecuted_count: usize,
     payload_bytes: usize,
-}
-
-/// Loads `entries` and the starts of their payloads into the cache, with the misses overlapping. The atomic update of a
-/// payload's reference count would wait for each miss in turn.
-pub(crate) fn load_entries<'a>(entries: impl Iterator<Item = &'a Entry>) {
-    let read_entry = |entry: &Entry| {
-        entry.instance.proposal.payload.first().map_or(0, |byte| *byte)
-            ^ u8::from(entry.is_executed)
-    };
-    std::hint::black_box(entries.map(read_entry).fold(0, u8::wrapping_add));
 }
 
 impl EpochLog {
@@ -152,6 +143,11 @@ impl EpochLog {
     pub fn find_entry(&self, id: InstanceId) -> Option<&Entry> {
         let offset = id.index.checked_sub(self.header.collected[id.lane] + 1)?;
         self.lanes[usize::from(id.lane)].get(offset as usize)
+    }
+
+    /// Starts to load the slot of the next entry of `lane` into the cache.
+    pub(crate) fn prefetch_append(&self, lane: MemberIndex) {
+        self.lanes[usize::from(lane)].back().into_iter().for_each(prefetch_next);
     }
 
     pub(crate) fn get_entry(&self, id: InstanceId) -> &Entry {
@@ -324,7 +320,7 @@ impl EpochLog {
         );
         for (lane, entries) in iter_lanes().zip(&mut self.lanes) {
             let count = (prefix[lane] - self.header.collected[lane]) as usize;
-            load_entries(entries.range(..count));
+            entries.range(..count).for_each(prefetch_whole);
             self.payload_bytes -= entries
                 .drain(..count)
                 .map(|entry| entry.instance.proposal.payload.len())

@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::protocol::{Context, Protocol, ReadPosition};
+use crate::protocol::{Context, Protocol, ReadPosition, Ready};
 use crate::{EpochLog, Instance, InstanceId, MemberIndex, Order, Status};
 
 #[derive(Clone, Debug)]
@@ -38,7 +38,7 @@ impl Protocol for MultiPaxos {
         Status::Agreed
     }
 
-    fn take_ready(&mut self, ready: &mut Vec<InstanceId>, context: &mut Context) {
+    fn take_ready(&mut self, ready: &mut Ready, context: &mut Context) {
         let lane = self.leader;
         let committed = context.votes.get_committed()[lane].min(context.log.get_end()[lane]);
         for index in context.log.get_executed()[lane] + 1..=committed {

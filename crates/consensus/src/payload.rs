@@ -1,30 +1,36 @@
 //! Allocates payloads.
 //!
-//! A vector that becomes [`Bytes`] gets a second allocation, for the reference count, when it is first cloned. Every replica
-//! clones each payload for its execution, and both allocations have left the cache when it frees them.
+//! A payload lives for about a second, so a freed block of its own has left the cache before it is used again. Consecutive
+//! payloads therefore share a chunk, which is written in order and has one reference count.
 
-use bytes::Bytes;
+use std::cell::RefCell;
+
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Deserializer};
 
-/// Copies `payload`. A small one shares an allocation with its reference count.
+/// One payload keeps its whole chunk allocated, so a chunk is small.
+const CHUNK_SIZE: usize = 4 << 10;
+/// A larger payload has its own allocation.
+const MAX_SHARING_SIZE: usize = CHUNK_SIZE / 8;
+
+thread_local! {
+    /// The unused rest of the current chunk.
+    static CHUNK: RefCell<BytesMut> = RefCell::default();
+}
+
+/// Copies `payload`. A small one shares an allocation with those before and after it.
 pub fn copy_payload(payload: &[u8]) -> Bytes {
-    fn copy_inline<const CAPACITY: usize>(payload: &[u8]) -> Bytes {
-        let mut array = [0; CAPACITY];
-        array[..payload.len()].copy_from_slice(payload);
-        let mut bytes = Bytes::from_owner(array);
-        bytes.truncate(payload.len());
-        bytes
+    if payload.len() > MAX_SHARING_SIZE {
+        return Bytes::copy_from_slice(payload);
     }
-    // With the reference count, each capacity fills whole cache lines.
-    match payload.len() {
-        ..=56 => copy_inline::<56>(payload),
-        57..=120 => copy_inline::<120>(payload),
-        121..=184 => copy_inline::<184>(payload),
-        185..=248 => copy_inline::<248>(payload),
-        249..=312 => copy_inline::<312>(payload),
-        313..=376 => copy_inline::<376>(payload),
-        _ => Bytes::copy_from_slice(payload),
-    }
+    CHUNK.with_borrow_mut(|chunk| {
+        if chunk.capacity() < payload.len() {
+            *chunk = BytesMut::with_capacity(CHUNK_SIZE);
+            epochkv_types::prefetch::prefetch_bytes(chunk.as_ptr(), 0..CHUNK_SIZE);
+        }
+        chunk.extend_from_slice(payload);
+        chunk.split().freeze()
+    })
 }
 
 pub(crate) fn deserialize_payload<'de, D: Deserializer<'de>>(
@@ -38,9 +44,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn copy_equals_the_payload_at_every_size() {
-        let payload: Vec<_> = (1..=u8::MAX).cycle().take(500).collect();
-        (0..=payload.len())
-            .for_each(|size| assert_eq!(copy_payload(&payload[..size]), payload[..size]));
+    fn copies_of_every_size_keep_their_bytes() {
+        let payload: Vec<_> = (1..=u8::MAX).cycle().take(2 * MAX_SHARING_SIZE).collect();
+        let copies: Vec<_> =
+            (0..payload.len()).map(|start| copy_payload(&payload[start..])).collect();
+        copies.iter().enumerate().for_each(|(start, copy)| assert_eq!(copy, &payload[start..]));
     }
 }

@@ -8,6 +8,9 @@ use crate::{
     ProtocolKind, Release, Status, Timestamp,
 };
 
+/// The instances that one poll executes. A buffer on the heap would add a cache miss to most polls.
+pub(crate) type Ready = smallvec::SmallVec<[InstanceId; 6]>;
+
 /// What a protocol reads and changes besides its own state.
 pub(crate) struct Context<'a> {
     pub log: &'a mut EpochLog,
@@ -57,7 +60,7 @@ pub(crate) trait Protocol {
     }
 
     /// Appends the instances that may execute now to `ready`, in execution order. The caller executes them all.
-    fn take_ready(&mut self, ready: &mut Vec<InstanceId>, context: &mut Context);
+    fn take_ready(&mut self, ready: &mut Ready, context: &mut Context);
 
     /// Returns whether [`Self::take_ready`] could progress through the link state alone, without a message.
     fn awaits_links(&self, _log: &EpochLog) -> bool {

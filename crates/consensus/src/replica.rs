@@ -300,6 +300,17 @@ impl Replica {
         }
     }
 
+    /// Starts to load what the next proposal of `lane` will write, besides the replica itself, into the cache.
+    pub fn prefetch_append(&self, lane: MemberIndex) {
+        self.log.prefetch_append(lane);
+        self.role.find_voter().into_iter().for_each(|voter| voter.prefetch_append(lane));
+    }
+
+    /// Starts to load what the next poll will read, besides the replica itself and its entries, into the cache.
+    pub fn prefetch_poll(&self) {
+        self.role.find_voter().into_iter().for_each(Voter::prefetch_poll);
+    }
+
     /// Counts the votes of `members` on an instance of a stream.
     ///
     /// They need not be connected: each had the instance on its disk as a voter, so its report includes it.

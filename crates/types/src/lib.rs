@@ -9,6 +9,7 @@ mod interval_map;
 mod lazy_index;
 mod members;
 mod numbers;
+pub mod prefetch;
 mod version;
 
 pub use descriptor::*;

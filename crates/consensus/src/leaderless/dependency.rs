@@ -7,7 +7,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Graph;
-use crate::protocol::{Context, Protocol, ReadPosition};
+use crate::protocol::{Context, Protocol, ReadPosition, Ready};
 use crate::{
     DependencyMessage, EpochLog, Frontier, Instance, InstanceId, MemberIndex, MemberSet, Message,
     Order, Record, Release, Status,
@@ -155,8 +155,8 @@ impl Protocol for DependencyOrder {
         }
     }
 
-    fn take_ready(&mut self, ready: &mut Vec<InstanceId>, _context: &mut Context) {
-        ready.append(&mut self.ready);
+    fn take_ready(&mut self, ready: &mut Ready, _context: &mut Context) {
+        ready.extend(self.ready.drain(..));
     }
 
     fn find_read_blocker(

@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
 
+use epochkv_types::prefetch::{prefetch_next, prefetch_whole};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::protocol::{Context, Protocol, ReadPosition};
+use crate::protocol::{Context, Protocol, ReadPosition, Ready};
 use crate::{
     EpochLog, Frontier, Instance, InstanceId, MAX_MEMBERS, MemberIndex, MemberSet, Order, Status,
     Timestamp,
@@ -53,7 +54,15 @@ impl TimestampOrder {
         }
     }
 
-    fn advance_committed(&mut self, ready: &mut Vec<InstanceId>, context: &Context) {
+    pub fn prefetch_append(&self, lane: MemberIndex) {
+        self.pending[usize::from(lane)].back().into_iter().for_each(prefetch_next);
+    }
+
+    pub fn prefetch_poll(&self) {
+        self.pending.iter().filter_map(VecDeque::front).for_each(prefetch_whole);
+    }
+
+    fn advance_committed(&mut self, ready: &mut Ready, context: &Context) {
         let previous = std::mem::replace(&mut self.committed, context.votes.get_committed());
         if previous == self.committed {
             return;
@@ -72,7 +81,7 @@ impl TimestampOrder {
         }
     }
 
-    fn advance_stable(&mut self, ready: &mut Vec<InstanceId>, context: &Context) {
+    fn advance_stable(&mut self, ready: &mut Ready, context: &Context) {
         // The promise of a member that is sealed, or whose messages have a gap, says nothing about this epoch.
         if context.votes.connected.contains_all(self.proposers) {
             let promises = self.proposers.iter().map(|member| match member == self.own_index {
@@ -144,7 +153,7 @@ impl Protocol for TimestampOrder {
         Status::Agreed
     }
 
-    fn take_ready(&mut self, ready: &mut Vec<InstanceId>, context: &mut Context) {
+    fn take_ready(&mut self, ready: &mut Ready, context: &mut Context) {
         self.advance_committed(ready, context);
         self.advance_stable(ready, context);
     }

@@ -5,12 +5,14 @@ mod progress;
 mod reads;
 mod votes;
 
+use epochkv_types::prefetch::prefetch_whole;
+
 use self::own_votes::OwnVotes;
 use self::progress::Progress;
 use self::reads::Reads;
 pub(crate) use self::votes::Votes;
 pub use self::votes::get_quorum_value;
-use crate::protocol::{AnyProtocol, Context};
+use crate::protocol::{AnyProtocol, Context, Ready};
 use crate::{
     Entry, Epoch, EpochLog, Host, Instance, InstanceId, LogPosition, MemberIndex, MemberSet,
     Message, Order, Proposal, ProtocolKind, Record, Release, Wakeup, iter_lanes,
@@ -35,7 +37,7 @@ pub(crate) struct Voter {
     /// Whether the peers need an `Acknowledge` for the own lane, because a proposal was no vote.
     has_proposed_early: bool,
     /// A buffer that is empty between polls.
-    ready: Vec<InstanceId>,
+    ready: Ready,
     /// The log position of the closing before this epoch.
     opening_position: LogPosition,
     /// The commands that get their timestamps once that position is synced, in order of arrival.
@@ -70,6 +72,21 @@ impl Voter {
     /// Returns the log position that [`Self::send_early_message`] waits for.
     pub fn get_opening_position(&self) -> LogPosition {
         self.opening_position
+    }
+
+    /// See [`crate::Replica::prefetch_append`].
+    pub fn prefetch_append(&self, lane: MemberIndex) {
+        if let AnyProtocol::Timestamp(protocol) = &self.protocol {
+            protocol.prefetch_append(lane);
+        }
+    }
+
+    /// See [`crate::Replica::prefetch_poll`].
+    pub fn prefetch_poll(&self) {
+        self.reads.prefetch_first();
+        if let AnyProtocol::Timestamp(protocol) = &self.protocol {
+            protocol.prefetch_poll();
+        }
     }
 
     pub fn get_read_count(&self) -> usize {
@@ -234,7 +251,7 @@ impl Voter {
         // A single replica chooses a closing alone, so the state that it opens with may rest on unsynced records.
         let release = if is_opening_synced { protocol.get_release() } else { Release::AfterSync };
         protocol.take_ready(&mut self.ready, context);
-        crate::log::load_entries(self.ready.iter().map(|&id| context.log.get_entry(id)));
+        self.ready.iter().for_each(|&id| prefetch_whole(context.log.get_entry(id)));
         for &id in &self.ready {
             let instance = context
                 .log

@@ -42,6 +42,10 @@ impl Reads {
         reads.map(|read| read.request_number).collect()
     }
 
+    pub fn prefetch_first(&self) {
+        self.queue.front().into_iter().for_each(epochkv_types::prefetch::prefetch_whole);
+    }
+
     pub fn awaits_links(&self) -> bool {
         !self.queue.is_empty()
     }

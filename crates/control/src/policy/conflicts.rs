@@ -43,6 +43,10 @@ pub(super) struct ConflictRun {
     excess_count: f32,
 }
 
+fn mix_hash(key_hash: u64) -> u64 {
+    key_hash.wrapping_mul(0x9E37_79B9_7F4A_7C15)
+}
+
 impl ConflictDetector {
     /// Returns a detector that has seen no write.
     pub fn new(tolerated_percent: f32) -> Self {
@@ -64,10 +68,17 @@ impl ConflictDetector {
         self.tolerated_share = tolerated_percent / 100.0;
     }
 
+    /// Starts to load the slot of `key_hash` into the cache.
+    pub fn prefetch_slot(&self, key_hash: u64) {
+        if let Some(slots) = &self.slots {
+            epochkv_types::prefetch::prefetch_whole(&slots[(mix_hash(key_hash) >> 56) as usize]);
+        }
+    }
+
     /// Returns how much the write counts as a conflict: 1 directly after another origin's write to the key, falling
     /// to 0 at twice the window. That has the mean of a sharp window and less variance.
     pub fn record_write(&mut self, now_us: u64, origin: MemberIndex, key_hash: u64) -> f32 {
-        let hash = key_hash.wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let hash = mix_hash(key_hash);
         let slots = self.slots.get_or_insert_with(|| Box::new([Slot::default(); SLOT_COUNT]));
         let new = Slot {
             tag: ((hash >> 40) as u16 & !7) | u16::from(origin + 1),

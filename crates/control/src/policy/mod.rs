@@ -119,6 +119,11 @@ impl RangePolicy {
         self.demand.record_write(now_us, origin, conflict_weight);
     }
 
+    /// Starts to load what [`Self::record_write`] will change into the cache.
+    pub fn prefetch_write(&self, key_hash: u64) {
+        self.conflicts.prefetch_slot(key_hash);
+    }
+
     /// Records `count` reads that `origin` has served since its last report.
     pub fn record_reads(&mut self, now_us: u64, origin: MemberIndex, count: u32) {
         self.demand.record_reads(now_us, origin, count);

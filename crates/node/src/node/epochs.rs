@@ -14,7 +14,6 @@ use crate::Node;
 use crate::durability::TrustAssessor;
 use crate::execution::answer_read;
 use crate::format::{LogRecord, PeerMessage, StreamItem, Transition};
-use crate::proposal_streams::DueWork;
 use crate::range::{EpochInput, Role};
 
 impl Node {
@@ -66,23 +65,6 @@ impl Node {
             _ => {}
         }
         range.run(context, |replica, host| replica.handle_message(member, message, host));
-    }
-
-    /// Schedules the ranges whose commands and reads the streams have found due, and gives them their votes.
-    pub(super) fn schedule_due_ranges(&mut self) {
-        let (mut due_work, context) = (std::mem::take(&mut self.due_work), &mut self.context);
-        let now_us = context.get_time_us();
-        context.streams.take_due_work(&mut context.links, now_us, |work| due_work.push(work));
-        for work in due_work.drain(..) {
-            match work {
-                DueWork::Command(proposer, entry, voters) => {
-                    let input = EpochInput::StreamVotes { index: entry.index, voters };
-                    self.handle_epoch_input(proposer, (entry.range, entry.epoch_number), input, 0);
-                }
-                DueWork::Read(id) => _ = self.ranges.schedule(id),
-            }
-        }
-        self.due_work = due_work;
     }
 
     /// Delivers the messages that arrived for the range's current epoch before it opened here.

@@ -2,11 +2,10 @@
 
 use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId};
 
+use super::streams::ReceivedProposal;
 use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
-use crate::format::{
-    FrameHeader, FrameKind, LinkHeader, PeerMessage, RelayPath, StreamId, StreamItem,
-};
+use crate::format::{FrameHeader, FrameKind, LinkHeader, PeerMessage, RelayPath, StreamItem};
 use crate::job::JobOutcome;
 use crate::network::Peer;
 use crate::proposal_streams::StreamEntry;
@@ -154,9 +153,14 @@ impl Node {
         channel: Option<Channel>,
         mut body: &[u8],
     ) -> postcard::Result<()> {
+        let mut proposals = Vec::new();
         while !body.is_empty() {
             let size = body.len();
-            match decode_next(&mut body)? {
+            let message = decode_next(&mut body)?;
+            if !matches!(message, PeerMessage::StreamProposal { .. }) {
+                self.handle_proposals((sender, boot), &mut proposals);
+            }
+            match message {
                 PeerMessage::Consensus { range, epoch_number, message } => {
                     let input = EpochInput::Message(message);
                     self.handle_epoch_input(
@@ -173,17 +177,10 @@ impl Node {
                     let Order::Timestamp(timestamp) = instance.order else {
                         return Err(postcard::Error::DeserializeBadEncoding);
                     };
-                    let stream = StreamId { proposer: sender, boot, number: position.number };
                     let entry = StreamEntry { range, epoch_number, index, timestamp };
-                    self.context.streams.receive_proposal(stream, position, entry);
-                    let position = (stream, position.offset);
-                    let input = EpochInput::StreamProposal { position, index, instance };
-                    self.handle_epoch_input(
-                        sender,
-                        (range, epoch_number),
-                        input,
-                        size - body.len(),
-                    );
+                    let size = size - body.len();
+                    let proposal = ReceivedProposal { position, entry, instance, size };
+                    self.queue_proposal((sender, boot), proposal, &mut proposals);
                 }
                 PeerMessage::Fragment { bytes, is_last } => {
                     let channel = channel.ok_or(postcard::Error::DeserializeBadEncoding)?;
@@ -195,6 +192,7 @@ impl Node {
                 message => self.handle_message(sender, message),
             }
         }
+        self.handle_proposals((sender, boot), &mut proposals);
         Ok(())
     }
 

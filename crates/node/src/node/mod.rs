@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `inbound` | Requests, frames and the results of jobs |
 //! | `tick` | The timer |
+//! | `streams` | The proposals of streams, and the work that their votes make due |
 //! | `epochs` | Consensus messages and closings |
 //! | `admin` | Operators and the runtime |
 //! | `vote_audit` | The simulator's check of the votes |
@@ -11,6 +12,7 @@
 mod admin;
 mod epochs;
 mod inbound;
+mod streams;
 mod tick;
 mod vote_audit;
 

@@ -35,6 +35,14 @@ pub(crate) enum DueWork {
     Read(RangeId),
 }
 
+impl DueWork {
+    pub fn get_range(&self) -> RangeId {
+        match *self {
+            Self::Command(_, StreamEntry { range, .. }, _) | Self::Read(range) => range,
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 struct KnownStream {
     stream: Stream,

@@ -1,6 +1,8 @@
 //! A replica's part in the [streams of proposals](crate::proposal_streams).
 
-use epochkv_consensus::{Instance, InstanceId, MemberIndex, Message, NodeId, Order, Timestamp};
+use epochkv_consensus::{
+    Entry, Instance, InstanceId, MemberIndex, Message, NodeId, Order, Timestamp,
+};
 
 use super::{Range, RangeData};
 use crate::ClusterVersion;
@@ -48,6 +50,21 @@ impl Range {
         if self.run(context, |replica, host| replica.handle_stream_proposal(id, instance, host)) {
             record_append(key, position, awaited_timestamp, context);
         }
+    }
+
+    /// Starts to load what the append of `instance` to the lane of `proposer` will change into the cache.
+    pub fn prefetch_append(&self, proposer: NodeId, instance: &Instance) {
+        self.data
+            .find_member(proposer)
+            .into_iter()
+            .for_each(|lane| self.replica.prefetch_append(lane));
+        self.data.volatile.policy.prefetch_write(instance.proposal.key_hash);
+    }
+
+    /// Returns the entry at `index` in the lane of `proposer`, without reading it.
+    pub fn find_entry(&self, proposer: NodeId, index: u32) -> Option<&Entry> {
+        let lane = self.data.find_member(proposer)?;
+        self.replica.get_log().find_entry(InstanceId { lane, index })
     }
 
     /// Counts the votes of `voters` on the instance at `index` in the lane of `proposer`.
