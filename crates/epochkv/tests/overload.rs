@@ -4,12 +4,13 @@ mod common;
 
 use std::time::Duration;
 
+use epochkv_client::proto::{self, key_value_client::KeyValueClient};
 use epochkv_client::{
-    Client, ClientOptions, Completion, Error, RefusalReason, Reply, Request, Submission,
-    create_completion_channel,
+    Client, Completion, Error, RefusalReason, Reply, Request, Submission, create_completion_channel,
 };
 use epochkv_kv::{Command, Operation, WriteStatus};
 use epochkv_local_cluster::ClusterOptions;
+use tonic::transport::Channel;
 
 const BURST_REQUEST_COUNT: u64 = 60_000;
 const LARGE_READ_COUNT: u64 = 4_000;
@@ -80,26 +81,36 @@ async fn forwarded_reads_of_a_large_value_do_not_grow_memory() {
     let cluster = common::start_cluster(10).await;
     let writer = common::connect_client(&cluster, None).await;
     writer.put("large", vec![7; LARGE_VALUE_SIZE]).await.unwrap();
-    let options = ClientOptions {
-        timeout: Duration::from_secs(3),
-        ..cluster.get_client_options(None).unwrap()
-    };
-    let reader = Client::connect(options).await.unwrap();
-    let create_read =
-        |tag| Submission { tag, request: Request::Get("large".into()), uses_another_node: true };
     let mut result_count = 0;
-    let reads =
-        execute_all(&reader, (0..LARGE_READ_COUNT).map(create_read), |completion| match completion
-            .outcome
-        {
-            Ok(Reply::Get(result)) => {
-                assert_eq!(result.value.unwrap().len(), LARGE_VALUE_SIZE);
-                result_count += 1;
-            }
-            Err(Error::Refused(_)) => {}
-            outcome => panic!("a read ends with {outcome:?}"),
-        });
     let admin = cluster.create_admin_client().unwrap();
+    let directory = admin.get_directory().await.unwrap();
+    let replicas = &directory.find_route(b"large").unwrap().nodes;
+    let forwarder =
+        directory.iter_nodes().find(|entry| !replicas.contains(&entry.info.id)).unwrap();
+    // The client library would send the reads to the replicas.
+    let endpoint = Channel::from_shared(format!("http://{}", forwarder.info.grpc_address)).unwrap();
+    let mut stub =
+        KeyValueClient::new(endpoint.connect_lazy()).max_decoding_message_size(usize::MAX);
+    let create_read =
+        |tag| proto::Request { tag, operation: Some(Request::Get("large".into()).into()) };
+    let batch = proto::RequestBatch::from(Vec::from_iter((0..LARGE_READ_COUNT).map(create_read)));
+    let reads = async {
+        let mut batches = stub.execute(futures::stream::iter([batch])).await.unwrap().into_inner();
+        let mut response_count = 0;
+        while response_count < LARGE_READ_COUNT {
+            for response in batches.message().await.unwrap().unwrap().responses {
+                response_count += 1;
+                match Reply::try_from(response) {
+                    Ok(Reply::Get(result)) => {
+                        assert_eq!(result.value.unwrap().len(), LARGE_VALUE_SIZE);
+                        result_count += 1;
+                    }
+                    Err(Error::Refused(_)) => {}
+                    outcome => panic!("a read ends with {outcome:?}"),
+                }
+            }
+        }
+    };
     let check_memory = async {
         loop {
             for node in admin.get_endpoints() {

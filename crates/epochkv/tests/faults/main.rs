@@ -7,6 +7,7 @@ mod scenario;
 
 mod confirm_disks;
 mod markers;
+mod overlay;
 mod packet_loss;
 mod second_clock;
 
