@@ -4,6 +4,23 @@ use bytes::Bytes;
 use epochkv_types::{KeyInterval, NodeId, NodeInfo, NodeState, Pin};
 use serde::{Deserialize, Serialize};
 
+/// What orders one attempt of an [`OperatorCommand`] among the commands of all operators.
+///
+/// The command takes effect at most once, and only if no other command with a ticket has executed since the sender read
+/// `entry_count`. So a delayed attempt never undoes a later command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandTicket {
+    /// A random number that all attempts of the command share.
+    pub id: u64,
+    /// The [`crate::ClusterSummary::entry_count`] that the sender has read for this attempt.
+    pub entry_count: u64,
+}
+
+impl CommandTicket {
+    /// Why the configuration log rejects an attempt that needs a new `entry_count`.
+    pub const OUTDATED_MESSAGE: &str = "another command has executed since this one was sent";
+}
+
 /// A change to the configuration. Every command is idempotent, because senders retry.
 ///
 /// The reports of ranges and nodes are no variants of this type, so no caller of the admin service can forge one.

@@ -13,7 +13,7 @@ mod refusal;
 mod status;
 mod text;
 
-pub use command::OperatorCommand;
+pub use command::{CommandTicket, OperatorCommand};
 pub use epochkv_types::*;
 pub use genesis::{Genesis, InvalidGenesis};
 pub use health::{Finding, Health, NodeHealth, Problem, ProblemKind};

@@ -54,9 +54,10 @@ impl AdminClient {
             .unwrap_or_else(|| NodeClient::from_connector(address, self.connector.clone()))
     }
 
-    /// Executes `command`. One that the configuration log rejects is refused as invalid.
+    /// Executes `command` at most once, and never after a later command. One that the configuration log rejects is refused as invalid.
     pub async fn configure(&self, command: &OperatorCommand) -> Result<(), Error> {
-        self.call(|node| node.configure(command)).await
+        let id = rand::random();
+        self.call(|node| node.attempt_command(command, id)).await
     }
 
     /// Answers `query`, linearizably.
@@ -104,6 +105,12 @@ impl AdminClient {
     pub async fn get_cluster_id(&self) -> Result<u64, Error> {
         let cluster_id = self.get_directory_delta(u64::MAX).await?.cluster_id;
         Ok(cluster_id.ok_or_else(|| Refusal::from(epochkv_api::Refusal::Uninitialized))?)
+    }
+
+    /// Returns the Unix time of a majority of the nodes' clocks in milliseconds, or the local time if the node that
+    /// answers does not know it. It needs no majority.
+    pub async fn get_cluster_time_ms(&self) -> Result<u64, Error> {
+        Ok(self.get_directory_delta(u64::MAX).await?.unix_ms.unwrap_or_else(crate::get_unix_ms))
     }
 
     pub(crate) async fn get_directory_delta(

@@ -11,7 +11,8 @@ use std::{
 use bytes::Bytes;
 use epochkv_api::KeyInterval;
 use epochkv_kv::{
-    Command, Condition, Operation, ReadResult, Scan, ScanEntry, ScanPage, WriteResult, WriteStatus,
+    Command, Condition, GENERATED_LIFETIME_S, Operation, ReadResult, Scan, ScanEntry, ScanPage,
+    WriteResult, WriteStatus,
 };
 use futures::{Stream, future::BoxFuture};
 use tokio::sync::{mpsc, oneshot};
@@ -20,7 +21,7 @@ use crate::{
     ClientOptions, Completion, CompletionSink, Error, Refusal, RefusalReason, Reply, Request,
     Submission,
     dispatcher::{Dispatcher, Input, Recipient},
-    request::{create_request_id, get_unix_ms},
+    request_clock::RequestClock,
 };
 
 /// Reads and writes keys.
@@ -34,6 +35,7 @@ pub struct Client {
     inputs: mpsc::UnboundedSender<Input>,
     in_flight_count: Arc<AtomicUsize>,
     max_in_flight: usize,
+    clock: RequestClock,
 }
 
 impl Client {
@@ -43,8 +45,19 @@ impl Client {
         let max_in_flight = options.max_in_flight;
         let in_flight_count = Arc::<AtomicUsize>::default();
         let dispatcher = Dispatcher::connect(options, in_flight_count.clone()).await?;
+        let clock = dispatcher.get_clock();
         tokio::spawn(dispatcher.run(receiver));
-        Ok(Self { inputs, in_flight_count, max_in_flight })
+        Ok(Self { inputs, in_flight_count, max_in_flight, clock })
+    }
+
+    /// Returns a new request ID, which the cluster remembers for `lifetime_s` seconds. It has the cluster's time, so it is
+    /// accepted whatever this machine's clock says.
+    pub fn create_request_id(&self, lifetime_s: u32) -> Bytes {
+        epochkv_kv::format_request_id_with_lifetime(
+            self.clock.get_time_ms(),
+            rand::random(),
+            lifetime_s,
+        )
     }
 
     /// Reads `key`.
@@ -142,7 +155,7 @@ impl Client {
     /// Like [`Self::submit`] it gives the node's reply as it is, so the caller must handle the
     /// statuses `IdExpired` and `IdMismatch`.
     pub async fn execute(&self, mut request: Request) -> Result<Reply, Error> {
-        request.assign_request_id(get_unix_ms());
+        request.assign_request_id(self.clock.get_time_ms());
         let request_id = match &request {
             Request::Write(command) => Some(command.request_id.clone()),
             _ => None,
@@ -224,8 +237,9 @@ impl<'a> IntoFuture for WriteBuilder<'a> {
                 return Err(Refusal::invalid("request_id is empty").into());
             }
             let is_resolve = operation == Operation::Resolve;
-            let request_id =
-                request_id.or_else(|| (!is_resolve).then(create_request_id)).unwrap_or_default();
+            let request_id = request_id
+                .or_else(|| (!is_resolve).then(|| client.create_request_id(GENERATED_LIFETIME_S)))
+                .unwrap_or_default();
             let command = Command { key, request_id: request_id.clone(), operation };
             match client.execute(Request::Write(command)).await? {
                 Reply::Write(result) => match result.status {

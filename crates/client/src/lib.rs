@@ -9,7 +9,7 @@
 //! # async fn book() -> Result<(), epochkv_client::Error> {
 //! let client = Client::connect(ClientOptions::new(["127.0.0.1:7000"])).await?;
 //! client.put("voyage/17", "500").await?;
-//! let request_id = epochkv_client::create_request_id();
+//! let request_id = client.create_request_id(60);
 //! let result = client.reserve("voyage/17", 2).with_request_id(request_id).await?;
 //! assert_eq!((result.status, result.counter), (WriteStatus::Applied, Some(498)));
 //! # Ok(())
@@ -28,6 +28,7 @@ mod options;
 mod procedures;
 pub mod proto;
 mod request;
+mod request_clock;
 mod scan;
 mod transport;
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use epochkv_api::{
-    BootId, ConfigAnswer, ConfigQuery, Directory, Epoch, Genesis, NodeId, NodeStatus,
-    OperatorCommand, RangeId, ReplicaStatus,
+    BootId, CommandTicket, ConfigAnswer, ConfigQuery, Directory, Epoch, Genesis, NodeId,
+    NodeStatus, OperatorCommand, RangeId, ReplicaStatus,
 };
 use epochkv_kv::{BackupItem, IdSelection, RemovedIdSet, SelectionStats};
 use tokio::{sync::OnceCell, time::Duration};
@@ -107,7 +107,9 @@ impl NodeClient {
         since_version: u64,
     ) -> Result<proto::GetDirectoryResponse, Error> {
         let request = proto::GetDirectoryRequest { since_version };
-        self.read(|mut stub| async move { stub.get_directory(request).await }).await
+        let answer = self.read(|mut stub| async move { stub.get_directory(request).await }).await?;
+        self.connector.clock.record_reading(answer.request_id_time_ms);
+        Ok(answer)
     }
 
     /// Reads the configuration through this node.
@@ -119,7 +121,25 @@ impl NodeClient {
 
     /// Changes the configuration through this node. A rejected command is refused as invalid.
     pub async fn configure(&self, command: &OperatorCommand) -> Result<(), Error> {
-        let request = Document::from_value(command);
+        self.attempt_command(command, rand::random()).await
+    }
+
+    /// Makes one attempt of the command `id`; see [`CommandTicket`].
+    pub(crate) async fn attempt_command(
+        &self,
+        command: &OperatorCommand,
+        id: u64,
+    ) -> Result<(), Error> {
+        let mut request = tonic::Request::new(Document::from_value(command));
+        // A verification undoes nothing, so it need not outdate the tickets of other commands.
+        if *command != OperatorCommand::Verify
+            && let ConfigAnswer::Summary(summary) = self.query(&ConfigQuery::Summary).await?
+        {
+            let ticket =
+                proto::encode_json(&CommandTicket { id, entry_count: summary.entry_count });
+            let ticket = ticket.parse().expect("a ticket's JSON is printable ASCII");
+            request.metadata_mut().insert(proto::TICKET_METADATA_KEY, ticket);
+        }
         self.call(|mut stub| async move { stub.configure(request).await }).await.map(drop)
     }
 

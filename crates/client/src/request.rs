@@ -8,7 +8,8 @@ use tokio::sync::mpsc;
 
 use crate::{Error, Refusal};
 
-/// Returns a new request ID, which the cluster remembers for 60 seconds.
+/// Returns a new request ID, which the cluster remembers for 60 seconds. It has the time of this machine's clock;
+/// [`crate::Client::create_request_id`] uses the cluster's.
 pub fn create_request_id() -> Bytes {
     epochkv_kv::format_request_id(get_unix_ms(), rand::random())
 }

@@ -12,6 +12,7 @@ use tonic::{
 };
 
 use crate::cluster_identity::{AnyCluster, ClusterIdentity};
+use crate::request_clock::RequestClock;
 use crate::{ClientOptions, Error, Refusal, RefusalReason, TlsOptions, proto};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -56,6 +57,7 @@ impl Interceptor for Credentials {
 /// Opens connections according to the [`ClientOptions`].
 #[derive(Clone)]
 pub(crate) struct Connector {
+    pub(crate) clock: RequestClock,
     pub(crate) options: Arc<ClientOptions>,
     tls: Option<Arc<ClientTlsConfig>>,
     credentials: Credentials,
@@ -72,7 +74,7 @@ impl Connector {
             credentials.authorization = Some(value);
         }
         let tls = options.tls.as_ref().map(load_tls_config).transpose()?.map(Arc::new);
-        Ok(Self { options: Arc::new(options), tls, credentials })
+        Ok(Self { options: Arc::new(options), tls, credentials, clock: RequestClock::default() })
     }
 
     pub(crate) fn get_identity(&self) -> &ClusterIdentity {

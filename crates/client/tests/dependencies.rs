@@ -16,7 +16,7 @@ fn client_depends_only_on_the_messages_and_plain_values() {
     for (name, expected) in [
         ("epochkv-client", &["epochkv-api", "epochkv-kv"][..]),
         ("epochkv-api", &["epochkv-types"]),
-        ("epochkv-kv", &[]),
+        ("epochkv-kv", &["epochkv-types"]),
         ("epochkv-types", &[]),
     ] {
         assert_eq!(Vec::from_iter(list_dependencies(&lock_file, name)), expected, "{name}");

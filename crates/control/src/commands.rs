@@ -1,7 +1,7 @@
 //! The commands and records of the configuration log.
 
 use bytes::Bytes;
-use epochkv_api::OperatorCommand;
+use epochkv_api::{CommandTicket, OperatorCommand};
 use epochkv_consensus::{
     ClosingSummary, Epoch, EpochNumber, KeyInterval, NodeId, Pin, ProtocolKind, RangeId,
 };
@@ -120,6 +120,8 @@ pub enum ConfigCommand {
     },
     /// From the configuration leader: every node supports this version.
     RaiseClusterVersion(ClusterVersion),
+    /// An operator's command that takes effect at most once, and never after a later one.
+    Ticketed(CommandTicket, OperatorCommand),
 }
 
 impl From<OperatorCommand> for ConfigCommand {

@@ -15,7 +15,10 @@ mod policy;
 mod state;
 
 pub use commands::*;
-pub use epochkv_api::{ClusterSummary, ConfigAnswer, ConfigQuery, Genesis, HistoryEntry};
+pub use epochkv_api::{
+    ClusterSummary, CommandTicket, ConfigAnswer, ConfigQuery, Genesis, HistoryEntry,
+    OperatorCommand,
+};
 pub use epochkv_types::{
     ClusterVersion, Directory, DirectoryDelta, IntervalMap, NodeEntry, NodeInfo, NodeState, Route,
 };

@@ -22,7 +22,10 @@ pub use packed_map::prefetch_value;
 pub use payload::{encode_command, get_encoded_key};
 pub use records::parse_counter;
 pub use removal::{IdSelection, RemovalStep, RemovedIdSet, SelectionStats};
-pub use request_id::{format_request_id, get_request_expiry_s, is_permanent_id};
+pub use request_id::{
+    GENERATED_LIFETIME_S, format_request_id, format_request_id_with_lifetime, get_request_expiry_s,
+    is_permanent_id,
+};
 pub use store::{
     ACCESS_GROUP_SIZE, Access, ExpiryChange, MAX_COPIED_VALUE_SIZE, MemoryUse,
     PermanentRequestStats, Store, StoreChunks, StoreStats, prefetch_accesses,

@@ -23,21 +23,29 @@ use crate::codec::{Reader, Scratch, Writer, select_flag};
 /// The expiry of an ID that is remembered permanently.
 pub(crate) const NO_EXPIRY: u32 = u32::MAX;
 pub(crate) const DEFAULT_LIFETIME_S: u32 = 3600;
-const GENERATED_ID_SUFFIX: &[u8; 3] = b"/60";
+/// The lifetime of the IDs that nodes and libraries generate for a write that has none.
+pub const GENERATED_LIFETIME_S: u32 = 60;
 const UPPERCASE_FLAG: u8 = 1;
 const SUFFIX_FLAG: u8 = 2;
 
 /// Returns `<UUIDv7>/60` for the time `unix_ms`, with 74 bits of `random`.
 pub fn format_request_id(unix_ms: u64, random: u128) -> Bytes {
+    format_request_id_with_lifetime(unix_ms, random, GENERATED_LIFETIME_S)
+}
+
+/// Like [`format_request_id`], with any lifetime.
+pub fn format_request_id_with_lifetime(unix_ms: u64, random: u128, lifetime_s: u32) -> Bytes {
     let [random_bytes @ .., _, _, _, _, _, _] = random.to_le_bytes();
     let mut random_bytes: [u8; 10] = random_bytes;
     // The version and variant replace the high bits of bytes 0 and 2. Reversing the order keeps
     // the low 56 bits of `random` intact, so that a counter gives distinct IDs.
     random_bytes.reverse();
     let uuid = Builder::from_unix_timestamp_millis(unix_ms, &random_bytes).into_uuid();
-    let mut text = vec![0; Hyphenated::LENGTH + GENERATED_ID_SUFFIX.len()];
+    let mut digits = itoa::Buffer::new();
+    let digits = digits.format(lifetime_s).as_bytes();
+    let mut text = vec![b'/'; Hyphenated::LENGTH + 1 + digits.len()];
     uuid.hyphenated().encode_lower(&mut text);
-    text[Hyphenated::LENGTH..].copy_from_slice(GENERATED_ID_SUFFIX);
+    text[Hyphenated::LENGTH + 1..].copy_from_slice(digits);
     text.into()
 }
 

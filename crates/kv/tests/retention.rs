@@ -219,3 +219,14 @@ fn removal_step_does_not_depend_on_the_expired_records_that_a_replica_still_hold
     store.advance_request_removal(NOW_S + 100);
     assert_eq!((count_records(&store), store.is_removing_requests()), (0, false));
 }
+
+#[test]
+fn jump_of_the_horizon_before_a_realignment_expires_no_id_early() {
+    let mut store = Store::create_first(NOW_S - YEAR_S);
+    let change = ExpiryChange::Realign { now_s: NOW_S, start_s: NOW_S, unreached_s: None };
+    store.request_expiry_change(Some(change), NOW_S - YEAR_S);
+    close_epoch(&mut store, NOW_S);
+    let request_id = create_id(NOW_S, 60);
+    assert_eq!(increment_counter(&mut store, &request_id, NOW_S, Some(NOW_S)).status, Applied);
+    assert_eq!(store.get_expiry_time_s(NOW_S), NOW_S);
+}

@@ -303,15 +303,31 @@ impl NodeContext {
     /// A node without replicas compares its clock with those of the configuration log's members, and has no time until
     /// it knows them. Otherwise its own clock would decide, and could expire new request IDs.
     pub fn update_wall_clock(&mut self, has_replicas: bool) {
-        let sources = match self.directory.get_configuration_route() {
-            _ if has_replicas => &[][..],
-            Some(route) => &route.nodes[..],
-            None => return,
-        };
+        let route = self.directory.get_configuration_route();
+        if !has_replicas && route.is_none() {
+            return;
+        }
+        let mut sources = Vec::new();
+        if !has_replicas || self.wall_clock.get_cluster_time_ms(self.now.monotonic_us).is_none() {
+            // A learner's range peers send it nothing unless it asks.
+            sources.extend(self.links.iter_range_peers().map(|(node, _)| node));
+            sources.extend(route.iter().flat_map(|route| &route.nodes));
+        }
         self.links.set_clock_sources(sources, self.now.monotonic_us);
         let (settling_ms, fullness) =
             (self.config.settings.clock_settling_ms, self.capacity.get_fullness());
-        self.wall_clock.handle_tick(&self.links, self.now, settling_ms, fullness);
+        let replica_count = route.map(|route| route.nodes.len());
+        self.wall_clock.handle_tick(&self.links, self.now, replica_count, settling_ms, fullness);
+    }
+
+    /// Returns the Unix time of a majority of the clocks, or this node's own until they have reported.
+    pub fn get_cluster_time_ms(&self) -> u64 {
+        self.wall_clock.get_cluster_time_ms(self.now.monotonic_us).unwrap_or(self.now.wall_ms)
+    }
+
+    /// Notes that some range treats the request IDs that expire at the Unix seconds `times` as expired.
+    pub fn record_expired_times(&mut self, times: std::ops::Range<u32>) {
+        self.wall_clock.expired_times.insert_interval(times);
     }
 
     pub fn select_second_clock(&mut self) {
@@ -365,6 +381,13 @@ impl NodeContext {
             is_leaving: self.is_leaving,
             ..NodeCondition::default()
         };
-        self.links.send_gossip(condition, self.now.wall_ms, self.now.monotonic_us);
+        let receivers = self.links.send_gossip(condition, self.now.wall_ms, self.now.monotonic_us);
+        if self.get_cluster_version() >= ClusterVersion::V3 {
+            // A node generates IDs for the ranges that it does not hold too.
+            for times in self.wall_clock.iter_future_expired_times(self.now.monotonic_us) {
+                let message = crate::format::PeerMessage::ExpiredTimes(times);
+                receivers.iter().for_each(|&node| self.links.send_message(node, &message));
+            }
+        }
     }
 }

@@ -42,6 +42,7 @@ mod encoding;
 mod events;
 mod execution;
 mod execution_task;
+mod expired_times;
 mod format;
 mod job;
 mod log_buffer;

@@ -3,14 +3,17 @@
 //! A minority of wrong clocks has no effect. A jump of a majority is followed at once if it goes back, and if it goes
 //! forward only after the clocks have run steadily for the settling time.
 
+use std::ops::Range;
+
 use crate::Time;
+use crate::expired_times::ExpiredTimes;
 use crate::memory::Fullness;
 use crate::network::Links;
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 const MAX_DRIFT_MS: i64 = 15_000;
-/// The majority of the largest replica count.
-const MAX_QUORUM_SIZE: usize = 3;
+/// The replica count that a node assumes until it knows the cluster's.
+const MAX_REPLICA_COUNT: usize = 5;
 /// A full node waits no longer than this before it follows a jump, which lets it delete expired request records.
 const MAX_FULL_SETTLING_MS: u64 = 60_000;
 
@@ -21,6 +24,8 @@ pub(crate) struct WallClock {
     agreed_offset_ms: Option<i64>,
     /// The offset that a majority of the clocks has not passed, from the last time that enough had reported.
     upper_offset_ms: Option<i64>,
+    /// This node's own offset if it is near the majority's, and otherwise the nearest that is.
+    cluster_offset_ms: Option<i64>,
     /// The agreed offset after the last jump, and the monotonic time of that jump.
     last_jump: Option<(i64, u64)>,
     /// The agreed offset until [`Self::has_reference`], and then the latest one of settled clocks.
@@ -28,11 +33,19 @@ pub(crate) struct WallClock {
     /// Whether the clocks of a majority have shown the same time, or have settled.
     has_reference: bool,
     is_settled: bool,
+    pub expired_times: ExpiredTimes,
 }
 
 impl WallClock {
     /// Runs at each tick, with the node's own clocks at `now`.
-    pub fn handle_tick(&mut self, links: &Links, now: Time, settling_ms: u64, fullness: Fullness) {
+    pub fn handle_tick(
+        &mut self,
+        links: &Links,
+        now: Time,
+        replica_count: Option<usize>,
+        settling_ms: u64,
+        fullness: Fullness,
+    ) {
         let now_ms = now.monotonic_us / 1000;
         let offsets_ms = links
             .iter_clock_peers()
@@ -42,7 +55,36 @@ impl WallClock {
         let max_settling_ms =
             if fullness >= Fullness::Full { MAX_FULL_SETTLING_MS } else { u64::MAX };
         let clock_count = links.iter_clock_peers().count() + 1;
-        self.record_offsets(offsets_ms, clock_count, now_ms, settling_ms.min(max_settling_ms));
+        // Silent nodes must not leave the decision to a minority of some range's members.
+        let min_quorum_size = clock_count.min(replica_count.unwrap_or(MAX_REPLICA_COUNT)) / 2 + 1;
+        self.record_offsets(offsets_ms, min_quorum_size, now_ms, settling_ms.min(max_settling_ms));
+        if let Some((lower_ms, upper_ms)) = self.agreed_offset_ms.zip(self.upper_offset_ms) {
+            // The peers' readings are late by the time of their delivery, so the own clock is more precise.
+            let nearest_ms = own_offset_ms.clamp(lower_ms, upper_ms);
+            let is_near = nearest_ms.abs_diff(own_offset_ms) <= MAX_DRIFT_MS as u64;
+            self.cluster_offset_ms = Some(if is_near { own_offset_ms } else { nearest_ms });
+        }
+    }
+
+    /// Returns the present time of the clocks, on which a minority of them has no effect.
+    pub fn get_cluster_time_ms(&self, now_us: u64) -> Option<u64> {
+        Some((now_us / 1000).saturating_add_signed(self.cluster_offset_ms?))
+    }
+
+    /// Returns the time for a new request ID: the cluster's, or the end of the expired times that the ID would reach.
+    pub fn get_request_id_time_ms(&self, now_us: u64) -> Option<u64> {
+        let time_ms = self.get_cluster_time_ms(now_us)?;
+        let obstacle = self.expired_times.iter_obstacles(convert_to_unix_s(time_ms, 0)).last();
+        Some(obstacle.map_or(time_ms, |times| u64::from(times.end) * 1000))
+    }
+
+    /// Iterates over the expired times that new IDs must skip, unless they are ahead only by the skew of the clocks.
+    pub fn iter_future_expired_times(&self, now_us: u64) -> impl Iterator<Item = Range<u32>> {
+        self.get_cluster_time_ms(now_us).into_iter().flat_map(|time_ms| {
+            let limit_s = convert_to_unix_s(time_ms, MAX_DRIFT_MS);
+            let obstacles = self.expired_times.iter_obstacles(convert_to_unix_s(time_ms, 0));
+            obstacles.filter(move |times| times.end > limit_s)
+        })
     }
 
     /// Returns the Unix second that a new command carries, or 0 if too few clocks have reported. This node's `wall_ms`
@@ -51,17 +93,15 @@ impl WallClock {
         self.get_trusted_s(now_us).unwrap_or(0).min(convert_to_unix_s(wall_ms, 0))
     }
 
-    /// Takes the offsets of the clocks that have reported, out of `clock_count`.
+    /// Takes the offsets of the clocks that have reported. Fewer than `min_quorum_size` decide nothing.
     fn record_offsets(
         &mut self,
         mut offsets_ms: Vec<i64>,
-        clock_count: usize,
+        min_quorum_size: usize,
         now_ms: u64,
         settling_ms: u64,
     ) {
-        // Silent nodes must not leave the decision to a minority of some range's members.
-        let quorum_size =
-            (offsets_ms.len() / 2 + 1).max((clock_count / 2 + 1).min(MAX_QUORUM_SIZE));
+        let quorum_size = (offsets_ms.len() / 2 + 1).max(min_quorum_size);
         offsets_ms.sort_unstable();
         self.agreed_offset_ms =
             offsets_ms.len().checked_sub(quorum_size).map(|index| offsets_ms[index]);
@@ -99,14 +139,10 @@ impl WallClock {
         Some(convert_to_unix_s(now_us / 1000, offset_ms))
     }
 
-    /// Returns whether the trusted time is that of clocks which have run steadily for `duration_us`.
-    pub fn is_steady_for(&self, duration_us: u64, now_us: u64) -> bool {
-        let agreed_s =
-            self.agreed_offset_ms.map(|offset_ms| convert_to_unix_s(now_us / 1000, offset_ms));
-        agreed_s == self.get_trusted_s(now_us)
-            && self
-                .last_jump
-                .is_some_and(|(_, jumped_at_ms)| jumped_at_ms * 1000 + duration_us <= now_us)
+    /// Returns the time of a majority of the clocks if they have run steadily for `duration_us`, settled or not.
+    pub fn find_steady_time_s(&self, duration_us: u64, now_us: u64) -> Option<u32> {
+        self.last_jump.filter(|(_, jumped_at_ms)| jumped_at_ms * 1000 + duration_us <= now_us)?;
+        Some(convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?))
     }
 
     /// Returns the Unix time since which the clocks have run steadily, if that is at least the settling time ago.
@@ -133,11 +169,11 @@ mod tests {
     fn wrong_clock_among_the_first_readings_has_no_effect_once_a_majority_agrees() {
         let mut clock = WallClock::default();
         let mut offsets_ms = vec![TRUE_OFFSET_MS - HOUR_MS, TRUE_OFFSET_MS, TRUE_OFFSET_MS];
-        clock.record_offsets(offsets_ms.clone(), 5, 0, SETTLING_MS);
+        clock.record_offsets(offsets_ms.clone(), 3, 0, SETTLING_MS);
         offsets_ms.push(TRUE_OFFSET_MS);
-        clock.record_offsets(offsets_ms, 5, 1_000, SETTLING_MS);
+        clock.record_offsets(offsets_ms, 3, 1_000, SETTLING_MS);
         assert_eq!(clock.get_trusted_s(1_000_000), Some(1_800_000_001));
-        clock.record_offsets(vec![TRUE_OFFSET_MS + HOUR_MS; 5], 5, 2_000, SETTLING_MS);
+        clock.record_offsets(vec![TRUE_OFFSET_MS + HOUR_MS; 5], 3, 2_000, SETTLING_MS);
         assert_eq!(clock.get_trusted_s(2_000_000), Some(1_800_000_017));
     }
 

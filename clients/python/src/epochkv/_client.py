@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from types import TracebackType
 
+from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST
 from epochkv._conditions import Condition, encode_bytes, encode_condition
 from epochkv._outcomes import (
     IdExpiredError,
@@ -14,7 +15,7 @@ from epochkv._outcomes import (
     WriteResult,
     WriteStatus,
 )
-from epochkv._request_id import create_request_id
+from epochkv._request_id import RequestClock, format_request_id
 from epochkv._scan import iterate_pages
 from epochkv._transport import Transport
 from epochkv.v1 import epochkv_pb2 as proto
@@ -59,6 +60,9 @@ class Client:
         self._transport = Transport(
             endpoints, token, ca_path, timeout_s, attempt_timeout_s, cluster_id
         )
+        self._clock = RequestClock(
+            lambda: self._transport.call(DIRECTORY_METHOD, DIRECTORY_REQUEST)
+        )
 
     @staticmethod
     def load_endpoints(
@@ -85,6 +89,10 @@ class Client:
         traceback: TracebackType | None,
     ) -> None:
         self.close()
+
+    def create_request_id(self, lifetime_s: int = 60) -> str:
+        """Returns a new request ID with the cluster's time, which is remembered for that long."""
+        return format_request_id(self._clock.get_time_s(), lifetime_s)
 
     def get(self, key: bytes | str) -> ReadResult:
         """Reads `key`."""
@@ -173,7 +181,9 @@ class Client:
         self, method: str, request: _WriteRequest, key: bytes | str, request_id: bytes | str | None
     ) -> WriteResult:
         request.key = encode_bytes(key)
-        request.request_id = encode_bytes(create_request_id() if request_id is None else request_id)
+        if request_id is None:
+            request_id = self.create_request_id()
+        request.request_id = encode_bytes(request_id)
         if not request.request_id:
             # The node would make a new ID for every attempt.
             raise ValueError("request_id is empty")

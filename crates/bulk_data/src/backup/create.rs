@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use epochkv_api::KeyInterval;
-use epochkv_client::{AdminClient, BackupStream, get_unix_ms};
+use epochkv_client::{AdminClient, BackupStream};
 
 use super::BackupSummary;
 use super::manifest::{Manifest, RangeEntry};
@@ -19,7 +19,7 @@ pub async fn create_backup(
     directory: &Path,
     progress: &dyn ProgressReporter,
 ) -> Result<BackupSummary> {
-    let started_at_ms = get_unix_ms();
+    let started_at_ms = admin.get_cluster_time_ms().await?;
     let cluster_id = admin.get_cluster_id().await?;
     create_empty_directory(directory)?;
     let next_file_number = AtomicU64::new(1);
@@ -27,7 +27,8 @@ pub async fn create_backup(
         save_stream(stream, keys, directory, next_file_number.fetch_add(1, Ordering::Relaxed)).await
     })
     .await?;
-    let manifest = Manifest { cluster_id, started_at_ms, finished_at_ms: get_unix_ms(), ranges };
+    let finished_at_ms = admin.get_cluster_time_ms().await?;
+    let manifest = Manifest { cluster_id, started_at_ms, finished_at_ms, ranges };
     manifest.save(directory)?;
     Ok(manifest.get_summary())
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochkv_api::OperatorCommand;
-use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus, get_unix_ms};
+use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus};
 use epochkv_kv::{BackupItem, RemovalStep, RemovedIdSet, RestoredRecord};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -39,6 +39,7 @@ pub(super) struct Target<'a> {
 struct TargetContents {
     /// The lowest version floor of any range.
     version_floor: u64,
+    max_version_floor: u64,
     deleted_keys: Vec<Bytes>,
     /// The key and the ID of each request record.
     requests: HashSet<(Bytes, Bytes)>,
@@ -76,7 +77,9 @@ impl<'a> Target<'a> {
 
     /// Advances the ranges past `horizon_ms`, and returns their new version floor.
     pub async fn prepare_ranges(mut self, manifest: &Manifest, horizon_ms: u64) -> Result<u64> {
-        let version_floor = choose_version_floor(manifest, get_unix_ms());
+        let version_floor = choose_version_floor(manifest, self.admin.get_cluster_time_ms().await?);
+        // An earlier restore under a faster clock may have left a higher floor.
+        let version_floor = version_floor.max(self.contents.max_version_floor);
         self.raise_version_floor(version_floor).await?;
         // A tombstone keeps its own version, whatever the floor is.
         let tombstone = RestoredRecord::Key { value: None, version: version_floor };
@@ -132,6 +135,7 @@ async fn read_contents(
     let mut contents = TargetContents { version_floor: u64::MAX, ..Default::default() };
     for part in parts.await? {
         contents.version_floor = contents.version_floor.min(part.version_floor);
+        contents.max_version_floor = contents.max_version_floor.max(part.version_floor);
         contents.deleted_keys.extend(part.deleted_keys);
         contents.requests.extend(part.requests);
     }

@@ -40,7 +40,7 @@ use crate::{
     AdminClient, ClientOptions, CompletionSink, Error, Refusal, RefusalReason, Reply, Request,
     Submission,
     proto::{self, RequestBatch, ResponseBatch, decode_json, response::Outcome},
-    request::get_unix_ms,
+    request_clock::RequestClock,
     transport::Connector,
 };
 
@@ -161,6 +161,10 @@ impl Dispatcher {
         }
     }
 
+    pub(crate) fn get_clock(&self) -> RequestClock {
+        self.connector.clock.clone()
+    }
+
     /// Runs until every `Client` is dropped and every request has finished.
     pub(crate) async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
@@ -209,7 +213,7 @@ impl Dispatcher {
                     .send(self.router.get_directory().list_range_starts(&interval, max_count));
             }
             Input::Bulk(submissions, sink) => {
-                let unix_ms = get_unix_ms();
+                let unix_ms = self.connector.clock.get_time_ms();
                 for Submission { tag, mut request, uses_another_node } in submissions {
                     request.assign_request_id(unix_ms);
                     let recipient = Recipient::Sink(tag, sink.clone());

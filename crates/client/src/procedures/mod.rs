@@ -110,8 +110,10 @@ impl AdminClient {
         let count_unswitched = || async {
             let ranges = list_ranges().await?;
             // A pin that expires during the wait has no effect left to wait for.
-            let expiry_ms = pin.as_ref().and_then(|pin| pin.expires_at_ms).unwrap_or(u64::MAX);
-            let is_active = crate::request::get_unix_ms() < expiry_ms;
+            let is_active = match pin.as_ref().and_then(|pin| pin.expires_at_ms) {
+                Some(expiry_ms) => self.get_cluster_time_ms().await? < expiry_ms,
+                None => true,
+            };
             Ok(ranges.iter().filter(|epoch| is_active && epoch.pin != pin).count() as u64)
         };
         self.configure(&OperatorCommand::Pin { interval: interval.clone(), pin: pin.clone() })

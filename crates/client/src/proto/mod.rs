@@ -27,5 +27,7 @@ pub const MAX_SCAN_LIMIT: u32 = 10_000;
 pub const REFUSAL_METADATA_KEY: &str = "epochkv-refusal";
 /// The trailer with the request ID of a write whose outcome is unknown.
 pub const REQUEST_ID_METADATA_KEY: &str = "epochkv-request-id-bin";
+/// The header of a `Configure` call with its [`epochkv_api::CommandTicket`], as JSON.
+pub const TICKET_METADATA_KEY: &str = "epochkv-command-ticket";
 /// The header with the decimal ID of the cluster that the caller expects.
 pub const CLUSTER_ID_METADATA_KEY: &str = "epochkv-cluster-id";

@@ -7,6 +7,7 @@ mod decoder;
 mod genesis;
 mod history;
 mod nodes;
+mod operator_commands;
 mod planner;
 mod queries;
 mod queue;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::decoder::ConfigDecoder;
 use self::history::History;
+use self::operator_commands::ExecutedCommands;
 use self::planner::RateLimiter;
 use self::queue::QueuedChanges;
 use crate::encoded_parts::{encode_map, encode_whole};
@@ -58,6 +60,8 @@ enum Rejection {
     BusyRange(RangeId),
     #[error("the switch rate limit of {} per second is reached", planner::SWITCHES_PER_S)]
     RateLimited,
+    #[error("{}", crate::CommandTicket::OUTDATED_MESSAGE)]
+    OutdatedTicket,
 }
 
 /// Every range's chain of epochs, the node list, and the changes that are planned or waiting.
@@ -97,6 +101,8 @@ pub struct ConfigState {
 struct ConfigExtension {
     /// `None` stands for version 1.
     cluster_version: Option<ClusterVersion>,
+    /// Since version 3.
+    executed_commands: ExecutedCommands,
 }
 
 impl ConfigState {
@@ -218,6 +224,7 @@ impl ConfigState {
             ConfigCommand::AddNode(info) => self.add_node(info)?,
             ConfigCommand::SetNodeState { node, state } => self.set_node_state(*node, *state)?,
             ConfigCommand::RaiseClusterVersion(version) => self.raise_cluster_version(*version),
+            ConfigCommand::Ticketed(ticket, command) => self.apply_once(*ticket, command)?,
         }
         Ok(())
     }

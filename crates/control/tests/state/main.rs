@@ -4,3 +4,4 @@ mod changes;
 mod cluster;
 mod directory;
 mod placement;
+mod tickets;

@@ -4,8 +4,10 @@ use std::ffi::OsString;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use epochkv_bulk_data::IdRemovalPlan;
-use epochkv_client::Survey;
+use epochkv_client::{Survey, get_unix_ms};
+use epochkv_kv::format_request_id_with_lifetime;
 use epochkv_node::ReplicaStatus;
 use serde_json::json;
 
@@ -14,6 +16,8 @@ use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 use crate::output::{format_count, format_time, print_json, print_line};
 use crate::progress::Progress;
+
+const CLUSTER_TIME_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A subcommand of `request-id`.
 #[derive(Debug, clap::Subcommand)]
@@ -71,7 +75,8 @@ pub async fn run_request_id_command(
 ) -> Result<ExitStatus> {
     match command {
         RequestIdCommand::Create { lifetime } => {
-            let request_id = format!("{}/{lifetime}", uuid::Uuid::now_v7());
+            let request_id =
+                String::from_utf8(create_request_id(lifetime, connection).await.into())?;
             match connection.json {
                 true => print_json(&json!({ "request_id": request_id }))?,
                 false => print_line(request_id)?,
@@ -80,6 +85,18 @@ pub async fn run_request_id_command(
         RequestIdCommand::Remove(arguments) => run_remove(arguments, connection).await?,
     }
     Ok(ExitStatus::Success)
+}
+
+/// Uses the cluster's time if a node answers promptly, and otherwise this machine's, since the command needs no cluster.
+async fn create_request_id(lifetime_s: u32, connection: &ConnectionOptions) -> Bytes {
+    match tokio::time::timeout(CLUSTER_TIME_TIMEOUT, connection.connect_client()).await {
+        Ok(Ok(client)) => client.create_request_id(lifetime_s),
+        _ => format_request_id_with_lifetime(
+            get_unix_ms(),
+            uuid::Uuid::now_v7().as_u128(),
+            lifetime_s,
+        ),
+    }
 }
 
 async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) -> Result<()> {

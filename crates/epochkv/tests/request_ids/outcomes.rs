@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use epochkv_client::Error;
+use epochkv_client::{Error, Operation};
+use epochkv_kv::RestoredRecord;
 use futures::future::try_join_all;
 
 use crate::cluster::{TestCluster, create_request_id};
@@ -105,4 +106,18 @@ async fn full_cluster_is_emptied_by_removing_permanent_ids() {
     wait_until("writes work", async || cluster.run_line("put key value").0 == 0).await;
     assert_eq!(cluster.run_successfully("add other 1 --request-id kept"), kept);
     cluster.run_successfully("cluster verify");
+}
+
+/// A purge of tombstones raises the version floor, like the restored floor here.
+#[tokio::test]
+async fn late_duplicate_of_a_restored_key_below_the_version_floor_is_refused() {
+    let cluster = TestCluster::start(1, &[]).await;
+    let client = connect_client(&cluster.local, None).await;
+    let restore_record = |record| client.write("key", Operation::Restore(Box::new(record)));
+    restore_record(RestoredRecord::VersionFloor(100)).await.unwrap();
+    cluster.run_successfully("cluster verify");
+    let record = RestoredRecord::Key { value: Some("deleted".into()), version: 99 };
+    let error = restore_record(record).await.unwrap_err();
+    assert!(error.to_string().contains("below version_floor 100"), "{error}");
+    assert_eq!(client.get("key").await.unwrap().value, None);
 }

@@ -23,19 +23,29 @@ const STAMP_MARGIN_S: u32 = 15;
 /// A change of the expired intervals, with the Unix time `now_s` that the range's coordinator trusts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExpiryChange {
-    /// Lets expiry follow clocks that have jumped, without expiring the times that they skipped.
-    Realign {
+    /// The [`Self::Realign`] of cluster version 2. It adds the horizon's advance until the closing to `now_s`, which
+    /// expires IDs early if the horizon jumps meanwhile.
+    RealignWithHorizon {
         /// The time.
         now_s: u32,
-        /// The start of the new interval, which ends at `now_s`.
+        /// The start of the new interval.
         start_s: u32,
-        /// The expiry of a record that no interval is about to reach. An empty interval starts there.
+        /// The start of a further, empty interval.
         unreached_s: Option<u32>,
     },
     /// Lets new IDs work in a range whose horizon cluster version 1 has moved into the future.
     Reopen {
         /// The time.
         now_s: u32,
+    },
+    /// Lets expiry follow clocks that have jumped, without expiring the times that they skipped.
+    Realign {
+        /// The time.
+        now_s: u32,
+        /// The start of the new interval, which ends at `now_s` at the closing.
+        start_s: u32,
+        /// The expiry of a record that no interval is about to reach. An empty interval starts there.
+        unreached_s: Option<u32>,
     },
 }
 
@@ -154,6 +164,15 @@ impl Store {
         self.requests.retention.intervals.get_leading_end_s(horizon_s)
     }
 
+    /// Iterates over the intervals of Unix seconds in which every request ID has expired at `horizon_s`. It omits those
+    /// that an [`ExpiryChange::Reopen`] may yet remove.
+    pub fn iter_expired_times(&self, horizon_s: u32) -> impl Iterator<Item = std::ops::Range<u32>> {
+        let is_final = !self.has_unconfirmed_horizon() && !self.has_expiry_changes();
+        let intervals = self.requests.retention.intervals.get_intervals().iter();
+        (intervals.filter(move |_| is_final))
+            .map(move |interval| interval.start_s..interval.get_end_s(horizon_s))
+    }
+
     /// Returns the lowest expiry, from `start_s` on, of a request record.
     pub fn find_next_expiry_s(&self, start_s: u32) -> Option<u32> {
         self.requests.find_next_expiry_s(start_s)
@@ -211,9 +230,13 @@ impl Store {
             return;
         }
         if let Some((change, requested_at_s)) = self.requests.retention.requested.change.take() {
-            let elapsed_s = horizon_s.saturating_sub(requested_at_s);
+            let elapsed_s = match change {
+                ExpiryChange::RealignWithHorizon { .. } => horizon_s.saturating_sub(requested_at_s),
+                ExpiryChange::Realign { .. } | ExpiryChange::Reopen { .. } => 0,
+            };
             match change {
-                ExpiryChange::Realign { now_s, start_s, unreached_s } => {
+                ExpiryChange::Realign { now_s, start_s, unreached_s }
+                | ExpiryChange::RealignWithHorizon { now_s, start_s, unreached_s } => {
                     let now_s = now_s.saturating_add(elapsed_s);
                     let intervals = &mut self.requests.retention.intervals;
                     intervals.stop_future_ends(now_s, horizon_s);

@@ -378,4 +378,6 @@ pub(crate) enum PeerMessage<M = Message> {
         request: Box<Request>,
     },
     Relay(Box<Envelope>),
+    /// Some range treats the request IDs that expire at these Unix seconds as expired, although they are yet to come.
+    ExpiredTimes(std::ops::Range<u32>),
 }

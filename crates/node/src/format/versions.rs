@@ -78,7 +78,9 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             | Self::Directory(_)
             | Self::PreviousPosition { .. } => V1,
             Self::Fragment { .. } => V2,
-            Self::StreamProposal { .. } | Self::StreamVote { .. } => ClusterVersion::V3,
+            Self::StreamProposal { .. } | Self::StreamVote { .. } | Self::ExpiredTimes(_) => {
+                ClusterVersion::V3
+            }
             Self::RelayRequest { request, .. } => request.get_min_version().max(ClusterVersion::V3),
             Self::Relay(envelope) => envelope.message.get_min_version(),
         }
@@ -314,6 +316,7 @@ impl VersionedContent for ConfigCommand {
             | Self::SetNodeState { .. } => V1,
             Self::Pin { pin: Some(pin), .. } => pin.protocol.get_min_version(),
             Self::RaiseClusterVersion(version) => V2.max(*version),
+            Self::Ticketed(..) => ClusterVersion::V3,
         }
     }
 }

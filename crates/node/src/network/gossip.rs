@@ -15,7 +15,7 @@ const MAX_READING_AGE_MS: i64 = 4_000;
 pub(super) struct GossipSchedule {
     sent_condition: NodeCondition,
     next_gossip_us: u64,
-    /// The peers whose clocks count while this node has no replica.
+    /// The peers that this node asks for their clocks, while it has no replica or no time.
     clock_sources: Vec<NodeId>,
     /// The peers that get gossip at the next tick, because some writes wait for the clocks.
     early_receivers: Vec<NodeId>,
@@ -29,16 +29,18 @@ impl Peer {
         ((now_us / 1000) as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
     }
 
-    /// Returns whether the peer has no replica or has just started, which both leave it without round trips to report.
+    /// Returns whether the peer has no replica or no time yet. It then reports no round trip.
     fn is_asking_for_time(&self, now_us: u64) -> bool {
         self.gossip.round_trips_us.is_empty() && self.find_wall_offset_ms(now_us).is_some()
     }
 }
 
 impl Links {
-    /// Sets the peers whose wall clocks count although they share no range with this node.
-    pub fn set_clock_sources(&mut self, nodes: &[NodeId], now_us: u64) {
-        let nodes: Vec<_> = nodes.iter().copied().filter(|&node| node != self.own_id).collect();
+    /// Sets the peers that this node asks for their wall clocks.
+    pub fn set_clock_sources(&mut self, mut nodes: Vec<NodeId>, now_us: u64) {
+        nodes.retain(|&node| node != self.own_id);
+        nodes.sort_unstable();
+        nodes.dedup();
         nodes.iter().for_each(|&node| self.monitor_peer(node, now_us));
         let GossipSchedule { clock_sources, early_receivers, .. } = &mut self.gossip;
         early_receivers.extend(nodes.iter().filter(|node| !clock_sources.contains(node)));
@@ -51,8 +53,14 @@ impl Links {
         self.iter_peers().filter(|(node, peer)| peer.shares_range || sources.contains(node))
     }
 
-    /// Tells the peers about this node if `condition` has changed, or a second has passed. It fills in the suspected nodes.
-    pub fn send_gossip(&mut self, mut condition: NodeCondition, wall_ms: u64, now_us: u64) {
+    /// Tells the peers about this node if `condition` has changed, or a second has passed. It fills in the suspected nodes,
+    /// and returns the receivers.
+    pub fn send_gossip(
+        &mut self,
+        mut condition: NodeCondition,
+        wall_ms: u64,
+        now_us: u64,
+    ) -> Vec<NodeId> {
         let mut receivers = std::mem::take(&mut self.gossip.early_receivers);
         let peers = || self.iter_range_peers();
         condition.suspected =
@@ -60,9 +68,10 @@ impl Links {
         let is_due =
             condition != self.gossip.sent_condition || now_us >= self.gossip.next_gossip_us;
         if !is_due && receivers.is_empty() {
-            return;
+            return receivers;
         }
         let round_trips_us = peers()
+            .filter(|_| self.gossip.clock_sources.is_empty())
             .filter_map(|(node, peer)| Some((node, peer.get_round_trip_us()? as u32)))
             .collect();
         let is_receiver = |(node, peer): &(NodeId, &Peer)| {
@@ -77,7 +86,8 @@ impl Links {
             self.gossip.next_gossip_us = now_us + GOSSIP_INTERVAL_US;
         }
         let message = PeerMessage::Gossip(Box::new(Gossip { condition, round_trips_us, wall_ms }));
-        receivers.into_iter().for_each(|node| self.send_message(node, &message));
+        receivers.iter().for_each(|&node| self.send_message(node, &message));
+        receivers
     }
 
     /// Stores the `gossip` of `sender`. Returns whether it may change the members that an epoch should name.

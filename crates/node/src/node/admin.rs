@@ -52,7 +52,9 @@ impl Node {
         crate::check_genesis_seeds(genesis, own_id, &self.context.get_config().seeds)?;
         genesis.validate().map_err(|error| error.to_string())?;
         self.context.update_metadata(|metadata| {
-            (metadata.cluster_id, metadata.trust) = (Some(genesis.cluster_id), DiskTrust::Trusted)
+            (metadata.cluster_id, metadata.trust) = (Some(genesis.cluster_id), DiskTrust::Trusted);
+            // An empty node may have received a late declaration that was meant for an earlier cluster.
+            metadata.lost_nodes.clear();
         });
         self.context.adopt_cluster_version(version.max(ClusterVersion::OLDEST_RUNNING));
 
@@ -73,10 +75,10 @@ impl Node {
             };
             self.create_first_replica(epoch, StateMachine { contents, horizon_s });
         }
-        // A single node has no other clock to wait for, so its first requests need not wait for a tick.
-        if genesis.nodes.len() == 1 {
-            self.context.update_wall_clock(true);
-        }
+        // The first requests need not wait for a tick if the node has no other clock to wait for.
+        self.ranges.refresh_totals();
+        self.update_range_peers();
+        self.context.update_wall_clock(self.has_held_replicas());
         Ok(())
     }
 
@@ -171,6 +173,22 @@ impl Node {
         self.context.get_cluster_version()
     }
 
+    /// Returns the Unix time of a majority of the clocks, once enough have reported.
+    pub fn get_cluster_time_ms(&self) -> Option<u64> {
+        self.context.get_wall_clock().get_cluster_time_ms(self.context.get_time_us())
+    }
+
+    /// Returns the Unix time for a new request ID that every range accepts, once enough clocks have reported.
+    pub fn get_request_id_time_ms(&self) -> Option<u64> {
+        self.context.get_wall_clock().get_request_id_time_ms(self.context.get_time_us())
+    }
+
+    /// Returns [`Self::get_request_id_time_ms`] minus the monotonic time.
+    pub fn get_request_id_offset_ms(&self) -> Option<i64> {
+        let now_ms = self.context.get_time_us() / 1000;
+        Some((self.get_request_id_time_ms()? as i64).wrapping_sub(now_ms as i64))
+    }
+
     /// Returns this node's copy of the node list and the routes. It may be stale.
     pub fn get_directory(&self) -> &Directory {
         self.context.get_directory()
@@ -245,6 +263,7 @@ impl Node {
         // A route that is not yet recorded does not make a node unready.
         self.context.get_directory().get_version() > 0
             && !self.context.is_leaving()
+            && self.get_cluster_time_ms().is_some()
             && self.ranges.get_totals().unready_count == 0
             && self.ranges.get_totals().stalled_count == 0
             && self.configuration.holds_assigned_ranges(&self.ranges, &self.context)

@@ -299,6 +299,7 @@ impl Node {
             PeerMessage::Stream { range, stream, item } => {
                 self.handle_stream_item(sender, range, stream, *item)
             }
+            PeerMessage::ExpiredTimes(times) => self.context.record_expired_times(times),
             PeerMessage::Gossip(gossip) => {
                 if self.context.links.handle_gossip(sender, *gossip, self.context.get_time_us()) {
                     self.wake_ranges();

@@ -30,9 +30,7 @@ impl Node {
             self.wake_ranges();
         }
         self.ranges.refresh_totals();
-        if let Some(members) = self.ranges.take_changed_members() {
-            self.context.links.set_range_peers(members, now_us);
-        }
+        self.update_range_peers();
         let events = self.context.links.handle_tick(now_us, TICK_US);
         events.reset.into_iter().for_each(|node| self.handle_link_reset(node));
         events
@@ -59,6 +57,12 @@ impl Node {
         self.context.monitor_failed_neighbors();
         self.context.select_second_clock();
         self.context.send_gossip();
+    }
+
+    pub(super) fn update_range_peers(&mut self) {
+        if let Some(members) = self.ranges.take_changed_members() {
+            self.context.links.set_range_peers(members, self.context.get_time_us());
+        }
     }
 
     fn lead_configuration(&mut self) {
@@ -137,6 +141,7 @@ impl Node {
             context.links.send_message(node, &range.describe_holding());
         }
         range.remove_expired_requests();
+        range.report_expired_times(context);
         let previous_count = range.replica.get_log().get_unexecuted_count();
         let is_settled = range.supervise_epoch(due_at_us, context);
         let unexecuted_count = range.replica.get_log().get_unexecuted_count();

@@ -87,7 +87,7 @@ impl Range {
             self.data.nodes.iter().map(|&node| context.get_region(node)).collect();
         let observation = Observation {
             now_us: context.get_time_us(),
-            wall_ms: context.get_wall_ms(),
+            wall_ms: context.get_cluster_time_ms(),
             epoch,
             regions: &regions,
             round_trips: &round_trips,

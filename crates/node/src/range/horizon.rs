@@ -54,9 +54,12 @@ impl HorizonState {
         let can_change = context.get_cluster_version() >= ClusterVersion::V2;
         if can_change && store.must_reopen(now_s, horizon_s) {
             // A backward jump looks the same, and a reopening at its time would let deleted IDs execute again.
-            let is_steady =
-                context.get_wall_clock().is_steady_for(REOPENING_DELAY_US, context.get_time_us());
-            return is_steady.then_some((horizon_s, Some(ExpiryChange::Reopen { now_s })));
+            // After a forward jump the later time is the safe one, so that need not settle.
+            let now_s = (context.get_wall_clock())
+                .find_steady_time_s(REOPENING_DELAY_US, context.get_time_us())?;
+            let change =
+                store.must_reopen(now_s, horizon_s).then_some(ExpiryChange::Reopen { now_s });
+            return Some((horizon_s, change));
         }
         let expiry_time_s = store.get_expiry_time_s(horizon_s);
         let wall_limit_s = horizon_s.saturating_add(now_s.saturating_sub(expiry_time_s));
@@ -79,13 +82,23 @@ impl HorizonState {
             let start_s = store
                 .find_next_expiry_s(steady_since_s)
                 .map_or(now_s, |start_s| start_s.min(now_s));
-            ExpiryChange::Realign { now_s, start_s, unreached_s }
+            match context.get_cluster_version() >= ClusterVersion::V3 {
+                true => ExpiryChange::Realign { now_s, start_s, unreached_s },
+                false => ExpiryChange::RealignWithHorizon { now_s, start_s, unreached_s },
+            }
         });
         Some((next_s, change))
     }
 }
 
 impl Range {
+    /// Tells the node which times its new request IDs must avoid.
+    pub fn report_expired_times(&self, context: &mut NodeContext) {
+        let state = &self.data.durable.state;
+        let intervals = state.find_store().map(|store| store.iter_expired_times(state.horizon_s));
+        intervals.into_iter().flatten().for_each(|times| context.record_expired_times(times));
+    }
+
     /// Proposes a later horizon when one is due. Returns whether the range will need one, or a switch for its records.
     pub(super) fn advance_horizon(&mut self, context: &mut NodeContext) -> bool {
         let (state, horizon) =

@@ -32,6 +32,7 @@ use epochkv_consensus::{
     MemberIndex, MemberSet, NodeId, ProtocolKind, RangeId, Record, Replica,
 };
 use epochkv_control::{EpochRecord, LoadSampler, RangePolicy};
+use epochkv_kv::Store;
 use smallvec::SmallVec;
 
 pub(crate) use self::adjacent_epochs::{AdjacentEpochs, EpochInput};
@@ -90,6 +91,8 @@ pub(crate) struct RangeData {
     /// Whether proposals and requests need no poll, because the streams schedule one when they are due.
     is_streaming: bool,
     pub durable: DurableState,
+    /// The version of absent keys, which changes only at a closing.
+    pub version_floor: u64,
     pub volatile: VolatileState,
     pub supervision: Supervision,
     slack: slack::Slack,
@@ -154,6 +157,7 @@ impl Range {
             role: Role::new(epoch, context.get_own_id(), context.get_boot(), durable.is_copy),
             group: GroupKey::from_epoch(epoch, context.get_own_id()),
             is_streaming: false,
+            version_floor: durable.state.find_store().map_or(0, Store::get_version_floor),
             durable,
             volatile,
             slack: slack::Slack::new(epoch),

@@ -58,15 +58,14 @@ impl RangeData {
         let mut successor = Epoch {
             number: epoch.number + 1,
             members: self.name_members(epoch, reporters, context),
-            pin: epoch
-                .pin
-                .clone()
-                .filter(|pin| pin.expires_at_ms.is_none_or(|at_ms| context.get_wall_ms() < at_ms)),
+            pin: epoch.pin.clone().filter(|pin| {
+                pin.expires_at_ms.is_none_or(|at_ms| context.get_cluster_time_ms() < at_ms)
+            }),
             last_change_id: intent
                 .planned
                 .as_ref()
                 .map_or(epoch.last_change_id, |planned| planned.id),
-            opened_at_ms: context.get_wall_ms(),
+            opened_at_ms: context.get_cluster_time_ms(),
             cause: intent.cause,
             reason: intent.reason,
             ..epoch.clone()

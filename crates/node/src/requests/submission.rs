@@ -1,7 +1,7 @@
 //! Refuses invalid requests and overload before anything is proposed, and submits the rest to the local replica.
 
 use epochkv_control::ClusterVersion;
-use epochkv_kv::{Command, Operation, WriteResult, WriteStatus, is_permanent_id};
+use epochkv_kv::{Command, Operation, RestoredRecord, WriteResult, WriteStatus, is_permanent_id};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Location, PendingRequest, RequestRouter};
@@ -111,7 +111,8 @@ impl RequestRouter {
     ) -> Result<(), Refusal> {
         let (agreed_ms, wall_ms) =
             (context.get_wall_clock().get_agreed_ms(context.get_time_us()), context.get_wall_ms());
-        (command.validate_times(wall_ms.max(agreed_ms.unwrap_or(0))))
+        let id_time_ms = context.get_wall_clock().get_request_id_time_ms(context.get_time_us());
+        (command.validate_times(wall_ms.max(id_time_ms.unwrap_or(0))))
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
         // Until enough clocks have reported, a command carries no time, so an ID of any age would execute. This node's
         // clock alone must not expire it either.
@@ -120,6 +121,16 @@ impl RequestRouter {
             && epochkv_kv::get_request_expiry_s(&command.request_id).is_some_and(is_past)
         {
             return Err(Refusal::Unavailable);
+        }
+        if let Operation::Restore(record) = &command.operation
+            && let RestoredRecord::Key { version, .. } = **record
+            && version < range.data.version_floor
+        {
+            // A late duplicate would bring back a key whose tombstone has been purged since.
+            let floor = range.data.version_floor;
+            return Err(Refusal::Invalid(format!(
+                "restored version {version} is below version_floor {floor}"
+            )));
         }
         match command.operation {
             // It is how an operator empties a full cluster.

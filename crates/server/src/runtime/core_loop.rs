@@ -154,6 +154,7 @@ impl CoreLoop {
         } else {
             self.node.flush()
         };
+        self.handle.set_request_id_offset(self.node.get_request_id_offset_ms());
         self.release_outputs(outputs);
         let starts_sync = self.log_writer.is_syncing() && !was_syncing;
         if !starts_sync || self.node.must_wait_for_sync() {

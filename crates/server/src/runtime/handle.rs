@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,8 @@ const MAX_LIGHT_QUEUE_LENGTH: usize = 768;
 
 /// The largest count of calls that wait for the core thread. Further callers wait for a permit.
 const MAX_QUEUED_CALLS: usize = 64;
+
+const NO_OFFSET: i64 = i64::MIN;
 
 /// Runs on the node, and returns the step that sends its result after the following sync.
 type Call = Box<dyn FnOnce(&mut Node) -> Box<dyn FnOnce() + Send> + Send>;
@@ -125,6 +128,8 @@ struct HandleState {
     transport_counters: Arc<super::TransportCounters>,
     call_permits: Arc<Semaphore>,
     cluster_id: OnceLock<u64>,
+    /// [`Node::get_request_id_offset_ms`], or [`NO_OFFSET`].
+    request_id_offset_ms: AtomicI64,
     memory_budget: MemoryBudget,
 }
 
@@ -148,6 +153,7 @@ impl NodeHandle {
             transport_counters: Arc::default(),
             call_permits: Arc::new(Semaphore::new(MAX_QUEUED_CALLS)),
             cluster_id: OnceLock::new(),
+            request_id_offset_ms: AtomicI64::new(NO_OFFSET),
             memory_budget: MemoryBudget::new(buffer_bytes),
         }))
     }
@@ -259,6 +265,22 @@ impl NodeHandle {
         }
         let cluster_id = self.call(|node| node.get_cluster_id()).await?;
         Some(*self.0.cluster_id.get_or_init(|| cluster_id))
+    }
+
+    pub(super) fn set_request_id_offset(&self, offset_ms: Option<i64>) {
+        self.0.request_id_offset_ms.store(offset_ms.unwrap_or(NO_OFFSET), Ordering::Relaxed);
+    }
+
+    /// Returns the Unix time for a new request ID that the cluster accepts, once the node knows it.
+    pub fn find_request_id_time_ms(&self) -> Option<u64> {
+        let offset_ms = self.0.request_id_offset_ms.load(Ordering::Relaxed);
+        (offset_ms != NO_OFFSET)
+            .then(|| (super::clock::get_monotonic_us() / 1000).saturating_add_signed(offset_ms))
+    }
+
+    /// Like [`Self::find_request_id_time_ms`], with this machine's time until then.
+    pub fn get_request_id_time_ms(&self) -> u64 {
+        self.find_request_id_time_ms().unwrap_or_else(epochkv_client::get_unix_ms)
     }
 
     /// Returns `None` unless the configuration enables fault injection.

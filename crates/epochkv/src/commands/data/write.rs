@@ -109,12 +109,15 @@ pub struct ResolveArguments {
 
 impl WriteArguments {
     fn into_command(self, operation: Operation) -> Result<Command> {
-        let request_id = match self.request_id {
-            Some(request_id) => request_id.into_encoded_bytes().into(),
-            None => uuid::Uuid::now_v7().to_string().into(),
-        };
-        let command = Command { key: self.key.decode_key()?, request_id, operation };
+        let is_generated = self.request_id.is_none();
+        let request_id =
+            self.request_id.map_or(b"placeholder".into(), OsString::into_encoded_bytes).into();
+        let mut command = Command { key: self.key.decode_key()?, request_id, operation };
         command.validate_arguments().map_err(|error| ExitStatus::Usage.into_error(error))?;
+        // `run_write` generates the ID, once it has the cluster's time.
+        if is_generated {
+            command.request_id.clear();
+        }
         Ok(command)
     }
 }
@@ -187,11 +190,17 @@ fn read_value_file(path: &Path) -> io::Result<Bytes> {
     Ok(value.into())
 }
 
+/// The time within which a person can retry or resolve a write whose outcome is unknown.
+const GENERATED_ID_LIFETIME_S: u32 = 3600;
+
 pub(super) async fn run_write(
-    command: Command,
+    mut command: Command,
     connection: &ConnectionOptions,
 ) -> Result<ExitStatus> {
     let client = connection.connect_client().await?;
+    if command.request_id.is_empty() {
+        command.request_id = client.create_request_id(GENERATED_ID_LIFETIME_S);
+    }
     // The reply, unlike the library's error for an expired or mismatched ID, has the key's version.
     let outcome = client.execute(Request::Write(command.clone())).await.map(|reply| match reply {
         Reply::Write(result) => result,

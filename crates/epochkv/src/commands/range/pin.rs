@@ -1,7 +1,7 @@
 //! `range pin` and `range unpin`.
 
 use std::ffi::OsString;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use epochkv_api::{Pin, PinnedProtocol};
@@ -84,7 +84,7 @@ pub(super) async fn run_pin(
 ) -> Result<()> {
     let protocol = arguments.protocol.into_pinned(arguments.leader.clone())?;
     check_region(admin, arguments.leader.as_deref()).await?;
-    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let now = Duration::from_millis(admin.get_cluster_time_ms().await?);
     let expires_at_ms = (arguments.duration)
         .map(|duration| now.saturating_add(duration).as_millis().try_into().unwrap_or(u64::MAX));
     let pin = Pin { protocol, is_strict: arguments.strict, expires_at_ms };

@@ -1,12 +1,14 @@
 //! The `Admin` service.
 
 use epochkv_api::{
-    BootId, ConfigAnswer, ConfigQuery, Genesis, NodeId, NodeStatus, OperatorCommand, RangeId,
-    RecentLatency, ReplicaStatus,
+    BootId, ClusterVersion, CommandTicket, ConfigAnswer, ConfigQuery, Genesis, NodeId, NodeStatus,
+    OperatorCommand, RangeId, RecentLatency, ReplicaStatus,
 };
-use epochkv_client::Refusal;
 use epochkv_client::proto::admin_server::Admin;
 use epochkv_client::proto::{self, Document, Empty};
+use epochkv_client::{Refusal, RefusalReason};
+use epochkv_control::ConfigCommand;
+use epochkv_node::Node;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::{Request, Response, Status};
@@ -75,7 +77,9 @@ impl Admin for AdminService {
         let since_version = self.admit_call(request, Role::Read).await?.since_version;
         let cluster_id = self.get_node().get_cluster_id().await;
         // A client that is up to date, or only asks for the cluster's ID, must not wait behind whole directories.
-        let version = self.get_node().call(|node| node.get_directory().get_version()).await;
+        let read_state =
+            |node: &mut Node| (node.get_directory().get_version(), node.get_cluster_time_ms());
+        let (version, unix_ms) = self.get_node().call(read_state).await;
         let permit = match since_version < version {
             true => Some(self.directory_budget.reserve_listing(self.get_node()).await),
             false => None,
@@ -87,6 +91,8 @@ impl Admin for AdminService {
             region: self.gate.context.info.region.clone(),
             cluster_id,
             delta,
+            unix_ms,
+            request_id_time_ms: self.get_node().find_request_id_time_ms(),
             max_batch_requests: self.gate.context.limits.max_batch_requests as u64,
             max_message_bytes: self.gate.context.limits.max_message_bytes as u64,
             max_requests_per_connection: self.gate.context.limits.max_requests_per_connection
@@ -118,9 +124,18 @@ impl Admin for AdminService {
     }
 
     async fn configure(&self, request: Request<Document<OperatorCommand>>) -> CallResult<Empty> {
+        let ticket = request.metadata().get(proto::TICKET_METADATA_KEY).cloned();
         let command = self.admit_call(request, Role::Admin).await?.parse_value()?;
-        match self.get_node().execute(epochkv_node::Request::Configure(command.into())).await {
-            epochkv_node::Response::Configure(result) => result.map_err(Refusal::invalid)?,
+        let ticket = ticket.map(|text| proto::decode_json(text.to_str().unwrap_or_default()));
+        let version = self.get_node().call(|node| node.get_cluster_version()).await;
+        let command = match ticket.transpose()? {
+            Some(ticket) if version >= ClusterVersion::V3 => {
+                ConfigCommand::Ticketed(ticket, command)
+            }
+            _ => command.into(),
+        };
+        match self.get_node().execute(epochkv_node::Request::Configure(command)).await {
+            epochkv_node::Response::Configure(result) => result.map_err(convert_rejection)?,
             failure => return Err(convert_failure(failure)),
         }
         Ok(Response::new(Empty {}))
@@ -235,6 +250,15 @@ async fn encode_listing<T: Serialize + DeserializeOwned + Send + 'static>(
     };
     call.record_response(compute_response_charge(json.text.len(), &call.client));
     json
+}
+
+/// The sender of an outdated ticket gets a new one and tries again.
+fn convert_rejection(message: String) -> Refusal {
+    let is_outdated = message == CommandTicket::OUTDATED_MESSAGE;
+    Refusal::new(
+        if is_outdated { RefusalReason::Overloaded } else { RefusalReason::Invalid },
+        message,
+    )
 }
 
 fn convert_failure(response: epochkv_node::Response) -> Status {

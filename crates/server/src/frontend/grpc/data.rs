@@ -1,8 +1,8 @@
 //! The `KeyValue` service.
 
+use epochkv_client::Refusal;
 use epochkv_client::proto::key_value_server::KeyValue;
 use epochkv_client::proto::{self, request::Operation, response::Outcome};
-use epochkv_client::{Refusal, get_unix_ms};
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -28,8 +28,11 @@ impl DataService {
         self.gate.check_serving()?;
         let call = CallMemory::from_request(&request);
         let operation = into_operation(request.into_inner());
-        let PreparedRequest { request, generated_id } =
-            prepare_request(Some(operation), role, get_unix_ms())?;
+        let PreparedRequest { request, generated_id } = prepare_request(
+            Some(operation),
+            role,
+            self.gate.context.node.get_request_id_time_ms(),
+        )?;
         let node = &self.gate.context.node;
         call.record_submission();
         let response = match request {

@@ -12,7 +12,7 @@ use std::future::poll_fn;
 
 use bytes::{BufMut, Bytes};
 use epochkv_client::proto::{self, RequestBatch, ResponseBatch, response::Outcome};
-use epochkv_client::{Refusal, RefusalReason, get_unix_ms};
+use epochkv_client::{Refusal, RefusalReason};
 use epochkv_node::{Request, Response, SMALL_PAYLOAD_BYTES};
 use futures::StreamExt;
 use http_body_util::StreamBody;
@@ -215,7 +215,8 @@ impl Session {
         self.requests.increase(request_count);
         let (memory, size) = (&self.budget.memory, request_count * REQUEST_OVERHEAD);
         let room_bytes = if memory.request_room(size) { size } else { memory.get_room_bytes() };
-        let (serving, unix_ms) = (self.gate.check_serving(), get_unix_ms());
+        let (serving, unix_ms) =
+            (self.gate.check_serving(), self.gate.context.node.get_request_id_time_ms());
         let mut submissions = Vec::with_capacity(request_count);
         for (position, proto::Request { tag, operation }) in (1..).zip(batch.requests) {
             let admission = match position * REQUEST_OVERHEAD <= room_bytes {

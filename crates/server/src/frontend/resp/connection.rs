@@ -70,8 +70,9 @@ pub async fn serve_connection(
     let mut needs_flush = false;
     loop {
         let needs_input = connection.process_commands();
-        let needs_admission =
-            submitter.submit_requests(Instant::now(), || connection.pipeline.take_requests());
+        let needs_admission = submitter.submit_requests(Instant::now(), || {
+            connection.pipeline.take_requests(listener_state.context.node.get_request_id_time_ms())
+        });
         let needs_write = needs_flush || connection.output.get_size() > 0;
         let needs_response = connection.pipeline.has_unanswered_commands();
         if !(needs_input || needs_write || needs_response) {

@@ -95,21 +95,21 @@ impl Pipeline {
         self.push_entry(Entry { version, state: State::Unanswered(task) });
     }
 
-    /// Returns the tagged requests that may go to the node now.
-    pub fn take_requests(&mut self) -> Vec<(u64, Request)> {
+    /// Returns the tagged requests that may go to the node now. Generated request IDs get the time `unix_ms`.
+    pub fn take_requests(&mut self, unix_ms: u64) -> Vec<(u64, Request)> {
         let mut requests = Vec::with_capacity(self.ready_keys.len());
         for key in std::mem::take(&mut self.ready_keys) {
             let entries = &self.key_queues[&key].entries;
             let is_read = |&&sequence: &&u64| matches!(self.get_task(sequence), Task::Read { .. });
             let submitted_count = entries.iter().take_while(is_read).count().max(1);
-            requests.push((entries[0], self.get_task(entries[0]).create_request()));
+            requests.push((entries[0], self.get_task(entries[0]).create_request(unix_ms)));
             self.key_queues.entry(key).or_default().submitted_count = submitted_count;
         }
         if let Some((sequence, false)) = self.scan
             && self.key_queues.is_empty()
         {
             self.scan = Some((sequence, true));
-            requests.push((sequence, self.get_task(sequence).create_request()));
+            requests.push((sequence, self.get_task(sequence).create_request(unix_ms)));
         }
         requests
     }

@@ -1,8 +1,7 @@
 //! A command that needs the node: its request, and the reply to its response.
 
 use bytes::Bytes;
-use epochkv_client::create_request_id;
-use epochkv_kv::{Command, Condition, Operation, Scan};
+use epochkv_kv::{Command, Condition, Operation, Scan, format_request_id};
 use epochkv_node::{Refusal, Request, Response};
 
 use super::cursors::CursorTable;
@@ -59,15 +58,17 @@ impl Task {
         )
     }
 
-    /// Returns the request. A write without a request ID gets one now, so that the time that it
+    /// Returns the request. A write without a request ID gets one of the time `unix_ms`, so that the time that it
     /// waited behind other commands does not count towards the ID's expiry.
-    pub fn create_request(&self) -> Request {
+    pub fn create_request(&self, unix_ms: u64) -> Request {
         match self {
             Self::Read { key, .. } => Request::Get(key.clone()),
             Self::Scan { scan, .. } => Request::Scan(scan.clone()),
             Self::Write { key, request_id, operation, .. } => Request::Write(Command {
                 key: key.clone(),
-                request_id: request_id.clone().unwrap_or_else(create_request_id),
+                request_id: request_id
+                    .clone()
+                    .unwrap_or_else(|| format_request_id(unix_ms, rand::random())),
                 operation: operation.clone(),
             }),
         }

@@ -40,7 +40,7 @@ fn create_read_response(value: impl Into<Bytes>) -> Response {
 }
 
 fn take_tags(pipeline: &mut Pipeline) -> Vec<u64> {
-    pipeline.take_requests().into_iter().map(|(tag, _)| tag).collect()
+    pipeline.take_requests(0).into_iter().map(|(tag, _)| tag).collect()
 }
 
 /// Delivers a response, and returns the replies that it releases.

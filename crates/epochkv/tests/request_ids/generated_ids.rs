@@ -1,0 +1,98 @@
+//! The cluster accepts the IDs that nodes, the library and the command line generate, whatever the clocks did.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use crate::cluster::{TestCluster, YEAR_S, create_request_id};
+use crate::common::{connect_client, wait_until_ready};
+
+/// Returns the first line of each node's reply to a Redis write.
+fn increment_through_each_node(cluster: &TestCluster) -> Vec<String> {
+    let increment_counter = |address: &str| {
+        let (mut socket, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
+        socket.write_all(b"*2\r\n$4\r\nINCR\r\n$1\r\na\r\n").unwrap();
+        BufReader::new(socket).read_line(&mut reply).unwrap();
+        reply
+    };
+    let nodes = cluster.local.load_cluster_file().unwrap().nodes;
+    nodes.iter().map(|node| increment_counter(&node.resp)).collect()
+}
+
+async fn assert_all_writes_apply(cluster: &TestCluster) {
+    let replies = increment_through_each_node(cluster);
+    assert!(replies.iter().all(|reply| reply.starts_with(':')), "{replies:?}");
+    connect_client(&cluster.local, None).await.add("a", 1).await.unwrap();
+    cluster.run_successfully("add a 1");
+    let created = cluster.run_successfully("request-id create --lifetime 1min");
+    cluster.run_successfully(&format!(
+        "add a 1 --request-id {}",
+        created["request_id"].as_str().unwrap()
+    ));
+}
+
+/// Long enough for every node to hear of the other clocks twice.
+async fn wait_for_clock_readings() {
+    tokio::time::sleep(Duration::from_millis(2_500)).await;
+}
+
+#[tokio::test]
+async fn wrong_clocks_of_a_node_and_of_the_command_line_fail_no_write() {
+    // The fourth node has no replica.
+    let cluster = TestCluster::start(4, &[]).await;
+    for (node, offset_s) in [(0, -90), (3, -YEAR_S), (1, YEAR_S)] {
+        cluster.set_all_offsets(offset_s);
+        cluster.set_node_offsets(&cluster.nodes, 0);
+        cluster.set_node_offsets(&cluster.nodes[node..=node], offset_s);
+        wait_for_clock_readings().await;
+        assert_all_writes_apply(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn library_writes_while_its_clock_is_a_year_from_the_clusters() {
+    let cluster = TestCluster::start(3, &[]).await;
+    for offset_s in [YEAR_S, -YEAR_S] {
+        cluster.restart_with_offset(offset_s).await;
+        assert_all_writes_apply(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn writes_work_after_clocks_that_were_long_ahead_are_stepped_back() {
+    const ERROR_S: i64 = 144;
+    let cluster = TestCluster::start(4, &["clock_settling_ms=500"]).await;
+    cluster.run_successfully("add a 1");
+    // Steps this small count as the passing of time, so the range expires every time up to the error.
+    for offset_s in (12..=ERROR_S).step_by(12) {
+        cluster.set_all_offsets(offset_s);
+        cluster.run_successfully("add a 1");
+        tokio::time::sleep(Duration::from_millis(1_200)).await;
+    }
+    cluster.set_all_offsets(0);
+    wait_for_clock_readings().await;
+    let line = format!("add a 1 --request-id {}", create_request_id(0, 60));
+    assert_eq!(cluster.run_line(&line).1["status"], "id_expired");
+    assert_all_writes_apply(&cluster).await;
+
+    cluster.restart_with_offset(0).await;
+    wait_for_clock_readings().await;
+    assert_all_writes_apply(&cluster).await;
+}
+
+#[tokio::test]
+async fn temporary_pin_lasts_with_a_slow_command_line_and_a_fast_coordinator() {
+    let cluster = TestCluster::start(3, &[]).await;
+    cluster.set_all_offsets(-YEAR_S);
+    cluster.set_node_offsets(&cluster.nodes, 0);
+    wait_until_ready(&cluster.local).await;
+    cluster.run_successfully("range pin --all --protocol leaderless --for 1h");
+    for &node in &cluster.nodes {
+        cluster.set_node_offsets(&cluster.nodes, 0);
+        cluster.set_node_offsets(&[node], YEAR_S);
+        wait_for_clock_readings().await;
+        cluster.run_successfully("cluster verify");
+    }
+    let ranges = cluster.run_successfully("range list");
+    assert!(ranges.to_string().contains("expires_at\":\""), "{ranges}");
+}
