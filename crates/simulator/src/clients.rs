@@ -99,6 +99,7 @@ impl Clients {
     fn record_attempt(&mut self, attempt: &Attempt, outcome: Outcome, now_us: u64) {
         match &attempt.request {
             Request::Write(Command { operation: Operation::Restore(_), .. }) => {}
+            Request::Get(key) if key == REMOVAL_KEY => {}
             Request::Get(key) => self
                 .history
                 .record(key, &checker::Event::from_get(outcome, attempt.invoked_us, now_us)),
@@ -106,6 +107,7 @@ impl Clients {
                 operation: Operation::RemoveRequestIds { .. } | Operation::Removal(_),
                 ..
             }) => {}
+            Request::Write(command) if command.key == REMOVAL_KEY => {}
             Request::Write(command) => {
                 let event =
                     checker::Event::from_command(command, outcome, attempt.invoked_us, now_us);
@@ -134,6 +136,7 @@ impl Clients {
         let listed = page
             .entries
             .iter()
+            .filter(|entry| entry.key != REMOVAL_KEY)
             .map(|entry| (&entry.key[..], Outcome::from_scan_entry(entry, scan.omits_values)));
         let covered_keys =
             self.workload.iter_all_keys().filter(|key| is_covered(key)).map(|key| &key[..]);
@@ -164,9 +167,11 @@ impl Clients {
             }
             (Request::Write(command), Response::Write(result)) => {
                 self.record_attempt(attempt, result.into(), now_us);
-                if result.status != WriteStatus::IdExpired {
-                    self.uncertain_ids.remove(&command.request_id);
+                // An expired ID has no stored result, so a later attempt may be refused.
+                if result.status == WriteStatus::IdExpired {
+                    return Ok(());
                 }
+                self.uncertain_ids.remove(&command.request_id);
                 if let Some(command) = self.unsettled_writes.remove(&command.request_id) {
                     self.settled_ids.insert(command.request_id.clone());
                     self.settled_writes.push(command);

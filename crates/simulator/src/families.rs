@@ -26,6 +26,8 @@ pub enum Family {
     FrozenHost,
     /// Several ranges that share streams of proposals, while they switch and their links are reset.
     Streams,
+    /// Operators' commands that arrive twice and late, under wrong clocks.
+    LateCommands,
 }
 
 impl Scenario {
@@ -40,6 +42,7 @@ impl Scenario {
             Family::SlowSync => Self::draw_replicated(seed).with_slow_syncs(random),
             Family::FrozenHost => Self::draw_replicated(seed).with_frozen_hosts(random),
             Family::Streams => Self::draw_replicated(seed).with_shared_streams(random),
+            Family::LateCommands => Self::draw_replicated(seed).with_late_commands(random),
         }
     }
 
@@ -69,6 +72,30 @@ impl Scenario {
         self.duration_us = random.draw_uniform(14_000_000..=24_000_000);
         self.settings.max_log_bytes = random.draw_log_uniform(4_000..=60_000);
         self.settings.horizon_interval_ms = random.draw_log_uniform(200..=1_000);
+        self
+    }
+
+    fn with_late_commands(mut self, random: &mut Random) -> Self {
+        self.faults = vec![FaultKind::LateCommands; 3];
+        self.faults.extend([
+            FaultKind::Node(NodeFault::ClockJump),
+            FaultKind::Node(NodeFault::Kill),
+            FaultKind::Node(NodeFault::Pause),
+            FaultKind::Network(NetworkFault::ConnectionReset),
+            FaultKind::Operator(OperatorCommand::Split),
+            FaultKind::Operator(OperatorCommand::Pin),
+        ]);
+        self.faults.extend(random.draw_bool(0.3).then_some(FaultKind::ClusterClockJump));
+        // A drain needs a spare node, and tickets need the latest cluster version.
+        if self.initial_node_count == 5 {
+            self.replica_count = 3;
+        }
+        self.is_upgrade = false;
+        self.fault_interval_us = random.draw_uniform(300_000..=1_500_000);
+        self.max_fault_us = 1_500_000;
+        // A horizon that advances rarely is as old as that of an idle range.
+        self.settings.horizon_interval_ms = random.choose_item(&[500, 20_000]);
+        self.settings.clock_settling_ms = random.choose_item(&[2_000, 600_000]);
         self
     }
 

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use epochkv_consensus::KeyInterval;
-use epochkv_kv::{Command, IdSelection, Operation, RemovalStep};
-use epochkv_node::{Request, Settings};
+use epochkv_kv::{Command, IdSelection, Operation, RemovalStep, WriteStatus, format_request_id};
+use epochkv_node::{Request, Response, Settings};
 
 use super::{FaultEvent, FaultKind};
-use crate::Scenario;
 use crate::random::Random;
 use crate::simulation::{Event, Simulation};
+use crate::{Failure, FailureKind, Scenario};
 
 /// Twenty years. Unix seconds in request IDs have 32 bits, which end 79 years after the start of a run.
 const MAX_JUMP_MS: u64 = 20 * 365 * 86_400_000;
@@ -91,6 +91,33 @@ impl Simulation {
         self.faults.has_shown_near_future
             && self.faults.wrong_clocks.len() > self.get_minority_size()
             && self.scenario.settings.clock_settling_ms < Settings::default().clock_settling_ms
+    }
+
+    /// Checks that every range accepts the request IDs that any member generates, whatever the clocks did.
+    pub(crate) fn check_generated_ids(&mut self) -> Result<(), Failure> {
+        if self.faults.wrong_clocks.is_empty() {
+            return Ok(());
+        }
+        let mut writes = Vec::new();
+        for key in self.clients.workload.keys.clone() {
+            let members =
+                self.list_machines(|machine| machine.is_member() && machine.process.is_some());
+            let machine = &self.machines[self.random.choose_item(&members)];
+            let time_ms =
+                machine.process.as_ref().and_then(|process| process.node.get_request_id_time_ms());
+            let request_id = format_request_id(
+                time_ms.unwrap_or(self.get_wall_ms()),
+                self.random.draw_bits().into(),
+            );
+            let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+            writes.push(Request::Write(Command { key, request_id, operation }));
+        }
+        let is_expired = |response: &Response| matches!(response, Response::Write(result) if result.status == WriteStatus::IdExpired);
+        if self.execute_requests(writes)?.iter().any(is_expired) {
+            let message = "a request ID that a node has just generated is expired";
+            return Err(self.create_failure(FailureKind::Response, message));
+        }
+        Ok(())
     }
 
     /// Stores permanent IDs, and removes the earlier ones. The final digests show a replica that keeps any.

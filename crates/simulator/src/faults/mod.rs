@@ -8,6 +8,8 @@ mod compound;
 mod damage;
 mod damage_sequences;
 mod file_damage;
+mod late_commands;
+mod late_removals;
 mod markers;
 mod network;
 mod node;
@@ -65,6 +67,8 @@ pub enum FaultKind {
     ClusterClockJump,
     /// An operator removes permanent request IDs.
     RequestIdRemoval,
+    /// From now on an operator drains a node and removes request IDs, and every command arrives again later.
+    LateCommands,
 }
 
 impl FaultKind {
@@ -118,6 +122,7 @@ pub(crate) enum FaultEvent {
     Arrival,
     Inject(FaultKind),
     DamageStep(DamageStep),
+    LateCommandStep,
     FinishQuorumShift {
         pivot: usize,
         minority: Vec<usize>,
@@ -162,6 +167,8 @@ pub(crate) struct Faults {
     next_compound_us: u64,
     /// Until this time, the first execution of a split continues a [`FaultKind::DamageAfterSplit`].
     split_deadline_us: u64,
+    late_commands: late_commands::LateCommands,
+    late_removals: late_removals::LateRemovals,
     torn_links: slow_syncs::TornLinks,
 }
 
@@ -188,11 +195,13 @@ impl Simulation {
             FaultEvent::Arrival
             | FaultEvent::Inject(_)
             | FaultEvent::DamageStep(_)
+            | FaultEvent::LateCommandStep
             | FaultEvent::FinishQuorumShift { .. }
             | FaultEvent::CutLinks { .. }
                 if !self.faults.is_running => {}
             FaultEvent::Arrival => self.draw_fault(),
             FaultEvent::Inject(kind) => self.inject_fault(kind)?,
+            FaultEvent::LateCommandStep => self.advance_late_commands()?,
             FaultEvent::DamageStep(step) => self.take_damage_step(step)?,
             FaultEvent::FinishQuorumShift { pivot, minority } => {
                 self.finish_quorum_shift(pivot, &minority)?
@@ -308,6 +317,8 @@ impl Simulation {
             FaultKind::FileDamage => self.damage_files()?,
             FaultKind::ClusterClockJump => self.jump_cluster_clocks(),
             FaultKind::RequestIdRemoval => self.remove_request_ids(),
+            FaultKind::LateCommands if self.faults.late_commands.is_started => {}
+            FaultKind::LateCommands => self.advance_late_commands()?,
             FaultKind::ClusterKill => self.stop_cluster(false)?,
             FaultKind::ClusterPowerLoss => self.stop_cluster(true)?,
         }

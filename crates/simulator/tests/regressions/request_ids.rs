@@ -3,7 +3,7 @@
 use epochkv_consensus::NodeId;
 use epochkv_kv::{Command, Operation, format_request_id};
 use epochkv_node::Request;
-use epochkv_simulator::{Action, NodeFault, Scenario};
+use epochkv_simulator::{Action, FaultKind, NodeFault, Scenario};
 
 use crate::scripts::*;
 
@@ -39,4 +39,32 @@ fn fast_clock_of_an_added_node_expires_no_request_id_when_it_gets_its_first_repl
         (scenario.machine_regions, scenario.delays_us) = (vec![0, 1, 2, 3, 4, 4], [[500; 5]; 5]);
         assert_passes(scenario);
     }
+}
+
+/// The only replica restarts while its clock is behind, so the correction is a forward jump that settles in ten minutes.
+#[test]
+fn repair_of_a_version_1_horizon_does_not_wait_for_a_forward_jump_to_settle() {
+    let nodes = [1, 2, 3, 4, 5];
+    let set_offsets = |time_ms, offset_ms| {
+        nodes
+            .map(|node| create_script(time_ms, Action::SetWallOffset(NodeId(node), offset_ms)))
+            .concat()
+    };
+    let script = [
+        set_offsets(100, -3_600_000),
+        inject_fault(5_000, &nodes, NodeFault::Kill, 100),
+        set_offsets(12_000, 0),
+    ];
+    let count_wrong_genesis = |seed| {
+        let counters = assert_passes(Scenario {
+            seed,
+            replica_count: 1,
+            is_upgrade: true,
+            faults: vec![FaultKind::ClusterClockJump],
+            fault_interval_us: u64::from(u32::MAX),
+            ..create_idle_scenario(LEADER, &script)
+        });
+        counters.get_count("sim_genesis_with_wrong_clocks")
+    };
+    assert_ne!((0..24).map(count_wrong_genesis).sum::<u64>(), 0);
 }
