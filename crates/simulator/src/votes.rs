@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{EpochNumber, Frontier, NodeId, RangeId, Replica, get_quorum_value};
-use epochkv_node::{Batch, SyncedBatch};
+use epochkv_node::{Batch, Node, SyncedBatch};
 use epochkv_storage::StorageError;
 
 use crate::machine::get_node_id;
@@ -35,7 +35,7 @@ impl VoteLedger {
         process: &mut Process,
         batch: Batch,
     ) -> Result<SyncedBatch, StorageError> {
-        let votes = batch.list_votes();
+        let votes = Node::list_votes(&batch);
         let batch = process.storage.persist_batch(batch)?;
         for (range, epoch_number, id) in votes {
             self.durable.entry(((range, epoch_number), node)).or_default()[id.lane] = id.index;

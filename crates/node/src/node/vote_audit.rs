@@ -11,12 +11,10 @@ impl Node {
     pub fn iter_voters(&self) -> impl Iterator<Item = &Replica> {
         self.ranges.iter().map(|range| &range.replica).filter(|replica| replica.is_voting())
     }
-}
 
-impl Batch {
-    /// Returns the instances that the records append as votes. A copy is no vote.
-    pub fn list_votes(&self) -> Vec<(RangeId, EpochNumber, InstanceId)> {
-        let (mut records, mut votes) = (self.get_records(), Vec::new());
+    /// Returns the instances that the records of `batch` append as votes. A copy is no vote.
+    pub fn list_votes(batch: &Batch) -> Vec<(RangeId, EpochNumber, InstanceId)> {
+        let (mut records, mut votes) = (batch.get_records(), Vec::new());
         while !records.is_empty() {
             let record = decode_next(&mut records).expect("the node has encoded the batch");
             if let LogRecord::Consensus { range, epoch_number, record: Record::Append(id, entry) } =
