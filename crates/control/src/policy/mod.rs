@@ -256,10 +256,17 @@ impl RangePolicy {
         let is_permitted = candidates.contains(&epoch.protocol);
         let (protocol, cost_ms) = model.find_cheapest(candidates)?;
         let (is_due, summary) = if is_permitted {
+            // The window still has the samples of a delay that has ended.
+            let networks = vec![(Network::new(epoch, observation.round_trips), 1.0)];
+            let present = CostModel { networks, ..model.clone() };
+            let is_better_now =
+                present.compute_cost_ms(protocol) < present.compute_cost_ms(epoch.protocol);
             let current_cost_ms = model.compute_cost_ms(epoch.protocol);
             let gain_ms = current_cost_ms - cost_ms - get_min_gain_ms(settings, current_cost_ms);
             (
-                self.demand.has_evidence() && self.accumulate_gain(settings, &model, gain_ms),
+                self.demand.has_evidence()
+                    && self.accumulate_gain(settings, &model, gain_ms)
+                    && is_better_now,
                 "lower latency",
             )
         } else if pin.is_some() {

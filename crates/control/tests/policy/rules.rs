@@ -142,6 +142,28 @@ fn lasting_delay_change_is_followed_within_a_minute_in_both_directions() {
 }
 
 #[test]
+fn slow_link_that_has_recovered_causes_no_switch_from_its_old_samples() {
+    for slow_s in [6.0, 10.0, 15.0, 20.0, 30.0] {
+        for (a, b) in [(0, 1), (0, 2), (1, 4), (2, 4), (0, 3)] {
+            let mut range = make_range(ALL_PROPOSERS);
+            range.run_traffic(&make_opening(), 60.0);
+            let normal = range.round_trips;
+            set_round_trip(&mut range.round_trips, a, b, 900);
+            range.run_traffic(&make_opening(), slow_s);
+            let switch_count = range.switches.len();
+            range.round_trips = normal;
+            range.run_traffic(&make_opening(), 200.0);
+            let later: Vec<_> = range.switches[switch_count..]
+                .iter()
+                .map(|switch| switch.decision.protocol)
+                .collect();
+            let expected = &[ALL_PROPOSERS][..switch_count.min(1)];
+            assert_eq!(later, expected, "link {a}-{b} is slow for {slow_s} s");
+        }
+    }
+}
+
+#[test]
 fn swinging_delays_do_not_move_hot_or_local_ranges_back_and_forth() {
     let night = Traffic::new(&[76.0, 1.0, 1.0, 1.0, 1.0]);
     let cases = [
