@@ -1,0 +1,18 @@
+# A contended key in dependency order
+
+## Problem
+
+Under a strict `leaderless` pin, a majority with two disks of 300 ms per sync failed 735 of 779 writes to one key. Every command
+committed, and none executed. A slow path takes the union of a majority's conflicts, which includes commands that were proposed
+later. Those take the slow path too, so the strongly connected component never closes. Without a strict pin the range escapes first.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Ignore the dependencies on later commands when executing | It changes the execution order, and with it the closing rule's proof. Not built. |
+| One command per origin and key at a time | It ends the chain, and limits an origin to one write per round trip even on a key that nobody else writes. Not built. |
+| **Hold an origin's writes while its first unexecuted one on the key is committed** | Chosen. That happens only under contention. Every origin stops within one commit, so the component closes, and the held writes leave together. No safety rule changes. |
+
+`contention::writes_to_one_key_execute_while_a_majority_has_slow_disks` failed 513 of its 750 writes before, and none after.
+The strict pin was not measured again at the opening's full rate, where it had failed 1,270,855 requests in 60 s.
