@@ -35,5 +35,5 @@ pub fn prefetch_accesses<'a>(accesses: impl Iterator<Item = (&'a Store, Access<'
             }
         }
     }
-    prefetch_paths(lookups.into_iter());
+    prefetch_paths(&lookups);
 }
