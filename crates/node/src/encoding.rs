@@ -3,9 +3,38 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// A postcard output that appends to a vector. Unlike `postcard::to_io`, it has no error path, and pushes single bytes.
+struct AppendingFlavor<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for AppendingFlavor<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most slices are varints of one byte, for which a call of `memcpy` would be most of the cost.
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 /// Appends `value` to `output`.
 pub(crate) fn encode_into(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("a vector accepts every write");
+    postcard::serialize_with_flavor(value, AppendingFlavor(output))
+        .expect("a vector accepts every write");
 }
 
 /// Returns the encoding of `value`.
