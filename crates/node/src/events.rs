@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use epochkv_consensus::{Instance, NodeId, RangeId, Release};
 use epochkv_control::ConfigCommand;
+use smallvec::SmallVec;
 
 /// The time between two reports of the same unreachable node.
 const UNREACHABLE_REPORT_INTERVAL_US: u64 = 30_000_000;
@@ -13,8 +14,18 @@ const MAX_INTERNAL_COMMANDS: usize = 10_000;
 
 #[derive(Debug)]
 pub(crate) enum Work {
-    Command { instance: Instance, is_origin: bool },
-    Read { request_number: u64 },
+    Command {
+        instance: Instance,
+        is_origin: bool,
+    },
+    Read {
+        request_number: u64,
+    },
+    /// A read of one key, with a copy of it, so that it needs nothing but the state machine.
+    Get {
+        request_number: u64,
+        key: SmallVec<[u8; 48]>,
+    },
 }
 
 /// A command or a read that its replica has released.

@@ -1,9 +1,9 @@
 //! What a range replicates: keys or the configuration, and the expiry horizon.
 
 use bytes::Bytes;
-use epochkv_consensus::{Instance, RangeId};
+use epochkv_consensus::{Instance, Proposal, RangeId};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
-use epochkv_kv::{Command, ExpiryChange, MemoryUse, Store, StoreStats, WriteResult};
+use epochkv_kv::{Command, ExpiryChange, KeyChange, MemoryUse, Store, StoreStats, WriteResult};
 
 use crate::ClusterVersion;
 use crate::encoding::{decode_exact, encode_into};
@@ -46,6 +46,22 @@ pub(crate) enum Outcome {
     Write(WriteResult),
     Configuration(Vec<ConfigResult>),
     Horizon,
+}
+
+/// Receives what [`StateMachine::apply`] emits.
+pub(crate) trait ApplySink {
+    /// Takes the outcome of the command of `proposal`, after its changes.
+    fn push_outcome(&mut self, proposal: &Proposal, outcome: Outcome);
+
+    /// Takes the new state of a key. The changes of one key arrive in version order.
+    fn push_change(&mut self, _change: KeyChange) {}
+}
+
+/// Keeps the latest outcome.
+impl ApplySink for Option<Outcome> {
+    fn push_outcome(&mut self, _: &Proposal, outcome: Outcome) {
+        *self = Some(outcome);
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -98,25 +114,33 @@ pub(crate) fn find_command(instance: &Instance) -> Option<&[u8]> {
 }
 
 impl StateMachine {
-    /// Executes a committed command of `range`.
+    /// Executes a committed command of `range`. Live execution, closings, followers, replay and salvage all end here.
     ///
     /// # Panics
     ///
     /// If this release cannot decode the command. That stops the node before it executes or answers anything more: a
     /// replica that skipped the command would differ from those that executed it.
-    pub fn apply(&mut self, range: RangeId, instance: &Instance) -> Outcome {
-        self.execute_payload(&instance.proposal.payload, instance.horizon_s).unwrap_or_else(|error| {
+    pub fn apply(&mut self, range: RangeId, instance: &Instance, sink: &mut impl ApplySink) {
+        let result = self.execute_payload(&instance.proposal.payload, instance.horizon_s, sink);
+        let outcome = result.unwrap_or_else(|error| {
             panic!(
                 "cannot decode a committed command of range {range}: {error}; the node stops so that its \
                  replica does not diverge; start it with the newest release that the cluster has run"
             )
-        })
+        });
+        sink.push_outcome(&instance.proposal, outcome);
     }
 
-    fn execute_payload(&mut self, payload: &[u8], horizon_s: u32) -> Result<Outcome, PayloadError> {
+    fn execute_payload(
+        &mut self,
+        payload: &[u8],
+        horizon_s: u32,
+        sink: &mut impl ApplySink,
+    ) -> Result<Outcome, PayloadError> {
+        let push_change = &mut |change: KeyChange| sink.push_change(change);
         Ok(match (payload.split_first(), &mut self.contents) {
             (Some((&COMMAND_KIND, command)), Contents::Keys(store)) => {
-                Outcome::Write(store.apply(command, horizon_s)?)
+                Outcome::Write(store.apply_with_changes(command, horizon_s, None, push_change)?)
             }
             (Some((&COMMAND_KIND, entry)), Contents::Configuration(state)) => {
                 let (commands, wall_ms): (Vec<ConfigCommand>, u64) =
@@ -127,11 +151,8 @@ impl StateMachine {
                 let (time, command) = timed
                     .split_first_chunk()
                     .ok_or(epochkv_kv::DecodeError::Malformed("command time"))?;
-                Outcome::Write(store.apply_at(
-                    command,
-                    horizon_s,
-                    Some(u32::from_le_bytes(*time)),
-                )?)
+                let time_s = Some(u32::from_le_bytes(*time));
+                Outcome::Write(store.apply_with_changes(command, horizon_s, time_s, push_change)?)
             }
             (Some((&EXPIRY_KIND, expiry)), Contents::Keys(store)) => {
                 let (horizon_s, change) = decode_exact(expiry).map_err(PayloadError::Horizon)?;
@@ -200,7 +221,7 @@ mod tests {
     fn find_error(contents: Contents, payload: &[u8]) -> Option<String> {
         let mut state = StateMachine { contents, horizon_s: 0 };
         let digest = state.compute_digest();
-        let error = state.execute_payload(payload, 0).err()?;
+        let error = state.execute_payload(payload, 0, &mut None).err()?;
         assert_eq!(state.compute_digest(), digest, "payload {payload:?} changed the state");
         Some(error.to_string())
     }

@@ -12,6 +12,19 @@ use crate::records::{KeyRecord, RequestRecord, parse_counter};
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{Command, DecodeError, WriteResult, WriteStatus, encode_command};
 
+/// The state of a key after a command has changed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyChange<'a> {
+    /// The key.
+    pub key: &'a [u8],
+    /// The new value, or `None` after a deletion.
+    pub value: Option<&'a [u8]>,
+    /// The new version.
+    pub version: u64,
+}
+
+type ChangeHandler<'a> = &'a mut dyn FnMut(KeyChange);
+
 impl Store {
     /// Executes a payload from [`encode_command`](crate::encode_command), at most once per ID.
     ///
@@ -31,8 +44,19 @@ impl Store {
         horizon_s: u32,
         time_s: Option<u32>,
     ) -> Result<WriteResult, DecodeError> {
+        self.apply_with_changes(payload, horizon_s, time_s, &mut |_| {})
+    }
+
+    /// Like [`Self::apply_at`], and calls `handle_change` if the command changes its key. A duplicate changes nothing.
+    pub fn apply_with_changes(
+        &mut self,
+        payload: &[u8],
+        horizon_s: u32,
+        time_s: Option<u32>,
+        handle_change: ChangeHandler,
+    ) -> Result<WriteResult, DecodeError> {
         let command = CommandView::decode(payload).ok_or(DecodeError::Malformed("command"))?;
-        Ok(self.execute_command(command, horizon_s, time_s))
+        Ok(self.execute_command(command, horizon_s, time_s, handle_change))
     }
 
     fn execute_command(
@@ -40,18 +64,24 @@ impl Store {
         command: CommandView,
         horizon_s: u32,
         time_s: Option<u32>,
+        handle_change: ChangeHandler,
     ) -> WriteResult {
         let position = self.keys.get_map().find_position(command.key);
         match &command.operation {
-            OperationView::Change(change) => {
-                self.execute_once(&command, Some(change), position, horizon_s, time_s)
-            }
+            OperationView::Change(change) => self.execute_once(
+                &command,
+                Some(change),
+                position,
+                horizon_s,
+                time_s,
+                handle_change,
+            ),
             OperationView::Resolve => {
-                self.execute_once(&command, None, position, horizon_s, time_s)
+                self.execute_once(&command, None, position, horizon_s, time_s, handle_change)
             }
             &OperationView::RestoreKey { value, version } => {
                 let record = KeyRecord { stamp_s: horizon_s, version, value };
-                self.restore_key(position, command.key, record)
+                self.restore_key(position, command.key, record, handle_change)
             }
             OperationView::RestoreRequest { id, record } => {
                 let status = self.restore_request(*id, command.key, record, horizon_s, time_s);
@@ -118,6 +148,7 @@ impl Store {
         position: Position,
         horizon_s: u32,
         time_s: Option<u32>,
+        handle_change: ChangeHandler,
     ) -> WriteResult {
         let slot = match time_s {
             Some(_) => self.requests.find_slot_in_any_case(command.id, command.key),
@@ -141,7 +172,9 @@ impl Store {
         let result = match change {
             _ if is_expired || is_removed => describe_state(WriteStatus::IdExpired, state),
             None => describe_state(WriteStatus::Cancelled, state),
-            Some(change) => self.execute_change(command.key, change, position, horizon_s),
+            Some(change) => {
+                self.execute_change(command.key, change, position, horizon_s, handle_change)
+            }
         };
         self.store_result(&slot, fingerprint, &result, horizon_s, time_s);
         result
@@ -172,6 +205,7 @@ impl Store {
         change: &Change,
         position: Position,
         stamp_s: u32,
+        handle_change: ChangeHandler,
     ) -> WriteResult {
         let state = self.keys.get_state(position);
         let mut result = describe_state(WriteStatus::Applied, state);
@@ -199,11 +233,18 @@ impl Store {
         if result.status == WriteStatus::Applied {
             result.version = state.version.saturating_add(1);
             self.keys.put(position, key, KeyRecord { stamp_s, version: result.version, value });
+            handle_change(KeyChange { key, value, version: result.version });
         }
         result
     }
 
-    fn restore_key(&mut self, position: Position, key: &[u8], record: KeyRecord) -> WriteResult {
+    fn restore_key(
+        &mut self,
+        position: Position,
+        key: &[u8],
+        record: KeyRecord,
+        handle_change: ChangeHandler,
+    ) -> WriteResult {
         if let Some(old) = self.keys.get_record(position)
             && old.version >= record.version
         {
@@ -211,6 +252,7 @@ impl Store {
         }
         let result = describe_state(WriteStatus::Applied, self.keys.get_state(position));
         self.keys.put(position, key, record);
+        handle_change(KeyChange { key, value: record.value, version: record.version });
         WriteResult { version: record.version, ..result }
     }
 

@@ -19,6 +19,7 @@ use crate::records::{KeyRecord, RequestRecord};
 use crate::request_id::NO_EXPIRY;
 use crate::{BackupItem, ReadResult, RestoredRecord, Scan, ScanEntry, ScanPage};
 pub use chunks::StoreChunks;
+pub use execution::KeyChange;
 use key_table::KeyTable;
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
 pub use request_table::PermanentRequestStats;

@@ -21,7 +21,22 @@ fn encode(command: &Command) -> Vec<u8> {
 }
 
 fn apply(store: &mut Store, (command, horizon_s): &(Command, u32)) -> WriteResult {
-    store.apply(&encode(command), *horizon_s).unwrap()
+    let (before, mut changes) = (store.get(&command.key), Vec::new());
+    let mut record_change = |change: epochkv_kv::KeyChange| {
+        changes.push((change.key.to_vec(), change.value.map(<[u8]>::to_vec), change.version))
+    };
+    let result = store.apply_with_changes(&encode(command), *horizon_s, None, &mut record_change);
+    let after = store.get(&command.key);
+    let state = (command.key.to_vec(), after.value.as_deref().map(<[u8]>::to_vec), after.version);
+    // A restored tombstone can have the version that the absent key had.
+    if after != before
+        || matches!(command.operation, epochkv_kv::Operation::Restore(_)) && !changes.is_empty()
+    {
+        assert_eq!(changes, [state]);
+    } else {
+        assert_eq!(changes, []);
+    }
+    result.unwrap()
 }
 
 /// Applies `count` commands, with occasional expiry and purges.

@@ -1,56 +1,118 @@
 //! Runs commands and reads on the state machines, and answers their requests.
 //!
-//! A poll yields one or two of them per range, each a chain of cache misses. So the polls of a flush only queue them, and
-//! they then run in the same order, in groups whose memory is prefetched together. A busy node gives them to other
-//! threads: see [`parallel`].
+//! The polls of a flush only queue them. They are then prepared, run as a batch, and answered. A busy node gives
+//! the middle step to other threads: see [`parallel`].
 
 mod parallel;
 
 use bytes::Bytes;
-use epochkv_consensus::Release;
-use epochkv_kv::{ACCESS_GROUP_SIZE, Access, Scan, Store};
+use epochkv_consensus::{RangeId, Release};
+use epochkv_kv::{Scan, prefetch_value};
+use smallvec::SmallVec;
 
 pub(crate) use self::parallel::Executor;
 pub use self::parallel::Parallelism;
 use crate::context::NodeContext;
 use crate::events::{Execution, Work};
-use crate::execution_task::prefetch_group;
+use crate::execution_task::batch::{Answer, Completion, StateSet, run_batch};
 use crate::range::{Range, RangeTable};
 use crate::requests::RequestRouter;
-use crate::state_machine::{Contents, find_command};
+use crate::state_machine::{Contents, StateMachine};
 use crate::{RangeCopy, Refusal, Request, Response};
 
-/// Runs `executions` on this thread.
-fn run_executions(
-    executions: &[Execution],
+const MISSING_RANGE_MESSAGE: &str = "no range ends between its poll and its executions";
+
+impl StateSet for RangeTable {
+    fn get_state(&self, range: RangeId) -> &StateMachine {
+        &self.find(range).expect(MISSING_RANGE_MESSAGE).data.durable.state
+    }
+
+    fn get_state_mut(&mut self, range: RangeId) -> &mut StateMachine {
+        &mut self.find_mut(range).expect(MISSING_RANGE_MESSAGE).data.durable.state
+    }
+}
+
+/// Samples the writes of `group` and copies the keys of its gets, after which those need only their state machines.
+fn prepare_group(
+    group: &mut [Execution],
+    ranges: &mut RangeTable,
+    requests: &RequestRouter,
+    now_us: u64,
+) {
+    let find_key = |request_number| match requests.find_request(request_number)? {
+        Request::Get(key) => Some(&key[..]),
+        _ => None,
+    };
+    for execution in &*group {
+        match &execution.work {
+            Work::Command { instance, is_origin } => {
+                prefetch_value(&instance.proposal.payload[..]);
+                if *is_origin {
+                    requests.prefetch_request(instance.proposal.request_number);
+                }
+            }
+            &Work::Read { request_number } | &Work::Get { request_number, .. } => {
+                requests.prefetch_request(request_number)
+            }
+        }
+    }
+    for execution in &*group {
+        match execution.work {
+            Work::Command { ref instance, .. } => {
+                let range = ranges.find_mut(execution.range).expect(MISSING_RANGE_MESSAGE);
+                range.data.sample_write(instance, now_us);
+            }
+            Work::Read { request_number } => {
+                find_key(request_number).into_iter().for_each(prefetch_value)
+            }
+            Work::Get { .. } => {}
+        }
+    }
+    for execution in group {
+        if let Work::Read { request_number } = execution.work
+            && let Some(key) = find_key(request_number)
+        {
+            execution.work = Work::Get { request_number, key: SmallVec::from_slice(key) };
+        }
+    }
+}
+
+/// Runs a prepared `group` on this thread, and answers its requests. `completions` is empty and only lends its capacity.
+fn run_group(
+    group: &[Execution],
+    completions: &mut Vec<Completion>,
     ranges: &mut RangeTable,
     requests: &mut RequestRouter,
     context: &mut NodeContext,
 ) {
-    let mut groups = executions.chunks(ACCESS_GROUP_SIZE).peekable();
-    groups.peek().into_iter().for_each(|group| prefetch_requests(group, requests));
-    while let Some(group) = groups.next() {
-        groups.peek().into_iter().for_each(|group| prefetch_requests(group, requests));
-        prefetch_group(|| {
-            group.iter().filter_map(|execution| find_access(execution, ranges, requests))
-        });
-        for &Execution { range, ref work, release } in group {
-            let range = ranges.find_mut(range).expect("no range ends between its poll and here");
-            match *work {
-                Work::Command { ref instance, .. } => {
-                    let request_number = instance.proposal.request_number;
-                    if let Some(outcome) =
-                        range.data.execute_instance(instance, context.get_time_us())
-                        && let Some(latency_us) =
-                            requests.finish_command(request_number, outcome, release, context)
-                    {
-                        range.data.record_write_latency(latency_us);
-                    }
-                }
-                Work::Read { request_number } => {
-                    answer_read(range, request_number, release, requests, context)
-                }
+    run_batch(group, ranges, completions);
+    for completion in completions.drain(..) {
+        finish_completion(completion, ranges, requests, context);
+    }
+}
+
+/// Answers the request of `completion`.
+fn finish_completion(
+    Completion { range, request_number, release, answer }: Completion,
+    ranges: &mut RangeTable,
+    requests: &mut RequestRouter,
+    context: &mut NodeContext,
+) {
+    match answer {
+        Answer::Outcome(outcome) => {
+            if let Some(latency_us) =
+                requests.finish_command(request_number, outcome, release, context)
+                && let Some(range) = ranges.find_mut(range)
+            {
+                range.data.record_write_latency(latency_us);
             }
+        }
+        Answer::Value(result) => {
+            _ = requests.finish_request(request_number, Response::Get(result), release, context)
+        }
+        Answer::Deferred => {
+            let range = ranges.find(range).expect(MISSING_RANGE_MESSAGE);
+            answer_read(range, request_number, release, requests, context)
         }
     }
 }
@@ -66,33 +128,6 @@ pub(crate) fn answer_read(
     if let Some(response) = compute_response(range, request_number, requests, context) {
         requests.finish_request(request_number, response, release, context);
     }
-}
-
-fn prefetch_requests(group: &[Execution], requests: &RequestRouter) {
-    for execution in group {
-        match &execution.work {
-            Work::Command { is_origin: false, .. } => {}
-            Work::Command { instance, .. } => {
-                requests.prefetch_request(instance.proposal.request_number)
-            }
-            Work::Read { request_number } => requests.prefetch_request(*request_number),
-        }
-    }
-}
-
-fn find_access<'a>(
-    execution: &'a Execution,
-    ranges: &'a RangeTable,
-    requests: &'a RequestRouter,
-) -> Option<(&'a Store, Access<'a>)> {
-    let access = match &execution.work {
-        Work::Command { instance, .. } => Access::Apply(find_command(instance)?),
-        Work::Read { request_number } => match requests.find_request(*request_number)? {
-            Request::Get(key) => Access::Get(key),
-            _ => return None,
-        },
-    };
-    Some((ranges.find(execution.range)?.data.durable.state.find_store()?, access))
 }
 
 /// Returns the answer to a read that `range` has confirmed, unless the request has ended.

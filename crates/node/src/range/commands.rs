@@ -1,12 +1,12 @@
 //! Where a command or a read enters a replica, and where a command takes effect.
 
 use bytes::Bytes;
-use epochkv_consensus::{Instance, MemberIndex, Proposal};
+use epochkv_consensus::{Instance, MemberIndex, Proposal, RangeId};
 
 use super::role::Role;
 use super::{Range, RangeData};
 use crate::context::NodeContext;
-use crate::state_machine::{Outcome, find_command};
+use crate::state_machine::{HORIZON_REQUEST_NUMBER, Outcome, find_command};
 
 impl Range {
     /// Orders a payload of the range's state machine. The replica must be voting.
@@ -66,17 +66,20 @@ impl RangeData {
     ///
     /// The request numbers of an earlier boot repeat in this one, whose request would get another command's result.
     pub fn execute_instance(&mut self, instance: &Instance, now_us: u64) -> Option<Outcome> {
-        let outcome = self.durable.state.apply(self.id, instance);
-        if let Outcome::Write(_) = outcome {
-            self.sample_write(instance, now_us);
-        }
-        (self.role.find_named_index() == Some(instance.proposal.origin)).then_some(outcome)
+        let mut outcome = None;
+        self.sample_write(instance, now_us);
+        self.durable.state.apply(self.id, instance, &mut outcome);
+        outcome.filter(|_| self.role.find_named_index() == Some(instance.proposal.origin))
     }
 
-    /// Counts a write for the splits by load.
+    /// Counts `instance` for the splits by load, if it writes a key.
     pub fn sample_write(&mut self, instance: &Instance, now_us: u64) {
-        let get_key = || find_command(instance).map_or(&[][..], epochkv_kv::get_encoded_key);
-        self.volatile.sampler.record(now_us, get_key);
+        if self.id != RangeId::CONFIGURATION
+            && instance.proposal.request_number != HORIZON_REQUEST_NUMBER
+        {
+            let get_key = || find_command(instance).map_or(&[][..], epochkv_kv::get_encoded_key);
+            self.volatile.sampler.record(now_us, get_key);
+        }
     }
 
     /// Notes the latency of a write that this replica has answered.

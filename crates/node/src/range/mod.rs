@@ -231,7 +231,7 @@ impl Range {
     /// Applies a record from the write-ahead log or from a donor.
     pub fn replay_record(&mut self, record: Record) {
         if let Some(instance) = self.replica.replay_record(record) {
-            self.data.durable.state.apply(self.data.id, instance);
+            self.data.durable.state.apply(self.data.id, instance, &mut None);
         }
         self.remove_expired_requests();
     }

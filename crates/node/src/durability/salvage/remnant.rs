@@ -84,7 +84,7 @@ impl SalvagedRange {
     ) -> Option<Self> {
         let mut state = state.find_store().map(|_| state.clone())?;
         let range = log.get_epoch().range;
-        log.execute_closing(closing, |instance| drop(state.apply(range, instance)));
+        log.execute_closing(closing, |instance| state.apply(range, instance, &mut None));
         let description = SalvageDescription {
             range,
             epoch_number: log.get_epoch().number,

@@ -4,54 +4,48 @@
 //! use of a lent state machine runs it or waits for it. So the node never sees a state that lacks an execution, and nothing
 //! that it does depends on whether, when or where the task ran.
 
+pub(crate) mod batch;
+
 use std::cell::OnceCell;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::Bytes;
-use epochkv_consensus::{Instance, RangeId};
-use epochkv_kv::{
-    ACCESS_GROUP_SIZE, Access, MemoryUse, ReadResult, Store, prefetch_accesses, prefetch_value,
-};
+use epochkv_consensus::RangeId;
+use epochkv_kv::MemoryUse;
+use rustc_hash::FxHashMap;
 
-use crate::SMALL_PAYLOAD_BYTES;
-use crate::state_machine::{Outcome, StateMachine, find_command};
-
-/// The total size of a task's large read results, above which it leaves them to the node's response budget.
-const MAX_LARGE_RESULT_BYTES: usize = 1 << 20;
-
-/// An operation on a lent state machine.
-#[derive(Debug)]
-pub(crate) enum Operation {
-    /// The command's outcome is kept only with `is_origin`.
-    Apply {
-        instance: Instance,
-        is_origin: bool,
-    },
-    Get {
-        request_number: u64,
-        key: Bytes,
-    },
-}
-
-/// What the request of an [`Operation`] is answered with.
-#[derive(Debug)]
-pub(crate) enum OperationResult {
-    Applied(Outcome),
-    Read(ReadResult),
-    /// The read found a value for which [`MAX_LARGE_RESULT_BYTES`] has no room.
-    TooLarge,
-}
+use self::batch::{Completion, StateSet, run_batch};
+use crate::events::Execution;
+use crate::state_machine::StateMachine;
 
 /// The input and the output of a task.
 #[derive(Debug, Default)]
 pub(crate) struct TaskContents {
+    states: LentStates,
+    executions: Vec<Execution>,
+    /// `None` until the task has run.
+    completions: Option<Vec<Completion>>,
+}
+
+#[derive(Debug, Default)]
+struct LentStates {
     /// A state machine is `None` once its cell has taken it back.
-    states: Vec<(RangeId, Option<StateMachine>)>,
-    /// Each with the index of its state machine.
-    operations: Vec<(usize, Operation)>,
-    /// Each with its state machine's index and its request number. `None` until the task has run.
-    results: Option<Vec<(usize, u64, OperationResult)>>,
+    slots: Vec<Option<StateMachine>>,
+    indexes: FxHashMap<RangeId, usize>,
+}
+
+impl StateSet for LentStates {
+    fn get_state(&self, range: RangeId) -> &StateMachine {
+        self.slots[self.indexes[&range]]
+            .as_ref()
+            .expect("a cell takes its state back after the run")
+    }
+
+    fn get_state_mut(&mut self, range: RangeId) -> &mut StateMachine {
+        self.slots[self.indexes[&range]]
+            .as_mut()
+            .expect("a cell takes its state back after the run")
+    }
 }
 
 /// Executions that the caller of the node may run on another thread. The node itself runs those that nobody has started
@@ -75,90 +69,34 @@ impl ExecutionTask {
 
     fn lock_finished(&self) -> MutexGuard<'_, TaskContents> {
         let mut contents = self.lock_contents();
-        if contents.results.is_none() {
-            contents.results = Some(contents.run_operations());
+        if contents.completions.is_none() {
+            let executions = std::mem::take(&mut contents.executions);
+            let mut completions = Vec::with_capacity(executions.len());
+            run_batch(&executions, &mut contents.states, &mut completions);
+            contents.completions = Some(completions);
         }
         contents
     }
 
-    /// Finishes the task, and returns its results in the order of the operations.
-    pub(crate) fn take_results(&self) -> Vec<(usize, u64, OperationResult)> {
-        let mut contents = self.lock_finished();
-        contents.operations = Vec::new();
-        contents.results.replace(Vec::new()).expect("the task has run")
+    /// Finishes the task, and returns its completions in the order of the executions.
+    pub(crate) fn take_completions(&self) -> Vec<Completion> {
+        self.lock_finished().completions.replace(Vec::new()).expect("the task has run")
     }
 }
 
 impl TaskContents {
-    pub fn get_operation_count(&self) -> usize {
-        self.operations.len()
+    pub fn with_capacity(execution_count: usize) -> Self {
+        Self { executions: Vec::with_capacity(execution_count), ..Self::default() }
     }
 
-    pub fn reserve_operations(&mut self, count: usize) {
-        self.operations.reserve(count);
+    pub fn get_execution_count(&self) -> usize {
+        self.executions.len()
     }
 
-    /// Adds an operation on the state machine that was lent last.
-    pub fn push_operation(&mut self, operation: Operation) {
-        self.operations.push((self.states.len() - 1, operation));
+    /// Adds an execution of a range whose state machine has been lent.
+    pub fn push_execution(&mut self, execution: Execution) {
+        self.executions.push(execution);
     }
-
-    fn run_operations(&mut self) -> Vec<(usize, u64, OperationResult)> {
-        let Self { states, operations, .. } = self;
-        let (mut results, mut large_bytes) = (Vec::with_capacity(operations.len()), 0);
-        for group in operations.chunks(ACCESS_GROUP_SIZE) {
-            prefetch_group(|| {
-                group.iter().filter_map(|(index, operation)| {
-                    let access = match operation {
-                        Operation::Apply { instance, .. } => Access::Apply(find_command(instance)?),
-                        Operation::Get { key, .. } => Access::Get(key),
-                    };
-                    Some((states[*index].1.as_ref()?.find_store()?, access))
-                })
-            });
-            for &(index, ref operation) in group {
-                let (range, state) = &mut states[index];
-                let state = state.as_mut().expect("a cell takes its state back after the run");
-                match operation {
-                    Operation::Apply { instance, is_origin } => {
-                        let result = OperationResult::Applied(state.apply(*range, instance));
-                        if *is_origin {
-                            results.push((index, instance.proposal.request_number, result));
-                        }
-                    }
-                    Operation::Get { request_number, key } => {
-                        let store = state.find_store().expect("only a key range is lent");
-                        let result = limit_result(store.get(key), &mut large_bytes);
-                        results.push((index, *request_number, result));
-                    }
-                }
-            }
-        }
-        // A key shares its reference count with other requests, which the node's thread is using.
-        operations.retain(|(_, operation)| matches!(operation, Operation::Get { .. }));
-        results
-    }
-}
-
-/// Adds a large `result` to `large_bytes`, and drops it if that exceeds the limit.
-fn limit_result(result: ReadResult, large_bytes: &mut usize) -> OperationResult {
-    let size = result.value.as_ref().map_or(0, Bytes::len);
-    if size > SMALL_PAYLOAD_BYTES {
-        *large_bytes += size;
-        if *large_bytes > MAX_LARGE_RESULT_BYTES {
-            return OperationResult::TooLarge;
-        }
-    }
-    OperationResult::Read(result)
-}
-
-/// Loads the commands and keys of a group into the cache, and then what the stores will read for them.
-pub(crate) fn prefetch_group<'a, I: Iterator<Item = (&'a Store, Access<'a>)>>(
-    iter_accesses: impl Fn() -> I,
-) {
-    iter_accesses()
-        .for_each(|(_, Access::Get(bytes) | Access::Apply(bytes))| prefetch_value(bytes));
-    prefetch_accesses(iter_accesses());
 }
 
 /// What a cell knows of its state machine without waiting for the task.
@@ -180,12 +118,13 @@ pub(crate) struct StateCell {
 }
 
 impl StateCell {
-    /// Moves the state machine of `range` to `task`, whose locked contents are `contents`.
+    /// Moves the state machine of `range` to `contents`, which `task` must get before the next use of this cell.
     pub fn lend(&mut self, range: RangeId, task: &ExecutionTask, contents: &mut TaskContents) {
         let StateMachine { horizon_s, .. } = *self.deref_mut();
-        let (index, memory_use) = (contents.states.len(), self.get_memory_use());
+        let (index, memory_use) = (contents.states.slots.len(), self.get_memory_use());
         self.loan = Some(Loan { task: task.clone(), index, horizon_s, memory_use });
-        contents.states.push((range, self.state.take()));
+        contents.states.slots.push(self.state.take());
+        contents.states.indexes.insert(range, index);
     }
 
     /// Takes the state machine back. Returns whether it is exactly as its task left it.
@@ -222,7 +161,9 @@ impl Deref for StateCell {
     fn deref(&self) -> &StateMachine {
         self.state.get_or_init(|| {
             let Loan { task, index, .. } = self.loan.as_ref().expect("an empty cell has a loan");
-            task.lock_finished().states[*index].1.take().expect("only this cell takes its state")
+            task.lock_finished().states.slots[*index]
+                .take()
+                .expect("only this cell takes its state")
         })
     }
 }
@@ -236,38 +177,45 @@ impl DerefMut for StateCell {
 
 #[cfg(test)]
 mod tests {
-    use epochkv_consensus::{Order, Proposal};
-    use epochkv_kv::{Command, Condition};
+    use bytes::Bytes;
+    use epochkv_consensus::{Instance, Order, Proposal, Release};
+    use epochkv_kv::{Command, Condition, Store};
 
+    use super::batch::{Answer, MAX_LARGE_RESULT_BYTES};
     use super::*;
     use crate::ClusterVersion;
+    use crate::events::Work;
     use crate::state_machine::{Contents, encode_write};
 
-    fn create_apply(payload: Bytes) -> Operation {
+    fn create_apply(payload: Bytes) -> Work {
         let proposal = Proposal { key_hash: 0, origin: 0, request_number: 1, payload };
         let instance = Instance { proposal, horizon_s: 0, order: Order::Slot };
-        Operation::Apply { instance, is_origin: false }
+        Work::Command { instance, is_origin: false }
     }
 
-    fn create_put(value_size: usize) -> Operation {
+    fn create_put(value_size: usize) -> Work {
         let (value, condition) = (vec![7; value_size].into(), Condition::Always);
         let operation = epochkv_kv::Operation::Put { value, condition, returns_previous: false };
         let command = Command { key: "key".into(), request_id: "id".into(), operation };
         create_apply(encode_write(&command, 0, ClusterVersion::V1))
     }
 
-    fn create_get() -> Operation {
-        Operation::Get { request_number: 2, key: "key".into() }
+    fn create_get() -> Work {
+        Work::Get { request_number: 2, key: b"key"[..].into() }
     }
 
-    fn lend_new_state(
-        operations: impl IntoIterator<Item = Operation>,
-    ) -> (StateCell, ExecutionTask) {
+    fn lend_new_state(operations: impl IntoIterator<Item = Work>) -> (StateCell, ExecutionTask) {
         let state = StateMachine { contents: Contents::Keys(Store::new(0)), horizon_s: 5 };
         let (mut cell, task) = (StateCell::from(state), ExecutionTask::default());
         let mut contents = task.lock_contents();
         cell.lend(RangeId(1), &task, &mut contents);
-        operations.into_iter().for_each(|operation| contents.push_operation(operation));
+        for work in operations {
+            contents.push_execution(Execution {
+                range: RangeId(1),
+                work,
+                release: Release::Immediately,
+            });
+        }
         drop(contents);
         (cell, task)
     }
@@ -282,8 +230,10 @@ mod tests {
                 cell.find_store().unwrap().get(b"key")
             });
             assert_eq!(stored.value.as_deref(), Some(&[7; 3][..]));
-            let [(.., OperationResult::Read(before)), (.., OperationResult::Read(after))] =
-                &task.take_results()[..]
+            let [
+                Completion { answer: Answer::Value(before), .. },
+                Completion { answer: Answer::Value(after), .. },
+            ] = &task.take_completions()[..]
             else {
                 panic!("the task has other results than its two reads");
             };
@@ -295,9 +245,21 @@ mod tests {
     fn task_keeps_a_bounded_size_of_large_values() {
         let gets = std::iter::repeat_with(create_get).take(600);
         let (_, task) = lend_new_state([create_put(2_048)].into_iter().chain(gets));
-        let results = task.take_results();
-        let read_count = results.iter().filter(|entry| matches!(entry.2, OperationResult::Read(_)));
+        let results = task.take_completions();
+        let read_count = results.iter().filter(|entry| matches!(entry.answer, Answer::Value(_)));
         assert_eq!((read_count.count(), results.len()), (MAX_LARGE_RESULT_BYTES / 2_048, 600));
+    }
+
+    #[test]
+    fn deferred_read_waits_for_the_sync_of_a_later_command() {
+        for release in [Release::Immediately, Release::AfterSync] {
+            let (_, task) = lend_new_state([Work::Read { request_number: 2 }, create_get()]);
+            let put = Execution { range: RangeId(1), work: create_put(3), release };
+            task.lock_contents().push_execution(put);
+            let releases =
+                Vec::from_iter(task.take_completions().iter().map(|completion| completion.release));
+            assert_eq!(releases, [release, Release::Immediately]);
+        }
     }
 
     #[test]
