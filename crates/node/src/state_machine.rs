@@ -1,7 +1,9 @@
 //! What a range replicates: keys or the configuration, and the expiry horizon.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
-use epochkv_consensus::{Instance, Proposal, RangeId};
+use epochkv_consensus::{Instance, Proposal, RangeId, copy_payload};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
 use epochkv_kv::{Command, ExpiryChange, KeyChange, MemoryUse, Store, StoreStats, WriteResult};
 
@@ -16,6 +18,9 @@ const HORIZON_KIND: u8 = 1;
 const TIMED_COMMAND_KIND: u8 = 2;
 /// The first byte of a payload since cluster version 2: a new horizon, and an optional [`ExpiryChange`].
 const EXPIRY_KIND: u8 = 3;
+
+/// Up to this size, the copy of an encoded command costs less than an allocation of its own and one for its first clone.
+const MAX_COPIED_COMMAND_SIZE: usize = 512;
 
 /// The request number of a horizon command, for which no request waits. Numbers of requests start at 1.
 pub(crate) const HORIZON_REQUEST_NUMBER: u64 = 0;
@@ -72,15 +77,28 @@ pub(crate) struct StateMachine {
 }
 
 pub(crate) fn encode_write(command: &Command, time_s: u32, version: ClusterVersion) -> Bytes {
-    let mut payload = Vec::with_capacity(command.get_size() + 20);
-    if version >= ClusterVersion::V2 {
-        payload.push(TIMED_COMMAND_KIND);
-        payload.extend_from_slice(&time_s.to_le_bytes());
-    } else {
-        payload.push(COMMAND_KIND);
+    thread_local! {
+        static BUFFER: RefCell<Vec<u8>> = RefCell::default();
     }
-    epochkv_kv::encode_command(command, &mut payload);
-    payload.into()
+    let encode_payload = |payload: &mut Vec<u8>| {
+        if version >= ClusterVersion::V2 {
+            payload.push(TIMED_COMMAND_KIND);
+            payload.extend_from_slice(&time_s.to_le_bytes());
+        } else {
+            payload.push(COMMAND_KIND);
+        }
+        epochkv_kv::encode_command(command, payload);
+    };
+    if command.get_size() > MAX_COPIED_COMMAND_SIZE {
+        let mut payload = Vec::with_capacity(command.get_size() + 20);
+        encode_payload(&mut payload);
+        return payload.into();
+    }
+    BUFFER.with_borrow_mut(|payload| {
+        payload.clear();
+        encode_payload(payload);
+        copy_payload(payload)
+    })
 }
 
 pub(crate) fn encode_configuration_entry(commands: &[&ConfigCommand], wall_ms: u64) -> Bytes {
