@@ -7,6 +7,7 @@ mod cutover;
 mod followers;
 mod horizon;
 mod host;
+mod key_index;
 mod lifecycle;
 mod lost_replicas;
 mod membership;

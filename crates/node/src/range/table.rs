@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochkv_consensus::{Closing, Epoch, EpochNumber, KeyInterval, LogPosition, NodeId, RangeId};
-use epochkv_control::IntervalMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::key_index::KeyIndex;
 use super::lost_replicas::LostReplicas;
 use super::peer_events::PeerEvents;
 use super::visits::{VisitMarks, VisitSchedule};
@@ -62,7 +62,7 @@ pub(crate) struct Visit<'a> {
 pub(crate) struct RangeTable {
     ranges: FxHashMap<RangeId, Box<Range>>,
     /// A replica that missed a split overlaps its successors until they are recorded. The later epoch wins.
-    by_key: IntervalMap<RangeId>,
+    by_key: KeyIndex,
     pub removed: BTreeMap<RangeId, RemovedRange>,
     pub(super) lost_replicas: LostReplicas,
     /// The ranges to poll in the next flush.
@@ -274,7 +274,7 @@ impl RangeTable {
     }
 
     pub fn find_id_by_key(&self, key: &[u8]) -> Option<RangeId> {
-        self.by_key.find(key).copied()
+        self.by_key.find(key, self.ranges.len())
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = RangeId> {
