@@ -3,14 +3,11 @@
 //! One lookup is a chain of dependent cache misses. Taking one step for each of many lookups in turn lets those misses
 //! overlap, so that the lookups themselves then run from the cache.
 
-use std::ops::Range;
-
+pub(super) use epochkv_types::prefetch::{CACHE_LINE_SIZE, prefetch_bytes};
 use smallvec::SmallVec;
 
 use super::index::Index;
 use super::{PackedMap, Page};
-
-pub(super) const CACHE_LINE_SIZE: usize = 64;
 
 /// The processor streams the rest of a larger value by itself.
 const MAX_VALUE_PREFETCH_SIZE: usize = 6 * CACHE_LINE_SIZE;
@@ -27,28 +24,6 @@ type Steps<T> = SmallVec<[T; PREFETCH_GROUP_SIZE]>;
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
     prefetch_bytes(value, 0..size_of_val(value).min(MAX_VALUE_PREFETCH_SIZE));
-}
-
-/// Starts to load the bytes at `offsets` from `value`'s first byte.
-#[inline]
-pub(super) fn prefetch_bytes<T: ?Sized>(value: *const T, offsets: Range<usize>) {
-    let start: *const u8 = value.cast();
-    let mut line =
-        start.wrapping_add(offsets.start).map_addr(|address| address & !(CACHE_LINE_SIZE - 1));
-    while line < start.wrapping_add(offsets.end) {
-        prefetch_address(line);
-        line = line.wrapping_add(CACHE_LINE_SIZE);
-    }
-}
-
-#[inline]
-#[allow(unsafe_code)]
-fn prefetch_address(_address: *const u8) {
-    // SAFETY: a prefetch is a hint. It reads nothing, and does not fault at any address.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
-    }
 }
 
 pub(crate) fn prefetch_paths(lookups: &[(&PackedMap, &[u8])]) {
