@@ -68,3 +68,9 @@ While IDs skip an interval, their records live until it ends, so an error of fiv
 - A majority of clocks that is wrong for longer than the settling time shifts the age of permanent IDs by its error.
 - A retried write with a removed permanent ID executes again. Nothing tells it from a new write.
 - A node that has heard no majority of the clocks yet is not ready, and generates IDs from its own clock if it is used anyway.
+
+## Checks
+
+`.ci/suites/mutants NAME` runs the seed family `late-commands` with a fix removed. Without the stamp floor, seed 8 executes a booking twice. Seed 0
+finds a `resolve` that denies a removed write, a removed long-lived ID that executes again, and a late drain that undoes a later command. The
+family did not find the slow origin's early stamp within 500 seeds, because its range is never idle for long; a script does.

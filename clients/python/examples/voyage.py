@@ -24,7 +24,7 @@ import sys
 from collections.abc import Sequence
 from typing import Literal
 
-from epochkv import Absent, Client, ValueEquals, WriteStatus, create_request_id
+from epochkv import Absent, Client, ValueEquals, WriteStatus
 
 RECORD_PREFIX = "booking/"
 REQUEST_ID_LIFETIME_S = 24 * 3600
@@ -74,7 +74,7 @@ def change_state(client: Client, booking: Booking, state: State) -> Booking:
     """Sets `state` unless another process has changed the record, and returns the record."""
     changed = dataclasses.replace(booking, state=state)
     if state == "cancelling":
-        release_id = create_request_id(REQUEST_ID_LIFETIME_S)
+        release_id = client.create_request_id(REQUEST_ID_LIFETIME_S)
         was_confirmed = booking.state == "confirmed"
         changed = dataclasses.replace(changed, release_id=release_id, was_confirmed=was_confirmed)
     key, condition = RECORD_PREFIX + booking.reference, ValueEquals(booking.stored_value)
@@ -87,7 +87,7 @@ def book_voyage(client: Client, reference: str, legs: Sequence[str], units: int)
     """Reserves `units` on every leg, or on none. Repeating the call continues the booking."""
     if units <= 0 or len(set(legs)) < len(legs):
         raise ValueError(f"units {units} is not positive, or legs {legs} has a duplicate")
-    reserve_id = create_request_id(REQUEST_ID_LIFETIME_S)
+    reserve_id = client.create_request_id(REQUEST_ID_LIFETIME_S)
     value = Booking(reference, list(legs), units, "pending", reserve_id).encode()
     booking = Booking.decode(value)
     if not client.put(RECORD_PREFIX + reference, value, condition=Absent()).is_applied:

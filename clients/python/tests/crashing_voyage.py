@@ -1,6 +1,7 @@
 """Runs the voyage example, and sends itself SIGKILL at the step that the first argument names.
 
-Each request has two steps: before it is sent, and after its result has arrived.
+Each request has two steps: before it is sent, and after its result has arrived. A reading of
+the cluster's time has none.
 """
 
 import itertools
@@ -10,6 +11,7 @@ import sys
 
 import voyage
 
+from epochkv._cluster_identity import DIRECTORY_METHOD
 from epochkv._transport import Transport
 
 fatal_step = int(sys.argv.pop(1))
@@ -23,6 +25,8 @@ def advance_step() -> None:
 
 
 def call_with_steps(*arguments: object) -> bytes:
+    if DIRECTORY_METHOD in arguments:
+        return original_call(*arguments)
     advance_step()
     response = original_call(*arguments)
     advance_step()
