@@ -5,6 +5,7 @@ mod damaged_files;
 mod directory;
 mod disks;
 mod forwarding;
+mod forwarding_in_moves;
 mod id_removal;
 mod leases;
 mod moves;
