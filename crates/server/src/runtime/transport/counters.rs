@@ -19,15 +19,25 @@ pub enum DatagramEvent {
     Recovered,
     /// A datagram's bytes were sent again.
     Retransmitted,
-    /// A link returned to TCP because its datagrams were unanswered or congested the path.
+    /// A link returned to TCP because its datagrams were unanswered or lost, or congested the path.
     Fallback,
     /// A datagram was malformed, failed authentication or named no open connection.
     Rejected,
+    /// The kernel refused to send a datagram.
+    SendFailed,
 }
 
 /// The label of each [`DatagramEvent`], in its order.
-const EVENT_NAMES: [&str; 7] =
-    ["source_sent", "repair_sent", "lost", "recovered", "retransmitted", "fallback", "rejected"];
+const EVENT_NAMES: [&str; 8] = [
+    "source_sent",
+    "repair_sent",
+    "lost",
+    "recovered",
+    "retransmitted",
+    "fallback",
+    "rejected",
+    "send_failed",
+];
 
 /// A count of packets, and of the lost ones among them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +52,7 @@ pub struct PacketCounts {
 #[derive(Debug, Default)]
 pub struct TransportCounters {
     inter_region_bytes: AtomicU64,
+    fallback_link_count: AtomicU64,
     event_counts: [AtomicU64; EVENT_NAMES.len()],
     packet_counts: Mutex<BTreeMap<NodeId, PacketCounts>>,
 }
@@ -51,6 +62,15 @@ impl TransportCounters {
     /// The acknowledgements and retransmissions of the kernel's TCP are not included.
     pub fn get_inter_region_bytes(&self) -> u64 {
         self.inter_region_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the count of links that have given up datagrams, which is up to a second old.
+    pub fn get_fallback_link_count(&self) -> u64 {
+        self.fallback_link_count.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn set_fallback_link_count(&self, count: usize) {
+        self.fallback_link_count.store(count as u64, Ordering::Relaxed);
     }
 
     /// Returns the name and the count of each event.

@@ -1,6 +1,6 @@
 //! The frames and datagrams that have been read and not yet handled. Injected faults take effect here.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use epochkv_consensus::NodeId;
@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::counters::{PacketCounts, TransportCounters};
 use super::datagram::{Datagram, SessionId, expand_time_us};
-use super::framing::{Frame, FrameKind, Hello};
+use super::framing::{Frame, Hello};
 use crate::runtime::{FaultInjector, FaultRules};
 
 /// The total size of the queued frames above which further delayed frames are dropped.
@@ -30,7 +30,7 @@ pub type Source = (NodeId, Channel);
 
 /// Something that was read from a socket.
 pub enum Arrival {
-    /// A frame of a TCP connection. That of a blocked sender is queued only so that its session keeps its order.
+    /// A frame of a TCP connection. That of a blocked sender is queued only so that its session keeps its offsets.
     Frame {
         frame: Frame,
         session: Option<SessionId>,
@@ -55,18 +55,20 @@ impl Arrival {
     }
 }
 
-/// Orders arrivals by delivery time. The frames of one [`Source`] stay in arrival order, and so do its datagrams.
+/// The arrivals of one source by one carrier, with their delivery times. Those never decrease, even if the delay does.
+type Lane = VecDeque<(u64, Arrival)>;
+
+/// Holds arrivals until their delivery time. The frames of one [`Source`] stay in arrival order, and so do its datagrams.
 #[derive(Default)]
 pub struct DeliveryQueue {
     faults: Option<FaultInjector>,
     rules: Arc<FaultRules>,
     counters: Arc<TransportCounters>,
-    /// By delivery time and arrival number.
-    arrivals: BTreeMap<(u64, u64), (Source, Arrival)>,
-    arrival_count: u64,
+    /// Each source's frames and datagrams.
+    lanes: FxHashMap<Source, [Lane; 2]>,
+    /// The earliest delivery time.
+    next_delivery_us: Option<u64>,
     queued_bytes: usize,
-    /// By source, and by whether it is a datagram. Keeps an arrival from overtaking an earlier one when the delay is lowered.
-    last_delivery_us: FxHashMap<(Source, bool), u64>,
 }
 
 impl DeliveryQueue {
@@ -106,7 +108,7 @@ impl DeliveryQueue {
     /// Queues a frame of the connection that `hello` opened, unless a rule drops it.
     pub fn push_frame(&mut self, hello: &Hello, frame: Frame, now_us: u64) {
         let is_blocked = self.is_blocked(hello.sender);
-        if is_blocked && (frame.kind == FrameKind::Payload || hello.session.is_none()) {
+        if is_blocked && hello.session.is_none() {
             return;
         }
         // Counting from the send time keeps this node's own scheduling out of the delay.
@@ -127,33 +129,49 @@ impl DeliveryQueue {
     }
 
     fn push_arrival(&mut self, source: Source, arrival: Arrival, delivery_us: u64) {
-        let mut key = (0, self.arrival_count);
-        if self.faults.is_some() {
-            let is_datagram = matches!(arrival, Arrival::Datagram(_));
-            let last_us = self.last_delivery_us.entry((source, is_datagram)).or_default();
-            *last_us = delivery_us.max(*last_us);
-            key.0 = *last_us;
-        }
-        self.arrival_count += 1;
+        let is_datagram = matches!(arrival, Arrival::Datagram(_));
+        let lane = &mut self.lanes.entry(source).or_default()[usize::from(is_datagram)];
+        let delivery_us = delivery_us.max(lane.back().map_or(0, |entry| entry.0));
+        self.next_delivery_us = Some(delivery_us.min(self.next_delivery_us.unwrap_or(u64::MAX)));
         self.queued_bytes += arrival.get_size();
-        self.arrivals.insert(key, (source, arrival));
+        lane.push_back((delivery_us, arrival));
     }
 
     /// Returns whether an arrival of `session` is queued.
     pub fn has_arrivals(&self, session: SessionId) -> bool {
-        self.arrivals.values().any(|(_, arrival)| arrival.find_session() == Some(session))
+        self.lanes
+            .values()
+            .flatten()
+            .flatten()
+            .any(|(_, arrival)| arrival.find_session() == Some(session))
     }
 
     /// Returns the delivery time of the first arrival, or `u64::MAX`.
     pub fn get_next_delivery_us(&self) -> u64 {
-        self.arrivals.first_key_value().map_or(u64::MAX, |(key, _)| key.0)
+        self.next_delivery_us.unwrap_or(u64::MAX)
     }
 
-    /// Removes the first arrival if it is due.
-    pub fn pop_arrival(&mut self, now_us: u64) -> Option<(Source, Arrival)> {
-        let entry = self.arrivals.first_entry().filter(|entry| entry.key().0 <= now_us)?;
-        self.queued_bytes -= entry.get().1.get_size();
-        Some(entry.remove())
+    /// Passes the arrivals that are due to `consume`.
+    pub fn drain_arrivals(&mut self, now_us: u64, mut consume: impl FnMut(Source, Arrival)) {
+        if self.next_delivery_us.take_if(|time_us| *time_us <= now_us).is_none() {
+            return;
+        }
+        for (&source, lanes) in &mut self.lanes {
+            // The datagrams come first: those of a connection precede the frames of its successor.
+            for lane in lanes.iter_mut().rev() {
+                while let Some((_, arrival)) = lane.pop_front_if(|entry| entry.0 <= now_us) {
+                    self.queued_bytes -= arrival.get_size();
+                    consume(source, arrival);
+                }
+                let next_us = lane.front().map(|entry| entry.0);
+                self.next_delivery_us = next_us.into_iter().chain(self.next_delivery_us).min();
+            }
+        }
+    }
+
+    /// Forgets the sources that have nothing queued.
+    pub fn remove_idle_sources(&mut self) {
+        self.lanes.retain(|_, lanes| lanes.iter().any(|lane| !lane.is_empty()));
     }
 }
 
@@ -164,6 +182,7 @@ fn draw_loss(loss_ppm: u32) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::runtime::transport::framing::FrameKind;
 
     fn set_rules(queue: &mut DeliveryQueue, delay_us: u64, blocked_nodes: &[u32]) {
         queue.faults.as_ref().unwrap().set_rules(FaultRules {
@@ -190,11 +209,12 @@ mod tests {
     }
 
     fn pop_payloads(queue: &mut DeliveryQueue, now_us: u64) -> Vec<u8> {
-        let get_payload = |(_, arrival)| match arrival {
-            Arrival::Frame { frame, .. } => frame.payload,
-            Arrival::Datagram(datagram) => datagram.payload.into(),
-        };
-        std::iter::from_fn(|| queue.pop_arrival(now_us)).flat_map(get_payload).collect()
+        let mut payloads = Vec::new();
+        queue.drain_arrivals(now_us, |_, arrival| match arrival {
+            Arrival::Frame { frame, .. } => payloads.extend(frame.payload),
+            Arrival::Datagram(datagram) => payloads.extend(datagram.payload),
+        });
+        payloads
     }
 
     #[test]

@@ -78,9 +78,7 @@ impl Hello {
 pub enum FrameKind {
     /// A [`Hello`] or a frame of the node.
     Payload,
-    /// The next frame travels by the session's other carrier.
-    Switch,
-    /// An offset (8 bytes) in the session's datagram stream, and the bytes from there.
+    /// An offset (8 bytes) in the session's byte sequence, and the bytes from there. The next `Payload` follows them.
     Chunk,
 }
 
@@ -169,7 +167,7 @@ impl FrameDecoder {
         if compute_checksum(&self.header, &[&self.payload]) != checksum {
             return Err(ConnectionError::Checksum);
         }
-        let kinds = [FrameKind::Payload, FrameKind::Switch, FrameKind::Chunk];
+        let kinds = [FrameKind::Payload, FrameKind::Chunk];
         let kind = *kinds.get(usize::from(kind)).ok_or(ConnectionError::FrameKind(kind))?;
         self.header.clear();
         Ok(Some(Frame { kind, send_time_us, payload: std::mem::take(&mut self.payload) }))
@@ -177,7 +175,7 @@ impl FrameDecoder {
 }
 
 /// Moves bytes from `input` until `buffer` has `size` of them, and returns whether it has.
-fn fill_buffer(buffer: &mut Vec<u8>, size: usize, input: &mut &[u8]) -> bool {
+pub fn fill_buffer(buffer: &mut Vec<u8>, size: usize, input: &mut &[u8]) -> bool {
     let missing_size = size - buffer.len();
     let (head, tail) = input.split_at(missing_size.min(input.len()));
     buffer.reserve_exact(missing_size);

@@ -285,7 +285,8 @@ impl IncomingConnections {
             let Some(hello) = &connection.hello else {
                 return now_us < connection.accepted_at_us + HANDSHAKE_TIMEOUT_US;
             };
-            let pending_bytes = connection.decoder.get_pending_bytes();
+            // A session has its own detector, since its datagrams can deliver the frames while TCP is slow.
+            let pending_bytes = hello.session.map_or(connection.decoder.get_pending_bytes(), |_| 0);
             let is_stalled = connection.stall_detector.detect_stall(pending_bytes, now_us);
             if is_stalled {
                 tracing::warn!(peer = hello.sender.0, error = %ConnectionError::Stalled, "closed a peer connection");

@@ -83,12 +83,12 @@ enum ConnectionError {
     Checksum,
     #[error("no frame was completed within {} ms", stall::STALL_TIMEOUT_US / 1_000)]
     Stalled,
+    #[error("TCP is too far behind the datagrams, or their offsets are used up")]
+    Replaced,
     #[error("frame kind {0} is unknown")]
     FrameKind(u8),
-    #[error("a chunk of the datagram stream has an invalid offset or size")]
+    #[error("a chunk of the datagram session has an invalid offset or size")]
     Chunk,
-    #[error("the frames that wait for the connection's other carrier exceed {max_size} bytes")]
-    Backlog { max_size: usize },
     #[error("datagram session {0} belongs to another connection")]
     Session(SessionId),
     #[error("the handshake is malformed: {0}")]
@@ -244,6 +244,7 @@ impl Transport {
         }
         if now_us >= self.next_expiry_us {
             self.next_expiry_us = now_us + EXPIRY_INTERVAL_US;
+            self.queue.remove_idle_sources();
             self.incoming.close_expired(now_us);
             self.outgoing.close_expired(now_us);
             self.sessions.remove_closed(|session| self.queue.has_arrivals(session));
@@ -295,30 +296,33 @@ impl Transport {
 
     /// Turns the arrivals that are due into payloads.
     fn handle_arrivals(&mut self, now_us: u64) {
-        while let Some((source, arrival)) = self.queue.pop_arrival(now_us) {
+        self.queue.drain_arrivals(now_us, |source, arrival| {
             let session = arrival.find_session();
             let result = match (arrival, &self.socket) {
                 (Arrival::Frame { frame, session: None, .. }, _) => {
                     self.payloads.push_back((source, frame.payload));
-                    continue;
+                    return;
                 }
                 (Arrival::Frame { frame, session: Some(session), is_blocked }, _) => {
                     self.sessions.handle_frame(session, frame, is_blocked, &mut self.payloads)
                 }
                 (Arrival::Datagram(datagram), Some(socket)) if datagram.is_acknowledgement() => {
                     self.outgoing.handle_acknowledgement(&datagram, socket, now_us);
-                    continue;
+                    return;
                 }
-                (Arrival::Datagram(datagram), Some(socket)) => {
-                    self.sessions.handle_datagram(datagram, socket, &mut self.payloads, now_us)
+                (Arrival::Datagram(datagram), Some(_)) => {
+                    self.sessions.handle_datagram(datagram, &mut self.payloads, now_us)
                 }
-                (Arrival::Datagram(_), None) => continue,
+                (Arrival::Datagram(_), None) => return,
             };
             if let (Err(error), Some(session)) = (result, session) {
                 tracing::warn!(peer = source.0.0, %error, "closed a peer connection");
                 self.sessions.remove_session(session);
                 self.incoming.close_source(source);
             }
+        });
+        if let Some(socket) = &self.socket {
+            self.sessions.send_acknowledgements(socket, now_us);
         }
     }
 
@@ -360,11 +364,11 @@ fn bind_datagram_socket(
     endpoint: &Endpoint,
     address: std::net::SocketAddr,
 ) -> Option<DatagramSocket> {
-    let Endpoint { settings, registry, .. } = endpoint;
+    let Endpoint { settings, registry, counters, .. } = endpoint;
     if !settings.use_datagrams {
         return None;
     }
-    DatagramSocket::bind(address, settings.socket_buffer_bytes, registry, DATAGRAM_TOKEN)
+    DatagramSocket::bind(address, settings.socket_buffer_bytes, registry, DATAGRAM_TOKEN, counters.clone())
         .inspect_err(|error| {
             tracing::warn!(%address, %error, "cannot bind listen.peer for UDP; a lost packet will delay requests by a round trip");
         })

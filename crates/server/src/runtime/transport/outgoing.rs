@@ -100,8 +100,8 @@ impl OutgoingConnections {
         if let (Some(socket), Some(session), Some(sender), State::Open { address, .. }) =
             (socket, connection.session, &mut connection.datagram_sender, &connection.state)
         {
-            sender.flush_datagrams(&mut connection.output, &mut self.outbox, now_us);
-            if !self.outbox.is_empty() {
+            sender.flush_carriers(&mut connection.output, &mut self.outbox, now_us);
+            if !self.outbox.is_empty() || sender.uses_datagrams() {
                 self.session_indexes.insert(session, index);
                 socket.send_datagrams(*address, &mut self.outbox);
             }
@@ -268,6 +268,9 @@ impl OutgoingConnections {
             }
             !is_idle
         });
+        let fallbacks =
+            self.connections.iter().filter(|(_, connection)| connection.has_fallen_back);
+        self.endpoint.counters.set_fallback_link_count(fallbacks.count());
         self.session_indexes.retain(|&session, &mut index| {
             self.connections.get(index).is_some_and(|connection| {
                 connection.session == Some(session)

@@ -49,6 +49,10 @@ pub struct OutgoingConnection {
     /// The session that the connection's `Hello` offers, and its sending end once the connection is established.
     pub session: Option<SessionId>,
     pub datagram_sender: Option<Box<DatagramSender>>,
+    /// The payload sizes of the frames that precede that end.
+    early_frame_sizes: Vec<usize>,
+    /// Whether the session had given up datagrams at the last expiry check.
+    pub has_fallen_back: bool,
     is_range_peer: bool,
     opened_at_us: u64,
     last_frame_us: u64,
@@ -64,6 +68,8 @@ impl OutgoingConnection {
             output: BytesMut::new(),
             session: None,
             datagram_sender: None,
+            early_frame_sizes: Vec::new(),
+            has_fallen_back: false,
             is_range_peer: false,
             opened_at_us: 0,
             last_frame_us: 0,
@@ -99,7 +105,11 @@ impl OutgoingConnection {
         let parts = [&frame.header[..], &frame.body];
         match &mut self.datagram_sender {
             Some(sender) => sender.buffer_frame(&parts, &mut self.output, now_us),
-            None => encode_frame(&mut self.output, FrameKind::Payload, now_us, &parts),
+            None => {
+                encode_frame(&mut self.output, FrameKind::Payload, now_us, &parts);
+                self.early_frame_sizes
+                    .extend(self.session.map(|_| parts[0].len() + parts[1].len()));
+            }
         }
         true
     }
@@ -166,8 +176,9 @@ impl OutgoingConnection {
                 false => stream.get_segment_size()?,
             };
             let counters = endpoint.counters.clone();
-            let sender =
+            let mut sender =
                 DatagramSender::new(session, stream.derive_cipher()?, segment_size, counters);
+            self.early_frame_sizes.drain(..).for_each(|size| sender.skip_frame(size));
             self.datagram_sender = Some(Box::new(sender));
         }
         self.write_output()
@@ -195,37 +206,56 @@ impl OutgoingConnection {
                 endpoint.counters.add_packets(self.node, counts);
             }
         }
+        self.apply_carriers();
         let is_opening = matches!(
             self.state,
             State::Connecting { .. } | State::Open { is_established: false, .. }
         );
         if is_opening && now_us >= self.opened_at_us + HANDSHAKE_TIMEOUT_US {
             self.handle_failure(&io::Error::from(ErrorKind::TimedOut).into(), now_us);
-        } else if self.datagram_sender.as_ref().is_some_and(|sender| sender.is_exhausted()) {
-            self.close_connection();
+        } else if self.datagram_sender.as_ref().is_some_and(|sender| sender.needs_new_connection())
+        {
+            self.handle_failure(&ConnectionError::Replaced, now_us);
         } else if self.output.is_empty() {
             self.output = BytesMut::new();
+        }
+    }
+
+    /// Logs a change of the fallback, and keeps slow TCP from ending a session whose datagrams arrive.
+    fn apply_carriers(&mut self) {
+        let (peer, sender) = (self.node.0, self.datagram_sender.as_ref());
+        if let State::Open { stream, .. } = &mut self.state {
+            stream.set_bypassed(sender.is_some_and(|sender| sender.uses_datagrams()));
+        }
+        let cause = sender.and_then(|sender| sender.get_fallback_cause());
+        match (std::mem::replace(&mut self.has_fallen_back, cause.is_some()), cause) {
+            (false, Some(cause)) => {
+                tracing::warn!(peer, %cause, "the link has fallen back from UDP to TCP")
+            }
+            (true, None) if sender.is_some() => {
+                tracing::info!(peer, "the fallback to TCP has ended")
+            }
+            _ => {}
         }
     }
 
     /// Drops the connection and its buffered frames.
     pub fn close_connection(&mut self) {
         (self.state, self.output, self.session, self.datagram_sender) = Default::default();
+        self.early_frame_sizes.clear();
     }
 
     /// Closes the connection and schedules the next one. Logs only the first of consecutive failures.
     pub fn handle_failure(&mut self, error: &ConnectionError, now_us: u64) {
-        let (stage, has_retransmitted) = match &self.state {
+        let (stage, has_undeliverable_segment) = match &self.state {
             State::Open { stream, is_established: true, .. } => {
-                (Stage::Established, stream.has_retransmitted())
+                (Stage::Established, stream.has_undeliverable_segment())
             }
-            State::Open { stream, .. } => (Stage::Handshaking, stream.has_retransmitted()),
+            State::Open { stream, .. } => (Stage::Handshaking, stream.has_undeliverable_segment()),
             _ => (Stage::Connecting, false),
         };
-        let is_timeout =
-            matches!(error, ConnectionError::Io(error) if error.kind() == ErrorKind::TimedOut);
         let lifetime_us = now_us.saturating_sub(self.opened_at_us);
-        let failure = Failure { stage, lifetime_us, is_timeout, has_retransmitted };
+        let failure = Failure { stage, lifetime_us, has_undeliverable_segment };
         self.redial.record_failure(failure, self.is_range_peer, now_us);
         let (peer, channel) = (self.node.0, self.channel);
         let next_segment_size = self.redial.get_max_segment_size();

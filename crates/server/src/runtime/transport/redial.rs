@@ -29,8 +29,7 @@ pub enum Stage {
 pub struct Failure {
     pub stage: Stage,
     pub lifetime_us: u64,
-    pub is_timeout: bool,
-    pub has_retransmitted: bool,
+    pub has_undeliverable_segment: bool,
 }
 
 /// The consecutive failures of one connection.
@@ -61,12 +60,13 @@ impl RedialPolicy {
     }
 
     pub fn record_failure(&mut self, failure: Failure, is_range_peer: bool, now_us: u64) {
-        let Failure { stage, lifetime_us, is_timeout, has_retransmitted } = failure;
+        let Failure { stage, lifetime_us, has_undeliverable_segment } = failure;
         if stage == Stage::Established && lifetime_us >= STABLE_DURATION_US {
             self.failure_count = 0;
         }
         let exponent = self.failure_count.min(16);
-        let delay_us = match stage == Stage::Handshaking && lifetime_us >= SLOW_HANDSHAKE_US {
+        let is_slow_handshake = stage == Stage::Handshaking && lifetime_us >= SLOW_HANDSHAKE_US;
+        let delay_us = match is_slow_handshake {
             true if is_range_peer => MAX_RANGE_PEER_OVERLOAD_DELAY_US,
             true => (SLOW_HANDSHAKE_US << exponent).min(MAX_OVERLOAD_DELAY_US),
             false if exponent == 0 => 0,
@@ -75,15 +75,16 @@ impl RedialPolicy {
         self.retry_at_us = now_us + rand::random_range(delay_us / 2..=delay_us);
         self.failure_count = self.failure_count.saturating_add(1);
         // In a partition the next connection fails too, which restores the size.
-        self.max_segment_size = match self.max_segment_size {
-            _ if stage == Stage::Connecting || (stage == Stage::Established && !is_timeout) => None,
-            Some(_) if has_retransmitted && lifetime_us < PROVEN_DURATION_US => {
+        self.max_segment_size = match (stage, self.max_segment_size) {
+            (Stage::Connecting, _) => None,
+            (_, Some(_)) if has_undeliverable_segment && lifetime_us < PROVEN_DURATION_US => {
                 Some(REDUCED_SEGMENT_SIZES[1])
             }
-            None if is_timeout || lifetime_us >= SLOW_HANDSHAKE_US => {
-                Some(REDUCED_SEGMENT_SIZES[0])
+            // The size also applies to the peer's segments, which carry its certificate.
+            (_, size) if has_undeliverable_segment || is_slow_handshake => {
+                size.or(Some(REDUCED_SEGMENT_SIZES[0]))
             }
-            size => size,
+            (_, size) => size.filter(|_| lifetime_us < STABLE_DURATION_US),
         };
     }
 }
@@ -95,8 +96,7 @@ mod tests {
     const TIMEOUT: Failure = Failure {
         stage: Stage::Established,
         lifetime_us: 5_000_000,
-        is_timeout: true,
-        has_retransmitted: true,
+        has_undeliverable_segment: true,
     };
 
     #[test]
@@ -118,7 +118,10 @@ mod tests {
         let mut policy = RedialPolicy::default();
         for (failure, expected) in [
             (TIMEOUT, Some(1_200)),
-            (Failure { has_retransmitted: false, ..TIMEOUT }, Some(1_200)),
+            (
+                Failure { stage: Stage::Handshaking, has_undeliverable_segment: false, ..TIMEOUT },
+                Some(1_200),
+            ),
             (TIMEOUT, Some(536)),
             (Failure { stage: Stage::Connecting, ..TIMEOUT }, None),
         ] {

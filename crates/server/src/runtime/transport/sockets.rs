@@ -14,6 +14,9 @@ use crate::descriptor_budget::DescriptorBudget;
 /// connection then recovers from a partition sooner than TCP's exponential backoff would.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// That time while datagrams carry the frames. Under heavy loss they are much faster than TCP, and end with it.
+const BYPASSED_TIMEOUT: Duration = Duration::from_secs(120);
+
 /// The idle time after which the receiving end checks that the sender's machine still exists.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
 
@@ -35,7 +38,7 @@ pub fn bind_peer_listener(
         socket.set_recv_buffer_size(settings.socket_buffer_bytes)?;
     }
     socket.set_tcp_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_retries(3);
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_retries(9);
     socket.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(5)))?;
     listen(socket, address).map(mio::net::TcpListener::from_std)
 }
@@ -75,6 +78,12 @@ pub fn connect(
         }
         _ => Ok(mio::net::TcpStream::from_std(socket.into())),
     }
+}
+
+/// Sets the time for which the sent bytes of a connection may stay unacknowledged.
+pub fn set_timeout(socket: &mio::net::TcpStream, is_bypassed: bool) -> io::Result<()> {
+    let timeout = if is_bypassed { BYPASSED_TIMEOUT } else { UNACKNOWLEDGED_TIMEOUT };
+    socket2::SockRef::from(socket).set_tcp_user_timeout(Some(timeout))
 }
 
 /// Sets an integer option that `socket2` lacks.

@@ -26,6 +26,7 @@ pub struct Stream {
     session: Option<Box<rustls::Connection>>,
     /// The kernel's last counts of sent segments with data and of retransmitted ones. Both wrap.
     segment_counts: [u32; 2],
+    is_bypassed: bool,
 }
 
 impl Stream {
@@ -34,7 +35,7 @@ impl Stream {
         if let Some(session) = &mut session {
             session.set_buffer_limit(Some(TLS_BUFFER_SIZE));
         }
-        Self { socket, session, segment_counts: [0; 2] }
+        Self { socket, session, segment_counts: [0; 2], is_bypassed: false }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -55,8 +56,18 @@ impl Stream {
         if is_abandoned { Err(ConnectionError::Closed) } else { Ok(()) }
     }
 
-    pub fn has_retransmitted(&self) -> bool {
-        sockets::read_tcp_info(&self.socket).is_ok_and(|info| info.tcpi_total_retrans > 0)
+    /// Selects the timeout for unacknowledged bytes, by whether datagrams carry the connection's frames too.
+    pub fn set_bypassed(&mut self, is_bypassed: bool) {
+        if is_bypassed != self.is_bypassed
+            && sockets::set_timeout(&self.socket, is_bypassed).is_ok()
+        {
+            self.is_bypassed = is_bypassed;
+        }
+    }
+
+    /// Returns whether the oldest unacknowledged segment has timed out repeatedly.
+    pub fn has_undeliverable_segment(&self) -> bool {
+        sockets::read_tcp_info(&self.socket).is_ok_and(|info| info.tcpi_retransmits >= 2)
     }
 
     /// Returns the payload size of the connection's TCP segments, which follows the path's MTU.

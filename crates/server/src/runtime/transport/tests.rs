@@ -207,8 +207,10 @@ fn frames_use_tcp_while_udp_is_blocked() {
 
     let _socket = nodes[1].transport.socket.take();
     nodes[1].transport.is_socket_readable = false;
-    stream_frames_until(&mut nodes, |nodes| nodes[1].payloads.len() > 100);
-    assert!(nodes[0].get_event_count(DatagramEvent::Fallback) > 0);
+    stream_frames_until(&mut nodes, |nodes| {
+        nodes[0].get_event_count(DatagramEvent::Fallback) > 0
+            && nodes[0].transport.endpoint.counters.get_fallback_link_count() == 1
+    });
 }
 
 #[test]

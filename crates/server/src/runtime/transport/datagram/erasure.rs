@@ -8,59 +8,117 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::galois::{combine_symbols, invert_element, multiply_elements};
+use super::galois::{add_small_multiple, combine_symbols, invert_element, multiply_elements};
+use super::path::HEAVY_LOSS_RATE;
 
 /// The most source symbols that one repair symbol covers.
 pub const MAX_WINDOW_LENGTH: u64 = 128;
 
+/// The loss rate below which a path counts as clean. One loss keeps a path above it for about 20 s.
+const CLEAN_LOSS_RATE: f64 = 0.000_01;
+const LOW_LOSS_RATE: f64 = 0.002;
+
 /// Returns the non-zero coefficient of symbol `index` in the repair symbol with `seed`.
 ///
 /// Four bits halve the cost of encoding. One in 15 repair symbols then adds nothing to those that await a further one.
-fn compute_coefficient(seed: u64, index: u64) -> u8 {
-    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&index.to_le_bytes(), seed);
+fn compute_coefficient(seed: u8, index: u64) -> u8 {
+    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&index.to_le_bytes(), seed.into());
     (hash % 15) as u8 + 1
 }
 
-/// Makes repair symbols.
+/// How well the source symbols are protected.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Redundancy {
+    /// The most source symbols per repair symbol.
+    pub group_length: u64,
+    /// The count of repair symbols that cover one source symbol, to which the cost of encoding is proportional.
+    pub depth: usize,
+}
+
+impl Redundancy {
+    /// Gives six repair symbols per expected loss, but at most one per four source symbols unless the loss is heavy.
+    pub fn select(loss_rate: f64) -> Self {
+        let (group_length, depth) = match loss_rate {
+            ..CLEAN_LOSS_RATE => (16.0, 2),
+            ..LOW_LOSS_RATE => (16.0, 4),
+            ..HEAVY_LOSS_RATE => ((1.0 / (6.0 * loss_rate)).clamp(4.0, 16.0), 8),
+            _ => ((0.35 / loss_rate).clamp(1.0, 4.0), 32),
+        };
+        Self { group_length: group_length as u64, depth }
+    }
+}
+
+/// A repair symbol that covers the source symbols from `start` on.
+#[derive(Default)]
+struct PendingRepair {
+    seed: u8,
+    start: u64,
+    sum: Vec<u8>,
+}
+
+/// Makes repair symbols. It adds each source symbol to its repair symbols at once, while its bytes are in the cache.
 #[derive(Default)]
 pub struct Encoder {
-    /// The symbols before `next_index` that the next repair symbol covers.
-    window: VecDeque<Bytes>,
+    redundancy: Redundancy,
+    repairs: VecDeque<PendingRepair>,
     next_index: u64,
-    /// The end of the window at each of the latest repair symbols.
-    repair_ends: VecDeque<u64>,
+    next_seed: u8,
+    /// The count of source symbols since the last repair symbol.
+    unprotected_count: u64,
 }
 
 impl Encoder {
-    /// Adds a source symbol, and returns its index.
-    pub fn add_source(&mut self, symbol: Bytes) -> u64 {
-        self.window.push_back(symbol);
-        self.next_index += 1;
-        self.limit_window(MAX_WINDOW_LENGTH);
-        self.next_index - 1
-    }
-
-    /// Returns the count of source symbols that no repair symbol covers.
-    pub fn get_unprotected_count(&self) -> u64 {
-        self.next_index - self.repair_ends.back().unwrap_or(&0)
-    }
-
-    /// Returns a repair symbol and its window. A source symbol leaves the window after `depth` repair symbols.
-    pub fn build_repair(&mut self, seed: u64, depth: usize) -> (Range<u64>, Vec<u8>) {
-        let indexes = self.next_index - self.window.len() as u64..self.next_index;
-        let coefficients = indexes.clone().map(|index| compute_coefficient(seed, index));
-        let terms: Vec<_> = coefficients.zip(self.window.iter().map(Bytes::as_ref)).collect();
-        let symbol = combine_symbols(&terms);
-        self.repair_ends.push_back(self.next_index);
-        while self.repair_ends.len() >= depth.max(2) {
-            let end = self.repair_ends.pop_front().expect("repair_ends is not empty");
-            self.limit_window(self.next_index - end);
+    pub fn set_redundancy(&mut self, redundancy: Redundancy) {
+        self.redundancy = redundancy;
+        while self.repairs.len() < redundancy.depth {
+            self.start_repair(Vec::new());
         }
-        (indexes, symbol)
     }
 
-    fn limit_window(&mut self, max_length: u64) {
-        self.window.drain(..self.window.len().saturating_sub(max_length as usize));
+    fn start_repair(&mut self, sum: Vec<u8>) {
+        self.repairs.push_back(PendingRepair { seed: self.next_seed, start: self.next_index, sum });
+        self.next_seed = self.next_seed.wrapping_add(1);
+    }
+
+    pub fn get_next_index(&self) -> u64 {
+        self.next_index
+    }
+
+    /// Adds the source symbol of [`Self::get_next_index`].
+    pub fn add_source(&mut self, symbol: &[u8]) {
+        // A window can outgrow its limit only after the groups have become longer.
+        while self
+            .repairs
+            .front()
+            .is_some_and(|repair| self.next_index - repair.start >= MAX_WINDOW_LENGTH)
+        {
+            self.take_repair(&mut Vec::new());
+        }
+        for PendingRepair { seed, sum, .. } in &mut self.repairs {
+            add_small_multiple(sum, compute_coefficient(*seed, self.next_index), symbol);
+        }
+        self.next_index += 1;
+        self.unprotected_count += 1;
+    }
+
+    /// Returns whether a repair symbol must precede the next source symbol.
+    pub fn needs_repair(&self) -> bool {
+        self.unprotected_count >= self.redundancy.group_length
+    }
+
+    /// Returns the seed and the window of the next repair symbol. [`Self::set_redundancy`] must have been called.
+    pub fn describe_repair(&self) -> (u8, Range<u64>) {
+        (self.repairs[0].seed, self.repairs[0].start..self.next_index)
+    }
+
+    /// Appends that symbol to `output`.
+    pub fn take_repair(&mut self, output: &mut Vec<u8>) {
+        let mut sum = self.repairs.pop_front().unwrap_or_default().sum;
+        output.append(&mut sum);
+        self.unprotected_count = 0;
+        if self.repairs.len() < self.redundancy.depth {
+            self.start_repair(sum);
+        }
     }
 }
 
@@ -92,8 +150,8 @@ impl Equation {
 /// Recovers lost source symbols by incremental Gaussian elimination.
 #[derive(Default)]
 pub struct Decoder {
-    /// The known symbols that a later repair symbol may cover.
-    symbols: BTreeMap<u64, Bytes>,
+    /// The symbols from `window_start` on, which a later repair symbol may cover.
+    symbols: VecDeque<Option<Bytes>>,
     /// In reduced row echelon form, so there are no more equations than missing symbols.
     equations: Vec<Equation>,
     /// The start of the latest repair symbol's window.
@@ -109,24 +167,34 @@ impl Decoder {
             recovered = self.add_equation(equation);
             recovered.retain(|entry| entry.0 != index);
         }
-        self.symbols.insert(index, symbol);
-        self.advance_window(index.saturating_sub(2 * MAX_WINDOW_LENGTH));
+        self.store_symbol(index, symbol);
         recovered.into_iter().map(|entry| entry.1).collect()
     }
 
+    fn store_symbol(&mut self, index: u64, symbol: Bytes) {
+        self.advance_window(index.saturating_sub(2 * MAX_WINDOW_LENGTH));
+        let Some(position) = index.checked_sub(self.window_start) else { return };
+        self.symbols.resize(self.symbols.len().max(position as usize + 1), None);
+        self.symbols[position as usize] = Some(symbol);
+    }
+
+    fn find_symbol(&self, index: u64) -> Option<&Bytes> {
+        self.symbols.get(index.checked_sub(self.window_start)? as usize)?.as_ref()
+    }
+
     /// Takes a received repair symbol, and returns the source symbols that it determines.
-    pub fn add_repair(&mut self, seed: u64, window: Range<u64>, symbol: &[u8]) -> Vec<Bytes> {
+    pub fn add_repair(&mut self, seed: u8, window: Range<u64>, symbol: &[u8]) -> Vec<Bytes> {
         if window.start < self.window_start {
             return Vec::new();
         }
         self.advance_window(window.start);
-        if self.symbols.range(window.clone()).count() == window.clone().count() {
+        if window.clone().all(|index| self.find_symbol(index).is_some()) {
             return Vec::new();
         }
         let (mut terms, mut known_terms) = (BTreeMap::new(), vec![(1, symbol)]);
         for index in window {
             let coefficient = compute_coefficient(seed, index);
-            match self.symbols.get(&index) {
+            match self.find_symbol(index) {
                 Some(known) => known_terms.push((coefficient, known)),
                 None => _ = terms.insert(index, coefficient),
             }
@@ -150,18 +218,17 @@ impl Decoder {
                 Some((index, Bytes::from(symbol)))
             })
             .collect();
-        self.symbols.extend(recovered.iter().cloned());
+        recovered.iter().for_each(|(index, symbol)| self.store_symbol(*index, symbol.clone()));
         recovered
     }
 
     /// Forgets the symbols before `start`, and the equations that no later symbol is likely to solve.
     fn advance_window(&mut self, start: u64) {
-        self.window_start = self.window_start.max(start);
-        while let Some(entry) = self.symbols.first_entry()
-            && *entry.key() < self.window_start
-        {
-            entry.remove();
+        if start <= self.window_start {
+            return;
         }
+        self.symbols.drain(..((start - self.window_start) as usize).min(self.symbols.len()));
+        self.window_start = start;
         let oldest = self.window_start.saturating_sub(MAX_WINDOW_LENGTH / 2);
         self.equations
             .retain(|equation| equation.find_pivot().is_some_and(|pivot| pivot.0 >= oldest));
@@ -189,18 +256,21 @@ mod tests {
             has_late_symbol: bool,
         ) {
             let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
+            encoder.set_redundancy(Redundancy { group_length: 20, depth: 16 });
             let symbols: Vec<Bytes> =
                 contents.iter().zip(1..).map(|(content, tag)| [&[tag], &content[..]].concat().into()).collect();
             let (mut actual, mut late_index) = (Vec::new(), lost_indexes.first().filter(|_| has_late_symbol));
             for symbol in &symbols {
-                let index = encoder.add_source(symbol.clone());
+                let index = encoder.get_next_index();
+                encoder.add_source(symbol);
                 if !lost_indexes.contains(&index) {
                     actual.push(symbol.clone());
                     actual.extend(decoder.add_source(index, symbol.clone()));
                 }
             }
-            for seed in 0..16 {
-                let (window, repair) = encoder.build_repair(seed, 16);
+            for _ in 0..16 {
+                let ((seed, window), mut repair) = (encoder.describe_repair(), Vec::new());
+                encoder.take_repair(&mut repair);
                 actual.extend(decoder.add_repair(seed, window, &repair));
                 if let Some(&index) = late_index.take() {
                     actual.push(symbols[index as usize].clone());

@@ -16,6 +16,18 @@ pub fn invert_element(value: u8) -> u8 {
     multiply_elements(power, power)
 }
 
+/// Adds `symbol` times a `coefficient` below 16 to `sum`, which is extended with zeros if it is shorter.
+pub fn add_small_multiple(sum: &mut Vec<u8>, coefficient: u8, symbol: &[u8]) {
+    sum.resize(sum.len().max(symbol.len()), 0);
+    let [mask_0, mask_1, mask_2, mask_3] =
+        [0, 1, 2, 3].map(|bit| (coefficient >> bit & 1).wrapping_neg());
+    for (byte, &value) in sum.iter_mut().zip(symbol) {
+        let product = multiply_by_x(value & mask_3) ^ (value & mask_2);
+        let product = multiply_by_x(product) ^ (value & mask_1);
+        *byte ^= multiply_by_x(product) ^ (value & mask_0);
+    }
+}
+
 /// Returns the sum of each symbol times its coefficient. Shorter symbols are extended with zeros.
 ///
 /// Horner's rule over the coefficients' bits leaves only loops that the compiler vectorizes.
@@ -39,6 +51,16 @@ mod tests {
     fn every_non_zero_element_has_an_inverse() {
         for value in 1..=u8::MAX {
             assert_eq!(multiply_elements(value, invert_element(value)), 1, "value {value}");
+        }
+    }
+
+    #[test]
+    fn small_multiple_equals_the_product() {
+        let symbol: Vec<u8> = (0..=u8::MAX).collect();
+        for coefficient in 0..16 {
+            let mut sum = vec![7];
+            add_small_multiple(&mut sum, coefficient, &symbol);
+            assert_eq!(sum, combine_symbols(&[(1, &[7]), (coefficient, &symbol)]));
         }
     }
 

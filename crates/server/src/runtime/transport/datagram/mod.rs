@@ -4,17 +4,21 @@
 //! follows every few datagrams, from which the receiver rebuilds a lost one within milliseconds.
 //!
 //! A *session* belongs to one TCP connection, whose `Hello` names it, whose TLS handshake gives it keys, and with which
-//! it ends. Its datagrams carry a reliable byte stream of frames. The sender chooses the carrier of each frame, and
-//! ends each run on one carrier with a `Switch` frame, so the receiver delivers the frames once and in their order.
-//! Nothing but probes is sent until the receiver has answered one. A peer of an older release, or one behind a firewall
-//! that blocks UDP, therefore sees plain TCP. The options and the measurements are in `journal/packet-loss.md`.
+//! it ends. Its frames form one *byte sequence*, in which each is its size (4 bytes) and its payload. Either carrier, or
+//! both, may carry any bytes of it, and the receiver takes the first copy. So a link sends on both until the carrier
+//! that it changes to has proved itself. Nothing but probes is sent until the receiver has answered one. A peer of an
+//! older release, or one behind a firewall that blocks UDP, therefore sees plain TCP.
+//!
+//! The options and the measurements are in `journal/packet-loss.md` and `journal/carriers.md`.
 
 mod erasure;
 mod galois;
 mod packet;
+mod path;
 mod receiver;
 mod selector;
 mod sender;
+mod sequence;
 mod sessions;
 mod socket;
 #[cfg(test)]
@@ -27,13 +31,9 @@ pub use self::sender::DatagramSender;
 pub use self::sessions::IncomingSessions;
 pub use self::socket::DatagramSocket;
 
-/// One of the two ways in which a connection's frames travel.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Carrier {
-    #[default]
-    Stream,
-    Datagrams,
-}
+/// The most bytes that a sender retains for retransmission, and that a receiver holds behind a gap. The node's window
+/// is smaller.
+const MAX_UNACKNOWLEDGED_BYTES: usize = 24 << 20;
 
-/// The most bytes that a sender retains for retransmission, and that a receiver holds behind a gap.
-const MAX_UNACKNOWLEDGED_BYTES: usize = 16 << 20;
+/// The size of a frame in the byte sequence beyond its payload.
+const FRAME_PREFIX_SIZE: usize = 4;

@@ -1,13 +1,13 @@
 //! The bytes of a datagram.
 //!
 //! A datagram is its session (4 bytes), kind (1), number (6), the sender's monotonic time (4), the window's start (6)
-//! and length (1), and a payload. Integers are little-endian. With TLS, ChaCha20-Poly1305 encrypts the payload and
+//! and length (1), a seed (1), and a payload. Integers are little-endian. With TLS, ChaCha20-Poly1305 encrypts the payload and
 //! authenticates the header. Each direction of a session has its own key, and the number is the nonce. Without TLS a
 //! checksum of both follows the payload: that of UDP has only 16 bits, and network adapters compute it again.
 
 use std::ops::Range;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ pub const BASE_DATAGRAM_SIZE: usize = 1_232;
 pub const ETHERNET_DATAGRAM_SIZE: usize = 1_472;
 /// Larger datagrams would save few packets, and each repair datagram is as large as the largest that it covers.
 pub const MAX_DATAGRAM_SIZE: usize = 16_000;
-const HEADER_SIZE: usize = 22;
+const HEADER_SIZE: usize = 23;
 const TAG_SIZE: usize = 16;
 const CHECKSUM_SIZE: usize = 4;
 /// The code of the first [`Kind`]. Lower codes belong to wire revision 0, so nodes of different revisions use TCP.
@@ -29,7 +29,7 @@ pub const DATAGRAM_OVERHEAD: usize = HEADER_SIZE + TAG_SIZE;
 /// The size of a number, an index or an offset. At 25 MB/s an offset lasts 130 days.
 const COUNTER_SIZE: usize = 6;
 pub const MAX_OFFSET: u64 = (1 << (8 * COUNTER_SIZE)) - 1;
-/// A source symbol is the stream offset and the size (2 bytes) of a chunk, and the chunk.
+/// A source symbol is the sequence offset and the size (2 bytes) of a chunk, and the chunk.
 pub const SYMBOL_HEADER_SIZE: usize = COUNTER_SIZE + 2;
 
 const KEY_SIZE: usize = 32;
@@ -44,7 +44,7 @@ pub type SessionId = u32;
 pub enum Kind {
     /// The source symbol whose index is the window's start.
     Source,
-    /// A repair symbol over the window, whose seed is the datagram's number.
+    /// A repair symbol over the window.
     Repair,
     /// Padding. It asks for an acknowledgement.
     Probe,
@@ -62,6 +62,8 @@ pub struct Header {
     /// The low bits of the send time.
     pub time_us: u32,
     pub window: Range<u64>,
+    /// Selects the coefficients of a repair symbol.
+    pub seed: u8,
 }
 
 impl Header {
@@ -75,8 +77,15 @@ impl Header {
         let kind = *kinds.get(usize::from(bytes.get_u8().checked_sub(FIRST_KIND_CODE)?))?;
         let (number, time_us) = (bytes.get_uint_le(COUNTER_SIZE), bytes.get_u32_le());
         let (start, length) = (bytes.get_uint_le(COUNTER_SIZE), u64::from(bytes.get_u8()));
-        let window = start..start + length;
-        (length <= MAX_WINDOW_LENGTH).then_some(Self { session, kind, number, time_us, window })
+        let (window, seed) = (start..start + length, bytes.get_u8());
+        (length <= MAX_WINDOW_LENGTH).then_some(Self {
+            session,
+            kind,
+            number,
+            time_us,
+            window,
+            seed,
+        })
     }
 
     fn encode(&self, output: &mut Vec<u8>) {
@@ -86,6 +95,7 @@ impl Header {
         output.put_u32_le(self.time_us);
         output.put_uint_le(self.window.start, COUNTER_SIZE);
         output.put_u8((self.window.end - self.window.start) as u8);
+        output.put_u8(self.seed);
     }
 }
 
@@ -126,30 +136,31 @@ pub struct Acknowledgement {
     /// The highest datagram number, and that datagram's time.
     pub number: u64,
     pub echo_us: u32,
+    /// The highest number of a probe with a payload.
+    pub probe_number: u64,
     pub received_count: u64,
-    /// The count of datagrams that repair datagrams have rebuilt.
-    pub recovered_count: u64,
-    /// The stream is complete up to here.
+    /// The byte sequence is complete up to here.
     pub offset: u64,
-    /// The first missing ranges of the stream. The last of all ends at `u64::MAX`.
+    /// The end of the latest bytes from TCP.
+    pub stream_offset: u64,
+    /// The first missing ranges of the sequence. The last of all ends at `u64::MAX`.
     pub gaps: Vec<Range<u64>>,
-    /// The kernel buffer of the receiver's socket.
-    pub buffer_bytes: u32,
+    /// The most bytes that the sender may send at once: its share of the receiver's socket buffer.
+    pub burst_bytes: u32,
 }
 
-pub fn encode_symbol(offset: u64, chunk: &[u8]) -> Bytes {
-    let mut symbol = Vec::with_capacity(SYMBOL_HEADER_SIZE + chunk.len());
-    symbol.put_uint_le(offset, COUNTER_SIZE);
-    symbol.put_u16_le(chunk.len() as u16);
-    symbol.put_slice(chunk);
-    symbol.into()
+/// Appends the source symbol of the chunk at `offset`, which is the concatenation of `parts`.
+pub fn encode_symbol(offset: u64, parts: [&[u8]; 2], output: &mut Vec<u8>) {
+    output.put_uint_le(offset, COUNTER_SIZE);
+    output.put_u16_le((parts[0].len() + parts[1].len()) as u16);
+    parts.iter().for_each(|part| output.put_slice(part));
 }
 
 /// Returns the offset and the chunk of a source symbol, which may have trailing zeros.
-pub fn decode_symbol(mut symbol: Bytes) -> Option<(u64, Bytes)> {
+pub fn decode_symbol(mut symbol: &[u8]) -> Option<(u64, &[u8])> {
     let offset = symbol.try_get_uint_le(COUNTER_SIZE).ok()?;
     let size = usize::from(symbol.try_get_u16_le().ok()?);
-    (size <= symbol.len()).then(|| (offset, symbol.split_to(size)))
+    Some((offset, symbol.get(..size)?))
 }
 
 /// Encoded datagrams for one address.
@@ -185,11 +196,16 @@ impl Cipher {
         Some((key, Nonce::assume_unique_for_key(nonce)))
     }
 
-    /// Appends a datagram to `outbox`. The caller uses each number once per direction.
-    pub(super) fn seal_datagram(&self, header: &Header, payload: &[u8], outbox: &mut Outbox) {
+    /// Appends a datagram to `outbox`, whose payload `write_payload` appends. The caller uses each number once per direction.
+    pub(super) fn seal_datagram(
+        &self,
+        header: &Header,
+        outbox: &mut Outbox,
+        write_payload: impl FnOnce(&mut Vec<u8>),
+    ) {
         let start = outbox.bytes.len();
         header.encode(&mut outbox.bytes);
-        outbox.bytes.put_slice(payload);
+        write_payload(&mut outbox.bytes);
         if let Some((key, nonce)) = self.find_key(header) {
             let (header, payload) = outbox.bytes[start..].split_at_mut(HEADER_SIZE);
             let tag = key.seal_in_place_separate_tag(nonce, Aad::from(header), payload);
@@ -201,8 +217,13 @@ impl Cipher {
         outbox.sizes.push(outbox.bytes.len() - start);
     }
 
-    /// Authenticates and decrypts `bytes`, from which `header` was decoded.
-    pub(super) fn open_datagram(&self, header: Header, bytes: &mut [u8]) -> Option<Datagram> {
+    /// Authenticates and decrypts `bytes`, from which `header` was decoded. The payload takes its memory from `arena`.
+    pub(super) fn open_datagram(
+        &self,
+        header: Header,
+        bytes: &mut [u8],
+        arena: &mut BytesMut,
+    ) -> Option<Datagram> {
         let payload: &[u8] = if let Some((key, nonce)) = self.find_key(&header) {
             let (header_bytes, payload) = bytes.split_at_mut(HEADER_SIZE);
             key.open_in_place(nonce, Aad::from(header_bytes), payload).ok()?
@@ -210,7 +231,8 @@ impl Cipher {
             let (content, checksum) = bytes.split_last_chunk()?;
             content.get(HEADER_SIZE..).filter(|_| compute_checksum(content) == *checksum)?
         };
-        Some(Datagram { header, payload: Bytes::copy_from_slice(payload) })
+        arena.put_slice(payload);
+        Some(Datagram { header, payload: arena.split().freeze() })
     }
 }
 

@@ -4,16 +4,18 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 
-use super::erasure::Encoder;
+use super::MAX_UNACKNOWLEDGED_BYTES;
+use super::erasure::{Encoder, Redundancy};
 use super::packet::{
     Acknowledgement, BASE_DATAGRAM_SIZE, Cipher, DATAGRAM_OVERHEAD, Datagram,
     ETHERNET_DATAGRAM_SIZE, Header, Kind, MAX_DATAGRAM_SIZE, MAX_OFFSET, Outbox,
     SYMBOL_HEADER_SIZE, SessionId, encode_symbol, expand_time_us,
 };
-use super::selector::CarrierSelector;
-use super::{Carrier, MAX_UNACKNOWLEDGED_BYTES};
+use super::path::{HEAVY_LOSS_RATE, PathState};
+use super::selector::{CarrierSelector, Carriers, FallbackCause, StreamProgress};
+use super::sequence::RetainedBytes;
 use crate::runtime::transport::counters::{DatagramEvent, PacketCounts, TransportCounters};
 use crate::runtime::transport::framing::{FrameKind, encode_frame};
 
@@ -21,56 +23,71 @@ use crate::runtime::transport::framing::{FrameKind, encode_frame};
 const REPAIR_INTERVAL_US: u64 = 10_000;
 /// The age from which a repair datagram is sent alone, which protects the tail of a burst.
 const TAIL_REPAIR_DELAY_US: u64 = 16_000;
-/// The repair datagrams per expected loss, within the following bounds on the source datagrams per repair datagram.
-const REPAIRS_PER_LOSS: f64 = 6.0;
-const MIN_GROUP_LENGTH: f64 = 4.0;
-const MAX_GROUP_LENGTH: f64 = 16.0;
 /// The full datagrams per repair interval, on a path whose MTU allows that few.
 const JUMBO_GROUP_LENGTH: usize = 5;
-/// The count of repair datagrams that cover one source datagram, below and from [`LOSSY_RATE`].
-const CLEAN_REPAIR_DEPTH: usize = 4;
-const LOSSY_REPAIR_DEPTH: usize = 8;
-const LOSSY_RATE: f64 = 0.002;
 
 /// The time between the transmissions of a backlog.
 const PACING_INTERVAL_US: u64 = 2_000;
-/// Bytes are retransmitted if they are missing although a datagram that was sent this much later has arrived.
+/// Bytes are late if they are missing although a datagram that was sent this much later has arrived.
 const REORDERING_WINDOW_US: u64 = 24_000;
 /// The pause in sending after which a probe asks for the acknowledgement of the last bytes.
 const TAIL_PROBE_DELAY_US: u64 = 50_000;
-/// The time beyond the round trip for which datagrams may stay unanswered before the link falls back to TCP.
+/// The time beyond the round trip after which unacknowledged bytes are also sent by TCP. The receiver's frames pause for
+/// that round trip and this time, which is well below the failure timeout.
+const OVERDUE_DELAY_US: u64 = 150_000;
+/// The time beyond the round trip for which datagrams may stay unanswered before the link uses only TCP.
 const SILENCE_TIMEOUT_US: u64 = 400_000;
-/// The time beyond four round trips for which bytes may stay missing while other datagrams arrive.
-const GAP_TIMEOUT_US: u64 = 1_000_000;
+/// TCP gets no copies while it is this far behind datagrams that have no backlog.
+const MAX_STREAM_LAG_US: u64 = 1_000_000;
+/// TCP that is this far behind at a fallback is in its exponential backoff, so a new connection is faster.
+const ABANDONED_STREAM_LAG_US: u64 = 3_000_000;
+/// The most bytes in one frame of TCP, which the receiver can use only when it is complete.
+const MAX_STREAM_CHUNK_SIZE: usize = 64 << 10;
+
+/// More gaps than this, with overdue bytes and a queue, show congestion.
+const MAX_RANDOM_GAP_COUNT: usize = 3;
 
 /// The count of path probes whose answers are recognized.
 const MAX_PROBE_COUNT: usize = 4;
 /// The time after the last datagram for which its acknowledgement is expected.
 const MAX_ANSWER_DELAY_US: u64 = 5_000_000;
 
-/// Sends each frame of one connection by the carrier that suits it.
+/// The end of the bytes that a carrier had taken at one time.
+#[derive(Clone, Copy)]
+struct Transmission {
+    offset: u64,
+    time_us: u64,
+}
+
+/// Sends the frames of one connection by the carriers that suit them.
 pub struct DatagramSender {
     session: SessionId,
     cipher: Cipher,
     counters: Arc<TransportCounters>,
     packet_counts: PacketCounts,
     selector: CarrierSelector,
+    path: PathState,
     /// The size of a full datagram, and the size that the path probably allows.
     datagram_size: usize,
     probe_size: usize,
     /// The latest probes of `probe_size`.
     probe_numbers: VecDeque<u64>,
-    /// The carrier of the latest frame.
-    carrier: Carrier,
-    /// The datagram stream from `acknowledged_offset` on. It has been sent up to `sent_offset`.
-    unacknowledged: BytesMut,
-    acknowledged_offset: u64,
+    /// The unacknowledged bytes. TCP has all earlier bytes that the receiver lacks.
+    retained: RetainedBytes,
+    /// The datagrams have carried the bytes up to `sent_offset`, and are no longer in flight up to `echoed_offset`.
     sent_offset: u64,
-    /// The end offset and the time of each transmission with unacknowledged bytes.
-    transmissions: VecDeque<(u64, u64)>,
-    /// The gaps before this offset were retransmitted by `retransmitted_at_us`.
-    retransmitted_offset: u64,
-    retransmitted_at_us: u64,
+    echoed_offset: u64,
+    /// The transmissions of unacknowledged bytes as datagrams.
+    transmissions: VecDeque<Transmission>,
+    /// The gaps before its offset have been retransmitted.
+    retransmission: Transmission,
+    /// Whether the missing share of the late bytes was below that of heavy loss, at the last acknowledgement.
+    has_few_gaps: bool,
+    /// The end of the bytes that TCP has taken.
+    stream_offset: u64,
+    /// A transmission by TCP whose arrival is awaited, and by how much it is known to be late.
+    stream_marker: Option<Transmission>,
+    stream_lag_us: u64,
     encoder: Encoder,
     /// The send time of the oldest source datagram that no repair datagram covers.
     unprotected_since_us: Option<u64>,
@@ -79,7 +96,6 @@ pub struct DatagramSender {
     last_number: u64,
     last_send_us: u64,
     last_acknowledgement_number: u64,
-    round_trip_us: u64,
     /// The time spent sending since the last acknowledgement. A pause of this process does not count.
     silence_us: u64,
 }
@@ -98,30 +114,42 @@ impl DatagramSender {
             counters,
             packet_counts: PacketCounts::default(),
             selector: CarrierSelector::default(),
+            path: PathState::default(),
             datagram_size: BASE_DATAGRAM_SIZE,
             probe_size: segment_size.clamp(BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE),
             probe_numbers: VecDeque::new(),
-            carrier: Carrier::Stream,
-            unacknowledged: BytesMut::new(),
-            acknowledged_offset: 0,
+            retained: RetainedBytes::default(),
             sent_offset: 0,
+            echoed_offset: 0,
             transmissions: VecDeque::new(),
-            retransmitted_offset: 0,
-            retransmitted_at_us: 0,
+            retransmission: Transmission { offset: 0, time_us: 0 },
+            has_few_gaps: false,
+            stream_offset: 0,
+            stream_marker: None,
+            stream_lag_us: 0,
             encoder: Encoder::default(),
             unprotected_since_us: None,
             paced_at_us: 0,
             last_number: 0,
             last_send_us: 0,
             last_acknowledgement_number: 0,
-            round_trip_us: 0,
             silence_us: 0,
         }
     }
 
-    /// Returns whether the stream's offsets are nearly used up, so that the connection must be replaced.
-    pub fn is_exhausted(&self) -> bool {
-        self.sent_offset > MAX_OFFSET - 2 * MAX_UNACKNOWLEDGED_BYTES as u64
+    /// Returns whether the connection must be replaced: its offsets are nearly used up, or it depends on stalled TCP.
+    pub fn needs_new_connection(&self) -> bool {
+        self.sent_offset > MAX_OFFSET / 2
+            || (!self.uses_datagrams() && self.stream_lag_us > ABANDONED_STREAM_LAG_US)
+    }
+
+    pub fn uses_datagrams(&self) -> bool {
+        self.selector.get_carriers() != Carriers::Stream
+    }
+
+    /// Returns why the link has given up datagrams, until they have proved themselves again.
+    pub fn get_fallback_cause(&self) -> Option<FallbackCause> {
+        self.selector.get_fallback_cause()
     }
 
     /// Returns whether the session has a deadline, or may still receive an acknowledgement.
@@ -134,64 +162,81 @@ impl DatagramSender {
         std::mem::take(&mut self.packet_counts)
     }
 
-    fn get_unsent_bytes(&self) -> usize {
-        self.unacknowledged.len() - (self.sent_offset - self.acknowledged_offset) as usize
+    fn get_unsent_bytes(&self) -> u64 {
+        self.retained.get_range().end - self.sent_offset
+    }
+
+    /// Counts a frame of `size` bytes that TCP has taken, while the link uses no datagrams.
+    pub fn skip_frame(&mut self, size: usize) {
+        self.retained.skip_frame(size);
+        let end = self.retained.get_range().end;
+        (self.sent_offset, self.echoed_offset, self.stream_offset) = (end, end, end);
     }
 
     /// Buffers the frame whose payload is the concatenation of `parts`.
     pub fn buffer_frame(&mut self, parts: &[&[u8]], output: &mut BytesMut, now_us: u64) {
-        let size = parts.iter().map(|part| part.len()).sum();
-        let mut carrier = self.selector.select_carrier(size, now_us);
-        // Datagrams behind a backlog of the stream would only wait in the receiver's memory.
-        if self.unacknowledged.len() + size > MAX_UNACKNOWLEDGED_BYTES
-            || (self.carrier == Carrier::Stream && output.len() > BASE_DATAGRAM_SIZE)
-        {
-            carrier = Carrier::Stream;
+        let size: usize = parts.iter().map(|part| part.len()).sum();
+        self.selector.record_frame(size as u64, self.get_unsent_bytes(), &self.path, now_us);
+        // Datagrams behind a backlog of TCP would only wait in the receiver's memory.
+        let has_stream_backlog = self.retained.get_size() == 0
+            && self.stream_offset == self.sent_offset
+            && output.len() > MAX_STREAM_CHUNK_SIZE;
+        if has_stream_backlog || self.retained.get_size() + size > MAX_UNACKNOWLEDGED_BYTES {
+            self.selector.select_stream();
         }
-        self.switch_carrier(carrier, output, now_us);
-        encode_frame(self.get_buffer(output), FrameKind::Payload, now_us, parts);
+        if self.uses_datagrams() {
+            return self.retained.append_frame(parts, size);
+        }
+        self.stop_datagrams(output, now_us);
+        encode_frame(output, FrameKind::Payload, now_us, parts);
+        self.skip_frame(size);
     }
 
-    fn switch_carrier(&mut self, carrier: Carrier, output: &mut BytesMut, now_us: u64) {
-        if carrier != self.carrier {
-            encode_frame(self.get_buffer(output), FrameKind::Switch, now_us, &[]);
-            self.carrier = carrier;
-        }
-    }
-
-    fn get_buffer<'a>(&'a mut self, output: &'a mut BytesMut) -> &'a mut BytesMut {
-        match self.carrier {
-            Carrier::Stream => output,
-            Carrier::Datagrams => &mut self.unacknowledged,
-        }
-    }
-
-    /// Returns the time by which [`Self::flush_datagrams`] must run, or `u64::MAX`.
+    /// Returns the time by which [`Self::flush_carriers`] must run, or `u64::MAX`.
     pub fn get_next_deadline_us(&self) -> u64 {
+        if self.get_unsent_bytes() > 0 {
+            self.paced_at_us + PACING_INTERVAL_US
+        } else {
+            self.get_tail_deadline_us()
+        }
+    }
+
+    fn get_tail_deadline_us(&self) -> u64 {
         match self.unprotected_since_us {
-            _ if self.get_unsent_bytes() > 0 => self.paced_at_us + PACING_INTERVAL_US,
             Some(since_us) => since_us + TAIL_REPAIR_DELAY_US,
-            None if self.unacknowledged.is_empty() => u64::MAX,
+            None if self.retained.get_size() == 0 => u64::MAX,
             None => self.last_send_us + TAIL_PROBE_DELAY_US,
         }
     }
 
     /// Sends the buffered frames, and whatever else is due.
-    pub fn flush_datagrams(&mut self, output: &mut BytesMut, outbox: &mut Outbox, now_us: u64) {
-        if self.silence_us > self.round_trip_us + SILENCE_TIMEOUT_US {
-            self.fall_back_to_stream(false, output, now_us);
+    pub fn flush_carriers(&mut self, output: &mut BytesMut, outbox: &mut Outbox, now_us: u64) {
+        if self.silence_us > self.path.get_round_trip_us() + SILENCE_TIMEOUT_US {
+            self.fall_back_to_stream(FallbackCause::Silence, output, now_us);
+        } else if self.has_overdue_bytes(now_us) {
+            self.selector.start_trial(&self.path, now_us);
+            self.reset_datagram_size();
         }
         if self.get_unsent_bytes() > 0 {
-            let quota_bytes = self.selector.take_send_quota(self.get_unsent_bytes(), now_us);
-            let end_offset = self.sent_offset + quota_bytes as u64;
-            self.send_range(self.sent_offset..end_offset, outbox, now_us);
-            (self.sent_offset, self.paced_at_us) = (end_offset, now_us);
-            self.transmissions.push_back((end_offset, now_us));
-        } else if now_us >= self.get_next_deadline_us() {
+            self.paced_at_us = now_us;
+            let size = self.take_send_quota(self.get_unsent_bytes(), now_us);
+            if size > 0 {
+                self.send_range(self.sent_offset..self.sent_offset + size, outbox, now_us);
+                self.sent_offset += size;
+                self.transmissions
+                    .push_back(Transmission { offset: self.sent_offset, time_us: now_us });
+            }
+        }
+        if now_us >= self.get_tail_deadline_us() {
             match self.unprotected_since_us {
                 Some(_) => self.send_repair(0, outbox, now_us),
-                None => self.send_datagram(Kind::Probe, 0..0, &[], outbox, now_us),
+                None => self.send_probe(0, outbox, now_us),
             }
+        }
+        if self.selector.get_carriers() == Carriers::Both
+            && (self.stream_lag_us < MAX_STREAM_LAG_US || self.get_unsent_bytes() > 0)
+        {
+            self.copy_to_stream(output, now_us);
         }
         if self.selector.take_probe(self.last_number + 1, now_us) {
             self.send_path_probes(outbox, now_us);
@@ -201,16 +246,45 @@ impl DatagramSender {
     /// Sends one probe of each size, so that a path that drops large datagrams gets none (RFC 8899).
     fn send_path_probes(&mut self, outbox: &mut Outbox, now_us: u64) {
         for size in [BASE_DATAGRAM_SIZE, self.probe_size] {
-            self.send_datagram(
-                Kind::Probe,
-                0..0,
-                &vec![0; size - DATAGRAM_OVERHEAD],
-                outbox,
-                now_us,
-            );
+            self.send_probe(size - DATAGRAM_OVERHEAD, outbox, now_us);
         }
         self.probe_numbers.push_front(self.last_number);
         self.probe_numbers.truncate(MAX_PROBE_COUNT);
+    }
+
+    /// The path may have begun to drop large datagrams.
+    fn reset_datagram_size(&mut self) {
+        self.datagram_size = BASE_DATAGRAM_SIZE;
+        self.probe_numbers.clear();
+    }
+
+    /// A few gaps get a further round trip, since their retransmission is faster than TCP's copy and far smaller.
+    fn has_overdue_bytes(&self, now_us: u64) -> bool {
+        let round_trip_count =
+            1 + u64::from(self.has_few_gaps && self.silence_us < OVERDUE_DELAY_US);
+        let timeout_us = round_trip_count * self.path.get_round_trip_us() + OVERDUE_DELAY_US;
+        self.transmissions.front().is_some_and(|oldest| now_us > oldest.time_us + timeout_us)
+    }
+
+    fn take_send_quota(&mut self, size: u64, now_us: u64) -> u64 {
+        self.path.take_send_quota(size, self.sent_offset - self.echoed_offset, now_us)
+    }
+
+    /// Gives TCP the unacknowledged bytes that it lacks.
+    fn copy_to_stream(&mut self, output: &mut BytesMut, now_us: u64) {
+        let Range { start, end } = self.retained.get_range();
+        if self.stream_offset == end {
+            return;
+        }
+        // Even without bytes, a chunk tells the receiver the offset of TCP's next frame.
+        let start = start.max(self.stream_offset);
+        for offset in (start..end.max(start + 1)).step_by(MAX_STREAM_CHUNK_SIZE) {
+            let [head, tail] =
+                self.retained.get_slices(offset..end.min(offset + MAX_STREAM_CHUNK_SIZE as u64));
+            encode_frame(output, FrameKind::Chunk, now_us, &[&offset.to_le_bytes(), head, tail]);
+        }
+        self.stream_offset = end;
+        self.stream_marker.get_or_insert(Transmission { offset: end, time_us: now_us });
     }
 
     /// A repair datagram is as large as the largest that it covers, so only a high rate gets jumbo datagrams.
@@ -222,60 +296,65 @@ impl DatagramSender {
     }
 
     fn send_range(&mut self, range: Range<u64>, outbox: &mut Outbox, now_us: u64) {
-        let group_length = (1.0 / (REPAIRS_PER_LOSS * self.selector.get_loss_rate()))
-            .clamp(MIN_GROUP_LENGTH, MAX_GROUP_LENGTH) as u64;
-        for offset in range.clone().step_by(self.get_chunk_size()) {
-            let start = (offset - self.acknowledged_offset) as usize;
-            let size = self.get_chunk_size().min((range.end - offset) as usize);
-            let symbol = encode_symbol(offset, &self.unacknowledged[start..start + size]);
-            if self.encoder.get_unprotected_count() >= group_length
+        self.encoder.set_redundancy(Redundancy::select(self.path.get_loss_rate()));
+        let chunk_size = self.get_chunk_size();
+        for offset in range.clone().step_by(chunk_size) {
+            let end = range.end.min(offset + chunk_size as u64);
+            if self.encoder.needs_repair()
                 || self
                     .unprotected_since_us
                     .is_some_and(|since_us| now_us >= since_us + REPAIR_INTERVAL_US)
             {
                 // The kernel takes a run of datagrams in one call if only the last is shorter.
-                self.send_repair(symbol.len(), outbox, now_us);
+                self.send_repair(SYMBOL_HEADER_SIZE + (end - offset) as usize, outbox, now_us);
             }
-            let index = self.encoder.add_source(symbol.clone());
+            let index = self.encoder.get_next_index();
+            let header = self.create_header(Kind::Source, index..index + 1, now_us);
+            self.cipher.seal_datagram(&header, outbox, |bytes| {
+                let start = bytes.len();
+                encode_symbol(offset, self.retained.get_slices(offset..end), bytes);
+                self.encoder.add_source(&bytes[start..]);
+            });
             self.unprotected_since_us.get_or_insert(now_us);
-            self.send_datagram(Kind::Source, index..index + 1, &symbol, outbox, now_us);
-            self.counters.add_events(DatagramEvent::SourceSent, 1);
         }
+        self.counters.add_events(
+            DatagramEvent::SourceSent,
+            (range.end - range.start).div_ceil(chunk_size as u64),
+        );
     }
 
     fn send_repair(&mut self, min_size: usize, outbox: &mut Outbox, now_us: u64) {
-        let is_lossy = self.selector.get_loss_rate() >= LOSSY_RATE;
-        let depth = if is_lossy { LOSSY_REPAIR_DEPTH } else { CLEAN_REPAIR_DEPTH };
-        let (window, mut symbol) = self.encoder.build_repair(self.last_number + 1, depth);
-        symbol.resize(symbol.len().max(min_size), 0);
-        self.send_datagram(Kind::Repair, window, &symbol, outbox, now_us);
+        let (seed, window) = self.encoder.describe_repair();
+        let header = Header { seed, ..self.create_header(Kind::Repair, window, now_us) };
+        self.cipher.seal_datagram(&header, outbox, |bytes| {
+            let min_length = bytes.len() + min_size;
+            self.encoder.take_repair(bytes);
+            bytes.resize(bytes.len().max(min_length), 0);
+        });
         self.unprotected_since_us = None;
         self.counters.add_events(DatagramEvent::RepairSent, 1);
     }
 
-    fn send_datagram(
-        &mut self,
-        kind: Kind,
-        window: Range<u64>,
-        payload: &[u8],
-        outbox: &mut Outbox,
-        now_us: u64,
-    ) {
-        if !self.unacknowledged.is_empty() {
+    fn send_probe(&mut self, payload_size: usize, outbox: &mut Outbox, now_us: u64) {
+        let header = self.create_header(Kind::Probe, 0..0, now_us);
+        self.cipher
+            .seal_datagram(&header, outbox, |bytes| bytes.resize(bytes.len() + payload_size, 0));
+    }
+
+    /// Returns the header of the next datagram, and counts that as sent.
+    fn create_header(&mut self, kind: Kind, window: Range<u64>, now_us: u64) -> Header {
+        if self.retained.get_size() > 0 {
             self.silence_us += now_us.saturating_sub(self.last_send_us).min(TAIL_PROBE_DELAY_US);
         }
         (self.last_number, self.last_send_us) = (self.last_number + 1, now_us);
         let (session, number, time_us) = (self.session, self.last_number, now_us as u32);
-        self.cipher.seal_datagram(
-            &Header { session, kind, number, time_us, window },
-            payload,
-            outbox,
-        );
+        Header { session, kind, number, time_us, window, seed: 0 }
     }
 
     /// Authenticates `bytes`, and returns the datagram with its sender's region.
     pub fn open_acknowledgement(&self, bytes: &mut [u8]) -> Option<(Datagram, String)> {
-        let datagram = self.cipher.open_datagram(Header::decode(bytes)?, bytes)?;
+        let datagram =
+            self.cipher.open_datagram(Header::decode(bytes)?, bytes, &mut BytesMut::new())?;
         let Acknowledgement { region, .. } = postcard::from_bytes(&datagram.payload).ok()?;
         Some((datagram, region))
     }
@@ -289,38 +368,71 @@ impl DatagramSender {
         now_us: u64,
     ) {
         let Ok(acknowledgement) = postcard::from_bytes(&datagram.payload) else { return };
-        let Acknowledgement { number, echo_us, offset, ref gaps, .. } = acknowledgement;
-        if datagram.header.number <= self.last_acknowledgement_number || offset > self.sent_offset {
+        let Acknowledgement { number, echo_us, offset, stream_offset, ref gaps, .. } =
+            acknowledgement;
+        if datagram.header.number <= self.last_acknowledgement_number
+            || offset > self.retained.get_range().end
+        {
             return;
         }
         let echo_us = expand_time_us(echo_us, now_us);
         (self.last_acknowledgement_number, self.silence_us) = (datagram.header.number, 0);
-        self.round_trip_us = now_us - echo_us;
-        if self.probe_numbers.contains(&number) {
+        if self.probe_numbers.contains(&acknowledgement.probe_number) {
             self.datagram_size = self.probe_size;
         }
-        let counts =
-            self.selector.record_acknowledgement(&acknowledgement, self.round_trip_us, now_us);
-        self.packet_counts.sent_count += counts.sent_count;
-        self.packet_counts.lost_count += counts.lost_count;
-        self.counters.add_events(DatagramEvent::Lost, counts.lost_count);
-        self.release_bytes(offset);
-        let gap_timeout_us = 4 * self.round_trip_us + GAP_TIMEOUT_US;
-        if self.selector.is_congested()
-            || self.transmissions.front().is_some_and(|oldest| echo_us > oldest.1 + gap_timeout_us)
-        {
-            return self.fall_back_to_stream(true, output, now_us);
+        if !self.uses_datagrams() {
+            self.path.reset_losses();
         }
-        self.retransmit_gaps(gaps, echo_us, outbox, now_us);
+        let sample = self.path.record_acknowledgement(&acknowledgement, now_us - echo_us, now_us);
+        self.selector.record_answer(number, &self.path, now_us);
+        if let Some(counts) = sample.map(|sample| sample.counts) {
+            self.packet_counts.sent_count += counts.sent_count;
+            self.packet_counts.lost_count += counts.lost_count;
+            self.counters.add_events(DatagramEvent::Lost, counts.lost_count);
+        }
+        if !self.uses_datagrams() {
+            return;
+        }
+        self.echoed_offset = self.echoed_offset.max(self.find_sent_offset(echo_us));
+        self.release_bytes(offset);
+        if sample.is_some_and(|sample| !sample.has_heavy_loss)
+            && self.datagram_size < self.probe_size
+            && self.probe_numbers.len() < MAX_PROBE_COUNT
+        {
+            self.send_path_probes(outbox, now_us);
+        }
+        self.stream_marker.take_if(|marker| marker.offset <= stream_offset);
+        self.stream_lag_us =
+            self.stream_marker.map_or(0, |marker| echo_us.saturating_sub(marker.time_us));
+        let is_late = self.stream_lag_us > REORDERING_WINDOW_US;
+        let stream = StreamProgress { is_late, is_leading: stream_offset == offset };
+        // A sudden bottleneck must not wait for two samples, since TCP's copies would add to it.
+        let is_congested = gaps.len() > MAX_RANDOM_GAP_COUNT
+            && self.path.has_repeated_queue()
+            && self.has_overdue_bytes(now_us);
+        let cause = self.selector.assess_carriers(sample, stream, &self.path, now_us);
+        match cause.or(is_congested.then_some(FallbackCause::Congestion)) {
+            Some(cause) => self.fall_back_to_stream(cause, output, now_us),
+            None if self.uses_datagrams() => self.retransmit_gaps(gaps, echo_us, outbox, now_us),
+            None => {
+                self.stream_lag_us = 0;
+                self.stop_datagrams(output, now_us);
+            }
+        }
+    }
+
+    /// Returns the end of the unacknowledged bytes that datagrams had carried by `time_us`, or 0.
+    fn find_sent_offset(&self, time_us: u64) -> u64 {
+        let count = self.transmissions.partition_point(|entry| entry.time_us <= time_us);
+        count.checked_sub(1).map_or(0, |index| self.transmissions[index].offset)
     }
 
     fn release_bytes(&mut self, offset: u64) {
-        self.unacknowledged.advance(offset.saturating_sub(self.acknowledged_offset) as usize);
-        self.acknowledged_offset = self.acknowledged_offset.max(offset);
-        self.transmissions.drain(..self.transmissions.partition_point(|entry| entry.0 <= offset));
-        if self.unacknowledged.is_empty() {
-            self.unacknowledged = BytesMut::new();
-        }
+        self.retained.release_bytes(offset);
+        self.sent_offset = self.sent_offset.max(offset);
+        self.echoed_offset = self.echoed_offset.max(offset);
+        self.transmissions
+            .drain(..self.transmissions.partition_point(|entry| entry.offset <= offset));
     }
 
     /// Sends the bytes that were missing when the datagram of `echo_us` arrived, at most once per round trip.
@@ -331,42 +443,46 @@ impl DatagramSender {
         outbox: &mut Outbox,
         now_us: u64,
     ) {
-        let overdue_count =
-            self.transmissions.partition_point(|entry| entry.1 + REORDERING_WINDOW_US <= echo_us);
-        let Some(last_overdue) = overdue_count.checked_sub(1) else { return };
-        let overdue_offset = self.transmissions[last_overdue].0;
-        if self.retransmitted_at_us + REORDERING_WINDOW_US <= echo_us {
-            self.retransmitted_offset = 0;
+        let late_offset = self.find_sent_offset(echo_us.saturating_sub(REORDERING_WINDOW_US));
+        let missing_bytes: u64 =
+            gaps.iter().map(|gap| gap.end.min(late_offset).saturating_sub(gap.start)).sum();
+        let late_bytes = late_offset.saturating_sub(self.retained.get_range().start);
+        self.has_few_gaps = (missing_bytes as f64) < HEAVY_LOSS_RATE * late_bytes as f64;
+        if self.retransmission.time_us + REORDERING_WINDOW_US <= echo_us {
+            self.retransmission.offset = 0;
         }
         for gap in gaps {
-            let start = gap.start.max(self.acknowledged_offset).max(self.retransmitted_offset);
-            let end = gap.end.min(overdue_offset);
-            let size = self.selector.take_send_quota(end.saturating_sub(start) as usize, now_us);
+            let start =
+                gap.start.max(self.retained.get_range().start).max(self.retransmission.offset);
+            let size = self.path.take_send_quota(
+                gap.end.min(late_offset).saturating_sub(start),
+                0,
+                now_us,
+            );
             if size > 0 {
-                if self.retransmitted_offset == 0 {
-                    self.retransmitted_at_us = now_us;
+                if self.retransmission.offset == 0 {
+                    self.retransmission.time_us = now_us;
                 }
-                self.retransmitted_offset = start + size as u64;
-                self.send_range(start..self.retransmitted_offset, outbox, now_us);
-                self.counters.add_events(
-                    DatagramEvent::Retransmitted,
-                    size.div_ceil(self.get_chunk_size()) as u64,
-                );
+                self.retransmission.offset = start + size;
+                self.send_range(start..start + size, outbox, now_us);
+                let count = size.div_ceil(self.get_chunk_size() as u64);
+                self.counters.add_events(DatagramEvent::Retransmitted, count);
             }
         }
     }
 
-    /// Hands the unacknowledged bytes to TCP, which also carries all further frames until a probe is answered.
-    fn fall_back_to_stream(&mut self, needs_backoff: bool, output: &mut BytesMut, now_us: u64) {
-        self.switch_carrier(Carrier::Stream, output, now_us);
-        let parts = [&self.acknowledged_offset.to_le_bytes(), &self.unacknowledged[..]];
-        encode_frame(output, FrameKind::Chunk, now_us, &parts);
-        self.sent_offset = self.acknowledged_offset + self.unacknowledged.len() as u64;
-        self.release_bytes(self.sent_offset);
-        (self.unprotected_since_us, self.silence_us) = (None, 0);
-        self.datagram_size = BASE_DATAGRAM_SIZE;
-        self.probe_numbers.clear();
-        self.selector.record_fallback(needs_backoff, now_us);
+    /// Leaves the unacknowledged bytes to TCP.
+    fn stop_datagrams(&mut self, output: &mut BytesMut, now_us: u64) {
+        self.copy_to_stream(output, now_us);
+        self.release_bytes(self.stream_offset);
+        (self.unprotected_since_us, self.stream_marker, self.silence_us) = (None, None, 0);
+    }
+
+    /// Uses only TCP until a probe is answered, after a backoff.
+    fn fall_back_to_stream(&mut self, cause: FallbackCause, output: &mut BytesMut, now_us: u64) {
+        self.selector.record_fallback(cause, now_us);
+        self.stop_datagrams(output, now_us);
+        self.reset_datagram_size();
         self.counters.add_events(DatagramEvent::Fallback, 1);
     }
 }

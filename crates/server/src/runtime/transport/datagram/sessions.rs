@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
+use bytes::BytesMut;
 use rustc_hash::FxHashMap;
 
-use super::packet::{Cipher, Datagram, Header, Kind, Outbox, SessionId};
+use super::packet::{Cipher, Datagram, Header, Kind, MAX_DATAGRAM_SIZE, Outbox, SessionId};
 use super::receiver::DatagramReceiver;
 use super::socket::DatagramSocket;
 use crate::runtime::transport::counters::DatagramEvent;
@@ -16,6 +17,12 @@ use crate::runtime::transport::framing::{Frame, Hello};
 use crate::runtime::transport::senders::LastFrameTime;
 use crate::runtime::transport::stall::StallDetector;
 use crate::runtime::transport::{ConnectionError, Endpoint};
+
+/// The size of the allocations from which the received datagrams take their memory.
+const ARENA_SIZE: usize = 2 * MAX_DATAGRAM_SIZE;
+/// The largest burst of one sender. The senders share the socket buffer, but each gets at most a quarter of it.
+const MAX_BURST_BYTES: u32 = 1 << 20;
+const MIN_SHARE_COUNT: u32 = 4;
 
 struct Session {
     hello: Hello,
@@ -27,18 +34,26 @@ struct Session {
     /// The highest datagram number, and that datagram's source address.
     latest: Option<(u64, SocketAddr)>,
     acknowledgement_count: u64,
+    /// Whether a source datagram has arrived since the senders were last counted.
+    is_sending: bool,
 }
 
 /// The receiving ends, by session.
 pub struct IncomingSessions {
     endpoint: Arc<Endpoint>,
     sessions: FxHashMap<SessionId, Session>,
+    /// The count of sessions that have recently sent frames as datagrams.
+    sender_count: u32,
+    /// The sessions whose acknowledgement is due.
+    due_sessions: Vec<SessionId>,
+    arena: BytesMut,
     outbox: Outbox,
 }
 
 impl IncomingSessions {
     pub fn new(endpoint: Arc<Endpoint>) -> Self {
-        Self { endpoint, sessions: FxHashMap::default(), outbox: Outbox::default() }
+        let (sessions, due_sessions, arena, outbox) = Default::default();
+        Self { endpoint, sessions, sender_count: 0, due_sessions, arena, outbox }
     }
 
     /// Opens session `id` for the connection that sent `hello`. Fails if the ID is in use.
@@ -60,6 +75,7 @@ impl IncomingSessions {
             last_frame_us: Arc::downgrade(last_frame_us),
             latest: None,
             acknowledgement_count: 0,
+            is_sending: false,
         };
         self.sessions.insert(id, session);
         Ok(())
@@ -81,7 +97,10 @@ impl IncomingSessions {
         let header = Header::decode(bytes)?;
         let session = self.sessions.get_mut(&header.session)?;
         let last_frame_us = session.last_frame_us.upgrade()?;
-        let datagram = session.cipher.open_datagram(header, bytes)?;
+        if self.arena.capacity() < bytes.len() {
+            self.arena = BytesMut::with_capacity(ARENA_SIZE);
+        }
+        let datagram = session.cipher.open_datagram(header, bytes, &mut self.arena)?;
         // A replayed datagram must neither redirect the acknowledgements nor defend a dead process's node ID.
         if session.latest.is_none_or(|(number, _)| number < datagram.header.number) {
             session.latest = Some((datagram.header.number, address));
@@ -91,6 +110,7 @@ impl IncomingSessions {
     }
 
     /// Passes a frame of the TCP connection to session `id`, and moves the payloads that are now in order to `payloads`.
+    /// If `is_blocked`, those are dropped.
     pub fn handle_frame(
         &mut self,
         id: SessionId,
@@ -99,31 +119,52 @@ impl IncomingSessions {
         payloads: &mut VecDeque<(Source, Vec<u8>)>,
     ) -> Result<(), ConnectionError> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
-        session.receiver.handle_frame(frame, is_blocked)?;
-        session.drain_payloads(payloads);
-        Ok(())
+        let Session { hello, receiver, stall_detector, .. } = session;
+        receiver.handle_frame(frame, &mut |payload| {
+            stall_detector.record_frame();
+            payloads.extend((!is_blocked).then_some((hello.get_source(), payload)));
+        })
     }
 
-    /// Does the same for a datagram of [`Self::open_datagram`], and acknowledges it if that is due.
+    /// Does the same for a datagram of [`Self::open_datagram`].
     pub fn handle_datagram(
         &mut self,
         datagram: Datagram,
-        socket: &DatagramSocket,
         payloads: &mut VecDeque<(Source, Vec<u8>)>,
         now_us: u64,
     ) -> Result<(), ConnectionError> {
         let id = datagram.header.session;
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
-        let recovered_count = session.receiver.handle_datagram(datagram, now_us)?;
-        self.endpoint.counters.add_events(DatagramEvent::Recovered, recovered_count);
-        session.drain_payloads(payloads);
-        // Within a region TCP repairs a loss sooner than a repair datagram would, so the sender is offered no buffer.
+        session.is_sending |= datagram.header.kind == Kind::Source;
+        let Session { hello, receiver, stall_detector, .. } = session;
+        let was_due = receiver.is_acknowledgement_due();
+        let mut deliver = |payload| {
+            stall_detector.record_frame();
+            payloads.push_back((hello.get_source(), payload));
+        };
+        let recovered_count = receiver.handle_datagram(datagram, &mut deliver, now_us)?;
+        if recovered_count > 0 {
+            self.endpoint.counters.add_events(DatagramEvent::Recovered, recovered_count);
+        }
+        if !was_due && receiver.is_acknowledgement_due() {
+            self.due_sessions.push(id);
+        }
+        Ok(())
+    }
+
+    /// Sends the acknowledgements that are due. Each covers all arrivals so far, of both carriers.
+    pub fn send_acknowledgements(&mut self, socket: &DatagramSocket, now_us: u64) {
+        let share_bytes = socket.get_buffer_bytes() / self.sender_count.max(MIN_SHARE_COUNT);
         let region = &self.endpoint.info.region;
-        let buffer_bytes =
-            if *region == session.hello.region { 0 } else { socket.get_buffer_bytes() };
-        if let Some(acknowledgement) = session.receiver.take_acknowledgement(region, buffer_bytes)
-            && let Some((_, address)) = session.latest
-        {
+        for id in self.due_sessions.drain(..) {
+            let Some(session) = self.sessions.get_mut(&id) else { continue };
+            // Within a region TCP repairs a loss sooner than a repair datagram would, so the sender is offered no buffer.
+            let burst_bytes =
+                if *region == session.hello.region { 0 } else { share_bytes.min(MAX_BURST_BYTES) };
+            let acknowledgement = session.receiver.take_acknowledgement(region, burst_bytes);
+            let Some((acknowledgement, (_, address))) = acknowledgement.zip(session.latest) else {
+                continue;
+            };
             session.acknowledgement_count += 1;
             let header = Header {
                 session: id,
@@ -131,18 +172,22 @@ impl IncomingSessions {
                 number: session.acknowledgement_count,
                 time_us: now_us as u32,
                 window: 0..0,
+                seed: 0,
             };
-            let payload = postcard::to_stdvec(&acknowledgement)?;
-            session.cipher.seal_datagram(&header, &payload, &mut self.outbox);
+            session.cipher.seal_datagram(&header, &mut self.outbox, |bytes| {
+                postcard::to_io(&acknowledgement, bytes).expect("encoding to a Vec cannot fail");
+            });
             socket.send_datagrams(address, &mut self.outbox);
         }
-        Ok(())
     }
 
-    /// Removes the sessions whose connection has ended, unless `has_arrivals` holds for them.
+    /// Removes the sessions whose connection has ended, unless `has_arrivals` holds for them, and counts the senders.
     pub fn remove_closed(&mut self, has_arrivals: impl Fn(SessionId) -> bool) {
         self.sessions
             .retain(|&id, session| session.last_frame_us.strong_count() > 0 || has_arrivals(id));
+        let flags =
+            self.sessions.values_mut().map(|session| std::mem::take(&mut session.is_sending));
+        self.sender_count = flags.map(u32::from).sum();
     }
 
     /// Removes the sessions that deliver no frames, and returns the sources of their open connections.
@@ -157,14 +202,5 @@ impl IncomingSessions {
     /// Removes session `id` after an error.
     pub fn remove_session(&mut self, id: SessionId) {
         self.sessions.remove(&id);
-    }
-}
-
-impl Session {
-    fn drain_payloads(&mut self, payloads: &mut VecDeque<(Source, Vec<u8>)>) {
-        while let Some(payload) = self.receiver.take_payload() {
-            self.stall_detector.record_frame();
-            payloads.push_back((self.hello.get_source(), payload));
-        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
@@ -9,6 +10,8 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::SockRef;
 
 use super::packet::Outbox;
+use crate::runtime::transport::counters::{DatagramEvent, TransportCounters};
+use crate::runtime::transport::sockets::set_socket_option;
 
 /// The buffer size that is requested if `runtime.socket_buffer_bytes` is 0: UDP has no autotuning.
 const DEFAULT_BUFFER_BYTES: usize = 8 << 20;
@@ -26,6 +29,7 @@ pub struct DatagramSocket {
     socket: UdpSocket,
     state: UdpSocketState,
     buffer_bytes: u32,
+    counters: Arc<TransportCounters>,
     /// Allocated by the first read.
     read_buffer: Vec<u8>,
 }
@@ -36,6 +40,7 @@ impl DatagramSocket {
         buffer_bytes: usize,
         registry: &Registry,
         token: Token,
+        counters: Arc<TransportCounters>,
     ) -> io::Result<Self> {
         let mut socket = UdpSocket::bind(address)?;
         let buffer_bytes = if buffer_bytes == 0 { DEFAULT_BUFFER_BYTES } else { buffer_bytes };
@@ -45,8 +50,16 @@ impl DatagramSocket {
         // The kernel reports twice the size that it granted, to account for its own overhead.
         let buffer_bytes = (options.recv_buffer_size()? / 2) as u32;
         let state = UdpSocketState::new((&socket).into())?;
+        // `quinn_udp` asks for these with each datagram, and nothing reads them. A failure only leaves their cost.
+        for (level, name) in [
+            (libc::SOL_SOCKET, libc::SO_TIMESTAMPNS),
+            (libc::IPPROTO_IP, libc::IP_PKTINFO),
+            (libc::IPPROTO_IP, libc::IP_RECVTOS),
+        ] {
+            let _ = set_socket_option(&socket, level, name, 0);
+        }
         registry.register(&mut socket, token, Interest::READABLE)?;
-        Ok(Self { socket, state, buffer_bytes, read_buffer: Vec::new() })
+        Ok(Self { socket, state, buffer_bytes, counters, read_buffer: Vec::new() })
     }
 
     /// Returns the size of the kernel's receive buffer.
@@ -72,7 +85,9 @@ impl DatagramSocket {
             let segment_size = Some(segment_size);
             let transmit =
                 Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-            let _ = self.state.try_send((&self.socket).into(), &transmit);
+            if self.state.try_send((&self.socket).into(), &transmit).is_err() {
+                self.counters.add_events(DatagramEvent::SendFailed, run_sizes.len() as u64);
+            }
         }
         outbox.bytes.clear();
         outbox.sizes.clear();
@@ -83,8 +98,9 @@ impl DatagramSocket {
         if self.read_buffer.is_empty() {
             self.read_buffer = vec![0; BATCH_LENGTH * MAX_RUN_BYTES];
         }
-        let mut buffers: Vec<_> =
-            self.read_buffer.chunks_mut(MAX_RUN_BYTES).map(IoSliceMut::new).collect();
+        let mut chunks = self.read_buffer.chunks_mut(MAX_RUN_BYTES);
+        let mut buffers =
+            [(); BATCH_LENGTH].map(|()| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut messages = [RecvMeta::default(); BATCH_LENGTH];
         for _ in 0..MAX_BATCH_COUNT {
             let count = match self.state.recv((&self.socket).into(), &mut buffers, &mut messages) {

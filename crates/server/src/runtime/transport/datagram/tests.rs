@@ -23,12 +23,16 @@ const KEY_MATERIAL: Option<[u8; KEY_MATERIAL_SIZE]> = {
     Some(material)
 };
 
-/// What happens to each datagram, in both directions. TCP loses nothing.
+/// What happens to each datagram, in both directions. TCP only has `stream_stall_rate`.
 #[derive(Clone, Copy, Default)]
 struct PathFaults {
     loss_rate: f64,
     duplication_rate: f64,
     jitter_us: u64,
+    /// The share of TCP's transmissions that stall it for a second.
+    stream_stall_rate: f64,
+    /// A policer passes this many datagrams in each 100 ms.
+    max_datagram_count: Option<u32>,
 }
 
 struct Simulation {
@@ -47,6 +51,12 @@ struct Simulation {
     stream: VecDeque<(u64, BytesMut)>,
     datagrams: BTreeMap<(u64, u64), Vec<u8>>,
     acknowledgement_count: u64,
+    /// The policer's period, and its count of datagrams.
+    policed: (u64, u32),
+    /// TCP sends at most its window per round trip, and the window grows with the bytes that it has delivered.
+    stream_window_bytes: Option<usize>,
+    stream_free_us: u64,
+    payloads: Vec<Vec<u8>>,
     /// The undelivered frames, with their send times.
     expected: VecDeque<(u64, Vec<u8>)>,
     /// The time beyond the path's delay that each delivered frame took.
@@ -83,6 +93,10 @@ impl Simulation {
             stream: VecDeque::new(),
             datagrams: BTreeMap::new(),
             acknowledgement_count: 0,
+            policed: (0, 0),
+            stream_window_bytes: None,
+            stream_free_us: 0,
+            payloads: Vec::new(),
             expected: VecDeque::new(),
             extra_delays_us: Vec::new(),
             frame_bytes: 0,
@@ -94,7 +108,7 @@ impl Simulation {
     /// Returns a link that has moved to datagrams, with its statistics reset.
     fn start_busy(seed: u64) -> Self {
         let mut simulation = Self::new(seed);
-        simulation.send_frames(1_000, SECOND_US);
+        simulation.send_frames(1_000, 2 * SECOND_US);
         simulation.deliver_all();
         simulation.extra_delays_us.clear();
         (simulation.frame_bytes, simulation.stream_bytes, simulation.datagram_bytes) = (0, 0, 0);
@@ -105,7 +119,7 @@ impl Simulation {
         let mut payload = vec![0; size];
         self.random.fill(&mut payload[..]);
         self.sender.buffer_frame(&[&payload], &mut self.output, self.now_us);
-        self.sender.flush_datagrams(&mut self.output, &mut self.outbox, self.now_us);
+        self.sender.flush_carriers(&mut self.output, &mut self.outbox, self.now_us);
         self.frame_bytes += size;
         self.expected.push_back((self.now_us, payload));
     }
@@ -132,25 +146,45 @@ impl Simulation {
             self.transmit_buffers();
             self.now_us += STEP_US;
             self.receive_packets();
-            while let Some(actual) = self.receiver.take_payload() {
+            for actual in self.payloads.drain(..) {
                 let (sent_at_us, expected) =
                     self.expected.pop_front().expect("a frame is expected");
                 assert!(actual == expected, "the frame of time {sent_at_us} differs");
                 self.extra_delays_us.push(self.now_us - sent_at_us - DELAY_US);
             }
             if self.now_us >= self.sender.get_next_deadline_us() {
-                self.sender.flush_datagrams(&mut self.output, &mut self.outbox, self.now_us);
+                self.sender.flush_carriers(&mut self.output, &mut self.outbox, self.now_us);
             }
         }
     }
 
     fn transmit_buffers(&mut self) {
         self.stream_bytes += self.output.len();
-        self.stream.push_back((self.now_us + DELAY_US, self.output.split()));
+        if !self.output.is_empty() {
+            let is_stalled = self.random.random_bool(self.faults.stream_stall_rate);
+            self.stream_free_us =
+                self.stream_free_us.max(self.now_us + u64::from(is_stalled) * SECOND_US);
+        }
+        while !self.output.is_empty() {
+            let segment = self.output.split_to(self.output.len().min(16 << 10));
+            self.stream.push_back((self.stream_free_us + DELAY_US, segment.clone()));
+            if let Some(window_bytes) = &mut self.stream_window_bytes {
+                self.stream_free_us += 2 * DELAY_US * segment.len() as u64 / *window_bytes as u64;
+                *window_bytes += segment.len();
+            }
+        }
         let Outbox { mut bytes, sizes } = std::mem::take(&mut self.outbox);
         for size in sizes {
             let datagram: Vec<_> = bytes.drain(..size).collect();
             self.datagram_bytes += size;
+            if Header::decode(&datagram).unwrap().kind != Kind::Acknowledgement {
+                let period = self.now_us / 100_000;
+                self.policed =
+                    (period, if self.policed.0 == period { self.policed.1 + 1 } else { 1 });
+                if self.faults.max_datagram_count.is_some_and(|count| self.policed.1 > count) {
+                    continue;
+                }
+            }
             for _ in 0..=u8::from(self.random.random_bool(self.faults.duplication_rate)) {
                 if !self.random.random_bool(self.faults.loss_rate) && size <= self.max_datagram_size
                 {
@@ -166,10 +200,11 @@ impl Simulation {
     }
 
     fn receive_packets(&mut self) {
+        let mut deliver = |payload| self.payloads.push(payload);
         while let Some((_, bytes)) = self.stream.pop_front_if(|entry| entry.0 <= self.now_us) {
             let mut input = &bytes[..];
             while let Some(frame) = self.frame_decoder.decode(&mut input, usize::MAX).unwrap() {
-                self.receiver.handle_frame(frame, false).unwrap();
+                self.receiver.handle_frame(frame, &mut deliver).unwrap();
             }
         }
         while let Some(entry) =
@@ -177,7 +212,8 @@ impl Simulation {
         {
             let mut bytes = entry.remove();
             let header = Header::decode(&bytes).unwrap();
-            let datagram = self.cipher.open_datagram(header, &mut bytes).unwrap();
+            let datagram =
+                self.cipher.open_datagram(header, &mut bytes, &mut BytesMut::new()).unwrap();
             if datagram.is_acknowledgement() {
                 self.sender.handle_acknowledgement(
                     &datagram,
@@ -187,12 +223,12 @@ impl Simulation {
                 );
                 continue;
             }
-            self.receiver.handle_datagram(datagram, self.now_us).unwrap();
-            if let Some(acknowledgement) = self.receiver.take_acknowledgement("region", 4 << 20) {
+            self.receiver.handle_datagram(datagram, &mut deliver, self.now_us).unwrap();
+            if let Some(acknowledgement) = self.receiver.take_acknowledgement("region", 1 << 20) {
                 self.acknowledgement_count += 1;
                 let header = create_header(Kind::Acknowledgement, self.acknowledgement_count);
                 let payload = postcard::to_stdvec(&acknowledgement).unwrap();
-                self.cipher.seal_datagram(&header, &payload, &mut self.outbox);
+                self.cipher.seal_datagram(&header, &mut self.outbox, |bytes| bytes.extend(payload));
             }
         }
     }
@@ -204,7 +240,7 @@ impl Simulation {
 }
 
 fn create_header(kind: Kind, number: u64) -> Header {
-    Header { session: 7, kind, number, time_us: 0, window: 0..0 }
+    Header { session: 7, kind, number, time_us: 0, window: 0..0, seed: 0 }
 }
 
 #[test]
@@ -229,7 +265,7 @@ fn losses_are_repaired_within_a_few_cycles_for_less_than_half_more_bytes() {
 fn small_frames_cost_less_than_half_more_bytes_at_any_segment_size() {
     for segment_size in [ETHERNET_DATAGRAM_SIZE, 8_948, 59_948] {
         let mut simulation = Simulation::with_segment_size(12, segment_size);
-        while simulation.now_us < 21 * SECOND_US {
+        while simulation.now_us < 41 * SECOND_US {
             let size = simulation.random.random_range(500..=4_000);
             simulation.send_frame(size);
             let interval_us = simulation.random.random_range(3..=6) * STEP_US;
@@ -259,13 +295,14 @@ fn loss_of_the_last_datagram_of_a_burst_is_repaired_without_a_round_trip() {
 fn outage_beyond_the_repair_window_is_retransmitted_as_datagrams() {
     for following_us in [0, SECOND_US] {
         let mut simulation = Simulation::start_busy(3);
+        // TCP's copies arrive too late to help.
+        simulation.faults.stream_stall_rate = 1.0;
         simulation.faults.loss_rate = 1.0;
         simulation.send_frames(5_000, 90_000);
         simulation.faults.loss_rate = 0.0;
         simulation.send_frames(5_000, following_us);
         simulation.deliver_all();
         assert!(simulation.counters.get_event_count(DatagramEvent::Retransmitted) > 0);
-        assert_eq!(simulation.stream_bytes, 0);
         assert!(simulation.compute_delay_quantile_us(1.0) < 2 * DELAY_US + 200_000);
     }
 }
@@ -286,9 +323,9 @@ fn link_falls_back_when_udp_is_blocked_and_returns_afterwards() {
     simulation.faults.loss_rate = 1.0;
     simulation.send_frames(2_000, 3 * SECOND_US);
     simulation.deliver_all();
-    assert!(simulation.compute_delay_quantile_us(1.0) < 750_000);
+    assert!(simulation.compute_delay_quantile_us(1.0) < 2 * DELAY_US + 160_000);
     simulation.faults.loss_rate = 0.0;
-    simulation.send_frames(2_000, 3 * SECOND_US);
+    simulation.send_frames(2_000, 5 * SECOND_US);
     simulation.stream_bytes = 0;
     simulation.send_frames(2_000, SECOND_US);
     assert_eq!(simulation.stream_bytes, 0);
@@ -309,7 +346,7 @@ fn datagrams_are_as_large_as_a_probe_has_shown_the_path_to_allow() {
 }
 
 #[test]
-fn congested_path_is_left_to_tcp_most_of_the_time() {
+fn path_that_drops_only_datagrams_is_left_to_tcp_most_of_the_time() {
     let mut simulation = Simulation::start_busy(6);
     simulation.faults.loss_rate = 0.25;
     simulation.send_frames(3_000, 60 * SECOND_US);
@@ -328,15 +365,17 @@ fn heartbeats_and_rates_above_the_cap_use_tcp() {
     assert!(simulation.datagram_bytes < 2 * ETHERNET_DATAGRAM_SIZE);
 
     // The one probe lets a sudden burst use datagrams.
-    simulation.stream_bytes = 0;
+    simulation.faults.stream_stall_rate = 1.0;
     simulation.send_frame(100_000);
     simulation.deliver_all();
-    assert!(simulation.stream_bytes < 100);
+    assert_eq!(simulation.compute_delay_quantile_us(1.0), 0);
 
     let mut simulation = Simulation::start_busy(7);
-    simulation.send_frames(200_000, 2 * SECOND_US);
+    simulation.send_frames(100_000, 2 * SECOND_US);
+    simulation.datagram_bytes = 0;
+    simulation.send_frames(100_000, SECOND_US);
     simulation.deliver_all();
-    assert!(simulation.datagram_bytes < simulation.frame_bytes / 10);
+    assert_eq!(simulation.datagram_bytes, 0);
 }
 
 #[test]
@@ -350,24 +389,68 @@ fn large_value_is_paced_and_needs_no_tcp() {
 }
 
 #[test]
-fn stream_of_large_values_uses_datagrams_only_on_a_lossy_path_at_a_moderate_rate() {
-    // The intervals give 8 and 16 MB/s.
-    for (loss_rate, interval_us, expected_carrier) in [
-        (0.0, 132_000, Carrier::Stream),
-        (0.002, 132_000, Carrier::Datagrams),
-        (0.002, 66_000, Carrier::Stream),
-    ] {
-        let mut simulation = Simulation::start_busy(11);
-        simulation.faults.loss_rate = loss_rate;
-        for _ in 0..40 {
-            simulation.send_frame(1 << 20);
-            simulation.send_frames(1_000, interval_us);
-        }
-        simulation.deliver_all();
-        let uses_stream = simulation.stream_bytes > simulation.frame_bytes / 2;
-        let case = format!("loss_rate {loss_rate}, interval_us {interval_us}");
-        assert_eq!(uses_stream, expected_carrier == Carrier::Stream, "{case}");
+fn policer_delays_no_frame_and_is_tried_ever_more_rarely() {
+    let mut simulation = Simulation::new(13);
+    simulation.faults.max_datagram_count = Some(30);
+    simulation.send_frames(2_000, 60 * SECOND_US);
+    simulation.deliver_all();
+    assert_eq!(simulation.compute_delay_quantile_us(1.0), 0);
+    assert!((3..=6).contains(&simulation.counters.get_event_count(DatagramEvent::Fallback)));
+    assert!(simulation.sender.get_fallback_cause().is_some());
+}
+
+#[test]
+fn sudden_policer_or_lower_mtu_delays_frames_once_by_little_more_than_a_round_trip() {
+    for (max_datagram_count, max_datagram_size) in [(Some(10), usize::MAX), (None, 1_300)] {
+        let mut simulation = Simulation { max_datagram_size, ..Simulation::start_busy(14) };
+        simulation.faults.max_datagram_count = max_datagram_count;
+        simulation.send_frames(2_000, SECOND_US);
+        assert!(simulation.compute_delay_quantile_us(1.0) < 2 * DELAY_US + 160_000);
+        simulation.extra_delays_us.clear();
+        simulation.send_frames(2_000, 30 * SECOND_US);
+        assert_eq!(simulation.compute_delay_quantile_us(1.0), 0);
     }
+}
+
+#[test]
+fn heavy_loss_of_both_carriers_only_slows_the_link_down() {
+    let mut simulation = Simulation::start_busy(15);
+    (simulation.faults.loss_rate, simulation.faults.stream_stall_rate) = (0.3, 0.3);
+    simulation.send_frames(2_000, 3 * SECOND_US);
+    assert!(simulation.compute_delay_quantile_us(1.0) < 1_500_000);
+    simulation.extra_delays_us.clear();
+    simulation.send_frames(2_000, 20 * SECOND_US);
+    assert!(simulation.compute_delay_quantile_us(0.99) < 50_000);
+    assert_eq!(simulation.counters.get_event_count(DatagramEvent::Fallback), 0);
+
+    simulation.faults = PathFaults::default();
+    simulation.send_frames(2_000, 2 * SECOND_US);
+    simulation.stream_bytes = 0;
+    simulation.send_frames(2_000, SECOND_US);
+    assert_eq!(simulation.stream_bytes, 0);
+}
+
+#[test]
+fn bulk_load_does_not_wait_for_the_slow_start_of_tcp() {
+    let mut simulation =
+        Simulation { stream_window_bytes: Some(14_000), ..Simulation::start_busy(11) };
+    // This gives 23 MB/s, for which the link changes to TCP.
+    for _ in 0..120 {
+        simulation.send_frame(1 << 20);
+        simulation.send_frames(1_000, 45_000);
+    }
+    simulation.deliver_all();
+    assert!(simulation.compute_delay_quantile_us(1.0) < 100_000);
+    assert!(!simulation.sender.uses_datagrams());
+}
+
+#[test]
+fn receiver_that_stops_answering_gets_at_most_one_window() {
+    let mut simulation = Simulation::start_busy(16);
+    simulation.faults.loss_rate = 1.0;
+    (0..20).for_each(|_| simulation.send_frame(1 << 20));
+    simulation.advance_time(600_000);
+    assert!(simulation.datagram_bytes < 11 << 20);
 }
 
 #[test]
@@ -380,6 +463,8 @@ fn frames_arrive_once_and_in_order_under_any_faults() {
                 loss_rate: [0.0, 0.02, 0.1, 0.4, 1.0][random.random_range(0..5)],
                 duplication_rate: random.random_range(0.0..0.3),
                 jitter_us: [0, 5_000, 200_000][random.random_range(0..3)],
+                stream_stall_rate: [0.0, 0.01][random.random_range(0..2)],
+                max_datagram_count: None,
             };
             let (mean_size, duration_us) =
                 (random.random_range(2..4_000), random.random_range(0..SECOND_US));
@@ -394,9 +479,11 @@ fn frames_arrive_once_and_in_order_under_any_faults() {
 #[test]
 fn datagram_is_encrypted_and_any_change_or_other_key_is_rejected() {
     let (cipher, mut outbox) = (Cipher::new(KEY_MATERIAL), Outbox::default());
-    cipher.seal_datagram(&create_header(Kind::Source, 1), b"secret", &mut outbox);
+    cipher.seal_datagram(&create_header(Kind::Source, 1), &mut outbox, |bytes| {
+        bytes.extend(b"secret")
+    });
     let open_copy = |cipher: &Cipher, mut bytes: Vec<u8>| {
-        cipher.open_datagram(Header::decode(&bytes)?, &mut bytes)
+        cipher.open_datagram(Header::decode(&bytes)?, &mut bytes, &mut BytesMut::new())
     };
     assert_eq!(open_copy(&cipher, outbox.bytes.clone()).unwrap().payload, &b"secret"[..]);
     assert!(!outbox.bytes.windows(6).any(|window| window == b"secret"));
@@ -412,8 +499,12 @@ fn datagram_is_encrypted_and_any_change_or_other_key_is_rejected() {
 #[test]
 fn datagram_with_a_flipped_bit_is_rejected_without_tls() {
     let (cipher, mut outbox) = (Cipher::new(None), Outbox::default());
-    cipher.seal_datagram(&create_header(Kind::Source, 1), b"payload", &mut outbox);
-    let open_copy = |mut bytes: Vec<u8>| cipher.open_datagram(Header::decode(&bytes)?, &mut bytes);
+    cipher.seal_datagram(&create_header(Kind::Source, 1), &mut outbox, |bytes| {
+        bytes.extend(b"payload")
+    });
+    let open_copy = |mut bytes: Vec<u8>| {
+        cipher.open_datagram(Header::decode(&bytes)?, &mut bytes, &mut BytesMut::new())
+    };
     assert_eq!(open_copy(outbox.bytes.clone()).unwrap().payload, &b"payload"[..]);
     for bit in 0..outbox.bytes.len() * 8 {
         let mut damaged = outbox.bytes.clone();
@@ -423,7 +514,7 @@ fn datagram_with_a_flipped_bit_is_rejected_without_tls() {
 }
 
 #[test]
-fn arbitrary_datagrams_give_no_frame_and_no_panic() {
+fn arbitrary_authentic_datagrams_cause_no_panic() {
     let mut simulation = Simulation::start_busy(8);
     simulation.send_frames(2_000, 100_000);
     let mut receiver = DatagramReceiver::default();
@@ -433,13 +524,13 @@ fn arbitrary_datagrams_give_no_frame_and_no_panic() {
         let mut bytes: Vec<u8> = (0..50).map(&mut draw_byte).collect();
         bytes[4] = random.random_range(4..8);
         let Some(header) = Header::decode(&bytes) else { continue };
-        let datagram = Datagram { header, payload: bytes.split_off(22).into() };
+        let datagram = Datagram { header, payload: bytes.split_off(23).into() };
         let Simulation { sender, output, outbox, now_us, .. } = &mut simulation;
         sender.handle_acknowledgement(&datagram, output, outbox, *now_us);
-        if receiver.handle_datagram(datagram, *now_us).is_err() {
+        if receiver.handle_datagram(datagram, &mut drop, *now_us).is_err() {
             receiver = DatagramReceiver::default();
         }
         receiver.take_acknowledgement("region", 0);
-        assert_eq!(receiver.take_payload(), None);
+        assert!(receiver.get_pending_bytes() <= 2 * MAX_UNACKNOWLEDGED_BYTES);
     }
 }
