@@ -94,12 +94,15 @@ fn removal_keeps_a_young_request_id_from_a_node_whose_clock_is_behind() {
 /// The slow clock is the earliest of the three that report, and the node has no earlier time to remember.
 #[test]
 fn removal_keeps_a_young_request_id_from_a_restarted_slow_node_while_two_are_down() {
-    assert_young_id_stays(&[
-        create_script(1_000, Action::SetWallOffset(NodeId(2), -HOUR_MS)),
-        inject_fault(100_000, &[4, 5], NodeFault::Kill, 20_500),
-        inject_fault(110_000, &[2], NodeFault::Kill, 1_000),
-        (111_050..114_000).step_by(50).flat_map(|time_ms| send_booking(time_ms, 2)).collect(),
-    ]);
+    // Before and after the node has heard the other clocks.
+    for booking_ms in [111_050, 116_000] {
+        assert_young_id_stays(&[
+            create_script(1_000, Action::SetWallOffset(NodeId(2), -HOUR_MS)),
+            inject_fault(100_000, &[4, 5], NodeFault::Kill, 20_500),
+            inject_fault(110_000, &[2], NodeFault::Kill, 1_000),
+            send_booking(booking_ms, 2),
+        ]);
+    }
 }
 
 #[test]
