@@ -16,6 +16,8 @@ const MAX_JUMP_MS: u64 = 20 * 365 * 86_400_000;
 const MAX_REACHED_MS: i64 = 30 * 86_400_000;
 /// A node refuses a genesis from its future, so every node must have handled it before the clocks are corrected.
 const MIN_JUMP_DURATION_US: u64 = 1_000_000;
+/// Twice the time for which the clocks must run steadily before a horizon of version 1 is repaired.
+const REPAIR_TIMEOUT_US: u64 = 60_000_000;
 /// A key that no client reads or changes.
 pub(crate) const REMOVAL_KEY: &[u8] = b"key-00/removed";
 
@@ -94,10 +96,26 @@ impl Simulation {
     }
 
     /// Checks that every range accepts the request IDs that any member generates, whatever the clocks did.
+    ///
+    /// It must at once, unless the upgrade has yet to repair a horizon of version 1.
     pub(crate) fn check_generated_ids(&mut self) -> Result<(), Failure> {
         if self.faults.wrong_clocks.is_empty() {
             return Ok(());
         }
+        let repair_us = self.faults.version_1_clock_error_ms.map_or(0, |_| REPAIR_TIMEOUT_US);
+        let deadline_us = self.get_time_us() + repair_us;
+        while self.has_expired_generated_id()? {
+            if self.get_time_us() >= deadline_us {
+                let message = "a request ID that a node has just generated is expired";
+                return Err(self.create_failure(FailureKind::Response, message));
+            }
+            self.run_for(REPAIR_TIMEOUT_US / 10)?;
+        }
+        Ok(())
+    }
+
+    /// Writes every key with the ID of some member, and returns whether one of them is expired.
+    fn has_expired_generated_id(&mut self) -> Result<bool, Failure> {
         let mut writes = Vec::new();
         for key in self.clients.workload.keys.clone() {
             let members =
@@ -113,11 +131,7 @@ impl Simulation {
             writes.push(Request::Write(Command { key, request_id, operation }));
         }
         let is_expired = |response: &Response| matches!(response, Response::Write(result) if result.status == WriteStatus::IdExpired);
-        if self.execute_requests(writes)?.iter().any(is_expired) {
-            let message = "a request ID that a node has just generated is expired";
-            return Err(self.create_failure(FailureKind::Response, message));
-        }
-        Ok(())
+        Ok(self.execute_requests(writes)?.iter().any(is_expired))
     }
 
     /// Stores permanent IDs, and removes the earlier ones. The final digests show a replica that keeps any.
