@@ -45,10 +45,6 @@ pub trait Environment {
     fn get_link(&self, member: MemberIndex) -> LinkState;
     /// Returns the latest lease proof, if lease reads are enabled.
     fn get_lease(&self) -> Option<Lease>;
-
-    /// Returns whether every member withholds its acceptance under a lease. Those of cluster version 1 withhold only
-    /// their reports, so beside them a report must wait too.
-    fn may_report_under_lease(&self) -> bool;
     /// Returns the members that an operator has declared lost.
     fn get_lost_members(&self) -> MemberSet;
 }

@@ -169,10 +169,6 @@ impl Environment for ModelHost {
         self.lease
     }
 
-    fn may_report_under_lease(&self) -> bool {
-        true
-    }
-
     fn get_lost_members(&self) -> MemberSet {
         MemberSet::default()
     }

@@ -370,8 +370,7 @@ impl NodeContext {
     }
 
     pub fn exchange_fullness(&mut self) {
-        let version = self.get_cluster_version();
-        self.capacity.exchange_fullness(&mut self.links, version, self.now.monotonic_us);
+        self.capacity.exchange_fullness(&mut self.links, self.now.monotonic_us);
     }
 
     pub fn send_gossip(&mut self) {

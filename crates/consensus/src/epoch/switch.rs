@@ -71,7 +71,7 @@ pub(crate) struct Switch {
     highest_round: u32,
     /// The reports that arrived before this member's first attempt, from members that anticipated it.
     early_reports: Vec<(MemberIndex, Ballot, Option<Box<Report>>)>,
-    /// A promised ballot whose report waits for a lease to end.
+    /// A promised ballot whose report the next poll sends.
     unanswered_seal: Option<Ballot>,
     /// The highest proposal seen, accepted or not.
     proposal: Option<(Ballot, Arc<Closing>)>,
@@ -104,9 +104,9 @@ impl Switch {
         self.missing_base
     }
 
-    /// Returns whether the end of a lease may release a report or an acceptance.
+    /// Returns whether the end of a lease may release an acceptance.
     pub fn is_withholding_answer(&self) -> bool {
-        self.unanswered_seal.is_some() || (self.proposal.is_some() && self.chosen.is_none())
+        self.proposal.is_some() && self.chosen.is_none()
     }
 
     /// Returns whether a member has anticipated this member's first ballot, and would reject the `promised` one.
@@ -195,9 +195,8 @@ impl Switch {
     /// The majority that chooses a closing includes a member of the lease's majority, so no successor executes a write
     /// that the leader's reads would miss. Phase 1 and the fetches run during that wait.
     pub fn advance_phases(&mut self, may_accept: bool, context: &mut SwitchContext) {
-        let may_report = may_accept || context.host.may_report_under_lease();
         loop {
-            if let Some(ballot) = self.unanswered_seal.take_if(|_| may_report) {
+            if let Some(ballot) = self.unanswered_seal.take() {
                 let report = Some(Box::new(Report::from_log(context.log, context.trust)));
                 self.send_message(
                     MemberSet::from_member(ballot.member),

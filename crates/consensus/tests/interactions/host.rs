@@ -56,10 +56,6 @@ impl Environment for ScriptHost {
         None
     }
 
-    fn may_report_under_lease(&self) -> bool {
-        true
-    }
-
     fn get_lost_members(&self) -> MemberSet {
         MemberSet::default()
     }

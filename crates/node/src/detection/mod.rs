@@ -18,9 +18,9 @@ use self::peer_silence::PeerSilence;
 use self::stalls::StallMeter;
 use self::watch_client::WatchClient;
 use self::watcher::Watcher;
+use crate::Settings;
 use crate::context::NodeContext;
 use crate::format::{DetectionMessage, SilenceReport, WatchHeartbeat};
-use crate::{ClusterVersion, Settings};
 
 /// How long after its last work a node sends heartbeats to its watcher, and reports on its peers.
 const ACTIVE_DURATION_US: u64 = 500_000;
@@ -210,7 +210,7 @@ impl FailureDetector {
                 Timeouts::new(context.get_settings(), delay_ms, self.get_common_gap_us(context));
         }
 
-        if state.has_work && context.get_cluster_version() >= ClusterVersion::V2 {
+        if state.has_work {
             self.active_until_us = now_us + ACTIVE_DURATION_US;
         }
         match now_us < self.active_until_us {

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::NodeId;
-use epochkv_control::ClusterVersion;
 use epochkv_kv::MemoryUse;
 
 use crate::Settings;
@@ -100,11 +99,11 @@ impl Capacity {
     }
 
     /// Reads the peers' conditions, and reports an exhausted reserve to them.
-    pub fn exchange_fullness(&mut self, links: &mut Links, version: ClusterVersion, now_us: u64) {
+    pub fn exchange_fullness(&mut self, links: &mut Links, now_us: u64) {
         let peers = || links.iter_range_peers().filter(|(_, peer)| peer.is_reachable());
         let full_peers = peers().filter(|(_, peer)| peer.get_condition().is_full);
         self.record_full_peers(full_peers.map(|(node, _)| node).collect(), now_us);
-        if self.fullness == Fullness::Exhausted && version >= ClusterVersion::V2 {
+        if self.fullness == Fullness::Exhausted {
             for node in peers().map(|(node, _)| node).collect::<Vec<_>>() {
                 links.send_message(node, &PeerMessage::ReserveExhausted);
             }

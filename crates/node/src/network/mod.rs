@@ -28,7 +28,7 @@ use crate::format::{
     DetectionMessage, Endpoint, FrameHeader, FrameKind, LinkHeader, PeerMessage,
     VERSION_MESSAGE_KIND, VersionMessage, VersionedContent,
 };
-use crate::{Channel, ClusterVersion, MAX_FRAME_SIZE, OutgoingFrame, Settings};
+use crate::{Channel, ClusterVersion, OutgoingFrame, Settings};
 
 /// The time between frames to a peer that waits for promises and gets no other frames.
 const PROMISE_INTERVAL_US: u64 = 4_000;
@@ -310,9 +310,7 @@ impl Links {
     ) -> &mut Vec<u8> {
         let sync = sync.filter(|_| self.is_pipelined);
         let target_bytes = self.body_target_bytes;
-        let may_fragment = self.cluster_version >= ClusterVersion::V2;
         let link = &mut self.get_peer_mut(node).channels[channel as usize];
-        link.may_fragment = may_fragment;
         match sync {
             Some(sync) => link.held.get_open_body(sync, target_bytes),
             None => link.get_open_body(target_bytes, due_us),
@@ -323,10 +321,9 @@ impl Links {
         self.is_pipelined
     }
 
-    /// Lets frames leave during later syncs, if the peers know that a proposal is then no vote. No sync may be running,
-    /// and every record must be synced.
+    /// Lets frames leave during later syncs. No sync may be running, and every record must be synced.
     pub fn start_pipelining(&mut self) {
-        self.is_pipelined = self.cluster_version >= ClusterVersion::V2;
+        self.is_pipelined = true;
     }
 
     /// Notes that the sync of the open batch has started.
@@ -400,11 +397,7 @@ impl Links {
         let is_in_order = is_addressed && peer.receive_frame(header, has_body, now_us);
         peer.channels[Channel::Control as usize].must_send |= !is_addressed;
         if let Some(heartbeat) = &header.heartbeat {
-            let grant_duration_us = match self.cluster_version >= ClusterVersion::V2 {
-                true => second_clock::GRANT_DURATION_US,
-                false => MAX_GRANT_DURATION_US,
-            };
-            peer.grant_echo(heartbeat, grant_duration_us, now_us);
+            peer.grant_echo(heartbeat, second_clock::GRANT_DURATION_US, now_us);
             if is_addressed {
                 peer.record_echo(heartbeat, is_in_order && header.position.is_current, now_us);
             }
@@ -450,14 +443,7 @@ impl Links {
             let is_abandoned = buffered_bytes > 0
                 && peer.get_silence_us(now_us) > MAX_SILENCE_US
                 && peer.is_suspected;
-            let is_blocked = peer.channels.iter().any(|link| link.has_oversized_body);
-            if is_blocked {
-                tracing::warn!(
-                    peer = node.0,
-                    "dropped a message above {MAX_FRAME_SIZE} bytes, which needs cluster version 2"
-                );
-            }
-            if peer.detect_overflow(now_us, self.max_buffer_bytes) || is_abandoned || is_blocked {
+            if peer.detect_overflow(now_us, self.max_buffer_bytes) || is_abandoned {
                 peer.reset_channels();
                 events.reset.push(node);
             } else if buffered_bytes > 0 && !peer.is_monitored(now_us) {
@@ -564,20 +550,5 @@ fn build_frame(
         is_range_peer: false,
         header: encode_value(&(version, header)),
         body,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn message_above_the_frame_limit_resets_a_link_of_version_1_and_does_not_block_it() {
-        let (settings, peer) = (Settings::default(), NodeId(2));
-        let mut links = Links::new(NodeId(1), BootId(1), &settings);
-        links.get_body(peer, Channel::Control, None).resize(MAX_FRAME_SIZE, 0);
-        links.send_message(peer, &PeerMessage::FetchDirectory { since_version: 0 });
-        assert_eq!(links.handle_tick(1, 1).reset, [peer]);
-        assert_eq!(links.get_peer_mut(peer).get_buffered_bytes(Channel::Control), 0);
     }
 }

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::held_messages::HeldMessages;
-use crate::MAX_FRAME_SIZE;
 use crate::encoding::encode_value;
 use crate::format::{ChannelPosition, PeerMessage};
 
@@ -13,8 +12,6 @@ use crate::format::{ChannelPosition, PeerMessage};
 pub(super) const BODY_TARGET_BYTES: usize = 512 << 10;
 /// A larger body is sent as fragments of [`BODY_TARGET_BYTES`], so that no frame delays the heartbeats for long.
 const MAX_WHOLE_BODY_BYTES: usize = 4 << 20;
-/// The largest body that leaves room for the frame's header.
-const MAX_BODY_BYTES: usize = MAX_FRAME_SIZE - (4 << 10);
 /// The most bytes in flight: the bandwidth-delay product of 80 MB/s at 200 ms.
 const WINDOW_BYTES: usize = 16 << 20;
 
@@ -41,10 +38,6 @@ pub(super) struct ReliableChannel {
     /// The next flush sends a frame, even without a body.
     pub must_send: bool,
     pub last_sent_us: u64,
-    /// Whether the cluster version has fragments.
-    pub may_fragment: bool,
-    /// A body fits in no frame, and would block the link for ever.
-    pub has_oversized_body: bool,
     /// The received fragments of the current body.
     fragments: Vec<u8>,
 }
@@ -155,7 +148,7 @@ impl ReliableChannel {
 
     fn close_body(&mut self) {
         let size = self.open_body.len();
-        if size > MAX_WHOLE_BODY_BYTES && self.may_fragment {
+        if size > MAX_WHOLE_BODY_BYTES {
             for (index, bytes) in self.open_body.chunks(BODY_TARGET_BYTES).enumerate() {
                 let (bytes, is_last) =
                     (Bytes::copy_from_slice(bytes), (index + 1) * BODY_TARGET_BYTES >= size);
@@ -164,7 +157,6 @@ impl ReliableChannel {
                 self.bodies.push_back(body.into());
             }
         } else {
-            self.has_oversized_body |= size > MAX_BODY_BYTES;
             self.closed_bytes += size;
             self.bodies.push_back(Bytes::copy_from_slice(&self.open_body));
         }

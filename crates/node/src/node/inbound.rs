@@ -63,7 +63,9 @@ impl Node {
         if !self.check_sender(sender, cluster_id, &kind)? {
             return Ok(());
         }
-        self.context.adopt_cluster_version(version);
+        // Only a node without a cluster stays below the lowest running version.
+        let min_version = cluster_id.map_or(version, |_| ClusterVersion::OLDEST_RUNNING);
+        self.context.adopt_cluster_version(version.max(min_version));
         match kind {
             FrameKind::Link(header) => return self.handle_link_frame(sender, &header, frame),
             FrameKind::ClockReading { .. } if !frame.is_empty() => self

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use epochkv_consensus::{MemberSet, Message, NodeId, Proposal, ProtocolKind};
 
 use super::Range;
-use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::format::PeerMessage;
 
@@ -14,7 +13,7 @@ const PLAN_MARGIN_US: u64 = 60_000;
 impl Range {
     /// Returns the delay until the lanes end, if the epoch permits a cutover.
     pub(super) fn plan_cutover(&self, context: &mut NodeContext) -> Option<u64> {
-        if context.get_cluster_version() < ClusterVersion::V2 || !self.replica.can_start_cutover() {
+        if !self.replica.can_start_cutover() {
             return None;
         }
         context.count_event("switch_cutover");

@@ -89,10 +89,6 @@ impl Environment for RangeHost<'_> {
         self.context.links.get_lease()
     }
 
-    fn may_report_under_lease(&self) -> bool {
-        self.context.get_cluster_version() >= crate::ClusterVersion::V2
-    }
-
     fn get_lost_members(&self) -> MemberSet {
         (0..)
             .zip(&self.data.nodes)

@@ -1,7 +1,7 @@
 //! How the coordinator starts, delays or abandons the change that the configuration log has approved.
 
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::{Change, ClusterVersion, ConfigCommand, NodeState, PlannedChange};
+use epochkv_control::{Change, ConfigCommand, NodeState, PlannedChange};
 
 use super::Range;
 use super::successors::Intent;
@@ -107,10 +107,7 @@ impl Range {
             if is_reminder_due {
                 let epoch = Box::new(epoch.clone());
                 let range_bytes = self.data.durable.state.get_memory_use().stored_bytes;
-                let message = match context.get_cluster_version() >= ClusterVersion::V2 {
-                    true => PeerMessage::OfferReplica { epoch, range_bytes },
-                    false => PeerMessage::Learn(epoch),
-                };
+                let message = PeerMessage::OfferReplica { epoch, range_bytes };
                 context.links.send_message(node, &message);
             }
         }

@@ -4,7 +4,6 @@
 //! is behind needs a full copy instead.
 
 use epochkv_consensus::NodeId;
-use epochkv_control::ClusterVersion;
 
 use super::Range;
 use super::coordinator::restart_timer;
@@ -28,14 +27,12 @@ impl Range {
     pub(super) fn is_oversized_by_tombstones(&self, context: &NodeContext) -> bool {
         self.data.durable.state.get_memory_use().stored_bytes
             > context.get_settings().max_range_bytes
-            && self.has_purgeable_share(50, context)
+            && self.has_purgeable_share(50)
     }
 
-    fn has_purgeable_share(&self, percent: u64, context: &NodeContext) -> bool {
+    fn has_purgeable_share(&self, percent: u64) -> bool {
         let state = &self.data.durable.state;
-        context.get_cluster_version() >= ClusterVersion::V2
-            && 100 * state.get_stats().tombstone_bytes
-                > percent * state.get_memory_use().stored_bytes
+        100 * state.get_stats().tombstone_bytes > percent * state.get_memory_use().stored_bytes
     }
 
     /// Returns the purge that is due.
@@ -44,7 +41,7 @@ impl Range {
         let is_needed = state.find_store()?.has_tombstones_before(state.horizon_s)
             && (self.is_oversized_by_tombstones(context)
                 || (self.find_fullest_member(context).is_some()
-                    && self.has_purgeable_share(MIN_TOMBSTONE_PERCENT, context)));
+                    && self.has_purgeable_share(MIN_TOMBSTONE_PERCENT)));
         let interval_us =
             HORIZON_INTERVALS_PER_PURGE * context.get_settings().horizon_interval_ms * 1000;
         let next_purge_us = &mut self.data.volatile.coordination.next_purge_us;
