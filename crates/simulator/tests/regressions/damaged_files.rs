@@ -97,15 +97,16 @@ fn create_quarantined_sealer_scenario(downtime_ms: u64, rest: Script) -> Scenari
     let script = [
         send_put(START_MS, 1, "key-00", 200_000),
         send_put(2_200, 1, "other", 200_000),
-        inject_fault(3_000, &[1], NodeFault::Kill, 100),
         inject_fault(7_000, &[1, 2, 3], NodeFault::Kill, 100),
         inject_fault(7_000, &[4, 5], NodeFault::Kill, downtime_ms),
         damage_file(7_050, 1, FileChange::CorruptLastMetadata),
+        // Node 1 is the coordinator, and the only member that hears a majority.
         cut_links(7_000, &[2, 3, 4, 5], &[2, 3, 4, 5], 700),
         rest,
     ];
     let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
-    scenario.settings.transfer_bytes_per_s = 30_000;
+    // A checkpoint saves the values before the batch that is damaged.
+    (scenario.settings.max_log_bytes, scenario.settings.transfer_bytes_per_s) = (100_000, 30_000);
     scenario
 }
 
@@ -122,12 +123,22 @@ fn idle_range_replaces_a_named_member_that_never_opens_its_epoch() {
     let samples = (7_500..20_000)
         .step_by(500)
         .flat_map(|time_ms| create_script(time_ms, Action::RecordEpoch));
-    let report = run_passing_scenario(create_quarantined_sealer_scenario(100, samples.collect()));
-    let mut epochs = report.recorded_epochs;
-    epochs.dedup();
-    let [_, named, replaced, ..] = &epochs[..] else { panic!("expected 3 epochs: {epochs:?}") };
-    assert!(named.members[0].boot.is_some() && replaced.members[0].boot.is_none(), "{epochs:?}");
-    // The wait for leases after a restart, the grace period of the opening, and two ticks.
-    let delay_ms = replaced.opened_at_ms - named.opened_at_ms;
-    assert!(delay_ms < 900 + 2_000 + 200, "Liveness at delay_ms {delay_ms}");
+    let scenario = create_quarantined_sealer_scenario(100, samples.collect());
+    let mut named_count = 0;
+    // With some timings, another member takes over the ballot.
+    for seed in 0..4 {
+        let mut epochs =
+            run_passing_scenario(Scenario { seed, ..scenario.clone() }).recorded_epochs;
+        epochs.dedup();
+        if epochs[1].members[0].boot.is_none() {
+            continue;
+        }
+        named_count += 1;
+        let replacement = epochs.get(2).filter(|epoch| epoch.members[0].boot.is_none());
+        let delay_ms =
+            replacement.map_or(u64::MAX, |epoch| epoch.opened_at_ms - epochs[1].opened_at_ms);
+        // The wait for leases after a restart, the grace period of the opening, and two ticks.
+        assert!(delay_ms < 900 + 2_000 + 200, "Liveness at delay_ms {delay_ms}");
+    }
+    assert_ne!(named_count, 0);
 }
