@@ -20,10 +20,8 @@ pub(super) struct CheckpointTrigger {
 impl CheckpointTrigger {
     /// Takes the `memory` of the replicas and the state of the disk.
     pub fn record_state(&mut self, memory: MemoryUse, is_disk_full: bool, max_log_bytes: u64) {
-        // Request records are short-lived. They only count as far as to keep a checkpoint below twice the size of the log.
-        let key_bytes = memory.stored_bytes.saturating_sub(memory.record_bytes);
-        let limit_bytes =
-            if is_disk_full { 0 } else { (2 * key_bytes).max(memory.stored_bytes / 2) };
+        // Replaying the log then costs as much as loading the data twice.
+        let limit_bytes = if is_disk_full { 0 } else { 2 * memory.stored_bytes };
         self.limit_bytes = limit_bytes.max(MIN_LIMIT_BYTES).min(max_log_bytes);
         self.stored_bytes = memory.stored_bytes;
         self.peak_stored_bytes = self.peak_stored_bytes.max(memory.stored_bytes);
