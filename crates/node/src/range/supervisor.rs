@@ -194,7 +194,10 @@ impl Range {
         };
         let failed: MemberSet = self.get_proposers().iter().filter(is_confirmed).collect();
         let has_ballot = self.replica.get_log().get_header().promised.is_some();
+        // On a node with many ranges this visit can come long after the failure, and that of the sealer still later.
+        let waited_us = context.get_time_us() - self.data.supervision.triggered_at_us.unwrap_or(0);
         if failed.is_empty()
+            || (rank > 0 && waited_us >= RANK_DELAY_US * rank)
             || has_ballot
             || self.data.supervision.is_superseded
             || self.get_role().find_named_index().is_none()
@@ -207,7 +210,6 @@ impl Range {
             context.count_event("switch_recovery");
             self.start_switch(Intent::new(Cause::Recovery, trigger.reason.clone()), context);
         } else {
-            self.data.supervision.last_switch_message_us = context.get_time_us();
             self.run(context, |replica, host| replica.anticipate_seal(sealer, host));
         }
         true
@@ -362,7 +364,12 @@ impl Range {
         } else {
             self.describe_failure(failed)
         };
+        // A sealer that was only anticipated has not visited the range yet, so its ballot is not under way.
+        let supervision = &self.data.supervision;
+        let is_anticipated =
+            supervision.has_answered_failure && supervision.last_switch_message_us == 0;
         let can_wait = is_sealer_alive
+            && !is_anticipated
             && !self.must_abandon_cutover(failed, context)
             && !self.replica.is_expected_to_seal();
         RecoveryTrigger::new(if can_wait { SWITCH_TIMEOUT_US } else { 0 }, reason)
