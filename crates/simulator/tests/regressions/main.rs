@@ -7,6 +7,7 @@ mod disks;
 mod forwarding;
 mod forwarding_in_moves;
 mod id_removal;
+mod lease_variants;
 mod leases;
 mod moves;
 mod overlay;
