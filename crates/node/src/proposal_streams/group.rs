@@ -130,3 +130,10 @@ impl Group {
         self.last_request_us
     }
 }
+
+#[cfg(test)]
+impl GroupKey {
+    pub(super) fn from_peer(peer: NodeId) -> Self {
+        Self { peers: [peer; MAX_MEMBERS - 1], peer_count: 1, quorum_size: 2 }
+    }
+}

@@ -218,3 +218,33 @@ impl ProposalStreams {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::EpochNumber;
+
+    use super::*;
+
+    #[test]
+    fn no_sweep_lets_a_position_repeat() {
+        let (own_id, boot, key) = (NodeId(1), BootId(1), GroupKey::from_peer(NodeId(2)));
+        let mut links = Links::new(own_id, boot, &Default::default());
+        links.set_cluster_version(crate::ClusterVersion::LATEST);
+        let mut streams = ProposalStreams::new(own_id, boot);
+        let (range, epoch_number, timestamp) = (RangeId(1), EpochNumber(1), Timestamp(1));
+        let entry = StreamEntry { range, epoch_number, index: 1, timestamp };
+        let (mut positions, mut now_us) = (rustc_hash::FxHashSet::default(), 0);
+        for (sweep_count, has_reads) in (0..5).flat_map(|count| [(count, false), (count, true)]) {
+            for _ in 0..sweep_count {
+                now_us += SWEEP_INTERVAL_US;
+                if has_reads {
+                    streams.record_request(key, timestamp, now_us);
+                }
+                streams.handle_tick(now_us);
+            }
+            let position = streams.send_proposal(key, entry, &Message::Opened, &mut links);
+            assert!(positions.insert(position), "{position:?} after {sweep_count} sweeps");
+        }
+        assert!(streams.last_stream_number > 1, "no sweep has removed the stream");
+    }
+}
