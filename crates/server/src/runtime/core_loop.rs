@@ -146,7 +146,7 @@ impl CoreLoop {
         self.node.add_processor_time(take_thread_cpu_us());
         let was_syncing = self.log_writer.is_syncing();
         let outputs = if self.schedule.is_busy(start_us) {
-            self.schedule.hold_frames(get_monotonic_us());
+            self.schedule.hold_frames(get_monotonic_us(), self.log_writer.get_mean_sync_us());
             if let Some(batch) = self.node.start_sync() {
                 self.log_writer.start_sync(batch);
             }

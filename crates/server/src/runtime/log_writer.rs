@@ -10,11 +10,15 @@ use super::NodeHandle;
 use super::clock::get_monotonic_us;
 use crate::ServerError;
 
+/// The count of syncs over which their duration is averaged.
+const MEAN_SYNC_COUNT: u64 = 8;
+
 /// The core loop's end of the log thread.
 pub struct LogWriter {
     batches: Sender<Batch>,
-    synced_batches: Receiver<SyncedBatch>,
+    synced_batches: Receiver<(SyncedBatch, u64)>,
     is_syncing: bool,
+    mean_sync_us: u64,
 }
 
 impl LogWriter {
@@ -31,14 +35,15 @@ impl LogWriter {
             for batch in batch_receiver {
                 let start_us = get_monotonic_us();
                 let synced = storage.persist_batch(batch)?;
-                handle.get_request_metrics().record_sync(get_monotonic_us() - start_us);
+                let duration_us = get_monotonic_us() - start_us;
+                handle.get_request_metrics().record_sync(duration_us);
                 // The core thread reports its own end.
-                let _ = synced_sender.send(synced);
+                let _ = synced_sender.send((synced, duration_us));
                 handle.notify_event();
             }
             Ok(())
         };
-        (Self { batches, synced_batches, is_syncing: false }, sync_batches)
+        (Self { batches, synced_batches, is_syncing: false, mean_sync_us: 0 }, sync_batches)
     }
 
     /// Starts the sync of `batch`. The log thread reports its own failure.
@@ -51,10 +56,17 @@ impl LogWriter {
         self.is_syncing
     }
 
+    /// Returns the moving average of the duration of a sync.
+    pub fn get_mean_sync_us(&self) -> u64 {
+        self.mean_sync_us
+    }
+
     /// Returns the batch of the running sync if that ends within `timeout`.
     pub fn wait_for_sync(&mut self, timeout: Duration) -> Option<SyncedBatch> {
-        let batch = self.synced_batches.recv_timeout(timeout).ok()?;
+        let (batch, duration_us) = self.synced_batches.recv_timeout(timeout).ok()?;
         self.is_syncing = false;
+        self.mean_sync_us =
+            (self.mean_sync_us * (MEAN_SYNC_COUNT - 1) + duration_us) / MEAN_SYNC_COUNT;
         Some(batch)
     }
 }

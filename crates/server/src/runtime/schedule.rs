@@ -12,7 +12,8 @@ const CHARGE_FACTOR: u64 = 16;
 const BURST_INTERVALS: u64 = 4;
 /// The most passes for lease reads in one flush interval of a busy node.
 const PASSES_PER_INTERVAL: u64 = 8;
-/// The share of the flush interval for which frames wait for their cycle's sync. A slower disk delays only the votes.
+/// The share of the flush interval for which frames wait for their cycle's sync. The wait delays a proposal and its votes
+/// by one sync each, and saves the votes one interval. So it gains nothing beyond a half.
 const MAX_HOLD_PERCENT: u64 = 50;
 
 /// A token bucket of time.
@@ -110,9 +111,11 @@ impl Schedule {
         (self.cycles.next_step_us, self.next_cycle_us) = (0, 0);
     }
 
-    /// Notes that the frames wait for the sync that starts at `now_us`.
-    pub fn hold_frames(&mut self, now_us: u64) {
-        self.frame_deadline_us = Some(now_us + self.cycles.interval_us * MAX_HOLD_PERCENT / 100);
+    /// Notes that the frames wait for the sync that starts at `now_us`, unless `mean_sync_us` shows that it would be late.
+    pub fn hold_frames(&mut self, now_us: u64, mean_sync_us: u64) {
+        let max_hold_us = self.cycles.interval_us * MAX_HOLD_PERCENT / 100;
+        self.frame_deadline_us =
+            Some(if mean_sync_us < max_hold_us { now_us + max_hold_us } else { now_us });
     }
 
     /// Returns the time at which the held frames leave without the votes, or `None` if there are none.
@@ -204,6 +207,16 @@ mod tests {
         let start_us = schedule.get_next_step_us(false);
         assert_eq!(collect_pauses(&mut schedule, start_us, 4_500, true), [0; 100]);
         assert!(schedule.is_busy(start_us + 100 * 4_500));
+    }
+
+    #[test]
+    fn frames_wait_only_for_a_fast_disk() {
+        let mut schedule = Schedule::new(INTERVAL_US);
+        for (mean_sync_us, expected_us) in [(900, 6_000), (1_100, 5_000)] {
+            schedule.hold_frames(5_000, mean_sync_us);
+            assert_eq!(schedule.get_frame_deadline_us(), Some(expected_us));
+            assert_eq!([(); 2].map(|()| schedule.release_frames()), [true, false]);
+        }
     }
 
     #[test]
