@@ -13,6 +13,7 @@ mod health;
 mod plaintext;
 mod request_body;
 mod requests;
+mod response_batches;
 mod scan_queue;
 mod stream;
 mod yielding_socket;

@@ -7,11 +7,10 @@
 //! The stream frames its messages itself. tonic would keep a buffer of the largest message in each
 //! direction for as long as the stream is open, which for a client library is permanently.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 
-use bytes::{BufMut, Bytes};
-use epochkv_client::proto::{self, RequestBatch, ResponseBatch, response::Outcome};
+use bytes::Bytes;
+use epochkv_client::proto::{self, RequestBatch, response::Outcome};
 use epochkv_client::{Refusal, RefusalReason};
 use epochkv_node::{Request, Response, SMALL_PAYLOAD_BYTES};
 use futures::StreamExt;
@@ -31,6 +30,7 @@ use super::access::Gate;
 use super::budget::{ConnectionBudget, Reservation, create_memory_refusal, fit_response};
 use super::request_body::{Message, MessageReader, PREFIX_SIZE, ReadError};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request};
+use super::response_batches::ResponseBatches;
 use super::scan_queue::ScanQueue;
 use crate::frontend::Placement;
 use crate::runtime::{Awaited, Charge, REQUEST_OVERHEAD};
@@ -40,11 +40,10 @@ use crate::{NodeHandle, ResponseReceiver, ResponseSink, Role};
 pub const EXECUTE_PATH: &str = "/epochkv.v1.KeyValue/Execute";
 
 const MAX_STREAMS_PER_CONNECTION: usize = 16;
-/// The payload size above which no further response joins a batch. Together with the largest
-/// response it stays below the 4 MiB that gRPC clients accept by default.
-const TARGET_BATCH_BYTES: usize = 512 << 10;
-/// What an unsent response counts for beside its keys and values.
-const RESPONSE_OVERHEAD: usize = 128;
+/// The encoded size that is expected of a response beside its keys and values.
+const RESPONSE_OVERHEAD: usize = 32;
+/// From this tag of the node, the rest of it is an index of `Session::callers`. A lower one is the client's own.
+const FIRST_INDEX_TAG: u64 = 1 << 63;
 /// With fewer unanswered requests a stream does not pause for a batch that might not fit, because a pause takes more
 /// memory than they would free.
 const MIN_PAUSING_REQUEST_COUNT: usize = 1_024;
@@ -76,8 +75,8 @@ pub async fn start_stream(
         metadata,
         sink,
         callers: Slab::new(),
-        unsent: VecDeque::new(),
-        unsent_bytes: 0,
+        unanswered_count: 0,
+        unsent: ResponseBatches::default(),
         blocked_size: 0,
         _stream: stream,
         requests: budget.requests.reserve(0),
@@ -103,12 +102,11 @@ struct Session {
     gate: Gate,
     metadata: MetadataMap,
     sink: ResponseSink,
-    /// By the tag that the node sees. The client's own tags need not be unique.
+    /// Only the requests whose tag is not enough, because each entry costs two cache misses.
     callers: Slab<Caller>,
+    unanswered_count: usize,
     scans: ScanQueue,
-    /// Responses with their payload sizes.
-    unsent: VecDeque<(proto::Response, usize)>,
-    unsent_bytes: usize,
+    unsent: ResponseBatches,
     /// The size of the next message if there was no room for it, otherwise 0.
     blocked_size: usize,
     budget: ConnectionBudget,
@@ -139,10 +137,10 @@ impl Session {
             tokio::select! {
                 biased;
                 Ok(permit) = output.reserve(), if !self.unsent.is_empty() => {
-                    permit.send(Frame::data(self.encode_batch()));
+                    permit.send(Frame::data(self.take_message()));
                 }
                 responses = responses.receive() => self.handle_responses(responses),
-                Some(response) = self.scans.receive_response() => self.handle_responses([response]),
+                Some(response) = self.scans.receive_response() => self.handle_responses(vec![response]),
                 message = read_message, if can_read => {
                     if let Err(status) = self.handle_message(message) {
                         input = Err(status);
@@ -226,10 +224,10 @@ impl Session {
             match admission.and_then(|()| prepare_request(operation, role, unix_ms)) {
                 Err(refusal) => self.queue_response(tag, refusal.into(), 0),
                 Ok(PreparedRequest { request, generated_id }) => {
-                    let index = self.callers.insert(Caller { tag, generated_id }) as u64;
+                    let node_tag = self.register_caller(Caller { tag, generated_id });
                     match request {
-                        Request::Scan(scan) => self.scans.push_scan(index, scan),
-                        request => submissions.push((index, request)),
+                        Request::Scan(scan) => self.scans.push_scan(node_tag, scan),
+                        request => submissions.push((node_tag, request)),
                     }
                 }
             }
@@ -239,53 +237,55 @@ impl Session {
         Ok(())
     }
 
-    fn handle_responses(&mut self, responses: impl IntoIterator<Item = (u64, Response)>) {
-        for (index, response) in responses {
-            let Caller { tag, generated_id } = self.callers.remove(index as usize);
+    /// Returns the tag that the node sees. It need not be unique.
+    fn register_caller(&mut self, caller: Caller) -> u64 {
+        self.unanswered_count += 1;
+        match caller.tag < FIRST_INDEX_TAG && caller.generated_id.is_empty() {
+            true => caller.tag,
+            false => FIRST_INDEX_TAG + self.callers.insert(caller) as u64,
+        }
+    }
+
+    fn remove_caller(&mut self, node_tag: u64) -> Caller {
+        self.unanswered_count -= 1;
+        match node_tag.checked_sub(FIRST_INDEX_TAG) {
+            Some(index) => self.callers.remove(index as usize),
+            None => Caller { tag: node_tag, generated_id: Bytes::new() },
+        }
+    }
+
+    fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
+        let estimate_size = |response: &Response| response.get_size() + RESPONSE_OVERHEAD;
+        let mut later_bytes = responses.iter().map(|(_, response)| estimate_size(response)).sum();
+        for (node_tag, response) in responses {
+            later_bytes -= estimate_size(&response);
+            let Caller { tag, generated_id } = self.remove_caller(node_tag);
             let (response, size) = fit_response(response, &self.budget.memory);
-            self.queue_response(tag, encode_outcome(response, generated_id), size);
+            self.queue_response(tag, encode_outcome(response, generated_id), later_bytes);
+            // The next large response must see this one. Small ones are charged together.
+            if size > SMALL_PAYLOAD_BYTES {
+                self.update_charges();
+            }
         }
         self.update_charges();
     }
 
-    fn queue_response(&mut self, tag: u64, outcome: Outcome, size: usize) {
-        self.unsent.push_back((proto::Response { tag, outcome: Some(outcome) }, size));
-        self.unsent_bytes += size;
-        // The next large response must see this one. Small ones are charged per batch.
-        if size > SMALL_PAYLOAD_BYTES {
-            self.update_charges();
-        }
+    fn queue_response(&mut self, tag: u64, outcome: Outcome, later_bytes: usize) {
+        self.unsent.push_response(&proto::Response { tag, outcome: Some(outcome) }, later_bytes);
     }
 
-    fn encode_batch(&mut self) -> Bytes {
-        let max_length = self.unsent.len().min(proto::MAX_BATCH_LENGTH);
-        let (mut responses, mut batch_size) = (Vec::with_capacity(max_length), 0);
-        while responses.len() < max_length
-            && batch_size < TARGET_BATCH_BYTES
-            && let Some((response, size)) = self.unsent.pop_front()
-        {
-            responses.push(response);
-            batch_size += size;
-        }
-        self.requests.decrease(responses.len());
-        self.unsent_bytes -= batch_size;
+    fn take_message(&mut self) -> Bytes {
+        let (bytes, response_count) = self.unsent.pop_message().expect("a response is unsent");
+        self.requests.decrease(response_count);
         self.update_charges();
-        if self.requests.get_amount() == 0
-            && self.callers.capacity() + self.unsent.capacity() > IDLE_CAPACITY
-        {
-            (self.callers, self.unsent) = Default::default();
+        if self.requests.get_amount() == 0 && self.callers.capacity() > IDLE_CAPACITY {
+            self.callers = Slab::new();
         }
-        let batch = ResponseBatch { responses };
-        let size = batch.encoded_len();
-        let mut bytes = Vec::with_capacity(PREFIX_SIZE + size);
-        bytes.put_u8(0);
-        bytes.put_u32(size as u32);
-        batch.encode_raw(&mut bytes);
-        self.budget.memory.create_charge(bytes.len(), Awaited::Client).attach_to(bytes)
+        self.budget.memory.create_charge(bytes.capacity(), Awaited::Client).attach_to(bytes)
     }
 
     fn update_charges(&mut self) {
-        self.unanswered_charge.set_size(self.callers.len() * REQUEST_OVERHEAD);
-        self.unsent_charge.set_size(self.unsent_bytes + self.unsent.len() * RESPONSE_OVERHEAD);
+        self.unanswered_charge.set_size(self.unanswered_count * REQUEST_OVERHEAD);
+        self.unsent_charge.set_size(self.unsent.get_allocated_bytes());
     }
 }
