@@ -103,9 +103,11 @@ impl CoreDriver {
         self.use_core(|_| Ok(())).await?;
         let peer_poll = register_poll(peer_poll.clone()).map_err(convert_poll_error)?;
         while !self.use_core(|core| Ok(core.needs_own_thread())).await? {
-            while self.use_core(|core| Ok(core.run_pause())).await? {
-                run_connections().await;
-            }
+            self.use_core(|core| {
+                core.run_pause();
+                Ok(())
+            })
+            .await?;
             // Unlike the other yields, this one polls the clients' sockets.
             tokio::task::yield_now().await;
             if HAS_CONNECTION_POLL.get() {

@@ -1,8 +1,8 @@
 //! The only owner of the node. Its driver repeats three things: the pause, the wait for input, and a step.
 //!
-//! A step is a cycle, or between two cycles a pass for lease reads. A busy node's cycle reads all input, starts the sync,
-//! and executes and answers while that runs. Its frames leave during the pause, as soon as the sync has ended, so each
-//! peer gets one frame with the proposals and the votes. A node that is not busy sends at once, and again after the sync.
+//! A step is a cycle or, between two cycles, a pass, which takes input and answers but starts no sync. A busy node's cycle
+//! reads all input, starts the sync, and executes and answers while that runs. A pass at the end of the sync sends each
+//! peer one frame with the votes and the latest proposals. A node that is not busy sends at once, and again after the sync.
 
 use std::collections::VecDeque;
 use std::io;
@@ -68,7 +68,7 @@ impl CoreLoop {
         self.thread_policy.set_busy(get_monotonic_us());
         while self.needs_own_thread() {
             self.wait_for_log();
-            while self.run_pause() {}
+            self.run_pause();
             let (deadline_us, intake) = (self.get_deadline_us(), self.node.get_intake());
             self.sockets.wait_for_input(deadline_us, intake).map_err(convert_poll_error)?;
             self.run_step()?;
@@ -87,35 +87,40 @@ impl CoreLoop {
                 }
             };
             self.finish_sync(batch);
-            self.answer_early();
+            let outputs = self.node.flush_early();
+            self.release_outputs(outputs);
             self.cycle.measurements.sync_wait_us = get_monotonic_us() - start_us;
         }
     }
 
-    /// Sleeps until the next step may start. Unlike the poll, this wait is not ended by frames and requests. Returns true
-    /// if it has instead released outputs, and must be called again.
-    pub fn run_pause(&mut self) -> bool {
+    /// Sleeps until the next step may start. Unlike the poll, this wait is not ended by frames and requests.
+    pub fn run_pause(&mut self) {
         let end_us = self.schedule.get_next_step_us(self.node.serves_lease_reads());
         let compute_timeout =
             |end_us: u64| Duration::from_micros(end_us.saturating_sub(get_monotonic_us()));
-        if let Some(due_at_us) = self.schedule.get_frame_deadline_us() {
+        if let Some(due_at_us) = self.find_frame_deadline_us() {
             let timeout = compute_timeout(due_at_us.min(end_us));
             if let Some(batch) = self.log_writer.wait_for_sync(timeout) {
                 self.finish_sync(batch);
             }
-            self.send_held_frames();
-            return true;
+        } else if end_us > get_monotonic_us() {
+            self.finish_executions();
+            std::thread::sleep(compute_timeout(end_us));
         }
-        if end_us > get_monotonic_us() && self.finish_executions() {
-            return true;
-        }
-        std::thread::sleep(compute_timeout(end_us));
-        false
+    }
+
+    /// Returns when the held frames are due, if there are any.
+    fn find_frame_deadline_us(&self) -> Option<u64> {
+        let deadline_us = self.schedule.get_frame_deadline_us()?;
+        Some(if self.log_writer.is_syncing() { deadline_us } else { 0 })
     }
 
     /// Returns the time of the next step if no input arrives.
     fn get_deadline_us(&self) -> u64 {
-        self.schedule.get_deadline_us(self.node.get_next_deadline_us())
+        match self.find_frame_deadline_us() {
+            Some(deadline_us) => deadline_us.min(self.schedule.get_next_step_us(false)),
+            None => self.schedule.get_deadline_us(self.node.get_next_deadline_us()),
+        }
     }
 
     /// Serves the peer sockets without blocking. Returns `None` if a step is due. Otherwise it returns the step's
@@ -126,16 +131,22 @@ impl CoreLoop {
         Ok((!has_input.map_err(convert_poll_error)?).then_some(deadline_us))
     }
 
-    /// Runs a cycle if one is due. Otherwise it answers what needs no sync, so that a lease read waits for no cycle, here
-    /// or at its second clock.
+    /// Runs a cycle if one is due, and otherwise a pass.
     pub fn run_step(&mut self) -> Result<(), ServerError> {
         let start_us = get_monotonic_us();
         if self.schedule.is_cycle_due(start_us) {
+            self.send_held_frames();
             return self.run_cycle(start_us);
         }
         let has_backlog = self.handle_inputs()?;
-        self.answer_early();
-        self.schedule.record_pass(start_us, get_monotonic_us(), has_backlog);
+        let outputs = self.node.flush_early();
+        self.release_outputs(outputs);
+        if self.find_frame_deadline_us().is_some_and(|deadline_us| deadline_us <= start_us) {
+            self.send_held_frames();
+        }
+        let end_us = get_monotonic_us();
+        self.cycle.measurements.processing_us += end_us - start_us;
+        self.schedule.record_pass(start_us, end_us, has_backlog);
         Ok(())
     }
 
@@ -145,8 +156,8 @@ impl CoreLoop {
         let has_backlog = self.handle_inputs()?;
         self.node.add_processor_time(take_thread_cpu_us());
         let was_syncing = self.log_writer.is_syncing();
-        let outputs = if self.schedule.is_busy(start_us) {
-            self.schedule.hold_frames(get_monotonic_us(), self.log_writer.get_mean_sync_us());
+        let mean_sync_us = self.log_writer.get_mean_sync_us();
+        let outputs = if self.schedule.hold_frames(start_us, get_monotonic_us(), mean_sync_us) {
             if let Some(batch) = self.node.start_sync() {
                 self.log_writer.start_sync(batch);
             }
@@ -161,11 +172,10 @@ impl CoreLoop {
             self.send_held_frames();
         }
         let end_us = get_monotonic_us();
-        self.node.record_cycle(epochkv_node::Cycle {
-            ended_at_us: end_us,
-            processing_us: end_us - start_us,
-            ..std::mem::take(&mut self.cycle.measurements)
-        });
+        let mut measurements = std::mem::take(&mut self.cycle.measurements);
+        measurements.ended_at_us = end_us;
+        measurements.processing_us += end_us - start_us;
+        self.node.record_cycle(measurements);
         let min_interval_us = self.node.get_intake().min_cycle_interval_us;
         self.schedule.record_cycle(start_us..end_us, starts_sync, min_interval_us, has_backlog);
         Ok(())
@@ -180,30 +190,18 @@ impl CoreLoop {
         Ok(())
     }
 
-    /// Sends the frames that the last cycle has held, if any. The node has had no input since, except the end of its sync.
+    /// Sends the frames that the last cycle has held, if any.
     fn send_held_frames(&mut self) {
-        if self.schedule.release_frames() {
-            self.node.set_time(get_time());
-            if !self.node.must_wait_for_sync() {
-                let outputs = self.node.take_frames();
-                self.release_outputs(outputs);
-            }
+        if self.schedule.release_frames() && !self.node.must_wait_for_sync() {
+            let outputs = self.node.take_frames();
+            self.release_outputs(outputs);
         }
     }
 
-    /// Releases the answers that need no sync.
-    fn answer_early(&mut self) {
-        let outputs = self.node.flush_early();
-        self.release_outputs(outputs);
-        self.finish_executions();
-    }
-
-    /// Answers the requests of the running tasks, which otherwise wait for the next cycle. Returns whether there were any.
-    fn finish_executions(&mut self) -> bool {
+    /// Answers the requests of the running tasks, which otherwise wait for the next cycle.
+    fn finish_executions(&mut self) {
         let responses = self.node.finish_executions();
-        let has_responses = !responses.is_empty();
         self.cycle.pending.complete_requests(responses, self.handle.get_request_metrics());
-        has_responses
     }
 
     /// Gives the node its input. Returns whether it would take more of the queue.

@@ -61,7 +61,7 @@ impl Schedule {
     }
 
     /// Returns whether a cycle with a sync that starts at `now_us` uses up the credit.
-    pub fn is_busy(&self, now_us: u64) -> bool {
+    fn is_busy(&self, now_us: u64) -> bool {
         now_us < self.cycles.next_step_us.max(self.next_cycle_us) + self.cycles.interval_us
     }
 
@@ -97,7 +97,7 @@ impl Schedule {
         self.has_pass = false;
     }
 
-    /// Charges a pass for lease reads.
+    /// Charges a pass.
     pub fn record_pass(&mut self, start_us: u64, end_us: u64, has_backlog: bool) {
         self.passes.record_step(start_us..end_us, 0);
         self.has_pass = true;
@@ -111,11 +111,13 @@ impl Schedule {
         (self.cycles.next_step_us, self.next_cycle_us) = (0, 0);
     }
 
-    /// Notes that the frames wait for the sync that starts at `now_us`, unless `mean_sync_us` shows that it would be late.
-    pub fn hold_frames(&mut self, now_us: u64, mean_sync_us: u64) {
+    /// Decides whether the frames of the cycle from `start_us` wait for its sync, which starts at `now_us`. They do on a
+    /// busy node, unless `mean_sync_us` shows that the sync would be late.
+    pub fn hold_frames(&mut self, start_us: u64, now_us: u64, mean_sync_us: u64) -> bool {
         let max_hold_us = self.cycles.interval_us * MAX_HOLD_PERCENT / 100;
-        self.frame_deadline_us =
-            Some(if mean_sync_us < max_hold_us { now_us + max_hold_us } else { now_us });
+        let holds_frames = self.is_busy(start_us) && mean_sync_us < max_hold_us;
+        self.frame_deadline_us = holds_frames.then_some(now_us + max_hold_us);
+        holds_frames
     }
 
     /// Returns the time at which the held frames leave without the votes, or `None` if there are none.
@@ -210,13 +212,16 @@ mod tests {
     }
 
     #[test]
-    fn frames_wait_only_for_a_fast_disk() {
+    fn frames_wait_only_on_a_busy_node_with_a_fast_disk() {
         let mut schedule = Schedule::new(INTERVAL_US);
-        for (mean_sync_us, expected_us) in [(900, 6_000), (1_100, 5_000)] {
-            schedule.hold_frames(5_000, mean_sync_us);
-            assert_eq!(schedule.get_frame_deadline_us(), Some(expected_us));
-            assert_eq!([(); 2].map(|()| schedule.release_frames()), [true, false]);
-        }
+        assert!(!schedule.hold_frames(1_000_000, 1_000_100, 900));
+        collect_pauses(&mut schedule, 1_000_000, 300, true);
+        let start_us = schedule.get_next_step_us(false);
+        assert!(!schedule.hold_frames(start_us, start_us + 100, 1_100));
+        assert_eq!(schedule.get_frame_deadline_us(), None);
+        assert!(schedule.hold_frames(start_us, start_us + 100, 900));
+        assert_eq!(schedule.get_frame_deadline_us(), Some(start_us + 1_100));
+        assert_eq!([(); 2].map(|()| schedule.release_frames()), [true, false]);
     }
 
     #[test]
