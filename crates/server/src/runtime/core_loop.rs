@@ -103,7 +103,7 @@ impl CoreLoop {
             if let Some(batch) = self.log_writer.wait_for_sync(timeout) {
                 self.finish_sync(batch);
             }
-        } else if end_us > get_monotonic_us() {
+        } else if !self.schedule.is_cycle_due(get_monotonic_us()) {
             self.finish_executions();
             std::thread::sleep(compute_timeout(end_us));
         }

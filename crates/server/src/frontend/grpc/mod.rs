@@ -13,7 +13,6 @@ mod health;
 mod plaintext;
 mod request_body;
 mod requests;
-mod response_batches;
 mod scan_queue;
 mod stream;
 mod yielding_socket;

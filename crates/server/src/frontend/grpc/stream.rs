@@ -7,10 +7,11 @@
 //! The stream frames its messages itself. tonic would keep a buffer of the largest message in each
 //! direction for as long as the stream is open, which for a client library is permanently.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 
-use bytes::Bytes;
-use epochkv_client::proto::{self, RequestBatch, response::Outcome};
+use bytes::{BufMut, Bytes};
+use epochkv_client::proto::{self, RequestBatch, ResponseBatch, response::Outcome};
 use epochkv_client::{Refusal, RefusalReason};
 use epochkv_node::{Request, Response, SMALL_PAYLOAD_BYTES};
 use futures::StreamExt;
@@ -30,7 +31,6 @@ use super::access::Gate;
 use super::budget::{ConnectionBudget, Reservation, create_memory_refusal, fit_response};
 use super::request_body::{Message, MessageReader, PREFIX_SIZE, ReadError};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request};
-use super::response_batches::ResponseBatches;
 use super::scan_queue::ScanQueue;
 use crate::frontend::Placement;
 use crate::runtime::{Awaited, Charge, REQUEST_OVERHEAD};
@@ -40,8 +40,11 @@ use crate::{NodeHandle, ResponseReceiver, ResponseSink, Role};
 pub const EXECUTE_PATH: &str = "/epochkv.v1.KeyValue/Execute";
 
 const MAX_STREAMS_PER_CONNECTION: usize = 16;
-/// The encoded size that is expected of a response beside its keys and values.
-const RESPONSE_OVERHEAD: usize = 32;
+/// The payload size above which no further response joins a batch. Together with the largest
+/// response it stays below the 4 MiB that gRPC clients accept by default.
+const TARGET_BATCH_BYTES: usize = 512 << 10;
+/// What an unsent response counts for beside its keys and values.
+const RESPONSE_OVERHEAD: usize = 128;
 /// From this tag of the node, the rest of it is an index of `Session::callers`. A lower one is the client's own.
 const FIRST_INDEX_TAG: u64 = 1 << 63;
 /// With fewer unanswered requests a stream does not pause for a batch that might not fit, because a pause takes more
@@ -76,7 +79,8 @@ pub async fn start_stream(
         sink,
         callers: Slab::new(),
         unanswered_count: 0,
-        unsent: ResponseBatches::default(),
+        unsent: VecDeque::new(),
+        unsent_bytes: 0,
         blocked_size: 0,
         _stream: stream,
         requests: budget.requests.reserve(0),
@@ -106,7 +110,9 @@ struct Session {
     callers: Slab<Caller>,
     unanswered_count: usize,
     scans: ScanQueue,
-    unsent: ResponseBatches,
+    /// Responses with their payload sizes.
+    unsent: VecDeque<(proto::Response, usize)>,
+    unsent_bytes: usize,
     /// The size of the next message if there was no room for it, otherwise 0.
     blocked_size: usize,
     budget: ConnectionBudget,
@@ -137,10 +143,10 @@ impl Session {
             tokio::select! {
                 biased;
                 Ok(permit) = output.reserve(), if !self.unsent.is_empty() => {
-                    permit.send(Frame::data(self.take_message()));
+                    permit.send(Frame::data(self.encode_batch()));
                 }
                 responses = responses.receive() => self.handle_responses(responses),
-                Some(response) = self.scans.receive_response() => self.handle_responses(vec![response]),
+                Some(response) = self.scans.receive_response() => self.handle_responses([response]),
                 message = read_message, if can_read => {
                     if let Err(status) = self.handle_message(message) {
                         input = Err(status);
@@ -254,38 +260,53 @@ impl Session {
         }
     }
 
-    fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
-        let estimate_size = |response: &Response| response.get_size() + RESPONSE_OVERHEAD;
-        let mut later_bytes = responses.iter().map(|(_, response)| estimate_size(response)).sum();
+    fn handle_responses(&mut self, responses: impl IntoIterator<Item = (u64, Response)>) {
         for (node_tag, response) in responses {
-            later_bytes -= estimate_size(&response);
             let Caller { tag, generated_id } = self.remove_caller(node_tag);
             let (response, size) = fit_response(response, &self.budget.memory);
-            self.queue_response(tag, encode_outcome(response, generated_id), later_bytes);
-            // The next large response must see this one. Small ones are charged together.
-            if size > SMALL_PAYLOAD_BYTES {
-                self.update_charges();
-            }
+            self.queue_response(tag, encode_outcome(response, generated_id), size);
         }
         self.update_charges();
     }
 
-    fn queue_response(&mut self, tag: u64, outcome: Outcome, later_bytes: usize) {
-        self.unsent.push_response(&proto::Response { tag, outcome: Some(outcome) }, later_bytes);
+    fn queue_response(&mut self, tag: u64, outcome: Outcome, size: usize) {
+        self.unsent.push_back((proto::Response { tag, outcome: Some(outcome) }, size));
+        self.unsent_bytes += size;
+        // The next large response must see this one. Small ones are charged per batch.
+        if size > SMALL_PAYLOAD_BYTES {
+            self.update_charges();
+        }
     }
 
-    fn take_message(&mut self) -> Bytes {
-        let (bytes, response_count) = self.unsent.pop_message().expect("a response is unsent");
-        self.requests.decrease(response_count);
-        self.update_charges();
-        if self.requests.get_amount() == 0 && self.callers.capacity() > IDLE_CAPACITY {
-            self.callers = Slab::new();
+    fn encode_batch(&mut self) -> Bytes {
+        let max_length = self.unsent.len().min(proto::MAX_BATCH_LENGTH);
+        let (mut responses, mut batch_size) = (Vec::with_capacity(max_length), 0);
+        while responses.len() < max_length
+            && batch_size < TARGET_BATCH_BYTES
+            && let Some((response, size)) = self.unsent.pop_front()
+        {
+            responses.push(response);
+            batch_size += size;
         }
-        self.budget.memory.create_charge(bytes.capacity(), Awaited::Client).attach_to(bytes)
+        self.requests.decrease(responses.len());
+        self.unsent_bytes -= batch_size;
+        self.update_charges();
+        if self.requests.get_amount() == 0
+            && self.callers.capacity() + self.unsent.capacity() > IDLE_CAPACITY
+        {
+            (self.callers, self.unsent) = Default::default();
+        }
+        let batch = ResponseBatch { responses };
+        let size = batch.encoded_len();
+        let mut bytes = Vec::with_capacity(PREFIX_SIZE + size);
+        bytes.put_u8(0);
+        bytes.put_u32(size as u32);
+        batch.encode_raw(&mut bytes);
+        self.budget.memory.create_charge(bytes.len(), Awaited::Client).attach_to(bytes)
     }
 
     fn update_charges(&mut self) {
         self.unanswered_charge.set_size(self.unanswered_count * REQUEST_OVERHEAD);
-        self.unsent_charge.set_size(self.unsent.get_allocated_bytes());
+        self.unsent_charge.set_size(self.unsent_bytes + self.unsent.len() * RESPONSE_OVERHEAD);
     }
 }
