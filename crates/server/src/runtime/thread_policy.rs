@@ -23,14 +23,11 @@ const MIN_TASK_SIZE: usize = 128;
 const MAX_EXECUTOR_COUNT: usize = 4;
 /// With fewer cores, the transport thread would take its time from the executors and the frontends.
 const MIN_TRANSPORT_CORE_COUNT: usize = 3;
-/// With fewer cores, the page faults would only move between threads that share a core.
-const MIN_PREFAULTER_CORE_COUNT: usize = 4;
 
 /// The threads that work for the core thread. The default is none.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ThreadPlan {
     pub has_transport_thread: bool,
-    pub has_prefaulter: bool,
     /// Each task has an executor thread.
     pub parallelism: Parallelism,
 }
@@ -67,7 +64,6 @@ impl ThreadPolicy {
         let max_task_count = (core_count / 2).min(MAX_EXECUTOR_COUNT);
         ThreadPlan {
             has_transport_thread: core_count >= MIN_TRANSPORT_CORE_COUNT,
-            has_prefaulter: core_count >= MIN_PREFAULTER_CORE_COUNT,
             parallelism: Parallelism { max_task_count, min_task_size },
         }
     }
