@@ -117,7 +117,7 @@ async fn previous_release_is_refused_after_the_rise() {
     cluster.start_nodes(&[node]).await.unwrap();
     common::wait_until("the node has logged why it cannot join", async || {
         let log = std::fs::read_to_string(cluster.get_layout().get_log_path(node)).unwrap();
-        log.contains("version 3")
+        log.contains("the sender has cluster version 3, and this node supports 1 to 2")
     })
     .await;
     load.wait_for_progress().await;
