@@ -197,6 +197,7 @@ impl Node {
     /// Does the work that the inputs since the last call permit, and gives every output but the link frames. It must not
     /// be called while [`Self::must_wait_for_sync`].
     pub fn advance(&mut self) -> Outputs {
+        self.context.count_event("busy_cycle");
         self.run_polls();
         if !self.context.links.is_pipelined() {
             return self.take_frames();

@@ -30,6 +30,9 @@ impl RangeData {
         let entry =
             StreamEntry { range: self.id, epoch_number: self.epoch_number, index, timestamp };
         let position = context.streams.send_proposal(key, entry, message, &mut context.links);
+        if position.1 == 0 {
+            context.count_event("stream_started");
+        }
         record_append(key, position, find_awaited_timestamp(instance), context);
         true
     }
