@@ -56,7 +56,8 @@ async fn refused_import_has_status_3_only_if_it_wrote_no_record() {
     let output = runner.run_line("import a.csv --max-rate 5000", 4);
     output.assert_error_contains("some records may have been written");
     output.assert_error_contains("max_data_bytes");
-    runner.run_line("get cap/000000", 0);
+    // The batches of an import arrive in any order, so the one that fills the node need not be the first.
+    assert_ne!(runner.run_json("scan --prefix cap/", 0), json!([]));
 
     runner.write_file("b.csv", create_counter_csv(5_000).replace("cap/", "other/"));
     runner.run_line("import b.csv", 3).assert_error_contains("max_data_bytes");
