@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterFile {
     /// Every node, running or not.
     pub nodes: Vec<ClusterNode>,
+    /// The nodes' cluster, if it is known. It saves a client the round trip that asks them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_id: Option<u64>,
     /// The certificate authority, if the nodes use TLS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_file: Option<PathBuf>,

@@ -94,7 +94,10 @@ impl ConnectionOptions {
 
     /// Connects a data client.
     pub async fn connect_client(&self) -> Result<Client> {
-        let options = self.get_client_options()?;
+        let mut options = self.get_client_options()?;
+        if options.cluster_id.is_none() && self.endpoints.is_empty() {
+            options.cluster_id = self.load_cluster_file()?.cluster_id;
+        }
         let endpoints = options.endpoints.clone();
         tokio::select! {
             client = Client::connect(options) => client.map_err(convert_option_error),

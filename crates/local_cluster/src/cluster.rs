@@ -83,7 +83,7 @@ impl LocalCluster {
         options.timeout = START_TIMEOUT;
         let admin = epochkv_client::AdminClient::new(options)?;
         if !state.is_initialized {
-            initialize_cluster(&admin, None).await?;
+            state.cluster_id = Some(initialize_cluster(&admin, None).await?.cluster_id);
             state.is_initialized = true;
             state.save(&cluster.layout)?;
         }
@@ -209,6 +209,7 @@ impl LocalCluster {
             slow_syncs_us: Default::default(),
             topology,
             is_initialized: false,
+            cluster_id: None,
             processes: Default::default(),
         })
     }

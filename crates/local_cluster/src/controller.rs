@@ -106,6 +106,10 @@ impl ClusterController {
     /// Kills `nodes` and empties their data directories.
     pub async fn wipe_nodes(&self, nodes: &[NodeId]) -> Result<()> {
         let _lock = self.stop_processes(nodes, &[Signal::KILL]).await?;
+        self.save_processes(&ClusterState {
+            cluster_id: None,
+            ..ClusterState::load(&self.layout)?
+        })?;
         nodes.iter().try_for_each(|&node| {
             let directory = self.layout.get_data_directory(node);
             remove_path(&directory)?;

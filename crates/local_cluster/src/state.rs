@@ -37,6 +37,9 @@ pub struct ClusterState {
     pub topology: Topology,
     /// False until every node has the genesis. No client has been given the addresses by then.
     pub is_initialized: bool,
+    /// `None` from the first wipe on, because an empty node can become part of another cluster.
+    #[serde(default)]
+    pub cluster_id: Option<u64>,
     pub network: Network,
     /// The injected duration of each sync, for the nodes with a slow disk.
     #[serde(default)]
@@ -121,6 +124,7 @@ impl ClusterState {
         let credentials = self.has_tls.then(|| layout.get_credentials_directory());
         ClusterFile {
             nodes: self.list_nodes().into_iter().map(create_entry).collect(),
+            cluster_id: self.cluster_id,
             ca_file: credentials.as_ref().map(|directory| directory.join(CA_FILE_NAME)),
             token_file: credentials.map(|directory| get_token_path(&directory, Role::Admin)),
         }
