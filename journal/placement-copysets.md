@@ -40,3 +40,23 @@ region without a spare moves nothing, and a returning node gets exactly its old 
 
 Splitting one range into 20,000 would put all of them on five nodes first. Above 1,024 parts the split takes two levels,
 with moves in between, and no node exceeds 227 replicas.
+
+## One copyset per node
+
+A link costs about 36 µs per cycle, so 8 links instead of 4 were estimated at 1.5 cores on 45 nodes. From cluster version 3, a new cluster gets
+disjoint copysets if they cover every node exactly once. The CPU time and the duration of a rebuild were not measured on a quiet machine.
+
+| 45 nodes, 900 ranges | Two copysets: moved, imbalance, most peers | One copyset |
+|---|---|---|
+| After the split | 4,000, 1.01, 8 | 4,000, 1.01, 4 |
+| One node joins | 63, 1.11, 9 | 63, 1.11, 8 |
+| One node is drained | 101, 1.12, 12 | 101, 1.12, 8 |
+
+A rebuild therefore moves the same replicas to four nodes, and reads them from 4 peers instead of 8. For that, the only copyset of a leaving node is
+divided into four variants. A cluster that grows node by node still ends with two copysets per node.
+
+The first rule also accepted regions of 1, 9, 9, 9 and 9 nodes, where the nodes of each region have equal counts. A join then moved 425 replicas, of
+which the new node received 405, so the rule became stricter.
+
+Disjoint copysets have no links to each other, and the directory spread only by gossip among the members of a range. So the node with the lowest
+ID of each group now polls the configuration log once a second, and the simulator requires equal directories at the end of each run.

@@ -58,7 +58,7 @@ impl Node {
         count: usize,
         mut create_write: impl FnMut(usize, &mut SmallRng) -> (usize, Operation),
     ) {
-        let mut seconds = 0.0;
+        let mut batch_times_s = Vec::new();
         for first in (0..count).step_by(BATCH_SIZE) {
             self.write_count += BATCH_SIZE as u64;
             let now_ms = 1_800_000_000_000 + self.write_count / WRITES_PER_MS;
@@ -89,13 +89,13 @@ impl Node {
                     .iter_mut()
                     .for_each(|store| store.remove_expired_requests(horizon_s - 5));
             }
-            seconds += start.elapsed().as_secs_f64();
+            batch_times_s.push(start.elapsed().as_secs_f64());
         }
-        print_result(name, seconds, count);
+        print_median(name, batch_times_s);
     }
 
     fn measure_reads(&mut self) {
-        let mut seconds = 0.0;
+        let mut batch_times_s = Vec::new();
         for _ in 0..OPERATION_COUNT / BATCH_SIZE {
             let indexes = (0..BATCH_SIZE).map(|_| self.rng.random_range(0..KEY_COUNT));
             let keys: Vec<_> =
@@ -109,9 +109,9 @@ impl Node {
                     assert!(black_box(self.stores[*range].get(key)).value.is_some());
                 }
             }
-            seconds += start.elapsed().as_secs_f64();
+            batch_times_s.push(start.elapsed().as_secs_f64());
         }
-        print_result("get", seconds, OPERATION_COUNT);
+        print_median("get", batch_times_s);
     }
 
     fn measure_bulk_operations(&self) {
@@ -137,6 +137,12 @@ impl Node {
             print_result(&format!("{name}, per key"), seconds, KEY_COUNT);
         }
     }
+}
+
+/// Unlike the mean, the median batch does not include the time for which other processes had the core.
+fn print_median(name: &str, mut batch_times_s: Vec<f64>) {
+    batch_times_s.sort_by(f64::total_cmp);
+    print_result(name, batch_times_s[batch_times_s.len() / 2], BATCH_SIZE);
 }
 
 fn print_result(name: &str, seconds: f64, count: usize) {

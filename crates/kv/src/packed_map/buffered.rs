@@ -158,7 +158,6 @@ impl BufferedMap {
 
     /// Moves the entries whose prefix is below `prefix` to the tree, and starts the gap there.
     fn flush_before(&mut self, prefix: u64) {
-        prefetch_bytes(&*self.heap, 0..self.heap.len());
         let count = self.slots.partition_point(|slot| slot >> OFFSET_BITS < prefix);
         let entries =
             Vec::from_iter(self.slots.drain(..count).map(|slot| read_entry(&self.heap, slot)));

@@ -1,83 +1,49 @@
 //! An inner node of the map: children in key order, with a separator between each two.
 
-use std::ops::Range;
-
 use smallvec::SmallVec;
 
 use super::entry::{Entry, count_common_bytes, get_head};
-use super::prefetch::{REFERENCE_COUNTS_SIZE, prefetch_bytes, prefetch_value};
+use super::prefetch::prefetch_bytes;
 
-/// A search picks one of this many groups of heads, and reads no other.
-const GROUP_COUNT: usize = 8;
-/// The heads in one cache line.
-const MIN_GROUP_SIZE: usize = 8;
-/// The child count up to which a group is one cache line.
-pub(super) const COMPACT_CHILD_COUNT: usize = GROUP_COUNT * MIN_GROUP_SIZE;
+/// The child count up to which a node's search data is inline.
+pub(super) const INLINE_CHILD_COUNT: usize = 64;
 
 /// Child `i + 1` holds the keys from separator `i` on. There is at least one child.
 #[derive(Clone)]
-#[repr(C)]
 pub(super) struct Index<T> {
     /// The common prefix of the separators.
-    prefix: SmallVec<[u8; 24]>,
-    /// The last head of each complete group but the last, and `u64::MAX` for the others.
-    group_ends: [u64; GROUP_COUNT - 1],
+    prefix: SmallVec<[u8; 32]>,
     /// The 8 bytes after the prefix of each separator. Only a tie reads the separator itself.
-    heads: Vec<u64>,
-    pub children: Vec<T>,
+    heads: SmallVec<[u64; INLINE_CHILD_COUNT]>,
+    pub children: SmallVec<[T; INLINE_CHILD_COUNT]>,
     separators: Vec<Box<[u8]>>,
 }
 
 impl<T> Index<T> {
     pub fn new(children: impl IntoIterator<Item = T>) -> Self {
-        Self {
-            prefix: SmallVec::new(),
-            group_ends: [u64::MAX; _],
-            heads: Vec::new(),
-            children: children.into_iter().collect(),
-            separators: Vec::new(),
-        }
+        let children = children.into_iter().collect();
+        Self { prefix: SmallVec::new(), heads: SmallVec::new(), children, separators: Vec::new() }
     }
 
-    /// Starts to load what [`Self::prefetch_group`] reads, and the reference counts that a write checks.
-    pub fn prefetch_header(&self) {
-        let start = std::ptr::from_ref(self).wrapping_byte_sub(REFERENCE_COUNTS_SIZE);
-        prefetch_bytes(start, 0..REFERENCE_COUNTS_SIZE + std::mem::offset_of!(Self, separators));
-    }
-
-    /// Starts to load the rest of what a search for `key` reads, and its child's pointer.
-    pub fn prefetch_group(&self, key: &[u8]) {
-        match self.find_group(key) {
-            Ok((_, group)) => {
-                prefetch_value(&self.heads[group.clone()]);
-                prefetch_value(&self.children[group.start..group.end.max(group.start + 1)]);
-            }
-            Err(index) => prefetch_value(&self.children[index]),
-        }
-    }
-
-    fn get_group_size(&self) -> usize {
-        self.heads.len().div_ceil(GROUP_COUNT).max(MIN_GROUP_SIZE)
-    }
-
-    /// Returns the head of `key` and the indexes of the group in which it belongs, or the child for a key without the prefix.
-    #[inline]
-    fn find_group(&self, key: &[u8]) -> Result<(u64, Range<usize>), usize> {
-        let Some(suffix) = key.strip_prefix(&self.prefix[..]) else {
-            return Err(if key < &self.prefix[..] { 0 } else { self.heads.len() });
-        };
-        let (head, size) = (get_head(suffix), self.get_group_size());
-        let start = size * self.group_ends.iter().filter(|&&end| end < head).count();
-        Ok((head, start..(start + size).min(self.heads.len())))
+    /// Starts to load the prefix, the lengths, and the first `head_count` heads.
+    pub fn prefetch_search_data(&self, head_count: usize) {
+        prefetch_bytes(&self.prefix, 0..size_of_val(&self.prefix));
+        prefetch_bytes(&self.heads, 0..size_of::<u64>() * head_count);
+        // An inline vector's length follows its elements.
+        prefetch_bytes(&self.heads, size_of_val(&self.heads) - 1..size_of_val(&self.heads));
+        prefetch_bytes(
+            &self.children,
+            size_of_val(&self.children) - 1..size_of_val(&self.children),
+        );
     }
 
     /// Returns the index of the child that covers `key`.
     pub fn find_child(&self, key: &[u8]) -> usize {
-        let (head, group) = match self.find_group(key) {
-            Ok(found) => found,
-            Err(index) => return index,
+        let Some(suffix) = key.strip_prefix(&self.prefix[..]) else {
+            return if key < &self.prefix[..] { 0 } else { self.heads.len() };
         };
-        let low = group.start + self.heads[group].partition_point(|&other| other < head);
+        let head = get_head(suffix);
+        let low = count_lower_heads(&self.heads, head);
         if self.heads.get(low) != Some(&head) {
             return low;
         }
@@ -92,10 +58,7 @@ impl<T> Index<T> {
         self.separators.insert(index, separator);
         self.children.insert(index + 1, child);
         match head {
-            Some(head) => {
-                self.heads.insert(index, head);
-                self.recompute_group_ends();
-            }
+            Some(head) => self.heads.insert(index, head),
             None => self.recompute_heads(),
         }
     }
@@ -128,12 +91,18 @@ impl<T> Index<T> {
         }
         self.heads.clear();
         self.heads.extend(self.separators.iter().map(|key| get_head(&key[self.prefix.len()..])));
-        self.recompute_group_ends();
     }
+}
 
-    fn recompute_group_ends(&mut self) {
-        let size = self.get_group_size();
-        let get_end = |group: usize| self.heads.get((group + 1) * size - 1).copied();
-        self.group_ends = std::array::from_fn(|group| get_end(group).unwrap_or(u64::MAX));
+/// Returns how many of the sorted `heads` are below `head`.
+fn count_lower_heads(heads: &[u64], head: u64) -> usize {
+    const HEADS_PER_CACHE_LINE: usize = 8;
+    if heads.len() > INLINE_CHILD_COUNT {
+        return heads.partition_point(|&other| other < head);
     }
+    // One independent load per cache line, so that the misses overlap.
+    let (lines, _) = heads.as_chunks::<HEADS_PER_CACHE_LINE>();
+    let line_count = lines.iter().filter(|line| line[HEADS_PER_CACHE_LINE - 1] < head).count();
+    let start = line_count * HEADS_PER_CACHE_LINE;
+    start + heads[start..].iter().take(HEADS_PER_CACHE_LINE).filter(|&&other| other < head).count()
 }

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 pub(crate) use buffered::{BufferedMap, BufferedPosition};
 use entry::compute_separator;
 pub(crate) use entry::{Entry, KeyBuffer};
-use index::{COMPACT_CHILD_COUNT, Index};
+use index::{INLINE_CHILD_COUNT, Index};
 use page::{ENTRY_OVERHEAD_SIZE, MAX_ENTRY_COUNT};
 pub(crate) use page::{MAX_HEAP_SIZE, Page};
 pub use prefetch::prefetch_value;
@@ -27,8 +27,8 @@ type Branch = Index<Page>;
 type Root = Index<Arc<Branch>>;
 type Pages = SmallVec<[Page; 2]>;
 
-/// Repacking replaces one page with several. A branch splits early enough to stay compact.
-const MAX_BRANCH_SIZE: usize = COMPACT_CHILD_COUNT - 4;
+/// Repacking replaces one page with several. A branch splits early enough to stay inline.
+const MAX_BRANCH_SIZE: usize = INLINE_CHILD_COUNT - 4;
 
 /// The location of a page. The default is the first page.
 #[derive(Clone, Copy, Default)]
@@ -138,13 +138,11 @@ impl PackedMap {
         let Position { cursor, slot } = position;
         let branch = Arc::make_mut(&mut Arc::make_mut(root).children[cursor.branch]);
         let page = &mut branch.children[cursor.page];
-        let old_page_size = page.get_size();
-        if page.try_put(slot, key, value) {
-            self.size = self.size - old_page_size + page.get_size();
-            return;
-        }
         self.size += measure_entry(new_entry);
         self.size -= slot.map_or(0, |slot| measure_entry(page.get_entry(slot)));
+        if page.try_put(slot, key, value) {
+            return;
+        }
         if let (Err(slot), true) = (slot, page.is_oversized()) {
             insert_beside_oversized_page(branch, cursor.page, slot, new_entry);
         } else {
@@ -185,7 +183,7 @@ impl PackedMap {
     }
 
     fn append_page(&mut self, page: Page) {
-        self.size += page.get_size();
+        self.size += page.iter_entries().map(measure_entry).sum::<u64>();
         self.link_page(page);
     }
 
@@ -296,7 +294,8 @@ impl PackedMap {
         let pages = std::iter::from_fn(|| is_before(next).then(|| self.read_page(&mut next))?);
         let last_entries =
             self.get_page(cursor).into_iter().flat_map(Page::iter_entries).take(slot);
-        self.size -= pages.map(Page::get_size).chain(last_entries.map(measure_entry)).sum::<u64>();
+        let removed_entries = pages.flat_map(Page::iter_entries).chain(last_entries);
+        self.size -= removed_entries.map(measure_entry).sum::<u64>();
         if self.get_page(cursor).is_none() {
             self.root = None;
         }

@@ -15,8 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::entry::{Entry, count_common_bytes, get_head};
-use super::measure_entry;
-use super::prefetch::{CACHE_LINE_SIZE, REFERENCE_COUNTS_SIZE, prefetch_bytes};
+use super::prefetch::{CACHE_LINE_SIZE, prefetch_bytes};
 use crate::codec::{Reader, Writer, get_sized_length};
 use crate::records::is_tombstone;
 
@@ -25,11 +24,9 @@ pub(super) const MAX_ENTRY_COUNT: usize = 96;
 /// The largest heap of a page with several entries. A larger entry has a page of its own.
 pub(crate) const MAX_HEAP_SIZE: usize = 8192;
 
-/// The start of a page that is loaded before its header is known.
-const MIN_SEARCH_AREA_SIZE: usize = 3 * CACHE_LINE_SIZE - REFERENCE_COUNTS_SIZE;
-/// The processor streams the rest of a larger entry by itself.
-const MAX_ENTRY_PREFETCH_SIZE: usize = 4 * CACHE_LINE_SIZE;
-const HEADER_SIZE: usize = 16;
+/// The start of a page that usually holds the header, the prefix, the heads and the offsets.
+const SEARCH_AREA_SIZE: usize = 6 * CACHE_LINE_SIZE;
+const HEADER_SIZE: usize = 12;
 const HEAD_SIZE: usize = size_of::<u32>();
 const OFFSET_SIZE: usize = size_of::<u16>();
 /// What an entry takes beside its key and value: its slot, and usually one byte for each of the two sizes.
@@ -46,8 +43,6 @@ struct Header {
     heap_size: usize,
     /// The heap bytes that replaced entries have left behind.
     garbage_size: usize,
-    /// The sum of [`measure_entry`] over the entries.
-    counted_size: usize,
 }
 
 impl Header {
@@ -62,20 +57,15 @@ impl Header {
             prefix_size: read_u16(4),
             garbage_size: read_u16(6),
             heap_size: read_u16(8) | read_u16(10) << 16,
-            counted_size: read_u16(12) | read_u16(14) << 16,
         }
     }
 
-    #[inline]
-    fn write(self, page: &mut [u8]) {
-        let mut bytes = &mut page[..HEADER_SIZE];
-        bytes.write_slice(&[self.entry_count as u8, self.tombstone_count as u8]);
+    fn write(self, mut page: &mut [u8]) {
+        page.write_slice(&[self.entry_count as u8, self.tombstone_count as u8]);
         for field in [self.slot_capacity, self.prefix_size, self.garbage_size] {
-            bytes.write_slice(&(field as u16).to_le_bytes());
+            page.write_slice(&(field as u16).to_le_bytes());
         }
-        for field in [self.heap_size, self.counted_size] {
-            bytes.write_slice(&(field as u32).to_le_bytes());
-        }
+        page.write_slice(&(self.heap_size as u32).to_le_bytes());
     }
 
     fn locate_head(self, slot: usize) -> usize {
@@ -119,23 +109,6 @@ impl Header {
         (&mut page[self.locate_head(slot)..]).write_slice(&head.to_le_bytes());
         (&mut page[self.locate_offset(slot)..]).write_slice(&(self.heap_size as u16).to_le_bytes());
         self.heap_size += entry.get_packed_size(self.prefix_size);
-        self.counted_size += measure_entry(entry) as usize;
-    }
-
-    /// Fills the heap of `page` with the entries of `old_heap` at which its offsets point, without the garbage.
-    fn copy_live_entries(&mut self, page: &mut [u8], old_heap: &[u8]) {
-        let (slots, heap) = page.split_at_mut(self.locate_heap());
-        (self.heap_size, self.garbage_size) = (0, 0);
-        let offsets = &mut slots[self.locate_offset(0)..self.locate_offset(self.entry_count)];
-        for offset in offsets.as_chunks_mut().0 {
-            let source = &old_heap[usize::from(u16::from_le_bytes(*offset))..];
-            let mut reader = Reader(source);
-            reader.read_sized().zip(reader.read_sized()).expect("an offset points at an entry");
-            let size = source.len() - reader.0.len();
-            heap[self.heap_size..][..size].copy_from_slice(&source[..size]);
-            *offset = (self.heap_size as u16).to_le_bytes();
-            self.heap_size += size;
-        }
     }
 }
 
@@ -178,7 +151,6 @@ impl Page {
             prefix_size,
             heap_size: 0,
             garbage_size: 0,
-            counted_size: 0,
         };
         Self::allocate(header.locate_heap() + heap_size, |page| {
             for (target, byte) in
@@ -215,9 +187,11 @@ impl Page {
         header.heap_size - header.garbage_size
     }
 
-    /// Returns the entries' part of the map's size, without reading them.
-    pub fn get_size(&self) -> u64 {
-        Header::read(&self.0).counted_size as u64
+    /// Returns the entries' part of the map's size, to within a few bytes each, without reading them.
+    pub fn estimate_size(&self) -> u64 {
+        let header = Header::read(&self.0);
+        let fixed_size = header.prefix_size + HEAD_SIZE + OFFSET_SIZE;
+        (self.get_live_size() + header.entry_count * fixed_size) as u64
     }
 
     /// Returns whether this page is one entry that exceeds [`MAX_HEAP_SIZE`].
@@ -251,14 +225,8 @@ impl Page {
         }
     }
 
-    pub(super) fn prefetch_header(&self) {
-        prefetch_bytes(&*self.0, 0..MIN_SEARCH_AREA_SIZE);
-    }
-
-    /// Starts to load the heads and offsets that [`Self::prefetch_header`] has left out.
-    pub(super) fn prefetch_slots(&self) {
-        let header = Header::read(&self.0);
-        prefetch_bytes(&*self.0, MIN_SEARCH_AREA_SIZE..header.locate_offset(header.entry_count));
+    pub(super) fn prefetch_search_area(&self) {
+        prefetch_bytes(&*self.0, 0..SEARCH_AREA_SIZE);
     }
 
     /// Starts to load the entry that a search for `key` reads first, or else the offset of a new entry.
@@ -270,8 +238,7 @@ impl Page {
             }
             _ => header.locate_heap() + header.heap_size,
         };
-        let mean_size = (header.heap_size - header.garbage_size) / header.entry_count;
-        prefetch_bytes(&*self.0, start..start + mean_size.min(MAX_ENTRY_PREFETCH_SIZE));
+        prefetch_bytes(&*self.0, start..start + 3 * CACHE_LINE_SIZE);
     }
 
     /// Returns the part of `key` after the prefix and the slots with its head, or the slot for a key without the prefix.
@@ -296,7 +263,7 @@ impl Page {
 
     /// Returns the slot of `key`, or else the slot at which to insert it.
     pub(super) fn find_slot(&self, key: &[u8]) -> Result<usize, usize> {
-        self.prefetch_header();
+        self.prefetch_search_area();
         let (suffix, Range { start: mut low, end: mut high }) = self.find_candidates(key)?;
         while low < high {
             let middle = low.midpoint(high);
@@ -323,26 +290,23 @@ impl Page {
         let old_size = old_entry.map_or(0, |old| old.get_packed_size(header.prefix_size));
         let tombstone_count = header.tombstone_count + usize::from(is_tombstone(value))
             - usize::from(old_entry.is_some_and(|old| is_tombstone(old.value)));
-        let counted_size = header.counted_size - old_entry.map_or(0, measure_entry) as usize;
         if let (Ok(slot), true) = (slot, size <= old_size) {
-            let counted_size = counted_size + measure_entry(entry) as usize;
-            let header = Header { tombstone_count, counted_size, ..header };
-            return self.try_overwrite(header, slot, value, old_size - size);
+            return self.try_overwrite(
+                Header { tombstone_count, ..header },
+                slot,
+                value,
+                old_size - size,
+            );
         }
         let entry_count = header.entry_count + usize::from(slot.is_err());
-        let heap_capacity = self.0.len() - header.locate_heap();
-        if entry_count > header.slot_capacity || header.heap_size + size > heap_capacity {
+        let heap_end = header.locate_heap() + header.heap_size;
+        if entry_count > header.slot_capacity || heap_end + size > self.0.len() {
             let heap_size = self.get_live_size() + size;
             if heap_size > MAX_HEAP_SIZE || entry_count > MAX_ENTRY_COUNT {
                 return false;
             }
             let add_slack = |size: usize| size + size / 4;
-            let has_room = entry_count <= header.slot_capacity
-                && (heap_size + heap_size / 8).min(MAX_HEAP_SIZE) <= heap_capacity;
-            header = match has_room {
-                true => self.compact_heap(),
-                false => self.reallocate(add_slack(entry_count), add_slack(heap_size)),
-            };
+            header = self.reallocate(add_slack(entry_count), add_slack(heap_size));
         }
         let page = Arc::make_mut(&mut self.0);
         if let Err(slot) = slot {
@@ -350,7 +314,7 @@ impl Page {
         }
         let (Ok(slot) | Err(slot)) = slot;
         header.garbage_size += old_size;
-        (header.tombstone_count, header.counted_size) = (tombstone_count, counted_size);
+        header.tombstone_count = tombstone_count;
         header.append_entry(page, slot, entry);
         header.write(page);
         true
@@ -378,33 +342,24 @@ impl Page {
         true
     }
 
-    /// Removes the garbage within the allocation, and returns the new header. A new allocation would be in no cache, and
-    /// pages that move between size classes make the heap of the process grow.
-    fn compact_heap(&mut self) -> Header {
-        let mut header = Header::read(&self.0);
-        let page = Arc::make_mut(&mut self.0);
-        let mut buffer = [0; MAX_HEAP_SIZE];
-        let old_heap = &mut buffer[..header.heap_size];
-        prefetch_bytes(page, header.locate_heap()..page.len());
-        old_heap.copy_from_slice(&page[header.locate_heap()..][..header.heap_size]);
-        header.copy_live_entries(page, old_heap);
-        header.write(page);
-        header
-    }
-
     /// Moves the entries, without garbage, to a new allocation, and returns its header.
     fn reallocate(&mut self, slot_capacity: usize, heap_capacity: usize) -> Header {
         let old = Header::read(&self.0);
-        let mut new = Header { slot_capacity: slot_capacity.min(MAX_ENTRY_COUNT), ..old };
-        prefetch_bytes(&*self.0, 0..self.0.len());
+        let slot_capacity = slot_capacity.min(MAX_ENTRY_COUNT);
+        let mut new = Header { slot_capacity, garbage_size: 0, ..old };
         *self = Self::allocate(new.locate_heap() + heap_capacity.min(MAX_HEAP_SIZE), |page| {
             (&mut page[..]).write_slice(&self.0[..old.locate_head(old.entry_count)]);
-            let offsets = &self.0[old.locate_offset(0)..old.locate_offset(old.entry_count)];
-            (&mut page[new.locate_offset(0)..]).write_slice(offsets);
-            let heap = &self.0[old.locate_heap()..][..old.heap_size];
-            match old.garbage_size {
-                0 => (&mut page[new.locate_heap()..]).write_slice(heap),
-                _ => new.copy_live_entries(page, heap),
+            if old.garbage_size == 0 {
+                let offsets = &self.0[old.locate_offset(0)..old.locate_offset(old.entry_count)];
+                (&mut page[new.locate_offset(0)..]).write_slice(offsets);
+                let heap = &self.0[old.locate_heap()..][..old.heap_size];
+                (&mut page[new.locate_heap()..]).write_slice(heap);
+            } else {
+                prefetch_bytes(&*self.0, 0..self.0.len());
+                new.heap_size = 0;
+                for (slot, entry) in self.iter_entries().enumerate() {
+                    new.append_entry(page, slot, entry);
+                }
             }
             new.write(page);
         });

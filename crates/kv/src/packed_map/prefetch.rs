@@ -6,17 +6,13 @@
 pub(super) use epochkv_types::prefetch::{CACHE_LINE_SIZE, prefetch_bytes};
 use smallvec::SmallVec;
 
-use super::index::Index;
-use super::{PackedMap, Page};
+use super::PackedMap;
 
 /// The processor streams the rest of a larger value by itself.
 const MAX_VALUE_PREFETCH_SIZE: usize = 6 * CACHE_LINE_SIZE;
 
-/// The most lookups whose steps overlap. Most commands need only one, and those paths fit in the first-level cache together.
-pub(crate) const PREFETCH_GROUP_SIZE: usize = 64;
-
-/// The size of the two counts that precede the value of an `Arc`.
-pub(super) const REFERENCE_COUNTS_SIZE: usize = 2 * size_of::<usize>();
+/// The lookups whose steps overlap. Their paths fit in the first-level cache together.
+pub(crate) const PREFETCH_GROUP_SIZE: usize = 32;
 
 type Steps<T> = SmallVec<[T; PREFETCH_GROUP_SIZE]>;
 
@@ -26,31 +22,20 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     prefetch_bytes(value, 0..size_of_val(value).min(MAX_VALUE_PREFETCH_SIZE));
 }
 
-pub(crate) fn prefetch_paths(lookups: &[(&PackedMap, &[u8])]) {
-    let mut roots = Steps::new();
-    for &(map, key) in lookups {
-        let Some(root) = map.root.as_deref() else { continue };
-        root.prefetch_header();
-        roots.push((root, key));
-    }
-    let branches = descend_level(&roots, |branch| branch.prefetch_header());
-    let branches = Steps::from_iter(branches.iter().map(|&(branch, key)| (&**branch, key)));
-    let pages = descend_level(&branches, Page::prefetch_header);
-    pages.iter().for_each(|(page, _)| page.prefetch_slots());
+pub(crate) fn prefetch_paths<'a>(lookups: impl Iterator<Item = (&'a PackedMap, &'a [u8])>) {
+    let roots = lookups.filter_map(|(map, key)| Some((map.root.as_deref()?, key)));
+    let roots: Steps<_> = roots
+        .inspect(|(root, _)| root.prefetch_search_data(8))
+        .inspect(|(root, _)| prefetch_bytes(&root.children, 0..CACHE_LINE_SIZE))
+        .collect();
+    let branches =
+        roots.into_iter().map(|(root, key)| (&*root.children[root.find_child(key)], key));
+    let branches: Steps<_> = branches
+        .inspect(|(branch, _)| branch.prefetch_search_data(super::INLINE_CHILD_COUNT))
+        .collect();
+    let pages =
+        branches.into_iter().map(|(branch, key)| (&branch.children[branch.find_child(key)], key));
+    let pages: Steps<_> = pages.inspect(|(page, _)| prefetch_value(*page)).collect();
+    pages.iter().for_each(|(page, _)| page.prefetch_search_area());
     pages.iter().for_each(|(page, key)| page.prefetch_entry(key));
-}
-
-/// Finds the child for each key in indexes whose headers are being loaded, and calls `prefetch_child` with it.
-fn descend_level<'a, T>(
-    indexes: &[(&'a Index<T>, &'a [u8])],
-    prefetch_child: impl Fn(&T),
-) -> Steps<(&'a T, &'a [u8])> {
-    indexes.iter().for_each(|(index, key)| index.prefetch_group(key));
-    let mut children = Steps::new();
-    for &(index, key) in indexes {
-        let child = &index.children[index.find_child(key)];
-        prefetch_child(child);
-        children.push((child, key));
-    }
-    children
 }

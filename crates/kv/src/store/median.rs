@@ -35,7 +35,7 @@ impl Store {
 fn iter_samples(map: &PackedMap, interval_bytes: u64) -> impl Iterator<Item = Entry<'_>> {
     let mut end = 0;
     map.iter_pages().flat_map(move |page| {
-        let (start, size) = (end, page.get_size());
+        let (start, size) = (end, page.estimate_size());
         end += size;
         (start.div_ceil(interval_bytes)..end.div_ceil(interval_bytes)).map(move |index| {
             let offset = index * interval_bytes - start;

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::Store;
 use crate::codec::Reader;
-use crate::packed_map::{PREFETCH_GROUP_SIZE, prefetch_paths, prefetch_value};
+use crate::packed_map::{PREFETCH_GROUP_SIZE, prefetch_paths};
 use crate::request_id::EncodedId;
 
 /// The count of accesses to prefetch and then run together.
@@ -21,13 +21,6 @@ pub enum Access<'a> {
 
 /// Loads what `accesses` will read into the cache, with their cache misses overlapping. It changes no result.
 pub fn prefetch_accesses<'a>(accesses: impl Iterator<Item = (&'a Store, Access<'a>)>) {
-    let accesses = SmallVec::<[_; ACCESS_GROUP_SIZE]>::from_iter(accesses);
-    for &(store, access) in &accesses {
-        match access {
-            Access::Get(_) => prefetch_value(store.keys.get_map()),
-            Access::Apply(_) => prefetch_value(store),
-        }
-    }
     let mut lookups = SmallVec::<[_; PREFETCH_GROUP_SIZE]>::new();
     for (store, access) in accesses {
         match access {
@@ -42,5 +35,5 @@ pub fn prefetch_accesses<'a>(accesses: impl Iterator<Item = (&'a Store, Access<'
             }
         }
     }
-    prefetch_paths(&lookups);
+    prefetch_paths(lookups.into_iter());
 }
