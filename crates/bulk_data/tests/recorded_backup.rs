@@ -1,4 +1,4 @@
-//! The backup that version 1 wrote, from `testdata/format-1`.
+//! The backups that the earlier releases wrote, from `testdata`.
 
 use std::path::Path;
 
@@ -14,7 +14,12 @@ impl ProgressReporter for SilentReporter {
 
 #[test]
 fn manifest_and_range_files_pass_their_checks() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testdata/format-1/backup");
-    let summary = check_backup(&directory, &SilentReporter).unwrap();
-    assert_eq!((summary.range_count, summary.key_count, summary.request_count), (2, 2, 16));
+    let testdata = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testdata");
+    for (path, request_count) in [("format-1/backup", 16), ("format-2/backup", 18)] {
+        let summary = check_backup(&testdata.join(path), &SilentReporter).unwrap();
+        assert_eq!(
+            (summary.range_count, summary.key_count, summary.request_count),
+            (2, 2, request_count)
+        );
+    }
 }

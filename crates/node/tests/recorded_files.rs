@@ -1,4 +1,4 @@
-//! The files that a node of version 1 wrote, from `testdata/format-1`.
+//! The files that the nodes of earlier releases wrote, from `testdata`.
 
 use std::path::Path;
 use std::process::Command as Program;
@@ -12,9 +12,9 @@ use epochkv_node::{
 use epochkv_storage::{MarkedPosition, Marker, OsFileSystem};
 use tempfile::TempDir;
 
-const RECORDED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testdata/format-1");
-/// A time shortly after the recording.
-const WALL_MS: u64 = 1_799_328_710_000;
+const RECORDED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testdata");
+/// A time shortly after the last recording.
+const WALL_MS: u64 = 1_799_376_650_000;
 
 struct Process {
     node: Node,
@@ -57,10 +57,12 @@ impl Process {
         }
     }
 
-    fn check_contents(&mut self) {
-        for (key, value, version) in
-            [("counter", Some("498"), 2), ("deleted", None, 2), ("other", Some("last"), 12)]
-        {
+    fn check_contents(&mut self, other_version: u64) {
+        for (key, value, version) in [
+            ("counter", Some("498"), 2),
+            ("deleted", None, 2),
+            ("other", Some("last"), other_version),
+        ] {
             let expected = epochkv_kv::ReadResult { value: value.map(Into::into), version };
             assert_eq!(self.execute_request(Request::Get(key.into())), Response::Get(expected));
         }
@@ -79,9 +81,9 @@ impl Process {
     }
 }
 
-fn extract_data_directory() -> TempDir {
+fn extract_data_directory(version: ClusterVersion) -> TempDir {
     let directory = TempDir::new().unwrap();
-    let archive = format!("{RECORDED_DIRECTORY}/data.tar.gz");
+    let archive = format!("{RECORDED_DIRECTORY}/format-{version}/data.tar.gz");
     let status = Program::new("tar").args(["-xzf", &archive]).current_dir(&directory).status();
     assert!(status.unwrap().success());
     directory
@@ -89,10 +91,16 @@ fn extract_data_directory() -> TempDir {
 
 #[test]
 fn data_directory_opens_whole_and_then_refuses_the_previous_release() {
-    let directory = extract_data_directory();
+    check_data_directory(ClusterVersion::V1, 12);
+    check_data_directory(ClusterVersion::V2, 14);
+}
+
+/// The recording of `version` has written the key `other` up to `other_version`.
+fn check_data_directory(version: ClusterVersion, other_version: u64) {
+    let directory = extract_data_directory(version);
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 1).unwrap();
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::V2);
-    process.check_contents();
+    process.check_contents(other_version);
     process.execute_request(Request::Configure(epochkv_control::ConfigCommand::Verify));
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     drop(process);
@@ -101,12 +109,13 @@ fn data_directory_opens_whole_and_then_refuses_the_previous_release() {
     assert!(error.contains("format_version 3, above the supported version 2"), "{error}");
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
-    process.check_contents();
+    process.check_contents(other_version);
 }
 
 #[test]
 fn marker_keeps_its_format() {
-    let markers = OsFileSystem::open_unlocked(Path::new(RECORDED_DIRECTORY)).unwrap();
+    let markers =
+        OsFileSystem::open_unlocked(Path::new(RECORDED_DIRECTORY).join("format-1")).unwrap();
     let expected = MarkedPosition { log_id: 300, position: 7 };
     assert_eq!(Marker::read(&markers, "marker.bin", "kernel"), Some(expected));
 }

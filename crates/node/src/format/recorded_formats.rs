@@ -1,4 +1,4 @@
-//! Compares this release's encodings with the bytes that the code of version 1 wrote to `testdata/format-1`.
+//! Compares this release's encodings with the bytes that the earlier releases wrote to `testdata`.
 //!
 //! A failure here means that a released format has changed. Undo the change: the recorded files stay as they are.
 
@@ -14,7 +14,10 @@ use crate::state_machine::{
     Contents, Outcome, StateMachine, encode_configuration_entry, encode_horizon, encode_write,
 };
 
-const VALUES: &str = include_str!("../../../../testdata/format-1/values.txt");
+const VALUES: [(ClusterVersion, &str); 2] = [
+    (ClusterVersion::V1, include_str!("../../../../testdata/format-1/values.txt")),
+    (ClusterVersion::V2, include_str!("../../../../testdata/format-2/values.txt")),
+];
 const COMMANDS: &str = include_str!("../../../../testdata/format-1/commands.txt");
 /// The horizon of the recorded commands.
 const HORIZON_S: u32 = 1_700_000_000;
@@ -52,19 +55,33 @@ fn translate_names(json: &str) -> String {
 
 /// Decodes the recorded values of a type, and checks that they encode to the same bytes. Their JSON forms must be equal
 /// too, which detects an exchange of two fields or variants of the same type.
-fn load_values<T: Serialize + DeserializeOwned>(name: &str) -> Vec<T> {
-    let load_value = |fields: Vec<&str>| {
-        let (bytes, json) = (decode_hex(fields[0]), translate_names(fields[1]));
+fn load_values<T: Serialize + DeserializeOwned>(name: &str) -> Vec<(ClusterVersion, T)> {
+    let load_value = |version, fields: Vec<&str>| {
+        let json = if version == ClusterVersion::V1 {
+            translate_names(fields[1])
+        } else {
+            fields[1].into()
+        };
+        let bytes = decode_hex(fields[0]);
         let value = decode_exact(&bytes).unwrap_or_else(|error| panic!("{name} {json}: {error}"));
         assert_eq!(encode_value(&value), bytes, "{name} {json}");
         assert_eq!(serde_json::to_string(&value).as_deref().unwrap_or("null"), json);
-        value
+        (version, value)
     };
-    list_lines(VALUES, name).into_iter().map(load_value).collect()
+    let load_version = |(version, text)| {
+        list_lines(text, name).into_iter().map(move |fields| load_value(version, fields))
+    };
+    VALUES.into_iter().flat_map(load_version).collect()
 }
 
 fn check_versioned_values<T: Serialize + DeserializeOwned + VersionedContent>(name: &str) {
-    load_values::<T>(name).iter().for_each(|value| value.assert_supported(ClusterVersion::V1));
+    /// A generated number is at least this, also the version in a `RaiseClusterVersion`, which that command needs.
+    const GENERATED_VERSION: ClusterVersion = ClusterVersion(128);
+    for (version, value) in load_values::<T>(name) {
+        if value.get_min_version() < GENERATED_VERSION {
+            value.assert_supported(version);
+        }
+    }
 }
 
 fn apply_payload(state: &mut StateMachine, payload: &[u8]) -> Outcome {
@@ -106,7 +123,9 @@ fn log_records_snapshot_chunks_and_backup_items_keep_their_encoding() {
 #[test]
 fn configuration_keeps_its_encoding_and_digest() {
     check_versioned_values::<ConfigCommand>("ConfigCommand");
-    for expected in load_values::<ConfigState>("ConfigState").iter().map(encode_value) {
+    for expected in
+        load_values::<ConfigState>("ConfigState").iter().map(|(_, state)| encode_value(state))
+    {
         let state = ConfigState::decode(&expected).unwrap();
         assert_eq!(state.encode(), expected);
         assert_eq!(state.compute_digest(), xxhash_rust::xxh3::xxh3_128(&expected));

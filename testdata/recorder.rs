@@ -1,11 +1,10 @@
-//! Writes `values.txt`, `commands.txt` and `marker.bin`. `record` compiles it as a module of the node crate of commit `d8188ae`.
+//! Writes `values.txt`. `record` compiles it as a module of the node crate of an earlier release.
 
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
-use bytes::Bytes;
 use epochkv_control::{ConfigCommand, ConfigState};
-use epochkv_kv::{BackupItem, Command, Condition, Operation, RestoredRecord, Store, WriteResult};
+use epochkv_kv::BackupItem;
 use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Visitor};
 use serde::{Deserializer, Serialize};
@@ -15,7 +14,6 @@ use crate::encoding::encode_value;
 use crate::network::{FrameHeader, PeerMessage};
 
 const CANDIDATE_COUNT: u64 = 40_000;
-const HORIZON_S: u32 = 1_700_000_000;
 
 /// A deserializer that generates a pseudo-random value of any type.
 #[derive(Default)]
@@ -64,7 +62,11 @@ impl<'de> Deserializer<'de> for &mut Generator {
 
     generate_numbers!(deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128 deserialize_i64);
     serde::forward_to_deserialize_any!(i8 i16 i32 f32 f64 char unit_struct tuple_struct identifier ignored_any);
-    serde::forward_to_deserialize_any!(str string bytes byte_buf);
+    serde::forward_to_deserialize_any!(str string byte_buf);
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_borrowed_bytes(self.draw_below(100).to_string().leak().as_bytes())
+    }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         visitor.visit_string(self.draw_below(100).to_string())
@@ -215,11 +217,12 @@ fn record_values<T: Serialize + DeserializeOwned>(
 ) {
     let generate_value = |seed| {
         let mut generator = Generator { seed, ..Generator::default() };
-        let value = T::deserialize(&mut generator).unwrap();
+        // Random bytes are rarely a valid extension.
+        let value = T::deserialize(&mut generator).ok()?;
         // A map whose keys are bytes has no JSON form.
-        (serde_json::to_string(&value).ok(), encode_value(&value), generator)
+        Some((serde_json::to_string(&value).ok(), encode_value(&value), generator))
     };
-    let mut candidates: Vec<_> = (0..CANDIDATE_COUNT).map(generate_value).collect();
+    let mut candidates: Vec<_> = (0..CANDIDATE_COUNT).filter_map(generate_value).collect();
     candidates.sort_by_key(|(json, bytes, _)| (json.is_none(), bytes.len()));
     for (index, (json, bytes, generator)) in candidates.iter().enumerate() {
         if index == 0 || !generator.covered.is_subset(covered) {
@@ -228,110 +231,12 @@ fn record_values<T: Serialize + DeserializeOwned>(
                 .unwrap();
         }
     }
-    for (_, _, generator) in &candidates {
-        assert_eq!(generator.possible.difference(covered).next(), None, "{name} is not covered");
-    }
-}
-
-/// Returns commands that have every operation, flag, condition, form of request ID and result.
-fn create_commands() -> Vec<Command> {
-    let put = |value: &'static str, condition| Operation::Put {
-        value: value.into(),
-        condition,
-        returns_previous: false,
-    };
-    let add = |delta, min, max, if_present| Operation::Add { delta, min, max, if_present };
-    let restore = |record| Operation::Restore(Box::new(record));
-    let result = WriteResult {
-        status: epochkv_kv::WriteStatus::Applied,
-        version: 300,
-        was_present: true,
-        counter: Some(-300),
-        previous_value: Some("previous".into()),
-    };
-    [
-        ("a", "put", put("1", Condition::Always)),
-        ("a", "put", put("1", Condition::Always)),
-        ("a", "put", put("2", Condition::Always)),
-        ("a", "absent", put("2", Condition::Absent)),
-        ("a", "present", put("2", Condition::Present)),
-        ("a", "value", put("3", Condition::ValueEquals("2".into()))),
-        ("a", "version", put("text", Condition::VersionEquals(3))),
-        ("a", "not-integer", add(1, None, None, false)),
-        (
-            "a",
-            "previous",
-            Operation::Put {
-                value: "".into(),
-                condition: Condition::Always,
-                returns_previous: true,
-            },
-        ),
-        ("a", "delete", Operation::Delete { condition: Condition::VersionEquals(5) }),
-        ("a", "deleted", Operation::Delete { condition: Condition::Always }),
-        ("b", "missing", add(1, None, None, true)),
-        ("b", "018bcfe5-687b-7abc-8def-0123456789ab", add(300, None, None, false)),
-        ("b", "018BCFE5-687C-7ABC-8DEF-0123456789AB", add(-301, Some(0), None, true)),
-        ("b", "018bcfe5-687d-7abc-8def-0123456789ab/60", add(1, None, Some(301), false)),
-        (
-            "b",
-            "018bcfe5-687e-7ABC-8def-0123456789ab",
-            add(1, Some(i64::MIN), Some(i64::MAX), false),
-        ),
-        ("b", "018bcfe0-0000-7abc-8def-0123456789ab/5", add(1, None, None, false)),
-        ("b", "overflow", add(i64::MAX, None, None, false)),
-        ("b", "resolved", Operation::Resolve),
-        ("b", "resolved", add(1, None, None, false)),
-        (
-            "c",
-            "restore",
-            restore(RestoredRecord::Key { value: Some("restored".into()), version: 300 }),
-        ),
-        ("d", "restore", restore(RestoredRecord::Key { value: None, version: 7 })),
-        (
-            "c",
-            "restore",
-            restore(RestoredRecord::Request {
-                request_id: "restored".into(),
-                fingerprint: 1 << 60,
-                result,
-            }),
-        ),
-        ("c", "restored", Operation::Resolve),
-        ("c", "restore", restore(RestoredRecord::VersionFloor(1_000))),
-    ]
-    .map(|(key, id, operation)| Command { key: Bytes::from(key), request_id: id.into(), operation })
-    .into()
-}
-
-fn record_commands() -> String {
-    let (mut store, mut output) = (Store::new(0), String::new());
-    for command in create_commands() {
-        let payload = crate::range::encode_write(&command);
-        let result = store.apply(&payload[1..], HORIZON_S);
-        let fields =
-            [&payload[..], &encode_value(&command), &encode_value(&result)].map(format_hex);
-        writeln!(output, "command {} {:?}", fields.join(" "), result.status).unwrap();
-    }
-    writeln!(
-        output,
-        "digest {}",
-        format_hex(&store.compute_digest_with_requests(HORIZON_S).to_be_bytes())
-    )
-    .unwrap();
-    let mut items = Vec::new();
-    store.iter_backup_items().for_each(|item| item.encode_item(&mut items));
-    writeln!(output, "items {}", format_hex(&items)).unwrap();
-    for chunk in store.clone().into_chunks(None) {
-        writeln!(output, "chunk {}", format_hex(&chunk)).unwrap();
-    }
-    for chunk in store.into_chunks(Some(HORIZON_S)) {
-        writeln!(output, "delta {}", format_hex(&chunk)).unwrap();
-    }
-    let entry = crate::range::encode_configuration_entry(&[&ConfigCommand::Verify], 1_000);
-    writeln!(output, "entry {}", format_hex(&entry)).unwrap();
-    writeln!(output, "horizon {}", format_hex(&crate::range::encode_horizon(HORIZON_S))).unwrap();
-    output
+    // An extension has no field yet, and a copy of a range never leaves its node.
+    let is_encodable = |part: &&String| !part.ends_with("Extension") && !part.ends_with("::Copy");
+    let possible = candidates.iter().flat_map(|(_, _, generator)| &generator.possible);
+    let missing: BTreeSet<_> =
+        possible.filter(is_encodable).filter(|part| !covered.contains(*part)).collect();
+    assert!(missing.is_empty(), "{name} is not covered: {missing:?}");
 }
 
 #[test]
@@ -346,8 +251,4 @@ fn record_formats() {
     record_values::<ConfigState>("ConfigState", covered, output);
     let directory = std::path::PathBuf::from(std::env::var_os("OUTPUT_DIRECTORY").unwrap());
     std::fs::write(directory.join("values.txt"), output).unwrap();
-    std::fs::write(directory.join("commands.txt"), record_commands()).unwrap();
-    let markers = epochkv_storage::OsFileSystem::open_unlocked(&directory).unwrap();
-    let (mut marker, _) = epochkv_storage::Marker::open(markers, "marker.bin", "kernel").unwrap();
-    marker.write(epochkv_storage::MarkedPosition { log_id: 300, position: 7 }).unwrap();
 }
