@@ -135,13 +135,14 @@ impl OutgoingConnections {
 
     /// Authenticates an acknowledgement of `session`, and returns it with its sender and that node's region.
     pub fn open_acknowledgement(
-        &self,
+        &mut self,
         session: SessionId,
         bytes: &mut [u8],
     ) -> Option<(Datagram, NodeId, String)> {
-        let connection = &self.connections[self.find_session_index(session)?];
+        let index = self.find_session_index(session)?;
+        let connection = &mut self.connections[index];
         let (datagram, region) =
-            connection.datagram_sender.as_ref()?.open_acknowledgement(bytes)?;
+            connection.datagram_sender.as_mut()?.open_acknowledgement(bytes)?;
         Some((datagram, connection.node, region))
     }
 

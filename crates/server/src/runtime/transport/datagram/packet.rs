@@ -1,14 +1,15 @@
 //! The bytes of a datagram.
 //!
 //! A datagram is its session (4 bytes), kind (1), number (6), the sender's monotonic time (4), the window's start (6)
-//! and length (1), a seed (1), and a payload. Integers are little-endian. With TLS, ChaCha20-Poly1305 encrypts the payload and
-//! authenticates the header. Each direction of a session has its own key, and the number is the nonce. Without TLS a
+//! and length (1), a seed (1), and a payload. Integers are little-endian. With TLS, AES-256-GCM encrypts the payload and
+//! authenticates the header. Each direction of a session has its own keys, and the number is the nonce. Without TLS a
 //! checksum of both follows the payload: that of UDP has only 16 bits, and network adapters compute it again.
 
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
+use ring::hkdf::{HKDF_SHA256, Prk};
 use serde::{Deserialize, Serialize};
 
 use super::erasure::MAX_WINDOW_LENGTH;
@@ -32,9 +33,10 @@ pub const MAX_OFFSET: u64 = (1 << (8 * COUNTER_SIZE)) - 1;
 /// A source symbol is the sequence offset and the size (2 bytes) of a chunk, and the chunk.
 pub const SYMBOL_HEADER_SIZE: usize = COUNTER_SIZE + 2;
 
-const KEY_SIZE: usize = 32;
-/// The keys of both directions.
-pub const KEY_MATERIAL_SIZE: usize = 2 * KEY_SIZE;
+/// The secret from which the keys of both directions are derived.
+pub const KEY_MATERIAL_SIZE: usize = 32;
+/// One key protects this many datagrams, which is below the limit of AES-GCM for records of 16 KiB (RFC 8446, 5.5).
+pub const DATAGRAMS_PER_KEY: u64 = 1 << 23;
 
 /// Chosen at random by the sender.
 pub type SessionId = u32;
@@ -177,28 +179,41 @@ impl Outbox {
 }
 
 /// The keys of a session, or none if peers connect without TLS.
-pub struct Cipher(Option<Box<[LessSafeKey; 2]>>);
+pub struct Cipher(Option<Box<Keys>>);
+
+struct Keys {
+    secret: Prk,
+    /// The last used key of each direction, with its generation.
+    latest: [Option<(u64, LessSafeKey)>; 2],
+}
 
 impl Cipher {
     pub fn new(key_material: Option<[u8; KEY_MATERIAL_SIZE]>) -> Self {
-        Self(key_material.map(|material| {
-            Box::new([0, KEY_SIZE].map(|start| {
-                let key = UnboundKey::new(&CHACHA20_POLY1305, &material[start..start + KEY_SIZE]);
-                LessSafeKey::new(key.expect("KEY_SIZE is the key size of ChaCha20-Poly1305"))
-            }))
-        }))
+        let secret = key_material.map(|material| Prk::new_less_safe(HKDF_SHA256, &material));
+        Self(secret.map(|secret| Box::new(Keys { secret, latest: [None, None] })))
     }
 
-    fn find_key(&self, header: &Header) -> Option<(&LessSafeKey, Nonce)> {
+    /// The key depends only on `header`, so a forged or overtaken datagram costs at most two derivations.
+    fn find_key(&mut self, header: &Header) -> Option<(&LessSafeKey, Nonce)> {
+        let Keys { secret, latest } = self.0.as_deref_mut()?;
+        let direction = u8::from(header.kind == Kind::Acknowledgement);
+        let generation = header.number / DATAGRAMS_PER_KEY;
+        let entry = &mut latest[usize::from(direction)];
+        entry.take_if(|entry| entry.0 != generation);
+        let (_, key) = entry.get_or_insert_with(|| {
+            let label = [&[direction][..], &generation.to_le_bytes()];
+            let key =
+                secret.expand(&label, &AES_256_GCM).expect("a key is within the limit of HKDF");
+            (generation, LessSafeKey::new(key.into()))
+        });
         let mut nonce = [0; NONCE_LEN];
         nonce[..8].copy_from_slice(&header.number.to_le_bytes());
-        let key = &self.0.as_ref()?[usize::from(header.kind == Kind::Acknowledgement)];
         Some((key, Nonce::assume_unique_for_key(nonce)))
     }
 
     /// Appends a datagram to `outbox`, whose payload `write_payload` appends. The caller uses each number once per direction.
     pub(super) fn seal_datagram(
-        &self,
+        &mut self,
         header: &Header,
         outbox: &mut Outbox,
         write_payload: impl FnOnce(&mut Vec<u8>),
@@ -219,7 +234,7 @@ impl Cipher {
 
     /// Authenticates and decrypts `bytes`, from which `header` was decoded. The payload takes its memory from `arena`.
     pub(super) fn open_datagram(
-        &self,
+        &mut self,
         header: Header,
         bytes: &mut [u8],
         arena: &mut BytesMut,

@@ -352,7 +352,7 @@ impl DatagramSender {
     }
 
     /// Authenticates `bytes`, and returns the datagram with its sender's region.
-    pub fn open_acknowledgement(&self, bytes: &mut [u8]) -> Option<(Datagram, String)> {
+    pub fn open_acknowledgement(&mut self, bytes: &mut [u8]) -> Option<(Datagram, String)> {
         let datagram =
             self.cipher.open_datagram(Header::decode(bytes)?, bytes, &mut BytesMut::new())?;
         let Acknowledgement { region, .. } = postcard::from_bytes(&datagram.payload).ok()?;

@@ -7,7 +7,7 @@ use bytes::BytesMut;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::packet::{Header, Kind};
+use super::packet::{DATAGRAMS_PER_KEY, Header, Kind};
 use super::receiver::DatagramReceiver;
 use super::*;
 use crate::runtime::transport::counters::{DatagramEvent, TransportCounters};
@@ -478,31 +478,48 @@ fn frames_arrive_once_and_in_order_under_any_faults() {
 
 #[test]
 fn datagram_is_encrypted_and_any_change_or_other_key_is_rejected() {
-    let (cipher, mut outbox) = (Cipher::new(KEY_MATERIAL), Outbox::default());
+    let (mut cipher, mut outbox) = (Cipher::new(KEY_MATERIAL), Outbox::default());
     cipher.seal_datagram(&create_header(Kind::Source, 1), &mut outbox, |bytes| {
         bytes.extend(b"secret")
     });
-    let open_copy = |cipher: &Cipher, mut bytes: Vec<u8>| {
+    let open_copy = |cipher: &mut Cipher, mut bytes: Vec<u8>| {
         cipher.open_datagram(Header::decode(&bytes)?, &mut bytes, &mut BytesMut::new())
     };
-    assert_eq!(open_copy(&cipher, outbox.bytes.clone()).unwrap().payload, &b"secret"[..]);
+    assert_eq!(open_copy(&mut cipher, outbox.bytes.clone()).unwrap().payload, &b"secret"[..]);
     assert!(!outbox.bytes.windows(6).any(|window| window == b"secret"));
-    assert!(open_copy(&Cipher::new(Some([3; KEY_MATERIAL_SIZE])), outbox.bytes.clone()).is_none());
+    assert!(
+        open_copy(&mut Cipher::new(Some([3; KEY_MATERIAL_SIZE])), outbox.bytes.clone()).is_none()
+    );
     for bit in 0..outbox.bytes.len() * 8 {
         let mut damaged = outbox.bytes.clone();
         damaged[bit / 8] ^= 1 << (bit % 8);
-        assert!(open_copy(&cipher, damaged).is_none(), "bit {bit}");
-        assert!(open_copy(&cipher, outbox.bytes[..bit / 8].to_vec()).is_none());
+        assert!(open_copy(&mut cipher, damaged).is_none(), "bit {bit}");
+        assert!(open_copy(&mut cipher, outbox.bytes[..bit / 8].to_vec()).is_none());
+    }
+}
+
+#[test]
+fn datagrams_of_both_directions_are_opened_in_any_order_around_a_change_of_the_key() {
+    let (mut sender, mut receiver) = (Cipher::new(KEY_MATERIAL), Cipher::new(KEY_MATERIAL));
+    let mut ciphertexts = std::collections::BTreeSet::new();
+    for kind in [Kind::Source, Kind::Acknowledgement] {
+        for number in [DATAGRAMS_PER_KEY, DATAGRAMS_PER_KEY - 1, DATAGRAMS_PER_KEY + 1] {
+            let (header, mut outbox) = (create_header(kind, number), Outbox::default());
+            sender.seal_datagram(&header, &mut outbox, |bytes| bytes.extend(b"secret"));
+            assert!(ciphertexts.insert(outbox.bytes[23..29].to_vec()));
+            let datagram = receiver.open_datagram(header, &mut outbox.bytes, &mut BytesMut::new());
+            assert_eq!(datagram.unwrap().payload, &b"secret"[..]);
+        }
     }
 }
 
 #[test]
 fn datagram_with_a_flipped_bit_is_rejected_without_tls() {
-    let (cipher, mut outbox) = (Cipher::new(None), Outbox::default());
+    let (mut cipher, mut outbox) = (Cipher::new(None), Outbox::default());
     cipher.seal_datagram(&create_header(Kind::Source, 1), &mut outbox, |bytes| {
         bytes.extend(b"payload")
     });
-    let open_copy = |mut bytes: Vec<u8>| {
+    let mut open_copy = |mut bytes: Vec<u8>| {
         cipher.open_datagram(Header::decode(&bytes)?, &mut bytes, &mut BytesMut::new())
     };
     assert_eq!(open_copy(outbox.bytes.clone()).unwrap().payload, &b"payload"[..]);
