@@ -37,7 +37,7 @@ pub(super) struct Arrivals {
     /// The latest heartbeat's time on the sender's clock.
     sent_at_us: u64,
     arrived_at_us: u64,
-    /// `arrived_at_us`, plus the time since then for which this node did not run.
+    /// `arrived_at_us`, or the arrival of a later frame, plus the time since then for which this node did not run.
     silent_since_us: u64,
     /// Whether the current silence has led to a report or a suspicion.
     is_flagged: bool,
@@ -104,6 +104,11 @@ impl Arrivals {
         self.flagged_gaps_us.record_sample(if was_false_flag { gap_us } else { 0 }, now_us);
         self.network_gaps_us.record_sample(if is_regular { network_gap_us } else { 0 }, now_us);
         (self.sent_at_us, self.arrived_at_us, self.silent_since_us) = (sent_at_us, now_us, now_us);
+    }
+
+    /// Notes that the sender's frames arrive, although its heartbeat is behind them.
+    pub fn end_silence(&mut self, now_us: u64) {
+        self.silent_since_us = now_us;
     }
 
     /// Discounts `duration_us` before `now_us`, for which this node did not run.

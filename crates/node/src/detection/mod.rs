@@ -156,6 +156,13 @@ impl FailureDetector {
         }
     }
 
+    /// Records a frame that precedes the heartbeat of a large flush.
+    pub fn record_leading_frame(&mut self, sender: NodeId, now_us: u64) {
+        if let Some(peer) = self.peers.get_mut(&sender) {
+            peer.arrivals.end_silence(now_us);
+        }
+    }
+
     pub fn handle_message(&mut self, sender: NodeId, message: DetectionMessage, now_us: u64) {
         match message {
             DetectionMessage::Heartbeat(heartbeat) => {

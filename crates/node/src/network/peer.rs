@@ -285,7 +285,20 @@ impl Peer {
         let round_trip_us = self.path.round_trip_us.unwrap_or(0);
         let link = &mut self.channels[header.channel as usize];
         link.must_send |= has_body && header.channel == Channel::Bulk;
-        link.receive_frame(header.position, has_body, now_us, round_trip_us)
+        let acknowledged_bytes = link.acknowledged_bytes;
+        let is_in_order = link.receive_frame(header.position, has_body, now_us, round_trip_us);
+        // Only the last frame of a flush has a heartbeat, so no echo advances while a large flush is in transit in either
+        // direction. Its progress counts as an answer, which [`MAX_EXTRA_ECHO_AGE_US`] bounds.
+        let has_progress = (is_in_order && has_body && header.heartbeat.is_none())
+            || link.acknowledged_bytes > acknowledged_bytes;
+        if has_progress
+            && header.channel == Channel::Control
+            && !self.is_suspected
+            && self.latest_echo_us > 0
+        {
+            self.answered_at_us = self.answered_at_us.max(now_us);
+        }
+        is_in_order
     }
 
     /// Returns the next frame of this flush on `channel`, if any.
@@ -395,6 +408,35 @@ mod tests {
     #[test]
     fn steady_frames_in_flight_above_the_limit_are_no_overflow() {
         assert!(!detect_overflow_under_load(|sent_count| sent_count.saturating_sub(4)));
+    }
+
+    /// Lets one body of a large flush arrive every 100 ms, and returns the time at which the peer is suspected.
+    fn find_suspicion_time_us(is_incoming: bool) -> Option<u64> {
+        let mut peer = Peer { shares_range: true, latest_echo_us: 1, ..Peer::default() };
+        for _ in 0..100 {
+            let link = &mut peer.channels[Channel::Control as usize];
+            link.get_open_body(BODY_BYTES, 0).extend([0; BODY_BYTES]);
+            link.take_frame(true, 0);
+        }
+        (1..=100).find_map(|count| {
+            let (sequence, expected) = if is_incoming { (count - 1, 0) } else { (0, count) };
+            let header = LinkHeader {
+                source: Endpoint { boot: BootId(1), generation: 0 },
+                destination: None,
+                channel: Channel::Control,
+                position: ChannelPosition { sequence, expected, has_gap: false, is_current: false },
+                heartbeat: None,
+            };
+            let now_us = 100_000 * count;
+            peer.receive_frame(&header, is_incoming, now_us);
+            peer.detect_failure(now_us, 800_000);
+            peer.is_suspected.then_some(now_us)
+        })
+    }
+
+    #[test]
+    fn large_flush_in_transit_is_no_silence_until_the_echo_is_too_late() {
+        assert_eq!([true, false].map(find_suspicion_time_us), [Some(2_400_000); 2]);
     }
 
     #[test]

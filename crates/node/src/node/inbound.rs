@@ -132,6 +132,8 @@ impl Node {
         if let Some(heartbeat) = &header.heartbeat {
             let boot = header.source.boot;
             self.failure_detector.record_heartbeat(sender, boot, heartbeat.sent_at_us, now_us);
+        } else if arrival.is_in_order && header.channel == Channel::Control {
+            self.failure_detector.record_leading_frame(sender, now_us);
         }
         // The reset comes first. Otherwise a replica would take the body's proposal as the successor of a lost one.
         if arrival.has_reset {
