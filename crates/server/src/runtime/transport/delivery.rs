@@ -15,6 +15,10 @@ use crate::runtime::{FaultInjector, FaultRules};
 /// The total size of the queued frames above which further delayed frames are dropped.
 const MAX_DELAYED_BYTES: usize = 512 << 20;
 
+/// The bytes of one lane from which its further arrivals wait for the node's next cycle. A cycle with all large values
+/// in flight would delay the node's heartbeats for longer than the failure timeout.
+const MAX_CYCLE_BYTES: usize = 1 << 20;
+
 /// The payload of a TCP segment at an MTU of 1,500 bytes.
 pub const SEGMENT_SIZE: usize = 1_448;
 
@@ -56,7 +60,12 @@ impl Arrival {
 }
 
 /// The arrivals of one source by one carrier, with their delivery times. Those never decrease, even if the delay does.
-type Lane = VecDeque<(u64, Arrival)>;
+#[derive(Default)]
+struct Lane {
+    arrivals: VecDeque<(u64, Arrival)>,
+    /// The size of the arrivals that have been drained for the current cycle of the node.
+    cycle_bytes: usize,
+}
 
 /// Holds arrivals until their delivery time. The frames of one [`Source`] stay in arrival order, and so do its datagrams.
 #[derive(Default)]
@@ -130,7 +139,7 @@ impl DeliveryQueue {
 
     fn push_arrival(&mut self, source: Source, arrival: Arrival, delivery_us: u64) {
         let is_datagram = matches!(arrival, Arrival::Datagram(_));
-        let lane = &mut self.lanes.entry(source).or_default()[usize::from(is_datagram)];
+        let lane = &mut self.lanes.entry(source).or_default()[usize::from(is_datagram)].arrivals;
         let delivery_us = delivery_us.max(lane.back().map_or(0, |entry| entry.0));
         self.next_delivery_us = Some(delivery_us.min(self.next_delivery_us.unwrap_or(u64::MAX)));
         self.queued_bytes += arrival.get_size();
@@ -142,7 +151,7 @@ impl DeliveryQueue {
         self.lanes
             .values()
             .flatten()
-            .flatten()
+            .flat_map(|lane| &lane.arrivals)
             .any(|(_, arrival)| arrival.find_session() == Some(session))
     }
 
@@ -151,7 +160,7 @@ impl DeliveryQueue {
         self.next_delivery_us.unwrap_or(u64::MAX)
     }
 
-    /// Passes the arrivals that are due to `consume`.
+    /// Passes the arrivals that are due to `consume`, up to each lane's limit for the cycle.
     pub fn drain_arrivals(&mut self, now_us: u64, mut consume: impl FnMut(Source, Arrival)) {
         if self.next_delivery_us.take_if(|time_us| *time_us <= now_us).is_none() {
             return;
@@ -159,19 +168,28 @@ impl DeliveryQueue {
         for (&source, lanes) in &mut self.lanes {
             // The datagrams come first: those of a connection precede the frames of its successor.
             for lane in lanes.iter_mut().rev() {
-                while let Some((_, arrival)) = lane.pop_front_if(|entry| entry.0 <= now_us) {
+                while lane.cycle_bytes < MAX_CYCLE_BYTES
+                    && let Some((_, arrival)) =
+                        lane.arrivals.pop_front_if(|entry| entry.0 <= now_us)
+                {
+                    lane.cycle_bytes += arrival.get_size();
                     self.queued_bytes -= arrival.get_size();
                     consume(source, arrival);
                 }
-                let next_us = lane.front().map(|entry| entry.0);
+                let next_us = lane.arrivals.front().map(|entry| entry.0);
                 self.next_delivery_us = next_us.into_iter().chain(self.next_delivery_us).min();
             }
         }
     }
 
+    /// Notes that the node has taken everything that was drained.
+    pub fn start_cycle(&mut self) {
+        self.lanes.values_mut().flatten().for_each(|lane| lane.cycle_bytes = 0);
+    }
+
     /// Forgets the sources that have nothing queued.
     pub fn remove_idle_sources(&mut self) {
-        self.lanes.retain(|_, lanes| lanes.iter().any(|lane| !lane.is_empty()));
+        self.lanes.retain(|_, lanes| lanes.iter().any(|lane| !lane.arrivals.is_empty()));
     }
 }
 
@@ -246,6 +264,18 @@ mod tests {
         actual.extend(pop_payloads(&mut queue, u64::MAX));
         assert_eq!(actual, expected);
         assert!(queue.counters.list_packet_counts()[0].1.lost_count > 0);
+    }
+
+    #[test]
+    fn backlog_of_one_sender_is_spread_over_cycles_and_delays_no_other() {
+        let mut queue = DeliveryQueue::default();
+        (0..MAX_CYCLE_BYTES + 5).for_each(|_| push_frame(&mut queue, 1, 0, 1));
+        assert_eq!(pop_payloads(&mut queue, 0).len(), MAX_CYCLE_BYTES);
+        push_frame(&mut queue, 2, 0, 2);
+        assert_eq!(pop_payloads(&mut queue, 0), [2]);
+        assert_eq!(queue.get_next_delivery_us(), 0);
+        queue.start_cycle();
+        assert_eq!(pop_payloads(&mut queue, 0), [1; 5]);
     }
 
     #[test]

@@ -345,10 +345,13 @@ impl Transport {
         if self.payloads.is_empty() { u64::MAX } else { 0 }
     }
 
-    /// Removes the next received frame that is due.
+    /// Removes the next received frame that is due. `None` ends the frames of the node's cycle.
     pub fn take_frame(&mut self, now_us: u64) -> Option<(Source, Vec<u8>)> {
         if self.payloads.is_empty() {
             self.handle_arrivals(now_us);
+        }
+        if self.payloads.is_empty() {
+            self.queue.start_cycle();
         }
         self.payloads.pop_front()
     }

@@ -43,6 +43,8 @@ const MAX_STREAM_LAG_US: u64 = 1_000_000;
 const ABANDONED_STREAM_LAG_US: u64 = 3_000_000;
 /// The most bytes in one frame of TCP, which the receiver can use only when it is complete.
 const MAX_STREAM_CHUNK_SIZE: usize = 64 << 10;
+/// The most copies of a backlog that wait for the TCP socket.
+const MAX_STREAM_OUTPUT_BYTES: usize = 1 << 20;
 
 /// More gaps than this, with overdue bytes and a queue, show congestion.
 const MAX_RANDOM_GAP_COUNT: usize = 3;
@@ -236,7 +238,13 @@ impl DatagramSender {
         if self.selector.get_carriers() == Carriers::Both
             && (self.stream_lag_us < MAX_STREAM_LAG_US || self.get_unsent_bytes() > 0)
         {
-            self.copy_to_stream(output, now_us);
+            // The frames of a backlog are copied over several cycles, each of which runs this for their pacing.
+            let max_size = if self.get_unsent_bytes() > 0 {
+                MAX_STREAM_OUTPUT_BYTES.saturating_sub(output.len())
+            } else {
+                MAX_UNACKNOWLEDGED_BYTES
+            };
+            self.copy_to_stream(max_size, output, now_us);
         }
         if self.selector.take_probe(self.last_number + 1, now_us) {
             self.send_path_probes(outbox, now_us);
@@ -270,14 +278,15 @@ impl DatagramSender {
         self.path.take_send_quota(size, self.sent_offset - self.echoed_offset, now_us)
     }
 
-    /// Gives TCP the unacknowledged bytes that it lacks.
-    fn copy_to_stream(&mut self, output: &mut BytesMut, now_us: u64) {
+    /// Gives TCP at most `max_size` of the unacknowledged bytes that it lacks.
+    fn copy_to_stream(&mut self, max_size: usize, output: &mut BytesMut, now_us: u64) {
         let Range { start, end } = self.retained.get_range();
-        if self.stream_offset == end {
+        if self.stream_offset == end || max_size == 0 {
             return;
         }
         // Even without bytes, a chunk tells the receiver the offset of TCP's next frame.
         let start = start.max(self.stream_offset);
+        let end = end.min(start.saturating_add(max_size as u64));
         for offset in (start..end.max(start + 1)).step_by(MAX_STREAM_CHUNK_SIZE) {
             let [head, tail] =
                 self.retained.get_slices(offset..end.min(offset + MAX_STREAM_CHUNK_SIZE as u64));
@@ -473,7 +482,7 @@ impl DatagramSender {
 
     /// Leaves the unacknowledged bytes to TCP.
     fn stop_datagrams(&mut self, output: &mut BytesMut, now_us: u64) {
-        self.copy_to_stream(output, now_us);
+        self.copy_to_stream(usize::MAX, output, now_us);
         self.release_bytes(self.stream_offset);
         (self.unprotected_since_us, self.stream_marker, self.silence_us) = (None, None, 0);
     }
