@@ -21,7 +21,7 @@ use crate::{FaultState, Progress, Report, RunOptions, SecondProgress, Stage, Tar
 
 const DEFAULT_RANGES_PER_NODE: u64 = 20;
 /// The rate above which a region gets another worker. A worker then uses at most about half a core.
-const MAX_RATE_PER_WORKER: f64 = 125_000.0;
+const MAX_RATE_PER_WORKER: f64 = 75_000.0;
 /// The time between two checks of whether the requests of one second have finished.
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The time for the pacers to start, before the first phase.

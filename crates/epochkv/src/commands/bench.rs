@@ -68,7 +68,7 @@ pub struct BenchArguments {
     /// With --pin: let only a failed member override the pin
     #[arg(long, requires = "pin")]
     strict: bool,
-    /// The generator's workers per region [default: one per 125,000 operations/s]
+    /// The generator's workers per region [default: one per 75,000 operations/s]
     #[arg(long, value_name = "N")]
     workers_per_region: Option<usize>,
     #[command(flatten)]
