@@ -91,10 +91,14 @@ impl NodeContext {
 
     /// See [`Overlay::select_next_hop`]. Below cluster version 3 no node relays.
     pub fn select_next_hop(&self, target: NodeId, rotation: usize) -> Option<NodeId> {
-        match self.get_cluster_version() >= ClusterVersion::V3 {
-            true => self.overlay.select_next_hop(target, rotation, &self.links),
-            false => Some(target),
+        if self.get_cluster_version() < ClusterVersion::V3 {
+            return Some(target);
         }
+        // A message would wait for the address, and then open a link to a node that may be no neighbor.
+        let has_address = self.directory.get_node(target).is_some()
+            || self.config.seeds.contains(&target)
+            || self.links.find_peer(target).is_some_and(|peer| peer.get_boot().is_some());
+        self.overlay.select_next_hop(target, rotation, &self.links).filter(|_| has_address)
     }
 
     /// Like [`Self::select_next_hop`], but takes a longer path if the relays of the shortest ones have failed.
