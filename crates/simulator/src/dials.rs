@@ -2,41 +2,53 @@
 //!
 //! The first frame between two nodes opens their link, and its sender must have a reason in the placement.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_consensus::NodeId;
+use epochkv_node::OutgoingFrame;
 
+use crate::process::Process;
 use crate::simulation::Simulation;
 use crate::{Failure, FailureKind};
+
+/// How long a frame may wait for a sync, while the reason for its link ends.
+const MAX_FRAME_DELAY_US: u64 = 1_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Dials {
     /// Each pair of linked nodes, in both orders.
     links: BTreeSet<(NodeId, NodeId)>,
+    /// Each node's directory version, and when it last changed or the node had only its seeds to dial.
+    changes: BTreeMap<NodeId, (u64, u64)>,
     /// The time, the sender and the receiver of each first frame for which the sender's state had no reason.
     unexplained: Vec<(u64, NodeId, NodeId)>,
 }
 
 impl Simulation {
-    /// Notes that the machine at `index` sends a frame to `receiver`.
-    pub fn record_frame_receiver(&mut self, index: usize, receiver: NodeId) {
+    /// Notes that the machine at `index` sends `frames`.
+    pub fn record_dials(&mut self, index: usize, frames: &[OutgoingFrame]) {
         let (machine, now_us) = (&self.machines[index], self.get_time_us());
-        let sender = machine.config.info.id;
-        if self.dials.links.insert((sender, receiver)) {
-            self.dials.links.insert((receiver, sender));
-            if machine.process.as_ref().is_some_and(|process| !process.node.may_dial(receiver)) {
-                self.dials.unexplained.push((now_us, sender, receiver));
+        let Some(Process { node, .. }) = &machine.process else { return };
+        let (sender, dials) = (machine.config.info.id, &mut self.dials);
+        let version = node.get_directory().get_version();
+        let change = dials.changes.entry(sender).or_default();
+        if change.0 != version || !node.has_responsive_neighbor() {
+            *change = (version, now_us);
+        }
+        let is_settled = now_us >= change.1 + MAX_FRAME_DELAY_US;
+        for &OutgoingFrame { node: receiver, .. } in frames {
+            if dials.links.insert((sender, receiver)) {
+                dials.links.insert((receiver, sender));
+                if is_settled && !node.may_dial(receiver) {
+                    dials.unexplained.push((now_us, sender, receiver));
+                }
             }
         }
     }
 
     /// Fails for a link without a reason. A frame can leave after its sender has dropped the epoch that caused it, so any
     /// common epoch counts.
-    pub fn check_dials(&mut self) -> Result<(), Failure> {
-        let count_peers =
-            |node| self.dials.links.range((node, NodeId(0))..=(node, NodeId(u32::MAX))).count();
-        let peer_counts = self.machines.iter().map(|machine| count_peers(machine.config.info.id));
-        self.counters.add_count("sim_max_peers", peer_counts.max().unwrap_or(0) as u64);
+    pub fn check_dials(&self) -> Result<(), Failure> {
         let mut dials = self.dials.unexplained.iter();
         match dials.find(|&&(_, sender, receiver)| !self.monitor.has_common_epoch(sender, receiver))
         {

@@ -281,6 +281,7 @@ impl Simulation {
         responses: Vec<(u64, Response)>,
     ) -> Result<(), Failure> {
         let sent_us = self.get_time_us();
+        self.record_dials(sender, &frames);
         self.tear_flush(sender, &mut frames);
         for OutgoingFrame { node, channel, header: mut frame, body, .. } in frames {
             let receiver = get_machine_index(node);
@@ -288,7 +289,6 @@ impl Simulation {
             if !self.machines[sender].knows_address[receiver] {
                 continue;
             }
-            self.record_frame_receiver(sender, node);
             frame.extend_from_slice(&body);
             self.update_fingerprint(&frame);
             if let Some(delay_us) =

@@ -198,12 +198,16 @@ impl Node {
     /// may open another one, which the simulator checks.
     pub fn may_dial(&self, node: NodeId) -> bool {
         let context = &self.context;
-        context.get_config().seeds.contains(&node)
-            || context.get_cluster_version() < ClusterVersion::V3
+        context.get_cluster_version() < ClusterVersion::V3
             || context.get_overlay().permits_link(node)
             || self.ranges.iter().any(|range| range.has_member_or_learner(node))
             || self.catch_ups.has_donor(node)
             || self.failure_detector.reports_to(node)
+    }
+
+    /// Returns whether a neighbor in the overlay may answer. Otherwise the node may also dial its seeds.
+    pub fn has_responsive_neighbor(&self) -> bool {
+        self.context.get_overlay().select_detour(0, &self.context.links).is_some()
     }
 
     /// Returns the state of the node.
