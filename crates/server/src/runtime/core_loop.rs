@@ -93,7 +93,12 @@ impl CoreLoop {
 
     /// Sleeps until the next step may start. Unlike the poll, this wait is not ended by frames and requests.
     pub fn run_pause(&mut self) {
-        let end_us = self.schedule.get_next_step_us(self.node.serves_lease_reads());
+        let serves_lease_reads = self.node.serves_lease_reads();
+        // A pause between passes would only delay a client that waits for each answer.
+        if serves_lease_reads && self.cycle.pending.get_count() <= 1 {
+            return self.finish_executions();
+        }
+        let end_us = self.schedule.get_next_step_us(serves_lease_reads);
         let compute_timeout =
             |end_us: u64| Duration::from_micros(end_us.saturating_sub(get_monotonic_us()));
         if let Some(due_at_us) = self.find_frame_deadline_us() {

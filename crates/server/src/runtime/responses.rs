@@ -138,6 +138,10 @@ impl PendingRequests {
         u64::from(self.sequence_number) << 32 | self.callers.insert(caller) as u64
     }
 
+    pub fn get_count(&self) -> usize {
+        self.callers.len()
+    }
+
     /// Delivers `responses`, with one notification per sink.
     pub fn complete_requests(&mut self, responses: Vec<(u64, Response)>, metrics: &RequestMetrics) {
         if responses.is_empty() {
