@@ -16,8 +16,8 @@ With votes per stream, a vote can leave in the cycle that received its proposal.
 phase, so the figures of one row are from one cluster. Each figure is one such phase. The night used no pin and one worker.
 
 The machines differed, and phases of one variant differ by up to 2 cores, because snapshots and other tenants come and go.
-**So a difference below 10% of the CPU time is not resolved.** The write p99 follows the shared disk: it was 231 to 236 ms with a median sync of
-about 1 ms, and 238 to 281 ms with one of 2 to 5 ms, while the host also withheld 1 to 5 cores.
+**So a difference below 10% of the CPU time is not resolved.** The write p99 follows the shared disk: it was 231 to 238 ms with little lag and a median sync of
+about 1 ms, and 238 to 292 ms with one of 2 to 5 ms, while the host also withheld 1 to 5 cores.
 
 ## Each change by itself
 
@@ -92,7 +92,7 @@ too. The default marker is in memory. `RWF_DSYNC` was not tried in the node.
 | gRPC, with its system calls | 13% |
 | The log thread | 7% |
 
-The samples in user mode are on loads of cold data. At night 44% are in system calls. Each of the 36 nodes outside the home region takes 0.1 cores for about
+The profile is flat, probably from cache misses. At night 44% of the samples are in system calls. Each of the 36 nodes outside the home region takes 0.1 cores for about
 ten writes per cycle, because it still syncs and sends in every cycle. Only a follower that no answer waits for could cycle more slowly.
 
 A sequential Redis `GET` on five local nodes takes a median of 0.10 to 0.12 ms, against 0.08 to 0.10 at `d8188ae` and 0.12 to 0.22 at `9e211bb`. A `SET`, with the

@@ -77,6 +77,19 @@ async fn client_follows_lowered_limits() {
 }
 
 #[tokio::test]
+async fn stream_returns_repeated_and_extreme_tags() {
+    let cluster = start_cluster(1).await;
+    let expected_tags = [0, 0, (1 << 63) - 1, 1 << 63, 1 << 63, u64::MAX];
+    let mut batch = create_read_batch("key", 0..6);
+    batch.requests.iter_mut().zip(expected_tags).for_each(|(request, tag)| request.tag = tag);
+    let output = connect_stub(&cluster).await.execute(stream::iter([batch])).await.unwrap();
+    let responses = output.into_inner().map(|batch| batch.unwrap().responses).concat().await;
+    let mut tags = Vec::from_iter(responses.iter().map(|response| response.tag));
+    tags.sort_unstable();
+    assert_eq!(tags, expected_tags);
+}
+
+#[tokio::test]
 async fn oversized_batch_ends_the_stream_after_the_earlier_answers() {
     let cluster = start_cluster(1).await;
     let mut first_batch = create_read_batch("key", 0..4096);
