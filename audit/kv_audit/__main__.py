@@ -16,10 +16,13 @@ from kv_audit.clients import Clients, connect_node
 from kv_audit.command_line import CommandLine, check_node_logs, start_cluster
 from kv_audit.faults import PROTOCOLS, FaultSchedule, Operator
 from kv_audit.history import Attempt, load_history, save_history
+from kv_audit.id_removal import RemovalProbe
 from kv_audit.metrics import EventMonitor
 
 COVERAGE_TIMEOUT_S = 90
 THREAD_SETTING = "runtime.thread_toggle_ms=700"
+OVERLAY_SETTING = "overlay_width=1"
+KEYS_PER_STREAMED_RANGE = 4
 
 
 def parse_options() -> argparse.Namespace:
@@ -28,6 +31,7 @@ def parse_options() -> argparse.Namespace:
     add_option = parser.add_argument
     add_option("--seed", type=int, default=1, help="selects the requests and the faults")
     add_option("--rounds", type=int, default=1, help="repetitions of every fault")
+    add_option("--nodes", type=int, default=10, help="the count of nodes, at least 10")
     add_option("--topology", default="delmora", help="as for `epochkv dev`; needs five regions")
     add_option("--set", action="append", default=[], help="as for `epochkv dev`")
     add_option(
@@ -45,10 +49,13 @@ def parse_options() -> argparse.Namespace:
 
 
 async def create_clients(cli: CommandLine, endpoints: list[str], seed: int) -> Clients:
-    """Connects to `endpoints`, and gives each group of keys its own range."""
+    """Connects to `endpoints`, and gives each group of keys its own ranges."""
     clients = Clients([await connect_node(endpoint) for endpoint in endpoints], seed)
     workload = clients.workload
     await cli.run_command("range", "split", *(f"{workload.prefix}{g}/" for g in workload.keys))
+    await cli.run_command("range", "split", *workload.keys["streamed"][::KEYS_PER_STREAMED_RANGE])
+    pin = ["--prefix", f"{workload.prefix}streamed/", "--protocol", "leaderless-timestamp"]
+    await cli.run_command("range", "pin", *pin, "--strict")
     await clients.write_short_lived_ids()
     return clients
 
@@ -79,8 +86,8 @@ async def finish_run(cli: CommandLine, clients: Clients) -> None:
 
 
 def list_settings(options: argparse.Namespace) -> list[str]:
-    """Returns the nodes' settings. An odd seed adds threads that this load would seldom start."""
-    return [THREAD_SETTING, *options.set] if options.seed % 2 else list(options.set)
+    """Returns the nodes' settings. An odd seed adds the threads and relays of a large cluster."""
+    return [*([THREAD_SETTING, OVERLAY_SETTING] if options.seed % 2 else []), *options.set]
 
 
 def list_required_events(options: argparse.Namespace) -> list[str]:
@@ -88,14 +95,16 @@ def list_required_events(options: argparse.Namespace) -> list[str]:
     settings = list_settings(options)
     has_datagrams = options.topology != "none" and "runtime.use_datagrams=false" not in settings
     events = ["source_sent", "recovered", "retransmitted", "fallback"] if has_datagrams else []
-    return [*events, "execution_task"] if THREAD_SETTING in settings else events
+    events += ["execution_task"] if THREAD_SETTING in settings else []
+    events += ["request_relayed"] if OVERLAY_SETTING in settings else []
+    return [*events, "busy_cycle", "stream_started"]
 
 
 async def audit_local_cluster(options: argparse.Namespace, directory: Path) -> None:
-    """Starts 10 nodes, and records `directory/history.jsonl` during the faults."""
+    """Starts the nodes, and records `directory/history.jsonl` during the faults."""
     # The variable overrides `--cluster`, and would send splits and drains to another cluster.
     os.environ.pop("EPOCHKV_ENDPOINTS", None)
-    dev_options = ["--nodes", "10", "--topology", options.topology]
+    dev_options = ["--nodes", str(options.nodes), "--topology", options.topology]
     dev_options += [f"--set={setting}" for setting in list_settings(options)]
     async with start_cluster(options.executable, directory / "cluster", dev_options) as path:
         cli = CommandLine(options.executable, ["--cluster", str(path)], directory / "commands.log")
@@ -105,6 +114,7 @@ async def audit_local_cluster(options: argparse.Namespace, directory: Path) -> N
         operator = Operator(cli, clients, options.seed)
         importer, backups = Importer(cli, clients, directory), BackupReader(cli, clients, directory)
         schedule = FaultSchedule(cli, clients, backups, path, options.seed)
+        removal_probe = RemovalProbe(cli, clients)
         monitor = EventMonitor([node["http"] for node in nodes])
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -113,6 +123,7 @@ async def audit_local_cluster(options: argparse.Namespace, directory: Path) -> N
                 tasks.create_task(operator.drain_nodes())
                 tasks.create_task(importer.import_records())
                 tasks.create_task(backups.take_backups())
+                tasks.create_task(removal_probe.remove_ids())
                 scrape_task = tasks.create_task(monitor.scrape_nodes())
                 for _ in range(options.rounds):
                     await schedule.run_round()
@@ -121,6 +132,7 @@ async def audit_local_cluster(options: argparse.Namespace, directory: Path) -> N
                 scrape_task.cancel()
             await finish_run(cli, clients)
             check_node_logs(directory / "cluster")
+            removal_probe.require_removal()
             await importer.check_records()
             await backups.record_backups()
             print(f"events: {dict(sorted(monitor.totals.items()))}")

@@ -87,7 +87,7 @@ class Clients:
         keys = [
             key
             for group, keys in self.workload.keys.items()
-            if group != "plain"
+            if group not in ("plain", "removed")
             for key in keys[:24]
         ]
         nodes = [node for node in self.nodes if node.region in regions]
@@ -100,6 +100,7 @@ class Clients:
                 for interface, client_count in CLIENTS_PER_NODE.items():
                     for _ in range(client_count):
                         tasks.create_task(self.run_client(node, interface))
+                tasks.create_task(self.run_client(node, "stream", "streamed"))
                 tasks.create_task(self.run_reader(node))
                 tasks.create_task(self.run_scanner(node))
 
@@ -114,19 +115,21 @@ class Clients:
         self.short_lived_writes = self.workload.create_short_lived_writes()
         await self.send_until_answered(self.nodes, self.short_lived_writes)
 
-    def create_requests(self, region: str, interface: str) -> list[Request]:
-        """Returns a batch, a pipeline on one key, or a single request."""
-        if interface == "stream":
+    def create_requests(self, region: str, interface: str, group: str | None) -> list[Request]:
+        """Returns a batch, a pipeline on one key, or a single request. `group` gives a batch."""
+        if group is not None:
+            keys = self.rng.choices(self.workload.keys[group], k=BATCH_SIZE)
+        elif interface == "stream":
             keys = [self.workload.choose_key(region) for _ in range(BATCH_SIZE)]
         else:
             is_pipeline = interface == "redis" and self.rng.random() < 0.3
             keys = [self.workload.choose_key(region)] * (3 if is_pipeline else 1)
         return list(map(self.workload.create_request, keys))
 
-    async def run_client(self, node: Node, interface: str) -> None:
+    async def run_client(self, node: Node, interface: str, group: str | None = None) -> None:
         """Sends new requests through `node`, and follows up on some through any node."""
         while self.is_running:
-            requests = self.create_requests(node.region, interface)
+            requests = self.create_requests(node.region, interface, group)
             attempts = await self.send_requests(node, interface, requests)
             follow_ups = [request for a in attempts if (request := self.choose_follow_up(a))]
             if self.rng.random() < 0.03:

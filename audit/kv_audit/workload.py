@@ -8,8 +8,20 @@ from dataclasses import replace
 
 from kv_audit.history import Attempt, Request
 
-GROUP_SIZES = {"hot": 2, "leased": 80, "pinned": 24, "plain": 8, "policy": 2000, "spread": 400}
-"""`plain` keys are written without request IDs. Traffic on `policy` keys changes in phases."""
+GROUP_SIZES = {
+    "hot": 2,
+    "leased": 80,
+    "pinned": 24,
+    "plain": 8,
+    "policy": 2000,
+    "removed": 100,
+    "spread": 400,
+    "streamed": 48,
+}
+"""`plain` keys are written without request IDs. Traffic on `policy` keys changes in phases.
+
+An operator removes request IDs of `removed` keys. `streamed` keys stay in timestamp order.
+"""
 POLICY_PHASE_S = 15
 SHORT_ID_LIFETIME_S = 20
 VALUE_SUFFIX_WEIGHTS = {"": 900, "*1400": 60, "*9000": 35, "*100000": 4, "*1000000": 0.5}
