@@ -1,7 +1,7 @@
 //! The checks after the faults: progress, settled placement, voting replicas and equal digests.
 
 use bytes::Bytes;
-use epochkv_consensus::Epoch;
+use epochkv_consensus::{Cause, Epoch};
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, NodeState};
 use epochkv_kv::{Command, Operation, WriteStatus, format_request_id};
 use epochkv_node::{Refusal, ReplicaState, ReplicaStatus, Request, Response};
@@ -267,7 +267,8 @@ impl Simulation {
         for machine in self.machines.iter().filter(|machine| machine.is_member()) {
             let node = machine.config.info.id;
             if let Some(status) = machine.statuses.iter().find(|status| {
-                status.state != ReplicaState::Voting || !epochs.contains(&status.epoch)
+                status.state != ReplicaState::Voting
+                    || !epochs.iter().any(|epoch| is_recorded_as(&status.epoch, epoch))
             }) {
                 return Err(format!(
                     "node {node} keeps an unused replica of range {}",
@@ -287,10 +288,9 @@ impl Simulation {
             epoch.members.iter().map(|member| &self.machines[get_machine_index(member.node)]);
         let mut voters = Vec::new();
         for machine in machines.filter(|machine| machine.is_member()) {
-            let voter = machine
-                .statuses
-                .iter()
-                .find(|status| status.epoch == *epoch && status.state == ReplicaState::Voting);
+            let voter = machine.statuses.iter().find(|status| {
+                is_recorded_as(&status.epoch, epoch) && status.state == ReplicaState::Voting
+            });
             voters.push(voter.ok_or_else(|| {
                 format!(
                     "node {} does not vote in the recorded epoch {} of range {}",
@@ -332,6 +332,15 @@ impl Simulation {
         })
         .map(drop)
     }
+}
+
+/// Returns whether `epoch` is the `recorded` one, or the compaction after it. With short intervals, some of many ranges
+/// always has a compaction that is not recorded yet.
+fn is_recorded_as(epoch: &Epoch, recorded: &Epoch) -> bool {
+    epoch == recorded
+        || (epoch.cause == Cause::Compaction
+            && (epoch.range, epoch.number) == (recorded.range, recorded.number + 1)
+            && epoch.members == recorded.members)
 }
 
 /// A request that is repeated until it has a result.

@@ -46,7 +46,9 @@ pub enum FileChange {
     Remove(&'static str),
     /// Replaces the file with this name by its copy in the latest backup.
     Restore(&'static str),
-    /// Flips a bit in the last batch of the log that has the node's metadata: that of a checkpoint, or of a start.
+    /// Flips a bit in the first batch of the log.
+    CorruptFirstBatch,
+    /// Flips a bit in the last batch that lists the nodes: that of a checkpoint, a start, or an image of the configuration.
     CorruptLastMetadata,
 }
 
@@ -179,22 +181,29 @@ impl Disk {
             }
             FileChange::Restore(name) => read_file(self.backups.last()?, name)
                 .map(|content| self.replace_file(name, Some(content))),
+            FileChange::CorruptFirstBatch => {
+                self.corrupt_batch(read_log(&self.data).ok()?.flatten().next()?)
+            }
             FileChange::CorruptLastMetadata => {
-                // The metadata lists the address of every node.
                 let batches = read_log(&self.data).ok()?.flatten();
-                let (position, batch) =
-                    batches.filter(|(_, batch)| find_bytes(batch, b"node-1:1").is_some()).last()?;
-                let size = batch.len() as u64;
-                let stored = [&position.to_le_bytes()[..], &size.to_le_bytes(), &batch].concat();
-                self.data.list_files().ok()?.into_iter().find_map(|name| {
-                    let mut content = read_file(&self.data, &name)?;
-                    let offset = find_bytes(&content, &stored)?;
-                    content[offset] ^= 1;
-                    self.replace_file(&name, Some(content));
-                    Some(())
-                })
+                self.corrupt_batch(
+                    batches.filter(|(_, batch)| find_bytes(batch, b"node-1:1").is_some()).last()?,
+                )
             }
         }
+    }
+
+    fn corrupt_batch(&mut self, (position, batch): (u64, Vec<u8>)) -> Option<()> {
+        let size = batch.len() as u64;
+        let stored = [&position.to_le_bytes()[..], &size.to_le_bytes(), &batch].concat();
+        self.data.list_files().ok()?.into_iter().find_map(|name| {
+            let mut content =
+                read_file(&self.data, &name).filter(|_| name.ends_with(".segment"))?;
+            let offset = find_bytes(&content, &stored)?;
+            content[offset] ^= 1;
+            self.replace_file(&name, Some(content));
+            Some(())
+        })
     }
 
     fn replace_file(&mut self, name: &str, content: Option<Vec<u8>>) {

@@ -11,7 +11,6 @@ use super::replay::{RecoveredNode, Replayed, replay_directory};
 use super::salvage::find_snapshot_writer;
 use super::trust::assess_boot;
 use super::{Checkpointer, SetAsideFiles, SnapshotWorker, Storage};
-use crate::context::NodeContext;
 use crate::job::FileContent;
 use crate::range::SnapshotError;
 use crate::{ClusterVersion, NodeConfig, Time};
@@ -86,7 +85,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
     let marker = assess_boot(&mut node, marker, log_damage.is_some())?;
-    raise_old_version(&mut node.context);
+    raise_old_version(&mut node);
     // The trust level is durable, so the quarantine also outlasts a restart that finds sound files.
     for range in node.ranges.iter_mut() {
         range.data.is_quarantined = range.replica.get_trust() == DiskTrust::Unusable;
@@ -111,8 +110,8 @@ pub(crate) fn recover_node<F: FileSystem>(
 
 /// Raises a directory of cluster version 1 to the lowest version at which this release runs. An empty one takes its
 /// version from the genesis or from its first frame.
-fn raise_old_version(context: &mut NodeContext) {
-    let version = ClusterVersion::OLDEST_RUNNING;
+fn raise_old_version(node: &mut RecoveredNode) {
+    let (version, context) = (ClusterVersion::OLDEST_RUNNING, &mut node.context);
     context.exempt_records(context.get_metadata().extension.exempt_record_bytes);
     if context.get_cluster_version() < version && context.get_metadata().cluster_id.is_some() {
         tracing::warn!(
@@ -120,6 +119,9 @@ fn raise_old_version(context: &mut NodeContext) {
         );
         context.adopt_cluster_version(version);
         context.exempt_records(u64::MAX);
+    } else if node.ranges.iter().next().is_some() {
+        // A damaged log can keep the images of replicas, and lose every record of the version.
+        context.adopt_cluster_version(version);
     }
 }
 

@@ -142,3 +142,22 @@ fn idle_range_replaces_a_named_member_that_never_opens_its_epoch() {
     }
     assert_ne!(named_count, 0);
 }
+
+/// The first damage starts a new log, which has one batch with the metadata and then the full images of both ranges.
+#[test]
+fn node_that_keeps_replicas_but_no_metadata_runs_at_a_supported_version() {
+    let script = [
+        inject_fault(START_MS, &[5], NodeFault::Kill, 100),
+        inject_fault(5_000, &[5], NodeFault::Kill, 100),
+        damage_file(5_050, 5, FileChange::CorruptLastMetadata),
+        inject_fault(9_000, &[5], NodeFault::Kill, 100),
+        damage_file(9_050, 5, FileChange::CorruptFirstBatch),
+        damage_file(9_050, 5, FileChange::Remove("0.snapshot")),
+        damage_file(9_050, 5, FileChange::Remove("1.snapshot")),
+        cut_links(9_000, &[1, 2, 3, 4], &[5], 1_000),
+        send_reads(9_101..9_200, 5),
+    ];
+    let scenario =
+        Scenario { machine_regions: vec![0; 5], ..create_idle_scenario(LEADER, &script) };
+    assert_eq!(assert_passes(scenario).get_count("sim_file_changed"), 4);
+}
