@@ -184,7 +184,10 @@ async fn stale_peer_does_not_replace_the_only_copies_of_acknowledged_writes() {
 /// Each of five writes is acknowledged by another majority, so no directory has all of them.
 #[tokio::test]
 async fn salvage_combines_the_tails_of_leaderless_replicas() {
-    let source = Runner::start(5).await;
+    // A recovery between two cuts would end the epoch, and in the ring no three members reach each other to open the next.
+    let overrides = vec!["failure_timeout_ms=60000".to_owned()];
+    let options = epochkv_local_cluster::ClusterOptions { overrides, ..common::create_options(5) };
+    let source = Runner::start_with(options).await;
     source.run_line("range pin --all --protocol leaderless --strict", 0);
     source.run_line("cluster verify", 0);
     for node in 1..=5 {
