@@ -95,6 +95,18 @@ too. The default marker is in memory. `RWF_DSYNC` was not tried in the node.
 The profile is flat, probably from cache misses. At night 44% of the samples are in system calls. Each of the 36 nodes outside the home region takes 0.1 cores for about
 ten writes per cycle, because it still syncs and sends in every cycle. Only a follower that no answer waits for could cycle more slowly.
 
-A sequential Redis `GET` on five local nodes takes a median of 0.10 to 0.12 ms, against 0.08 to 0.10 at `d8188ae` and 0.12 to 0.22 at `9e211bb`. A `SET`, with the
-logs in memory, takes 0.9 to 2.0 ms, against 0.45 to 0.6 and 0.6 to 1.4. So **a sequential write is still slower than at `d8188ae`**, probably by the log thread's
-wake-ups. Those were four alternating runs on a busy machine.
+## One sequential client
+
+Redis commands on one key, against five local nodes without delay. A cell is the range of the medians of four alternating runs of 0.4 s, in ms.
+Other work kept the 32 cores at a load average of about 40. This build had no link-time optimization.
+
+| Command, and the logs' location | `d8188ae` | `9e211bb` | `b1bb533` |
+|---|---|---|---|
+| `SET`, in memory | 0.49 to 0.53 | 0.61 to 0.69 | 0.51 to 0.54 |
+| `SET`, on the disk | 1.29 to 1.54 | 1.12 to 1.29 | 1.02 to 1.32 |
+| `GET`, in memory | 0.39 to 0.42 | 0.40 to 0.45 | 0.31 to 0.32 |
+| `GET`, on the disk | 0.15 to 0.46 | 0.16 to 0.44 | 0.18 to 0.33 |
+
+At a load average of 130, a `SET` with the logs in memory took 0.9 to 2.0 ms, against 0.45 to 0.6 at `d8188ae`, and a `GET` 0.10 to 0.12 against 0.08 to 0.10.
+So a sequential write is slower while processors are short, probably because the log thread's wake-ups wait for one. Only a sync on the core's thread
+would remove those.
