@@ -24,3 +24,16 @@ forwarded to another replica, which did the same.
 ## What remains
 
 A member withholds its acceptance for 600 ms while the failed leader's new process runs, because grants are per link and not per boot.
+
+## Result
+
+Each run had a separate 8-core machine. The second set also has other changes of that half hour.
+
+| Build | Failed in the rebuild | p99 | Slowest request |
+|---|---|---|---|
+| Before, three runs | 0 | 0.8, 1 and 2 s | 3, 3 and 4 s |
+| Before, with the temporary log, two runs | 0 | 646 and 750 ms | 3 s |
+| After, three runs | 0 | 350, 725 and 760 ms | 2 s |
+
+No run reproduced a failure, so the evidence is the margin to the timeout of 4 s. One more run with the temporary log took 120 s for the split
+instead of 55, and was stopped before its rebuild ended; that was not investigated.
