@@ -93,6 +93,8 @@ impl RequestRouter {
         if range.find_next_leader(context).is_some()
             && self.charge_write(pending, range, context)
             && let Request::Write(command) = &pending.request
+            // The closing may raise the version floor, against which a restored key must be checked.
+            && !matches!(command.operation, Operation::Restore(_))
             && has_command_time(&pending.request, context)
             && self.check_write(range, command, context).is_ok()
         {

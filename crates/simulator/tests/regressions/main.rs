@@ -12,6 +12,7 @@ mod leases;
 mod moves;
 mod overlay;
 mod request_ids;
+mod restores;
 mod salvage;
 mod scripts;
 mod splits;

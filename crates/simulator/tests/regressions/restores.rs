@@ -1,0 +1,38 @@
+//! Late duplicates of a restore's commands.
+
+use epochkv_consensus::NodeId;
+use epochkv_kv::{Command, Condition, Operation, RestoredRecord};
+use epochkv_node::Request;
+use epochkv_simulator::{Action, Scenario};
+
+use crate::scripts::*;
+
+fn send_write(time_ms: u64, operation: Operation) -> Script {
+    let command = Command { key: "key-00".into(), request_id: "late".into(), operation };
+    create_script(time_ms, Action::Send(NodeId(2), Request::Write(command)))
+}
+
+/// Some duplicates reach node 2 during the cutover that removes the tombstone, while it still has the old version floor.
+#[test]
+fn restored_key_does_not_return_in_the_switch_that_removes_its_tombstone() {
+    let record = RestoredRecord::Key { value: Some("v".into()), version: 1 };
+    let send_duplicate =
+        |time_ms| send_write(time_ms, Operation::Restore(Box::new(record.clone())));
+    let script = [
+        send_puts(START_MS, &[2], 1),
+        send_write(3_000, Operation::Delete { condition: Condition::Always }),
+        // A tombstone stays for ten minutes.
+        (600_000..612_000).step_by(10).flat_map(send_duplicate).collect(),
+    ];
+    let mut scenario = Scenario {
+        delays_us: std::array::from_fn(|source| {
+            std::array::from_fn(|target| if source == target { 200 } else { 100_000 })
+        }),
+        ..create_idle_scenario(pin_leader_to_node_1(), &script)
+    };
+    let settings = &mut scenario.settings;
+    (settings.compaction_interval_ms, settings.max_tombstone_percent) = (2_000, 0);
+    settings.horizon_interval_ms = 500;
+    let counters = assert_passes(scenario);
+    assert_ne!(counters.get_count("sim_cause_compaction"), 0);
+}
