@@ -9,6 +9,10 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [EPaxos recovery and reconfiguration](epaxos-recovery-and-reconfiguration.md)
 - [A planned switch without phase 1](planned-switch.md)
 - [What a marker may prove](markers-and-rollbacks.md)
+- [Votes per stream](stream-votes.md)
+- [Leases, held messages and the host label](leases-and-held-messages.md)
+- [A contended key in dependency order](contended-dependencies.md)
+- [Operators' commands that run twice, late or under a wrong clock](operator-commands.md)
 
 ## Policy and placement
 
@@ -24,6 +28,9 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [The cluster version](cluster-version.md)
 - [Versions and request IDs after a restore](restore-versions.md)
 - [A backup is a read](backup-reads.md)
+- [Trusting state that is rebuilt from damaged files](verified-bases.md)
+- [Salvage closes the epoch](salvage-closes-the-epoch.md)
+- [The disk space of the log](disk-space-of-the-log.md)
 
 ## Runtime and interfaces
 
@@ -32,6 +39,13 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Using several cores](several-cores.md)
 - [Running ahead of the log's sync](pipelined-sync.md)
 - [The fixed cost of a cycle](fixed-cost.md)
+- [One wake-up per cycle](one-wake-up.md)
+- [The cost per operation, from execution downwards](cost-per-operation.md)
+- [The cost of a link](link-cost.md)
+- [Changing the carrier without a stall](carriers.md)
+- [Opening and checking peer connections](peer-connections.md)
+- [Bounded links](bounded-links.md)
+- [Requests during a rebuild](requests-during-a-rebuild.md)
 - [Hiding packet loss](packet-loss.md)
 - [Overload](overload.md)
 - [Detecting failed and slow members](failure-detection.md)
@@ -57,6 +71,10 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Faults on real processes](process-fault-findings.md)
 - [A review of the fixes for disks, backups and upgrades](fault-review-disks.md)
 - [A review of the fixes for clocks, memory, ranges and connections](fault-review-limits.md)
+- [Review of the fixes for damaged files, salvage and operator commands](review-of-damage-salvage-and-removal.md)
+- [A second look at the lease fixes](review-of-leases.md)
+- [Checking the votes per stream](checking-stream-votes.md)
+- [Three loosened fault tests](loosened-fault-tests.md)
 - [Auditing the log thread, the datagrams and the node's threads](audit.md)
 - [Checking 150 million operations](history-checker.md)
 - [Owning the processes of a local cluster](local-cluster-processes.md)
