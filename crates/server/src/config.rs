@@ -190,7 +190,7 @@ pub enum LogFormat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// The time between a busy node's cycles, each of which syncs its log and sends one frame per peer.
+    /// The longest time between a busy node's cycles, each of which syncs its log and sends one frame per peer.
     pub flush_interval_us: u64,
     /// The kernel buffer of each peer socket. 0 leaves it to the kernel's autotuning.
     pub socket_buffer_bytes: usize,

@@ -157,6 +157,12 @@ impl Node {
         (1..=MAX_UNEXECUTED_COUNT).contains(&self.ranges.get_totals().unexecuted_count)
     }
 
+    /// Returns the longest round trip to an unsuspected member of this node's ranges, or `u64::MAX` while one is unmeasured.
+    pub fn find_max_round_trip_us(&self) -> u64 {
+        let peers = self.context.links.iter_range_peers().filter(|(_, peer)| !peer.is_suspected());
+        peers.map(|(_, peer)| peer.get_round_trip_us().unwrap_or(u64::MAX)).max().unwrap_or(0)
+    }
+
     /// Returns the monotonic time by which [`Self::flush`] must be called, even without input.
     pub fn get_next_deadline_us(&self) -> u64 {
         let deadline_us = self

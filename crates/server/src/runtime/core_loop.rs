@@ -156,6 +156,7 @@ impl CoreLoop {
     fn run_cycle(&mut self, start_us: u64) -> Result<(), ServerError> {
         let plan = self.thread_policy.plan_cycle(start_us, machine::get_cpu_time_us);
         self.apply_thread_plan(plan)?;
+        self.schedule.set_round_trip(self.node.find_max_round_trip_us());
         let has_backlog = self.handle_inputs()?;
         self.node.add_processor_time(take_thread_cpu_us());
         let was_syncing = self.log_writer.is_syncing();

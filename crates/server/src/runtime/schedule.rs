@@ -15,6 +15,10 @@ const PASSES_PER_INTERVAL: u64 = 8;
 /// The share of the flush interval for which frames wait for their cycle's sync. The wait delays a proposal and its votes
 /// by one sync each, and saves the votes one interval. So it gains nothing beyond a half.
 const MAX_HOLD_PERCENT: u64 = 50;
+/// The fewest intervals in a round trip to the farthest peer. The pauses thus add about a tenth to a write's latency.
+const INTERVALS_PER_ROUND_TRIP: u64 = 16;
+/// The interval of a node whose peers are all near. It is about the duration of a sync.
+const MIN_INTERVAL_US: u64 = 1_000;
 
 /// A token bucket of time.
 struct Pacer {
@@ -36,6 +40,7 @@ impl Pacer {
 
 /// The times of the next cycle, of the next pass for lease reads, and of the held frames.
 pub struct Schedule {
+    flush_interval_us: u64,
     cycles: Pacer,
     passes: Pacer,
     next_cycle_us: u64,
@@ -48,12 +53,20 @@ impl Schedule {
     /// Creates the schedule of a node that delays no input by more than `flush_interval_us`.
     pub fn new(flush_interval_us: u64) -> Self {
         Self {
+            flush_interval_us,
             cycles: Pacer { interval_us: flush_interval_us, next_step_us: 0 },
             passes: Pacer { interval_us: flush_interval_us / PASSES_PER_INTERVAL, next_step_us: 0 },
             next_cycle_us: 0,
             has_pass: false,
             frame_deadline_us: None,
         }
+    }
+
+    /// Shortens the interval for a node whose farthest peer has a `round_trip_us` that the pauses would dominate.
+    pub fn set_round_trip(&mut self, round_trip_us: u64) {
+        let interval_us = (round_trip_us / INTERVALS_PER_ROUND_TRIP).max(MIN_INTERVAL_US);
+        self.cycles.interval_us = interval_us.min(self.flush_interval_us);
+        self.passes.interval_us = self.cycles.interval_us / PASSES_PER_INTERVAL;
     }
 
     pub fn is_cycle_due(&self, now_us: u64) -> bool {
@@ -165,6 +178,18 @@ mod tests {
             assert_eq!(pauses[10..], [INTERVAL_US - duration_us; 90]);
             assert!(schedule.is_busy(schedule.get_next_step_us(false) + 100));
         }
+    }
+
+    #[test]
+    fn interval_follows_the_round_trip_within_its_bounds() {
+        let find_interval_us = |flush_interval_us, round_trip_us| {
+            let mut schedule = Schedule::new(flush_interval_us);
+            schedule.set_round_trip(round_trip_us);
+            collect_pauses(&mut schedule, 1_000_000, 300, true)[99] + 300
+        };
+        let intervals_us = [200, 48_000, 236_000, u64::MAX].map(|us| find_interval_us(6_000, us));
+        assert_eq!(intervals_us, [1_000, 3_000, 6_000, 6_000]);
+        assert_eq!(find_interval_us(500, 200), 500);
     }
 
     #[test]
