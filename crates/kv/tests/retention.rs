@@ -43,6 +43,23 @@ fn version_1_horizon_a_year_ahead_is_reopened_only_for_new_ids() {
     assert_eq!(count_records(&store), 0);
 }
 
+/// A node whose clock is ahead has reported an ID as expired, so the reopening gives up all IDs until that time.
+#[test]
+fn expired_times_include_the_ids_that_a_reopening_gives_up() {
+    let (mut store, horizon_s, wrong_s) = (Store::new(0), NOW_S + YEAR_S, NOW_S + 300);
+    increment_counter(&mut store, &create_id(wrong_s, 60), horizon_s, Some(wrong_s));
+    store.request_expiry_change(Some(ExpiryChange::Reopen { now_s: NOW_S }), horizon_s);
+    close_epoch(&mut store, horizon_s);
+
+    let current = store.iter_expired_times(horizon_s).filter(|times| times.start <= NOW_S);
+    let first_usable_s = current.map(|times| times.end).max().unwrap();
+    for (created_s, expected) in [(first_usable_s - 1, IdExpired), (first_usable_s, Applied)] {
+        let result =
+            increment_counter(&mut store, &create_id(created_s, 60), horizon_s, Some(NOW_S));
+        assert_eq!(result.status, expected, "created_s {created_s}");
+    }
+}
+
 #[test]
 fn confirmed_horizon_is_never_reopened() {
     let mut store = Store::new(0);

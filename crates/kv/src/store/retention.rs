@@ -168,9 +168,12 @@ impl Store {
     /// that an [`ExpiryChange::Reopen`] may yet remove.
     pub fn iter_expired_times(&self, horizon_s: u32) -> impl Iterator<Item = std::ops::Range<u32>> {
         let is_final = !self.has_unconfirmed_horizon() && !self.has_expiry_changes();
-        let intervals = self.requests.retention.intervals.get_intervals().iter();
-        (intervals.filter(move |_| is_final))
+        let Retention { intervals, forgotten, .. } = &self.requests.retention;
+        (intervals.get_intervals().iter())
             .map(move |interval| interval.start_s..interval.get_end_s(horizon_s))
+            // A clock that was ahead before a reopening leaves this end in the future.
+            .chain(std::iter::once(0..forgotten.created_before_s))
+            .filter(move |times| is_final && !times.is_empty())
     }
 
     /// Returns the lowest expiry, from `start_s` on, of a request record.
