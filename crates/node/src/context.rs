@@ -384,9 +384,15 @@ impl NodeContext {
             is_leaving: self.is_leaving,
             ..NodeCondition::default()
         };
-        let receivers = self.links.send_gossip(condition, self.now.wall_ms, self.now.monotonic_us);
+        let mut receivers =
+            self.links.send_gossip(condition, self.now.wall_ms, self.now.monotonic_us);
         if self.get_cluster_version() >= ClusterVersion::V3 {
-            // A node generates IDs for the ranges that it does not hold too.
+            // A node generates IDs for the ranges that it does not hold too, also if it shares none with their members.
+            if self.wall_clock.expired_times.restart_flood_timer(self.now.monotonic_us) {
+                receivers.extend(
+                    self.overlay.get_neighbors().iter().filter(|&&node| self.is_usable_peer(node)),
+                );
+            }
             for times in self.wall_clock.iter_future_expired_times(self.now.monotonic_us) {
                 let message = crate::format::PeerMessage::ExpiredTimes(times);
                 receivers.iter().for_each(|&node| self.links.send_message(node, &message));

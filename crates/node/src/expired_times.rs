@@ -9,30 +9,44 @@ use std::ops::Range;
 const LOOKAHEAD_S: u32 = 90;
 /// Above this count, the earliest interval is forgotten.
 const MAX_INTERVAL_COUNT: usize = 32;
+/// The time between two messages of the future intervals to the neighbors in the overlay.
+const FLOOD_INTERVAL_US: u64 = 1_000_000;
 
 /// The union of the expired intervals that this node has seen, in Unix seconds. They are ascending and disjoint.
 #[derive(Debug, Default)]
-pub(crate) struct ExpiredTimes(Vec<Range<u32>>);
+pub(crate) struct ExpiredTimes {
+    intervals: Vec<Range<u32>>,
+    next_flood_us: u64,
+}
 
 impl ExpiredTimes {
     pub fn insert_interval(&mut self, mut interval: Range<u32>) {
         if interval.is_empty() {
             return;
         }
-        let first_index = self.0.partition_point(|known| known.end < interval.start);
-        let end_index = self.0.partition_point(|known| known.start <= interval.end);
-        for known in self.0.drain(first_index..end_index) {
+        let first_index = self.intervals.partition_point(|known| known.end < interval.start);
+        let end_index = self.intervals.partition_point(|known| known.start <= interval.end);
+        for known in self.intervals.drain(first_index..end_index) {
             interval = interval.start.min(known.start)..interval.end.max(known.end);
         }
-        self.0.insert(first_index, interval);
-        if self.0.len() > MAX_INTERVAL_COUNT {
-            self.0.remove(0);
+        self.intervals.insert(first_index, interval);
+        if self.intervals.len() > MAX_INTERVAL_COUNT {
+            self.intervals.remove(0);
         }
+    }
+
+    /// Returns whether [`FLOOD_INTERVAL_US`] has passed, and then starts it again.
+    pub fn restart_flood_timer(&mut self, now_us: u64) -> bool {
+        let is_due = now_us >= self.next_flood_us;
+        if is_due {
+            self.next_flood_us = now_us + FLOOD_INTERVAL_US;
+        }
+        is_due
     }
 
     /// Iterates over the intervals that an ID of the time `now_s` must skip. It gets the end of the last as its time.
     pub fn iter_obstacles(&self, now_s: u32) -> impl Iterator<Item = Range<u32>> {
-        let later = self.0.iter().filter(move |interval| interval.end > now_s);
+        let later = self.intervals.iter().filter(move |interval| interval.end > now_s);
         later.scan(now_s, |time_s, interval| {
             let is_reached = interval.start <= time_s.saturating_add(LOOKAHEAD_S);
             *time_s = interval.end;

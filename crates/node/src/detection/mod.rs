@@ -306,7 +306,8 @@ impl FailureDetector {
             if node == context.get_own_id() {
                 // A watcher can be a peer of the node that it watches.
                 self.handle_message(node, message, context.get_time_us());
-            } else {
+            } else if !matches!(message, DetectionMessage::Keepalive) || self.reports_to(node) {
+                // A later heartbeat of the same cycle may have dropped the peer, which then needs no link.
                 let frame = context.links.build_detection_frame(
                     context.get_metadata().cluster_id,
                     node,

@@ -121,6 +121,10 @@ impl Donor {
             } else if held.is_some_and(|held| local.is_behind(held)) {
                 // The follower would reject the snapshot, and ask again.
                 context.count_event("donor_behind");
+                // Only a closing gives this replica the rest, and that may need the follower as a holder.
+                if !local.is_serving() {
+                    send_item(node, range, stream, StreamItem::CaughtUp, context);
+                }
             } else {
                 self.request_count += 1;
                 let queue = self.queues.entry(node).or_default();

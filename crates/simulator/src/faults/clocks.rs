@@ -84,15 +84,20 @@ impl Simulation {
         if offset_ms != 0 {
             self.faults.wrong_clocks.insert(index);
         }
+        self.faults.has_shown_future |= offset_ms > 0;
         self.faults.has_shown_near_future |= (1..MAX_REACHED_MS).contains(&offset_ms);
     }
 
     /// Returns whether new IDs may be expired with right clocks: wrong ones have settled at a time that the run
-    /// reaches later, and the records of that time are deleted.
+    /// reaches later, and the records of that time are deleted. Or they were ahead while a horizon of version 1 answered
+    /// IDs as expired, which its repair must uphold.
     pub(crate) fn may_expire_new_ids(&self) -> bool {
-        self.faults.has_shown_near_future
-            && self.faults.wrong_clocks.len() > self.get_minority_size()
-            && self.scenario.settings.clock_settling_ms < Settings::default().clock_settling_ms
+        let has_settled = self.faults.has_shown_near_future
+            && self.scenario.settings.clock_settling_ms < Settings::default().clock_settling_ms;
+        let has_delayed_repair =
+            self.faults.has_shown_future && self.faults.version_1_clock_error_ms.is_some();
+        self.faults.wrong_clocks.len() > self.get_minority_size()
+            && (has_settled || has_delayed_repair)
     }
 
     /// Checks that every range accepts the request IDs that any member generates, whatever the clocks did.

@@ -68,3 +68,32 @@ fn repair_of_a_version_1_horizon_does_not_wait_for_a_forward_jump_to_settle() {
     };
     assert_ne!((0..24).map(count_wrong_genesis).sum::<u64>(), 0);
 }
+
+/// The clocks are ahead before the repair, so it gives up the IDs of the next hours. Only one node has the range.
+#[test]
+fn nodes_without_a_replica_generate_ids_after_the_times_that_a_repair_gives_up() {
+    let nodes = [1, 2, 3, 4, 5];
+    let set_offsets = |time_ms, offset_ms| {
+        nodes
+            .map(|node| create_script(time_ms, Action::SetWallOffset(NodeId(node), offset_ms)))
+            .concat()
+    };
+    let script = [
+        set_offsets(100, 7_200_000),
+        inject_fault(200, &nodes, NodeFault::Kill, 100),
+        set_offsets(8_000, 0),
+    ];
+    let count_wrong_genesis = |seed| {
+        let counters = assert_passes(Scenario {
+            seed,
+            replica_count: 1,
+            is_upgrade: true,
+            faults: vec![FaultKind::ClusterClockJump],
+            fault_interval_us: u64::from(u32::MAX),
+            expiring_id_probability: 1.0,
+            ..Scenario::from_script(LEADER, script.concat())
+        });
+        counters.get_count("sim_genesis_with_wrong_clocks")
+    };
+    assert_ne!((0..24).map(count_wrong_genesis).sum::<u64>(), 0);
+}

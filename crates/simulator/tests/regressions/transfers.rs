@@ -114,3 +114,30 @@ fn repeated_verifications_do_not_accumulate_digest_jobs() {
     let scenario = Scenario { max_job_us: 1_500_000, ..create_idle_scenario(LEADER, &script) };
     assert_ne!(assert_passes(scenario).get_count("digest_superseded"), 0);
 }
+
+/// Node 3 is unnamed and follows node 2. It executes one write that node 5 lacks and one that node 1 lacks, and those
+/// two are its only donors after its restart. They need it for their majority.
+#[test]
+fn follower_that_is_ahead_of_every_donor_helps_to_close_the_epoch() {
+    let send_put = |node: u32, key: &'static str| {
+        let operation =
+            epochkv_kv::Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        let command = epochkv_kv::Command { key: key.into(), request_id: key.into(), operation };
+        create_script(9_310, Action::Send(NodeId(node), epochkv_node::Request::Write(command)))
+    };
+    let script = [
+        cut_links(6_000, &[3], &[1, 4, 5], 4_000),
+        cut_links(6_000, &[1, 4, 5], &[3], 4_000),
+        inject_fault(START_MS, &[3], NodeFault::Kill, 4_000),
+        cut_links(9_300, &[2], &[5], 1_000),
+        cut_links(9_300, &[4], &[1], 1_000),
+        send_put(2, "first"),
+        send_put(4, "second"),
+        inject_fault(9_450, &[1, 3], NodeFault::Kill, 2_000),
+        inject_fault(9_450, &[2, 4], NodeFault::Kill, 20_000),
+        send_reads(21_000..21_020, 5),
+    ];
+    let counters =
+        assert_last_request_is_answered(create_idle_scenario(PinnedProtocol::Dependency, &script));
+    assert_ne!(counters.get_count("donor_behind"), 0);
+}
