@@ -103,7 +103,11 @@ impl NodeContext {
 
     /// Like [`Self::select_next_hop`], but takes a longer path if the relays of the shortest ones have failed.
     pub fn select_hop_or_detour(&self, target: NodeId, rotation: usize) -> Option<NodeId> {
+        // Neighborhood is not symmetric, so a link that `target` has opened may be the only path to it.
+        let is_linked =
+            |&node: &NodeId| self.links.find_peer(node).is_some_and(|peer| peer.is_reachable());
         self.select_next_hop(target, rotation)
+            .or(Some(target).filter(is_linked))
             .or_else(|| self.overlay.select_detour(rotation, &self.links))
     }
 

@@ -334,11 +334,11 @@ impl Simulation {
     }
 }
 
-/// Returns whether `epoch` is the `recorded` one, or the compaction after it. With short intervals, some of many ranges
-/// always has a compaction that is not recorded yet.
+/// Returns whether `epoch` is the `recorded` one, or the periodic switch after it. With short intervals, some of many
+/// ranges always has one that is not recorded yet.
 fn is_recorded_as(epoch: &Epoch, recorded: &Epoch) -> bool {
     epoch == recorded
-        || (epoch.cause == Cause::Compaction
+        || (matches!(epoch.cause, Cause::Compaction | Cause::Verification)
             && (epoch.range, epoch.number) == (recorded.range, recorded.number + 1)
             && epoch.members == recorded.members)
 }

@@ -2,7 +2,7 @@
 
 use epochkv_consensus::NodeId;
 use epochkv_node::Request;
-use epochkv_simulator::{Action, Scenario};
+use epochkv_simulator::{Action, NodeFault, Scenario};
 
 use crate::scripts::*;
 
@@ -33,4 +33,23 @@ fn nodes_that_are_full_of_forwards_to_each_other_serve_them() {
             "keys {keys:?}"
         );
     }
+}
+
+/// Node 1 is the only node that has node 7 as a neighbor. The other neighbors of node 7 must answer over its own links.
+#[test]
+fn node_whose_only_relay_is_down_gets_the_directory_after_a_restart() {
+    let script = [
+        drain_node(START_MS, 7),
+        inject_fault(20_000, &[1], NodeFault::Kill, 20_000),
+        inject_fault(22_000, &[7], NodeFault::Kill, 100),
+        send_reads(32_000..32_020, 7),
+    ];
+    let mut scenario = Scenario {
+        replica_count: 3,
+        machine_regions: (0..7).map(|index| index % 3).collect(),
+        initial_node_count: 7,
+        ..create_idle_scenario(LEADER, &script)
+    };
+    scenario.settings.overlay_width = 2;
+    assert_last_request_is_answered(scenario);
 }
