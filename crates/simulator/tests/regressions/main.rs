@@ -11,6 +11,7 @@ mod lease_variants;
 mod leases;
 mod moves;
 mod overlay;
+mod rebuilds;
 mod request_ids;
 mod restores;
 mod salvage;
