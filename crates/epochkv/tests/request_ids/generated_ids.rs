@@ -7,6 +7,9 @@ use std::time::Duration;
 use crate::cluster::{TestCluster, YEAR_S, create_request_id};
 use crate::common::{connect_client, wait_until_ready};
 
+/// How far [`start_aged_cluster`] advances every clock.
+const AGE_S: i64 = 144;
+
 /// Returns the first line of each node's reply to a Redis write.
 fn increment_through_each_node(cluster: &TestCluster) -> Vec<String> {
     let increment_counter = |address: &str| {
@@ -36,6 +39,29 @@ async fn wait_for_clock_readings() {
     tokio::time::sleep(Duration::from_millis(2_500)).await;
 }
 
+/// Returns a cluster whose clocks have run for [`AGE_S`]. The fourth node has no replica.
+async fn start_aged_cluster() -> TestCluster {
+    let cluster = TestCluster::start(4, &["clock_settling_ms=500"]).await;
+    cluster.run_successfully("add a 1");
+    // Steps this small count as the passing of time, so the range expires every time up to `AGE_S`.
+    for offset_s in (12..=AGE_S).step_by(12) {
+        cluster.set_all_offsets(offset_s);
+        cluster.run_successfully("add a 1");
+        tokio::time::sleep(Duration::from_millis(1_200)).await;
+    }
+    cluster
+}
+
+/// The slow clock is after the cluster's creation, because the times before it are not expired.
+#[tokio::test]
+async fn node_that_is_90_s_behind_fails_no_redis_write() {
+    let cluster = start_aged_cluster().await;
+    cluster.set_node_offsets(&[cluster.nodes[0], cluster.nodes[3]], AGE_S - 90);
+    wait_for_clock_readings().await;
+    let replies = increment_through_each_node(&cluster);
+    assert!(replies.iter().all(|reply| reply.starts_with(':')), "{replies:?}");
+}
+
 #[tokio::test]
 async fn wrong_clocks_of_a_node_and_of_the_command_line_fail_no_write() {
     // The fourth node has no replica.
@@ -60,15 +86,7 @@ async fn library_writes_while_its_clock_is_a_year_from_the_clusters() {
 
 #[tokio::test]
 async fn writes_work_after_clocks_that_were_long_ahead_are_stepped_back() {
-    const ERROR_S: i64 = 144;
-    let cluster = TestCluster::start(4, &["clock_settling_ms=500"]).await;
-    cluster.run_successfully("add a 1");
-    // Steps this small count as the passing of time, so the range expires every time up to the error.
-    for offset_s in (12..=ERROR_S).step_by(12) {
-        cluster.set_all_offsets(offset_s);
-        cluster.run_successfully("add a 1");
-        tokio::time::sleep(Duration::from_millis(1_200)).await;
-    }
+    let cluster = start_aged_cluster().await;
     cluster.set_all_offsets(0);
     wait_for_clock_readings().await;
     let line = format!("add a 1 --request-id {}", create_request_id(0, 60));
