@@ -12,7 +12,10 @@ later. Those take the slow path too, so the strongly connected component never c
 |---|---|
 | Ignore the dependencies on later commands when executing | It changes the execution order, and with it the closing rule's proof. Not built. |
 | One command per origin and key at a time | It ends the chain, and limits an origin to one write per round trip even on a key that nobody else writes. Not built. |
-| **Hold an origin's writes while its first unexecuted one on the key is committed** | Chosen. That happens only under contention. Every origin stops within one commit, so the component closes, and the held writes leave together. No safety rule changes. |
+| **Hold an origin's writes while its first unexecuted one on the key is committed** | Built in `296ee75`, and removed again. That happens only under contention. Every origin stops within one commit, so the component closes, and the held writes leave together. No safety rule changes. |
 
-`contention::writes_to_one_key_execute_while_a_majority_has_slow_disks` failed 513 of its 750 writes before, and none after.
-The strict pin was not measured again at the opening's full rate, where it had failed 1,270,855 requests in 60 s.
+That commit's test failed 513 of its 750 writes without the hold, and none with it. But the fault tests of a large switch from dependency order
+then failed on a busy machine: their origins held most writes, so the sealer's log reached 15,000 and 31,000 commands instead of the required 40,000.
+No answer was wrong. Those tests need another way to fill a log before the hold can return, so **the fault is open**.
+
+At the opening's full rate, the strict pin failed 1,270,855 requests in 60 s.

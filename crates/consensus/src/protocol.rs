@@ -32,11 +32,6 @@ pub(crate) trait Protocol {
     /// Returns the ordering data of this replica's next proposal.
     fn order_proposal(&mut self, key_hash: u64, context: &mut Context) -> Order;
 
-    /// Returns whether a proposal of the member `own_index` on the key must wait for an execution.
-    fn must_hold_proposal(&self, _key_hash: u64, _own_index: MemberIndex) -> bool {
-        false
-    }
-
     /// Votes on an instance, own or received, that is about to be appended.
     fn vote_on_instance(
         &mut self,

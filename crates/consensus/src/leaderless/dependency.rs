@@ -81,12 +81,6 @@ impl Protocol for DependencyOrder {
         )
     }
 
-    /// A slow path can depend on later commands, and those on still later ones, so that a contended key never executes. If
-    /// each origin pauses while its first command waits for dependencies, that chain ends.
-    fn must_hold_proposal(&self, key_hash: u64, own_index: MemberIndex) -> bool {
-        self.graph.is_head_blocked(key_hash, own_index)
-    }
-
     fn vote_on_instance(
         &mut self,
         id: InstanceId,

@@ -164,12 +164,6 @@ impl Graph {
         self.keys.get(&key_hash).map_or_else(Frontier::default, |key| key.last)
     }
 
-    /// Returns whether the first unexecuted instance of `lane` on the key is committed, and so waits for its dependencies.
-    pub fn is_head_blocked(&self, key_hash: u64, lane: MemberIndex) -> bool {
-        let head = self.keys.get(&key_hash).map_or(NONE, |key| key.heads[lane]);
-        head != NONE && self.vertices.get(lane, head).dependencies.is_some()
-    }
-
     /// Returns the last unexecuted instance up to `frontier` of some lane on the key, or an earlier one.
     pub fn find_unexecuted(&self, key_hash: u64, frontier: Frontier) -> Option<InstanceId> {
         let key = self.keys.get(&key_hash)?;

@@ -5,8 +5,6 @@ mod progress;
 mod reads;
 mod votes;
 
-use std::collections::BTreeMap;
-
 use epochkv_types::prefetch::prefetch_whole;
 
 use self::own_votes::OwnVotes;
@@ -44,8 +42,6 @@ pub(crate) struct Voter {
     opening_position: LogPosition,
     /// The commands that get their timestamps once that position is synced, in order of arrival.
     unstamped: Vec<Proposal>,
-    /// The commands that the protocol holds back, by key hash and in order of arrival.
-    held: BTreeMap<u64, Vec<Proposal>>,
 }
 
 impl Voter {
@@ -65,7 +61,6 @@ impl Voter {
             ready,
             opening_position,
             unstamped: Vec::new(),
-            held: BTreeMap::new(),
         }
     }
 
@@ -111,13 +106,6 @@ impl Voter {
         let must_wait = !self.is_opening_synced(host) || !self.unstamped.is_empty();
         if is_stamped && must_wait {
             return self.unstamped.push(proposal);
-        }
-        let key_hash = proposal.key_hash;
-        if self.held.contains_key(&key_hash)
-            || self.protocol.get_mut().must_hold_proposal(key_hash, self.votes.own_index)
-        {
-            host.count_event("proposal_held");
-            return self.held.entry(key_hash).or_default().push(proposal);
         }
         self.append_proposal(proposal, log, host);
     }
@@ -227,7 +215,6 @@ impl Voter {
         }
         self.count_synced_votes(log, host);
         self.execute_ready(log, host);
-        self.release_held_proposals(log, host);
 
         let protocol = self.protocol.get_mut();
         let report_at_us = self.progress.send_report(log, &self.votes, host);
@@ -250,16 +237,6 @@ impl Voter {
         if self.is_opening_synced(host) {
             self.count_synced_votes(log, host);
             self.execute_ready(log, host);
-        }
-    }
-
-    fn release_held_proposals(&mut self, log: &mut EpochLog, host: &mut dyn Host) {
-        let (protocol, own_index) = (self.protocol.get_mut(), self.votes.own_index);
-        let released = self
-            .held
-            .extract_if(.., |&key_hash, _| !protocol.must_hold_proposal(key_hash, own_index));
-        for proposal in released.flat_map(|(_, proposals)| proposals).collect::<Vec<_>>() {
-            self.append_proposal(proposal, log, host);
         }
     }
 

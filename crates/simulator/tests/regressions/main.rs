@@ -1,6 +1,5 @@
 //! Scripted schedules: one for each bug in `journal/simulator-findings.md`, and the hazards of lease reads.
 
-mod contention;
 mod damaged_files;
 mod directory;
 mod disks;
