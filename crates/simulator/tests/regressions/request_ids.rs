@@ -91,6 +91,7 @@ fn nodes_without_a_replica_generate_ids_after_the_times_that_a_repair_gives_up()
             faults: vec![FaultKind::ClusterClockJump],
             fault_interval_us: u64::from(u32::MAX),
             expiring_id_probability: 1.0,
+            key_count: 12,
             ..Scenario::from_script(LEADER, script.concat())
         });
         counters.get_count("sim_genesis_with_wrong_clocks")
