@@ -18,6 +18,7 @@ use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::handle::{Inputs, NodeHandle};
 use super::log_writer::LogWriter;
+use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
 use super::peer_sockets::{Command, Inbox, PeerSockets};
 use super::responses::PendingRequests;
@@ -52,6 +53,7 @@ pub struct CoreLoop {
     pub schedule: Schedule,
     pub cycle: Cycle,
     pub disk_monitor: DiskMonitor,
+    pub memory_prefaulter: MemoryPrefaulter,
     pub memory_purger: MemoryPurger,
 }
 
@@ -71,7 +73,7 @@ impl CoreLoop {
             self.sockets.wait_for_input(deadline_us, intake).map_err(convert_poll_error)?;
             self.run_step()?;
         }
-        self.apply_thread_plan(ThreadPlan::default())
+        self.apply_thread_plan(ThreadPlan::default(), get_monotonic_us())
     }
 
     /// Waits for the running sync if the node may get no input before its end.
@@ -155,7 +157,7 @@ impl CoreLoop {
 
     fn run_cycle(&mut self, start_us: u64) -> Result<(), ServerError> {
         let plan = self.thread_policy.plan_cycle(start_us, machine::get_cpu_time_us);
-        self.apply_thread_plan(plan)?;
+        self.apply_thread_plan(plan, start_us)?;
         self.schedule.set_round_trip(self.node.find_max_round_trip_us());
         let has_backlog = self.handle_inputs()?;
         self.node.add_processor_time(take_thread_cpu_us());
@@ -176,6 +178,9 @@ impl CoreLoop {
             self.send_held_frames();
         }
         let end_us = get_monotonic_us();
+        if self.log_writer.is_syncing() {
+            self.thread_policy.record_sync(end_us);
+        }
         let mut measurements = std::mem::take(&mut self.cycle.measurements);
         measurements.ended_at_us = end_us;
         measurements.processing_us += end_us - start_us;
@@ -185,10 +190,12 @@ impl CoreLoop {
         Ok(())
     }
 
-    fn apply_thread_plan(&mut self, plan: ThreadPlan) -> Result<(), ServerError> {
+    fn apply_thread_plan(&mut self, plan: ThreadPlan, now_us: u64) -> Result<(), ServerError> {
         self.sockets.select_thread(plan.has_transport_thread).map_err(convert_poll_error)?;
         self.executors.limit_threads(plan.parallelism.max_task_count);
         self.node.set_parallelism(plan.parallelism);
+        let prefaults = plan.has_prefaulter && !self.memory_purger.has_recent_purge(now_us);
+        self.memory_prefaulter.record_cycle(prefaults, now_us);
         Ok(())
     }
 

@@ -17,13 +17,20 @@ pub struct MemoryPurger {
     runtime: Handle,
     window_start_us: u64,
     window_bytes: usize,
+    purged_at_us: Option<u64>,
     /// The node's total at the last cycle.
     large_record_bytes: u64,
 }
 
 impl MemoryPurger {
     pub fn new(runtime: Handle) -> Self {
-        Self { runtime, window_start_us: 0, window_bytes: 0, large_record_bytes: 0 }
+        Self {
+            runtime,
+            window_start_us: 0,
+            window_bytes: 0,
+            purged_at_us: None,
+            large_record_bytes: 0,
+        }
     }
 
     /// Counts a cycle's requests, and what the node's total `large_record_bytes` has gained. Returns whether that started
@@ -40,6 +47,11 @@ impl MemoryPurger {
         self.record_bytes(request_bytes + record_bytes as usize, now_us)
     }
 
+    /// Returns whether a burst may still be going on.
+    pub fn has_recent_purge(&self, now_us: u64) -> bool {
+        self.purged_at_us.is_some_and(|at_us| now_us < at_us + 8 * WINDOW_US)
+    }
+
     /// Counts `byte_count`, and returns whether that started a purge.
     fn record_bytes(&mut self, byte_count: usize, now_us: u64) -> bool {
         if now_us >= self.window_start_us + WINDOW_US || self.window_bytes >= PURGE_BYTES {
@@ -48,6 +60,7 @@ impl MemoryPurger {
         self.window_bytes += byte_count;
         let is_due = self.window_bytes >= PURGE_BYTES;
         if is_due {
+            self.purged_at_us = Some(now_us);
             self.runtime.spawn(async { purge_memory() });
         }
         is_due
@@ -74,7 +87,9 @@ mod tests {
         let mut purger = MemoryPurger::new(Handle::current());
         let small_sizes = std::iter::repeat_n(SMALL_PAYLOAD_BYTES, PURGE_BYTES / 100);
         assert!(!purger.record_cycle(small_sizes, 0, 1));
+        assert!(!purger.has_recent_purge(1));
         assert!(purger.record_cycle([PURGE_BYTES].into_iter(), 0, 2));
+        assert!(purger.has_recent_purge(2) && !purger.has_recent_purge(10 * WINDOW_US));
         let results =
             [3, 4].map(|now_us| purger.record_cycle([].into_iter(), PURGE_BYTES as u64, now_us));
         assert_eq!(results, [true, false]);

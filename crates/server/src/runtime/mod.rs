@@ -6,6 +6,7 @@
 //! | `log` | Writes and syncs the write-ahead log |
 //! | `transport` | The peer sockets, while the core thread is busy |
 //! | `executor` | Commands and reads on the state machines, while the core thread is busy |
+//! | `prefaulter` | The page faults of a growing heap, while the core thread is busy |
 //! | `snapshots` | Snapshot files and state digests |
 //! | `resolver` | Host names of peers; absent if all addresses are numeric |
 //! | the caller's | The frontends and signals, and the node and its peer sockets until it is busy |
@@ -22,6 +23,7 @@ mod handle;
 mod large_writes;
 mod listings;
 mod log_writer;
+mod memory_prefaulter;
 mod memory_purger;
 mod peer_sockets;
 mod responses;

@@ -17,6 +17,7 @@ use super::core_loop::CoreLoop;
 use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::log_writer::LogWriter;
+use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
 use super::peer_sockets::PeerSockets;
 use super::schedule::Schedule;
@@ -54,6 +55,7 @@ pub fn start_runtime(
         schedule: Schedule::new(settings.flush_interval_us),
         cycle: Default::default(),
         disk_monitor: DiskMonitor::new(config.data_directory.clone(), settings.min_free_disk_bytes),
+        memory_prefaulter: MemoryPrefaulter::new(config.settings.get_buffer_budget_bytes() / 2),
         memory_purger: MemoryPurger::new(tokio::runtime::Handle::current()),
     };
     let worker_handle = handle.clone();

@@ -23,11 +23,16 @@ const MIN_TASK_SIZE: usize = 128;
 const MAX_EXECUTOR_COUNT: usize = 4;
 /// With fewer cores, the transport thread would take its time from the executors and the frontends.
 const MIN_TRANSPORT_CORE_COUNT: usize = 3;
+/// With fewer cores, the page faults would only move between threads that share a core.
+const MIN_PREFAULTER_CORE_COUNT: usize = 4;
+/// The prefaulter needs a sync in every window of this time. Without writes the heap does not grow.
+const MIN_WRITE_DURATION_US: u64 = 500_000;
 
 /// The threads that work for the core thread. The default is none.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ThreadPlan {
     pub has_transport_thread: bool,
+    pub has_prefaulter: bool,
     /// Each task has an executor thread.
     pub parallelism: Parallelism,
 }
@@ -41,6 +46,9 @@ pub struct ThreadPolicy {
     window_start_cpu_us: u64,
     cycle_count: u64,
     busy_until_us: u64,
+    /// The first and the last cycle of the latest series with a sync in every window.
+    first_sync_us: u64,
+    last_sync_us: u64,
 }
 
 impl ThreadPolicy {
@@ -62,8 +70,11 @@ impl ThreadPolicy {
             None => (self.core_count, MIN_TASK_SIZE),
         };
         let max_task_count = (core_count / 2).min(MAX_EXECUTOR_COUNT);
+        let has_writes = now_us <= self.last_sync_us + WINDOW_US
+            && self.last_sync_us >= self.first_sync_us + MIN_WRITE_DURATION_US;
         ThreadPlan {
             has_transport_thread: core_count >= MIN_TRANSPORT_CORE_COUNT,
+            has_prefaulter: core_count >= MIN_PREFAULTER_CORE_COUNT && has_writes,
             parallelism: Parallelism { max_task_count, min_task_size },
         }
     }
@@ -78,6 +89,14 @@ impl ThreadPolicy {
     /// Makes the node count as busy for as long as after a busy window.
     pub fn set_busy(&mut self, now_us: u64) {
         self.busy_until_us = now_us + IDLE_DURATION_US;
+    }
+
+    /// Notes that a sync is running at `now_us`, the end of a cycle.
+    pub fn record_sync(&mut self, now_us: u64) {
+        if now_us > self.last_sync_us + WINDOW_US {
+            self.first_sync_us = now_us;
+        }
+        self.last_sync_us = now_us;
     }
 
     fn record_cycle(&mut self, now_us: u64, get_cpu_us: impl FnOnce() -> u64) {
@@ -119,6 +138,22 @@ mod tests {
         let phases =
             [(3_000, 1_500), (3_000, 1_800), (3_000, 1_300), (3_000, 1_000), (3_000, 1_500)];
         assert_eq!(count_threads(8, phases), [0, 5, 5, 0, 0]);
+    }
+
+    #[test]
+    fn prefaulter_runs_only_during_sustained_writes() {
+        let (mut policy, mut now_us) = (ThreadPolicy::new(8, None), 0);
+        let results = [200, 1, 200].map(|cycles_per_sync| {
+            let run_cycle = |index: u64| {
+                now_us += 5_000;
+                if index.is_multiple_of(cycles_per_sync) {
+                    policy.record_sync(now_us);
+                }
+                policy.plan_cycle(now_us, || now_us).has_prefaulter
+            };
+            (0..600).map(run_cycle).skip(200).filter(|&has_prefaulter| has_prefaulter).count()
+        });
+        assert_eq!(results, [0, 400, 0]);
     }
 
     #[test]
