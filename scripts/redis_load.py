@@ -32,17 +32,23 @@ def encode_command(*arguments: bytes) -> bytes:
 class Connection:
     """One connection to a node, which is opened again whenever it ends."""
 
-    def __init__(self, address: str, tls: ssl.SSLContext | None, token: bytes | None) -> None:
+    def __init__(
+        self, address: str, tls: ssl.SSLContext | None, token: bytes | None
+    ) -> None:
         self.address, self.tls, self.token = address, tls, token
         self.writer: asyncio.StreamWriter | None = None
         # Each unanswered request's scheduled time, its key, and the latencies of its interval.
         self.pending: deque[tuple[float, bytes, list[float]]] = deque()
 
-    def send_request(self, key: bytes, scheduled_s: float, latencies_s: list[float]) -> None:
+    def send_request(
+        self, key: bytes, scheduled_s: float, latencies_s: list[float]
+    ) -> None:
         assert self.writer is not None
         is_write = random.random() < WRITE_FRACTION
         self.writer.write(
-            encode_command(b"SET", key, key) if is_write else encode_command(b"GET", key)
+            encode_command(b"SET", key, key)
+            if is_write
+            else encode_command(b"GET", key)
         )
         self.pending.append((scheduled_s, key, latencies_s))
 
@@ -72,9 +78,13 @@ class Connection:
                 latencies_s.append(time.monotonic() - scheduled_s)
 
 
-async def report_interval(second: int, request_count: int, latencies_s: list[float]) -> None:
+async def report_interval(
+    second: int, request_count: int, latencies_s: list[float]
+) -> None:
     await asyncio.sleep(TIMEOUT_S)
-    answered_s = sorted(latency_s for latency_s in latencies_s if latency_s <= TIMEOUT_S)
+    answered_s = sorted(
+        latency_s for latency_s in latencies_s if latency_s <= TIMEOUT_S
+    )
     failed_count = request_count - len(answered_s)
     all_s = answered_s + [math.inf] * failed_count
     p50_ms, p99_ms = (1000 * all_s[int(request_count * share)] for share in (0.5, 0.99))
@@ -84,15 +94,25 @@ async def report_interval(second: int, request_count: int, latencies_s: list[flo
 
 async def run_load(arguments: argparse.Namespace) -> None:
     cluster = json.loads(arguments.cluster.read_text())
-    tls = ssl.create_default_context(cafile=cluster["ca_file"]) if "ca_file" in cluster else None
-    token = Path(cluster["token_file"]).read_bytes().strip() if "token_file" in cluster else None
+    tls = (
+        ssl.create_default_context(cafile=cluster["ca_file"])
+        if "ca_file" in cluster
+        else None
+    )
+    token = (
+        Path(cluster["token_file"]).read_bytes().strip()
+        if "token_file" in cluster
+        else None
+    )
     pools = [
         [Connection(node["resp"], tls, token) for _ in range(CONNECTIONS_PER_NODE)]
         for node in cluster["nodes"]
     ]
     async with asyncio.TaskGroup() as tasks:
         readers = [
-            tasks.create_task(connection.keep_open()) for pool in pools for connection in pool
+            tasks.create_task(connection.keep_open())
+            for pool in pools
+            for connection in pool
         ]
         while any(connection.writer is None for pool in pools for connection in pool):
             await asyncio.sleep(RECONNECT_DELAY_S)
@@ -102,11 +122,14 @@ async def run_load(arguments: argparse.Namespace) -> None:
             for index in range(request_count):
                 scheduled_s = start_s + second + index / arguments.rate
                 if scheduled_s > time.monotonic():
-                    await asyncio.sleep(max(BATCH_INTERVAL_S, scheduled_s - time.monotonic()))
+                    await asyncio.sleep(
+                        max(BATCH_INTERVAL_S, scheduled_s - time.monotonic())
+                    )
                 # Like a load balancer, it passes over the nodes that accept no connection.
                 candidates = (random.choice(pools) for _ in pools)
                 pool = next(
-                    (pool for pool in candidates if all(each.writer for each in pool)), None
+                    (pool for pool in candidates if all(each.writer for each in pool)),
+                    None,
                 )
                 if pool is not None:
                     key = b"%s%010d/redis" % (
@@ -116,7 +139,9 @@ async def run_load(arguments: argparse.Namespace) -> None:
                     min(pool, key=lambda each: len(each.pending)).send_request(
                         key, scheduled_s, latencies_s
                     )
-            report = tasks.create_task(report_interval(second, request_count, latencies_s))
+            report = tasks.create_task(
+                report_interval(second, request_count, latencies_s)
+            )
         await report
         for reader in readers:
             reader.cancel()
