@@ -72,3 +72,52 @@ It covered the transport, the log thread, the node's threads, and the changes to
 | An overload refusal follows an attempt | It is answered as unknown. |
 
 The audit speaks no TLS, so the datagrams' authentication was only read. It does not check that the frontends have moved connections between threads.
+
+## Streams, relays and removals
+
+A second model that wrote none of the store's code extended the audit for release 0.2.0, and read the changes since `9e211bb`.
+
+- The old schedule ran timestamp order only by chance and mostly in single ranges, always in a full mesh, and removed no request ID. Twelve ranges are
+  now pinned to timestamp order, odd seeds use the overlay's grid, and a removal runs about every 20 s. A run fails unless it counts each of them.
+- The removals select only IDs with a lifetime. A permanent ID may execute again after its removal, so a delayed attempt would be a false alarm.
+  Permanent IDs are written after each removal, where a late step must not reach them.
+
+| Mutant, built from `7685292` | Seed | Result |
+|---|---|---|
+| `removed-long-lived-id-executes-again` | 121 | 80 violations |
+| `relay-hides-an-open-attempt` | 123 | 2 violations: a refused write had executed. |
+| `stream-commits-below-a-majority` | 122 | Missed in 343,869 attempts. Only the simulator's check of the votes covers the quorum. |
+
+The runs used release builds without link-time optimization, on 32 shared cores at a load average of 20 to 120.
+
+| Commit | Seeds | Attempts | Violations |
+|---|---|---|---|
+| `b1bb533` | 111 and 112; 113 with `--nodes 20`; 114 with small limits | 2,041,871 | 0 |
+| `a0f59a6`, partly with inactive mutants compiled in | 131 and 132; 133 with `--topology none` | 1,292,984 | 0 |
+| `5a85765` | 141 and 142; 143 with `--nodes 20` | 1,597,342 | 0 |
+
+The reading found one wrong answer. A restored key is checked against the version floor when it is submitted. During a cutover it also went ahead to the
+next leader, which did not check the floor that the closing had raised, so a late duplicate brought back a deleted key. The first script passed without
+the fix, because it ended before the ten minutes for which a tombstone stays.
+
+A busy node sends its frames after a pass, without a full poll. The simulator does that only at the end of a sync. A scratch build that did it after half
+of the passes had no failure in 2,600 seeds of four families.
+
+### Tests whose limits changed since `9e211bb`
+
+| Test | Change | Verdict |
+|---|---|---|
+| The three fault tests that had been loosened | 900 ms, a timeout of 1 s, and no restart of slow nodes | Restored exactly. The last needed a shorter relapse window in the store. |
+| Interrupted splits | The cut window grew from 70 to 200 ms. | Stricter: it includes the old one. |
+| Four bare seeds | Scripts with counters | Stricter |
+| The refusal of the previous release | It searched the log for a text that an earlier step had written. | It could not fail, and is corrected. |
+| The simulator's suite | It required an event of cluster version 1. | It could not pass, and is corrected. |
+| Forwarded large reads; a flipped bit in a frame | They require results, and an error. | Stricter |
+| A refused import | Any record instead of the first | As strict, since the order of batches is unspecified |
+| Salvage of leaderless tails | `failure_timeout_ms=60000` | As strict: it only keeps the epoch open for the setup. |
+| A move under load | No random follow-up reads | As strict, with the new test of forwarded reads |
+| The client's routing and retry budget; 4 peers instead of 8; 2 lost replicas instead of 3 | They follow changed behavior. | As strict |
+| The simulator's final retries | Groups of 64, each with the whole timeout, and jitter; faster jobs after the faults | Weaker on time only. Its checks before the restarts are stricter. |
+| The simulator's wait for recorded epochs | It permits one unrecorded compaction or verification. | Weaker: it would miss such an epoch that is never recorded. |
+| The simulator's check of new IDs | It excuses a delayed repair of a version 1 horizon. | Weaker, for IDs from a program's own clock |
+| Datagrams | The return from a fallback has 5 s instead of 3, the warm-up and the overhead test twice the time. Two tests no longer require an idle TCP. | Weaker on time and bytes, because a trial uses both carriers. The delay limit is stricter: 440 ms instead of 750. |
