@@ -36,7 +36,7 @@ about 1 ms, and 238 to 292 ms with one of 2 to 5 ms, while the host also withhel
 | A second frame only after a late sync | 16.7 cores | 15.2 | No |
 | The sync on the core's thread; two clusters | 16.5; 14.3 cores | 17.1; 14.9 to 15.4 | No |
 | Each node bound to one processor; to 4 or 8 | 13.5 to 14.0; 14.5 to 14.9 cores | 14.5 to 15.4 | No |
-| The prefaulter, on five nodes at 825,000 operations/s | 8.8 and 9.7 cores, p99 244 and 248 ms | 9.7 to 10.0, 244 to 252 | Removed |
+| The prefaulter, on five nodes at 825,000 operations/s | 8.8 and 9.7 cores, p99 244 and 248 ms | 9.7 to 10.0, 244 to 252 | Removed, and [later restored](several-cores.md#after-votes-per-stream) |
 | The transport thread, there | The same | 9.3 cores, p99 252 ms | Yes |
 | Further frontend threads, there | The same | 9.8 and 10.0 cores, p99 251 and 253 ms | Yes |
 

@@ -30,7 +30,7 @@ The last row is 2.3 µs per applied write, with its share of the reads. That pre
 
 ## Measurements
 
-[The docs](../docs/separate-machines.md#five-large-machines) have the command, the hardware and the final runs. The hosts withheld up to
+[The docs](../docs/separate-machines.md#five-large-machines) have the command. The hosts withheld up to
 one core of a machine, and differently in each run. So only large differences mean anything, and each row below is from one run.
 
 | Change | What it gains by itself |
@@ -74,3 +74,36 @@ limits count retained frames; decoding frames on the transport thread. Beyond ab
 Each of 45 local nodes had 5 threads in the opening, because `dev` gives it one core. A sequential client starts no thread. Its Redis `GET`
 on five local nodes without delay took a median of 0.107 to 0.110 ms after these changes and the pacer's of the same hour, and 0.079 to
 0.095 ms before them, on a loaded machine. It is as slow with `EPOCHKV_CORE_COUNT=1`, and the cause was not found.
+
+## After votes per stream
+
+The same steps on two sets of five slow machines, with `b1bb533` and thin link-time optimization. The docs have the final runs. Votes per stream made a
+lightly loaded node cheaper: at 275,000/s the core thread takes 43 to 58% of a core, against 53 to 74% for `9e211bb`. **They did not raise the capacity**,
+because at saturation the cycles are long in both releases, and the cost per command decides.
+
+At first the capacity was even lower, because the [prefaulter had been removed](one-wake-up.md#each-change-by-itself). Failed requests at 825,000/s:
+
+| Variant | First set | Second set |
+|---|---|---|
+| Without the prefaulter | 23, 15 and 22% | 26, 11 and 14% |
+| The same with `flush_interval_us = 1500` | | 15% |
+| With the prefaulter | 0.6 and 2.2%, and the collapse below | 0, and 0.3% with the final condition |
+| The same with `flush_interval_us = 1500` | | 0 |
+| Two nodes per machine, without it | 0 and 0; 12 and 6% at 1,100,000/s | |
+| Three nodes per machine, where it does not start | 0, also at 1,100,000/s | See the docs |
+
+The removal had been judged below saturation on another machine. Here the prefaulter takes 11 to 27% of a core. The profile understated its gain: zeroing
+pages was only 6% of the core thread's samples without it. That thread was at 70 to 87% while the node refused requests, so its CPU time alone did not show the
+saturation; a likely cause is that the host serves a first use of a page while the thread sleeps. The prefaulter now needs 500 ms with a sync in every 100 ms, which keeps it
+from a node that serves only reads. That was the reason for its removal.
+
+The core thread's profile at 1,100,000/s is flat: `memmove` 15%, `take_ready` 9%, zeroing pages 6%, `schedule_due_ranges` 6%, and nothing else above 3%. In a profile on one
+machine, no caller of `memmove` had more than 1.2% of the thread. With the prefaulter, the thread also waits 1 to 8% of the time for the executors, and 1 to 24% in pauses.
+So no small change reaches 1,100,000/s with one node on these machines; it needs about 40% more from one thread. Three nodes per machine are in effect the shards that were not
+built, and their core threads are at 41 to 71% at that rate.
+
+**One run of each of the last two releases collapsed at 550,000/s.** In both, a host withheld over a core, and the policy had moved about half of the ranges or more to
+`leaderless` and to a leader in Frankfurt. Hundreds of switches followed, and 62 to 90% of the requests failed until the run ended. Whether the
+other protocols' cost or the switches sustain the overload was not separated.
+
+A wrong guess: that the 6 ms grid limited the rate. A quarter of the interval changed nothing.
