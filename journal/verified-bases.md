@@ -43,6 +43,21 @@ executable of `.ci/suites/mutants`:
 | `outdated-snapshot-is-trusted-in-a-damaged-log`, which removes the gap, the delta's base and the quarantine | `damage-catch-up` | 113 of 8,282 | 69 |
 | `split-is-forgotten-with-its-parent` | `damage-split` | 347 of 2,000 | 18 |
 
+## Fresh seeds
+
+Five runs of 111,000 to 262,000 seeds preceded the million of `docs/testing.md`. Each found something, mostly in code of the same release.
+
+| Seed and commit | Cause | Change |
+|---|---|---|
+| 70403234 at `05b3cc3` | A damaged log kept images and lost all metadata. The node ran at cluster version 1, and panicked at a heartbeat. | Replicas raise the version too. |
+| `streams` 93401268 at `8537f30` | A follower was ahead of both donors of a bare majority, so it never counted as a holder. | A donor that cannot serve says that it has caught up. |
+| 102000422 at `8537f30` | Answers to a restarted node could pass only through a failed relay. | They use the node's own link. |
+| 72803420 at `05b3cc3`, 82800923 at `8537f30` | A repair of version 1 gave up IDs until the time of a wrong clock, and nodes generated IDs before it. | That time is an expired interval, and those spread over the overlay. IDs from a client's own clock stay expired until then. |
+| 81901929 at `8537f30` | A watcher dialed a peer that a later heartbeat of the same cycle had dropped. | It sends nothing. No script covers this. |
+| 60703129, 61002549 at `5d08d4e`, 72201286 at `05b3cc3`, 100402122 at `8537f30` | False alarms: slow jobs after the faults, expired records in a size, and periodic switches of many ranges | Jobs end within 100 ms after the faults, an installation removes expired records, and one periodic switch may be unrecorded. |
+
+Two of the scripts for these first passed without their fix, and were corrected. A script proves nothing until it has failed.
+
 ## Wrong guesses
 
 - Seeds 2037635 and 2061778 were listed with the split stall. Like 54411546 they have none: about 300 open writes of 8 kB drained at 5 per second through
