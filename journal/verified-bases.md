@@ -56,6 +56,10 @@ Five runs of 111,000 to 262,000 seeds preceded the million of `docs/testing.md`.
 | 81901929 at `8537f30` | A watcher dialed a peer that a later heartbeat of the same cycle had dropped. | It sends nothing. No script covers this. |
 | 60703129, 61002549 at `5d08d4e`, 72201286 at `05b3cc3`, 100402122 at `8537f30` | False alarms: slow jobs after the faults, expired records in a size, and periodic switches of many ranges | Jobs end within 100 ms after the faults, an installation removes expired records, and one periodic switch may be unrecorded. |
 
+The stall of `damage-split` seed 113307439 at `4520e40` is open. `CatchUp::list_donors` lists only the members and the known holder of the latest epoch,
+also when it asks for an earlier one. After a move, the peer that holds the earlier epoch is none of those. Adding the members of the held epoch, ranked
+last, makes that seed pass. The change has no script and no other run yet, so it is not in this release.
+
 Two of the scripts for these first passed without their fix, and were corrected. A script proves nothing until it has failed.
 
 ## Wrong guesses
