@@ -17,8 +17,9 @@ use crate::{Failure, FailureKind, Scenario};
 
 /// The outcome of an expired write stays unknown, and the checker's search is exponential in the count of those.
 const MAX_UNCERTAIN_ID_COUNT: usize = 16;
-/// The checker's step limits. An undecided history is searched again with the next one.
-const STEP_LIMITS: [usize; 3] = [200_000, 20_000_000, 2_000_000_000];
+/// The checker's step limits. An undecided history is searched again with the next one. The first is so low that a few
+/// thousand seeds exercise that.
+const STEP_LIMITS: [usize; 3] = [0, 20_000_000, 2_000_000_000];
 
 #[derive(Debug)]
 pub(crate) enum ClientEvent {
