@@ -89,3 +89,37 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Finding etcd's best rate, and timing the interfaces again](etcd-comparison.md)
 - [Tuning at peak load](peak-load-tuning.md)
 - [Runs on separate machines](separate-machines.md)
+
+## Targets
+
+The state at release 0.2.0. [performance.md](../docs/performance.md), [separate-machines.md](../docs/separate-machines.md) and
+[testing.md](../docs/testing.md) have the commands and every run.
+
+| Target | Measured | Result |
+|---|---|---|
+| Each known fault of lost data or wrong answers has a test that fails at `9e211bb` | [13 of 13 rows](fault-rows.md); the version number by hand | Met |
+| Seed families find the divergence, the stall, the stale reads and the double execution within 20,000 seeds | Each within 1,500 | Met |
+| 1,000,000 fresh seeds pass | 8 of 1,000,930 fail at `4520e40`; none is unsafe, and one is a permanent stall | **Missed** |
+| Data of both releases opens, and `9e211bb` upgrades one node at a time | `.ci/suites/upgrade` | Met |
+| The independent audit and the mutation suite | No violation in 1,597,342 attempts; 120 of 120 mutants caught | Met |
+| Opening: write p99 of 230 to 232 ms, and no higher than `d8188ae` | 1,718, 230 and 294 on a busy host; `d8188ae` 247, 261 and 289 | **Not shown** |
+| Opening: 10 cores, and then 8 | 13.7, 11.9 and 15.9; `9e211bb` 17.5 to 19.1 | **Missed** |
+| Night: 5 cores, and a home read p99 of 5 ms | 8.5 to 9.9 cores and 6 to 25 ms on a busy host; 6.3 to 7.9 and 4.5 to 4.8 in single phases | **Missed** |
+| Five 8-core machines: 1,100,000 operations/s at 260 ms | The capacity is about 800,000, as at `9e211bb`; only 275,000 met both conditions | **Missed** |
+| 15 times etcd's operations per core | 14.5 | **Missed** |
+| No phase of `opening-imperfect` is worse | Not run | **Open** |
+| No interface is slower than at `d8188ae` | Writes are mostly faster. The command line, gets, unary batches and Redis `SCAN` are slower | **Missed** |
+| No more on disk than `d8188ae` | 16 to 17 GB against 15 | **Missed** |
+| The simulator bounds the links, and CI tests a burst of reconnections | Both exist; 3 of the failed seeds open an unexplained link | Partly met |
+| 300 nodes on 8 cores recover from a region's restart | With routing clients; not with Redis clients | **Missed** |
+| 1,000 nodes at peak, with a checked history | 84 million operations are linearizable | Met |
+| There: a write p99 of 300 ms, normal 15 s after a fault, no failed request | 591 to 1,402 ms; 27 s after a restart; failures after the healing and the restart of all | **Missed** |
+| There: 64 peers, 8 threads, 64 MiB beyond the data | 52 peers, but 999 during the first split; 12 threads; about 100 MiB with data | **Missed** |
+| Loss, slow disks and failures on 45 separate machines | Not run. The [carriers](carriers.md) and the goodput under overload have improved | **Open** |
+| Local reads, transactions, watches, expiry, merges, and the rewritten manual | Not started | **Open** |
+
+The three gaps that matter most:
+
+1. **The cost per operation with cold caches.** It keeps the opening at 12 cores, and saturates the one core thread of a large machine.
+2. **A cluster that is short of CPU time fails requests,** and sometimes does not recover: on a busy host, with Redis clients on 300 nodes, and once on five machines.
+3. **The permanent stall of `damage-split` seed 113307439.** [Its fix](verified-bases.md#fresh-seeds) is known, and lacks a scripted test.

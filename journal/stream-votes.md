@@ -51,7 +51,7 @@ the CPU time of a crate as a multiple of that of `kv`, which did not change; one
 | Streams | 1.02 | 1.49 | 0.14 | 0.94 | 3.59 |
 | With the prefetching passes, and payloads in chunks of 4 KiB | 0.71 | 1.48 | 0.06 | 0.81 | 3.06 |
 
-That is about 4% of a node. Payloads as slices of their frame were not built: one retained command would keep up to 512 KiB allocated,
+That is about 4% of a node, which single profiles of a busy machine do not establish. Payloads as slices of their frame were not built: one retained command would keep up to 512 KiB allocated,
 whereas it keeps a chunk of 4 KiB. The largest remaining symbol of `consensus` is the table of blocked keys, at about 1% of a node.
 A sorted queue would avoid its cache misses, and be quadratic in a bulk load.
 
