@@ -102,8 +102,8 @@ The state at release 0.2.0. [performance.md](../docs/performance.md), [separate-
 | 1,000,000 fresh seeds pass | 8 of 1,000,930 fail at `4520e40`; none is unsafe, and one is a permanent stall | **Missed** |
 | Data of both releases opens, and `9e211bb` upgrades one node at a time | `.ci/suites/upgrade` | Met |
 | The independent audit and the mutation suite | No violation in 1,597,342 attempts; 120 of 120 mutants caught | Met |
-| Opening: write p99 of 230 to 232 ms, and no higher than `d8188ae` | 1,718, 230 and 294 on a busy host; `d8188ae` 247, 261 and 289 | **Not shown** |
-| Opening: 10 cores, and then 8 | 13.7, 11.9 and 15.9; `9e211bb` 17.5 to 19.1 | **Missed** |
+| Opening: write p99 of 230 to 232 ms, and no higher than `d8188ae` | 1,718, 230 and 294 on a busy host; `d8188ae` 247, 261 and 289. On another: 279, 251 and 236; `d8188ae` 339, 256 and 254 | **Missed** in five of six runs |
+| Opening: 10 cores, and then 8 | 11.9 to 15.9 in six runs; `9e211bb` 17.5 to 19.5 | **Missed** |
 | Night: 5 cores, and a home read p99 of 5 ms | 8.5 to 9.9 cores and 6 to 25 ms on a busy host; 6.3 to 7.9 and 4.5 to 4.8 in single phases | **Missed** |
 | Five 8-core machines: 1,100,000 operations/s at 260 ms | The capacity is about 800,000, as at `9e211bb`; only 275,000 met both conditions | **Missed** |
 | 15 times etcd's operations per core | 14.5 | **Missed** |
@@ -120,6 +120,6 @@ The state at release 0.2.0. [performance.md](../docs/performance.md), [separate-
 
 The three gaps that matter most:
 
-1. **The cost per operation with cold caches.** It keeps the opening at 12 cores, and saturates the one core thread of a large machine.
+1. **The cost per operation with cold caches.** It keeps the opening at 12 to 16 cores, and saturates the one core thread of a large machine.
 2. **A cluster that is short of CPU time fails requests,** and sometimes does not recover: on a busy host, with Redis clients on 300 nodes, and once on five machines.
 3. **The permanent stall of `damage-split` seed 113307439.** [Its fix](verified-bases.md#fresh-seeds) is known, and lacks a scripted test.
