@@ -16,7 +16,8 @@ mod snapshots;
 pub use atomic_file::{replace_file, replace_file_with_mode};
 pub use error::StorageError;
 pub use file_system::{
-    Caching, FileHandle, FileSystem, MemoryFile, MemoryFileSystem, OsFile, OsFileSystem, SyncDelay,
+    Caching, FileHandle, FileSystem, MemoryFile, MemoryFileSystem, OsFile, OsFileSystem, ReadFault,
+    SyncDelay,
 };
 pub use log::{Log, RecoveredBatches, RecoveredLog, SpareSpace, read_log};
 pub use marker::{MarkedPosition, Marker};

@@ -30,6 +30,15 @@ impl DirectoryChange {
     }
 }
 
+/// What an injected fault does to one read. The file stays intact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadFault {
+    /// The read fails with `EIO`.
+    Error,
+    /// One bit of the result is wrong: the one at this index, modulo the bit count of the read.
+    WrongBit(u64),
+}
+
 #[derive(Debug, Default)]
 struct Disk {
     directory: Directory,
@@ -41,6 +50,9 @@ struct Disk {
     /// Invalidates the handles that were open before a power loss.
     power_loss_count: u64,
     salt_count: u64,
+    read_count: u64,
+    /// By the value of `read_count` at the start of their read.
+    read_faults: BTreeMap<u64, ReadFault>,
 }
 
 impl Disk {
@@ -145,6 +157,22 @@ impl MemoryFileSystem {
     /// point inside a storage call. `None` cancels it.
     pub fn fail_after(&self, operation_count: Option<u64>) {
         lock(&self.0).remaining_operation_count = operation_count;
+    }
+
+    /// Returns the count of reads so far. A deep copy starts at 0.
+    pub fn get_read_count(&self) -> u64 {
+        lock(&self.0).read_count
+    }
+
+    /// Applies `fault` to one read: the one that follows the next `skipped_count` reads.
+    pub fn inject_read_fault(&self, skipped_count: u64, fault: ReadFault) {
+        let disk = &mut *lock(&self.0);
+        disk.read_faults.insert(disk.read_count + skipped_count, fault);
+    }
+
+    /// Cancels the read faults that have not occurred yet, and returns their count.
+    pub fn cancel_read_faults(&self) -> usize {
+        std::mem::take(&mut lock(&self.0).read_faults).len()
     }
 }
 
@@ -253,11 +281,22 @@ impl FileHandle for MemoryFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         assert_eq!(self.caching, Caching::Buffered, "read of {}", self.name);
+        let disk = &mut *lock(&self.disk);
+        let fault = disk.read_faults.remove(&disk.read_count);
+        disk.read_count += 1;
+        if fault == Some(ReadFault::Error) {
+            return Err(StorageError::from_io("read", &self.name, rustix::io::Errno::IO));
+        }
         let inode = lock(&self.inode);
         let Some(bytes) = inode.content.get(offset as usize..offset as usize + buffer.len()) else {
             return Err(StorageError::from_io("read", &self.name, ErrorKind::UnexpectedEof));
         };
         buffer.copy_from_slice(bytes);
+        if let Some(ReadFault::WrongBit(index)) = fault
+            && let Some(index) = index.checked_rem(8 * buffer.len() as u64)
+        {
+            buffer[(index / 8) as usize] ^= 1 << (index % 8);
+        }
         Ok(())
     }
 

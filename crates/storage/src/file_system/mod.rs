@@ -5,7 +5,7 @@ mod memory_inode;
 mod os;
 mod sync_delay;
 
-pub use memory::{MemoryFile, MemoryFileSystem};
+pub use memory::{MemoryFile, MemoryFileSystem, ReadFault};
 pub use os::{OsFile, OsFileSystem};
 pub use sync_delay::SyncDelay;
 
