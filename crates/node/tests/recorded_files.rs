@@ -106,7 +106,7 @@ fn check_data_directory(version: ClusterVersion, other_version: u64) {
     drop(process);
 
     let error = Process::start(directory.path(), ClusterVersion::V2, 2).err().unwrap().to_string();
-    assert!(error.contains("format_version 3, above the supported version 2"), "{error}");
+    assert!(error.contains("format_version 4, above the supported version 2"), "{error}");
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     process.check_contents(other_version);

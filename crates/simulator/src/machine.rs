@@ -94,7 +94,7 @@ impl Machine {
             has_run_latest_release: !is_old,
             config: NodeConfig {
                 supported_version: if is_old {
-                    ClusterVersion::OLDEST_RUNNING
+                    scenario.old_version
                 } else {
                     ClusterVersion::LATEST
                 },

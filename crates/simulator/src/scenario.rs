@@ -4,7 +4,7 @@
 //! a run with all of them spends its time without a quorum and never reaches deep states.
 
 use epochkv_consensus::PinnedProtocol;
-use epochkv_node::{ReadMode, Settings};
+use epochkv_node::{ClusterVersion, ReadMode, Settings};
 
 use crate::faults::FaultKind;
 use crate::random::Random;
@@ -79,8 +79,12 @@ pub struct Scenario {
     pub max_fault_us: u64,
     /// The duration of the phase with load and faults.
     pub duration_us: u64,
-    /// Whether the initial nodes support only the previous cluster version, and are upgraded during that phase.
+    /// Whether the initial nodes support only an earlier cluster version, and are upgraded during that phase.
     pub is_upgrade: bool,
+    /// The version that those nodes support before their upgrade.
+    pub old_version: ClusterVersion,
+    /// The time in that phase before which no node is upgraded.
+    pub upgrade_start_us: u64,
     /// Fixed actions, each with its time from the start of that phase. Drawn scenarios have none.
     pub script: Vec<(u64, Action)>,
 }
@@ -138,6 +142,8 @@ impl Scenario {
             max_fault_us: random.choose_item(&[1_500_000, 4_000_000, 8_000_000]),
             duration_us,
             is_upgrade: random.draw_bool(0.15),
+            old_version: [ClusterVersion::V2, ClusterVersion::V3][(seed / 4 % 2) as usize],
+            upgrade_start_us: 0,
             script: Vec::new(),
         }
     }
@@ -174,6 +180,8 @@ impl Scenario {
             max_fault_us: 1_500_000,
             duration_us: script.iter().map(|&(time_us, _)| time_us).max().unwrap_or(0) + 1_000_000,
             is_upgrade: false,
+            old_version: ClusterVersion::V2,
+            upgrade_start_us: 0,
             script,
         }
     }

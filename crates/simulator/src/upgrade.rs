@@ -1,4 +1,4 @@
-//! Runs that start with nodes of the previous cluster version, and upgrade them during the faults.
+//! Runs that start with nodes of an earlier cluster version, and upgrade them during the faults.
 //!
 //! Such a node is this release with a lower supported version. It refuses later frames and data directories, and it
 //! panics if it would send or log later content. Half of these clusters begin with the state of cluster version 1.
@@ -27,14 +27,12 @@ impl Simulation {
     pub fn schedule_upgrades(&mut self) {
         for index in self.list_machines(|machine| !machine.has_run_latest_release) {
             let versions = match self.random.draw_bool(0.2) {
-                true => &[
-                    ClusterVersion::LATEST,
-                    ClusterVersion::OLDEST_RUNNING,
-                    ClusterVersion::LATEST,
-                ][..],
+                true => {
+                    &[ClusterVersion::LATEST, self.scenario.old_version, ClusterVersion::LATEST][..]
+                }
                 false => &[ClusterVersion::LATEST],
             };
-            let mut delay_us = 0;
+            let mut delay_us = self.scenario.upgrade_start_us;
             for &version in versions {
                 delay_us += self
                     .random
