@@ -65,8 +65,8 @@ pub use batch::{Batch, Outputs, SyncedBatch};
 pub use cluster_choice::{check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
 pub use durability::{
-    DirectorySurvey, OpenError, SalvageDescription, SalvagePlan, SalvagedRange, SnapshotWorker,
-    Storage, salvage_directories,
+    DirectorySurvey, OpenError, SalvageDescription, SalvagePlan, SalvageStep, SalvagedRange,
+    SnapshotWorker, Storage, run_salvage, salvage_directories,
 };
 pub use epochkv_api::{
     DuplicateProcess, NodeStatus, PeerStatus, Refusal, ReplicaState, ReplicaStatus, StateDigest,

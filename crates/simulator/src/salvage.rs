@@ -1,9 +1,10 @@
 //! Salvages copies of the data directories during the faults, as if all nodes had stopped at that moment.
 //!
 //! Every range that the salvage calls complete must have the writes that were acknowledged until then. Without a lost
-//! disk, all directories together must give only complete ranges.
+//! disk, all directories together must give only complete ranges. Both also hold if one read fails or returns a wrong bit.
 
 use epochkv_node::{SalvagedRange, salvage_directories};
+use epochkv_storage::{MemoryFileSystem, ReadFault};
 
 use crate::random::Random;
 use crate::simulation::Simulation;
@@ -11,6 +12,8 @@ use crate::{Failure, FailureKind};
 
 /// The probability of a salvage at each observation of the cluster.
 const SALVAGE_PROBABILITY: f64 = 0.02;
+/// The probability that one read of a salvage is faulty.
+const READ_FAULT_PROBABILITY: f64 = 0.5;
 
 impl Simulation {
     /// Sometimes salvages all directories, or a random part of them. It takes nothing from the run's random numbers.
@@ -27,25 +30,46 @@ impl Simulation {
         self.check_salvage(&indexes)
     }
 
-    /// Salvages the directories of the machines at `indexes`.
+    /// Salvages the directories of the machines at `indexes`, and sometimes again with one faulty read.
     pub(crate) fn check_salvage(&mut self, indexes: &[usize]) -> Result<(), Failure> {
         let copy_directory = |&index: &usize| self.machines[index].disk.data.create_deep_copy();
-        let ranges = salvage_directories(&Vec::from_iter(indexes.iter().map(copy_directory)))
-            .map_err(|error| {
-                self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
-            })?;
+        let directories = Vec::from_iter(indexes.iter().map(copy_directory));
+        for SalvagedRange { description, .. } in self.salvage_copies(indexes, &directories)? {
+            let is_complete = description.defect.is_none();
+            let name = if is_complete { "sim_salvage_complete" } else { "sim_salvage_incomplete" };
+            self.counters.add_count(name, 1);
+        }
+        let mut random = Random::new(!self.scenario.seed ^ self.get_time_us().rotate_left(32));
+        let read_counts = directories.iter().map(|data| (data, data.get_read_count()));
+        let candidates = Vec::from_iter(read_counts.filter(|&(_, read_count)| read_count > 0));
+        if let Some((data, read_count)) = random.find_item(&candidates)
+            && random.draw_bool(READ_FAULT_PROBABILITY)
+        {
+            let wrong_bit = ReadFault::WrongBit(random.draw_bits());
+            let fault = random.choose_item(&[ReadFault::Error, wrong_bit]);
+            data.inject_read_fault(random.draw_uniform(0..=read_count - 1), fault);
+            self.salvage_copies(indexes, &directories)?;
+            self.counters.add_count("sim_salvage_read_fault", 1);
+        }
+        Ok(())
+    }
+
+    /// Salvages `directories`, the copies of those of the machines at `indexes`, and checks the result.
+    fn salvage_copies(
+        &self,
+        indexes: &[usize],
+        directories: &[MemoryFileSystem],
+    ) -> Result<Vec<SalvagedRange>, Failure> {
+        let ranges = salvage_directories(directories).map_err(|error| {
+            self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
+        })?;
         let has_lost_data = self.machines.iter().any(|machine| machine.last_damage.is_some());
         let is_whole = indexes.len() == self.machines.len() && !has_lost_data;
         self.check_salvaged_ranges(&ranges, is_whole).map_err(|message| {
             let message = format!("the salvage of the machines {indexes:?}: {message}");
             self.create_failure(FailureKind::History, message)
         })?;
-        for SalvagedRange { description, .. } in ranges {
-            let is_complete = description.defect.is_none();
-            let name = if is_complete { "sim_salvage_complete" } else { "sim_salvage_incomplete" };
-            self.counters.add_count(name, 1);
-        }
-        Ok(())
+        Ok(ranges)
     }
 
     fn check_salvaged_ranges(

@@ -63,6 +63,11 @@ impl RangeWriter {
     }
 }
 
+/// Removes the finished file of `entry`.
+pub(super) fn remove_file(directory: &Path, entry: &RangeEntry) -> Result<()> {
+    Ok(fs_err::remove_file(get_path(directory, entry))?)
+}
+
 /// Reads the file of `entry`, and decodes it only if its checksum matches.
 pub(super) fn read_items(directory: &Path, entry: &RangeEntry) -> Result<Vec<BackupItem>> {
     let path = get_path(directory, entry);

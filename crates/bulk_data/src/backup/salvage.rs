@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 
 use epochkv_api::KeyInterval;
 use epochkv_client::get_unix_ms;
-use epochkv_node::{DirectorySurvey, SalvageDescription, SalvagePlan, SalvagedRange};
+use epochkv_node::{DirectorySurvey, SalvageDescription, SalvageStep, SalvagedRange, run_salvage};
 use epochkv_storage::OsFileSystem;
 
 use super::BackupSummary;
 use super::create::create_empty_directory;
 use super::manifest::{Manifest, RangeEntry};
-use super::range_file::RangeWriter;
+use super::range_file::{RangeWriter, remove_file};
 use crate::{Error, ProgressReporter, Result};
 
 /// The count of records that are encoded in one piece.
@@ -81,6 +81,13 @@ fn get_cluster_id(paths: &[PathBuf], surveys: &[DirectorySurvey]) -> Result<u64>
     Ok(clusters.into_keys().next().unwrap_or(0))
 }
 
+fn list_damages(paths: &[PathBuf], surveys: &[DirectorySurvey]) -> Vec<(PathBuf, String)> {
+    let directories = paths.iter().zip(surveys);
+    directories
+        .flat_map(|(path, survey)| survey.damages.iter().map(|text| (path.clone(), text.clone())))
+        .collect()
+}
+
 /// Writes the latest state of each key in `data_directories` as a backup to `output_directory`, which must be empty
 /// or absent. The data directories are only read.
 pub fn salvage_backup(
@@ -89,45 +96,43 @@ pub fn salvage_backup(
     progress: &dyn ProgressReporter,
 ) -> Result<SalvageReport> {
     create_empty_directory(output_directory)?;
-    let directories = data_directories.iter().map(|path| Ok((path, open_directory(path)?)));
+    let directories = data_directories.iter().map(|path| open_directory(path));
     let directories = directories.collect::<Result<Vec<_>>>()?;
-    let (mut surveys, mut damages) = (Vec::new(), Vec::new());
-    for (path, data) in &directories {
-        let survey =
-            DirectorySurvey::read(data).map_err(|error| create_directory_error(path, error))?;
-        damages.extend(survey.damages.iter().map(|text| (path.to_path_buf(), text.clone())));
-        surveys.push(survey);
-        progress.report_progress(
-            "reading directories",
-            surveys.len() as u64,
-            directories.len() as u64,
-        );
-    }
-    let cluster_id = get_cluster_id(data_directories, &surveys)?;
-    let plan = SalvagePlan::new(&surveys);
-    drop(surveys);
-
+    let directory_count = directories.len() as u64;
+    let (mut cluster_id, mut damages, mut missing_keys) = (0, Vec::new(), Vec::new());
     let mut files = Vec::new();
-    for (index, (path, data)) in directories.iter().enumerate() {
-        for range in
-            plan.read_ranges(index, data).map_err(|error| create_directory_error(path, error))?
-        {
-            for keys in &range.description.intervals {
-                let entry =
-                    write_range_file(&range, keys, output_directory, files.len() as u64 + 1)?;
-                let (data_directory, description) = (path.to_path_buf(), range.description.clone());
-                files.push((
-                    entry,
-                    SalvagedInterval { keys: keys.clone(), data_directory, description },
-                ));
+    let convert_error =
+        |index: usize, error| create_directory_error(&data_directories[index], error);
+    run_salvage(&directories, convert_error, |step| {
+        match step {
+            SalvageStep::Surveyed(count) => {
+                progress.report_progress("reading directories", count as u64, directory_count);
+            }
+            SalvageStep::Planned(surveys, plan) => {
+                files.drain(..).try_for_each(|(entry, _)| remove_file(output_directory, &entry))?;
+                cluster_id = get_cluster_id(data_directories, surveys)?;
+                damages = list_damages(data_directories, surveys);
+                missing_keys = plan.get_missing_keys().to_vec();
+            }
+            SalvageStep::Read(index, ranges) => {
+                for range in ranges {
+                    for keys in &range.description.intervals {
+                        let file_number = files.len() as u64 + 1;
+                        let entry = write_range_file(&range, keys, output_directory, file_number)?;
+                        let interval = SalvagedInterval {
+                            keys: keys.clone(),
+                            data_directory: data_directories[index].clone(),
+                            description: range.description.clone(),
+                        };
+                        files.push((entry, interval));
+                    }
+                }
+                let action = "writing the ranges of directories";
+                progress.report_progress(action, index as u64 + 1, directory_count);
             }
         }
-        progress.report_progress(
-            "writing the ranges of directories",
-            index as u64 + 1,
-            directories.len() as u64,
-        );
-    }
+        Ok(())
+    })?;
     if files.is_empty() {
         let causes: String = damages.iter().map(|(_, text)| format!("; {text}")).collect();
         return Err(Error::Precondition(format!(
@@ -138,7 +143,6 @@ pub fn salvage_backup(
     let (entries, intervals): (_, Vec<_>) = files.into_iter().unzip();
     let manifest = create_manifest(cluster_id, entries, &intervals);
     manifest.save(output_directory)?;
-    let missing_keys = plan.get_missing_keys().to_vec();
     Ok(SalvageReport { backup: manifest.get_summary(), intervals, missing_keys, damages })
 }
 

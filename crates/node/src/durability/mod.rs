@@ -27,7 +27,8 @@ pub use recovery::OpenError;
 pub(crate) use recovery::recover_node;
 pub(crate) use replay::RecoveredNode;
 pub use salvage::{
-    DirectorySurvey, SalvageDescription, SalvagePlan, SalvagedRange, salvage_directories,
+    DirectorySurvey, SalvageDescription, SalvagePlan, SalvageStep, SalvagedRange, run_salvage,
+    salvage_directories,
 };
 pub(crate) use set_aside::SetAsideFiles;
 pub(crate) use trust::TrustAssessor;

@@ -5,7 +5,7 @@ use epochkv_control::{ClusterVersion, ConfigCommand};
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::{Request, salvage_directories};
 use epochkv_storage::{
-    Caching, FileHandle, FileSystem, MemoryFileSystem, SnapshotHeader, Snapshots,
+    Caching, FileHandle, FileSystem, MemoryFileSystem, ReadFault, SnapshotHeader, Snapshots,
 };
 
 use crate::{Process, create_put};
@@ -222,4 +222,39 @@ fn snapshot_from_another_continuation_of_the_log_is_not_used() {
     let chunks: Vec<_> = chunks.map(Result::unwrap).collect();
     Snapshots::new(data.clone()).write(header, [(3, chunks)]).unwrap();
     Fixture { data, marker, process }.check_losses(1, &[0, 2]);
+}
+
+/// Returns the value of the only key, and whether the salvage calls it complete.
+fn salvage_value(data: &MemoryFileSystem) -> (Option<bytes::Bytes>, bool) {
+    let ranges = salvage_directories(std::slice::from_ref(data)).unwrap();
+    let [range] = &ranges[..] else { panic!("range_count {}, expected 1", ranges.len()) };
+    (range.store.get(b"key").value, range.description.defect.is_none())
+}
+
+fn create_directory(put_count: u64) -> MemoryFileSystem {
+    let data = MemoryFileSystem::new();
+    let mut process = Process::initialize(&data, &MemoryFileSystem::new());
+    (1..=put_count).for_each(|number| drop(process.run_step([create_put(number)])));
+    data.create_deep_copy()
+}
+
+#[test]
+fn no_single_faulty_read_changes_a_salvage() {
+    let data = create_directory(10);
+    let expected = (Some("10".into()), true);
+    assert_eq!(salvage_value(&data), expected);
+    for index in 0..data.get_read_count() {
+        for fault in [ReadFault::Error, ReadFault::WrongBit(77)] {
+            data.inject_read_fault(index, fault);
+            assert_eq!(salvage_value(&data), expected, "{fault:?} in read {index}");
+            assert_eq!(data.cancel_read_faults(), 0);
+        }
+    }
+}
+
+#[test]
+fn directory_whose_readings_never_agree_is_left_out() {
+    let data = create_directory(10);
+    (0..10_000).for_each(|index| data.inject_read_fault(index, ReadFault::WrongBit(index)));
+    assert!(salvage_directories(&[data]).unwrap().is_empty());
 }

@@ -95,7 +95,7 @@ fn collect_reports(
     let usable = earlier.chain(held).filter(|&(.., trust)| trust != DiskTrust::Unusable);
     usable
         .filter_map(|(survey, log, trust)| {
-            Some((epoch.find_member(survey.get_node())?, Report::from_log(log, trust)))
+            Some((epoch.find_member(survey.find_node()?)?, Report::from_log(log, trust)))
         })
         .collect()
 }

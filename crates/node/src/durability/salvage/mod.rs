@@ -5,17 +5,21 @@
 //!
 //! 1. [`DirectorySurvey`] keeps the logs of a directory's replicas. From all surveys, [`SalvagePlan`] closes the latest
 //!    epoch of each key, and selects a replica that can execute that closing.
-//! 2. [`SalvagePlan::read_ranges`] reads a directory again, and executes the closings on the selected states.
+//! 2. It reads each directory again, and executes the closings on the selected states. If any read returns something else
+//!    than before, the new reading replaces the survey, and the second pass restarts with a new plan.
 //!
 //! A range without a [`SalvageDescription::defect`] has every acknowledged write, unless directories are older copies.
 
 mod closing;
+mod directory_view;
+mod passes;
 mod plan;
 mod remnant;
 mod survey;
 
 use epochkv_storage::FileSystem;
 
+pub use self::passes::{SalvageStep, run_salvage};
 pub use self::plan::SalvagePlan;
 pub(super) use self::remnant::{Defect, find_key_bounds};
 pub use self::remnant::{SalvageDescription, SalvagedRange};
@@ -27,10 +31,15 @@ use super::OpenError;
 pub fn salvage_directories<F: FileSystem>(
     directories: &[F],
 ) -> Result<Vec<SalvagedRange>, OpenError> {
-    let surveys: Result<Vec<_>, _> = directories.iter().map(DirectorySurvey::read).collect();
-    let (plan, mut ranges) = (SalvagePlan::new(&surveys?), Vec::new());
-    for (index, data) in directories.iter().enumerate() {
-        ranges.extend(plan.read_ranges(index, data)?);
-    }
+    let mut ranges = Vec::new();
+    let handle_step = |step: SalvageStep| {
+        match step {
+            SalvageStep::Surveyed(_) => {}
+            SalvageStep::Planned(..) => ranges.clear(),
+            SalvageStep::Read(_, new_ranges) => ranges.extend(new_ranges),
+        }
+        Ok(())
+    };
+    run_salvage(directories, |_, error| error, handle_step)?;
     Ok(ranges)
 }

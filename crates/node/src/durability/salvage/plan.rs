@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 
 use epochkv_consensus::{EpochNumber, KeyInterval, RangeId};
 use epochkv_control::IntervalMap;
-use epochkv_storage::FileSystem;
 
 use super::closing::{ClosedEpoch, close_epoch, count_instances};
-use super::survey::read_directory;
+use super::survey::DirectoryContent;
 use super::{DirectorySurvey, SalvagedRange};
-use crate::durability::OpenError;
 
 #[derive(Debug)]
 enum Source {
@@ -42,7 +40,7 @@ fn compute_rank(epoch_number: EpochNumber, command_count: u64) -> u64 {
 
 impl SalvagePlan {
     /// Plans the salvage of the directories of `surveys`, which belong to one cluster.
-    pub fn new(surveys: &[DirectorySurvey]) -> Self {
+    pub(super) fn new(surveys: &[DirectorySurvey]) -> Self {
         let (mut sources, mut selected) = (Vec::new(), IntervalMap::default());
         selected.insert(&KeyInterval::default(), 0, None);
         let mut epochs: BTreeMap<(RangeId, EpochNumber), Vec<_>> = BTreeMap::new();
@@ -84,19 +82,19 @@ impl SalvagePlan {
         &self.missing_keys
     }
 
-    /// Returns the ranges that come from `data`, the unchanged directory of the survey at `directory_index`.
-    pub fn read_ranges<F: FileSystem>(
+    /// Returns whether any range comes from the directory at `directory_index`.
+    pub(super) fn has_source_in(&self, directory_index: usize) -> bool {
+        self.sources.iter().any(|(source, _)| source.get_directory_index() == directory_index)
+    }
+
+    /// Returns the ranges that come from the directory at `directory_index`. Its survey must be of the same `content`.
+    pub(super) fn read_ranges(
         &self,
         directory_index: usize,
-        data: &F,
-    ) -> Result<Vec<SalvagedRange>, OpenError> {
+        DirectoryContent { replayed, .. }: &DirectoryContent,
+    ) -> Vec<SalvagedRange> {
         let is_selected =
             |(source, _): &&(Source, _)| source.get_directory_index() == directory_index;
-        let sources: Vec<_> = self.sources.iter().filter(is_selected).collect();
-        if sources.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (replayed, _) = read_directory(data)?;
         let read_range = |(source, intervals): &(Source, Vec<KeyInterval>)| {
             let mut range = match source {
                 Source::Remnant { remnant_index, .. } => {
@@ -116,7 +114,7 @@ impl SalvagePlan {
             range.description.intervals = intervals.clone();
             Some(range)
         };
-        let ranges: Option<_> = sources.into_iter().map(read_range).collect();
-        ranges.ok_or_else(|| OpenError::Format("it has changed during the salvage".into()))
+        let ranges = self.sources.iter().filter(is_selected).map(read_range);
+        ranges.map(|range| range.expect("equal readings have equal ranges")).collect()
     }
 }

@@ -6,6 +6,7 @@ use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochLog, EpochNumber, NodeId,
 use epochkv_control::{ClusterVersion, IntervalMap, NodeInfo};
 use epochkv_storage::{FileSystem, Snapshots, StorageError};
 
+use super::directory_view::{DirectoryView, ReadDigest};
 use super::{SalvageDescription, SalvagedRange};
 use crate::durability::OpenError;
 use crate::durability::log_summary::LogSummary;
@@ -13,10 +14,19 @@ use crate::durability::replay::{Replayed, replay_directory};
 use crate::format::Metadata;
 use crate::{NodeConfig, Time};
 
-/// Replays `data`. The remnants include those that earlier starts have saved. Also returns each damage that was found.
+/// The result of one reading of a data directory.
+pub(super) struct DirectoryContent {
+    /// Its remnants include those that earlier starts have saved.
+    pub replayed: Replayed,
+    damages: Vec<String>,
+}
+
+/// Replays `data`, and adds the result of each file operation to `digest`.
 pub(super) fn read_directory<F: FileSystem>(
     data: &F,
-) -> Result<(Replayed, Vec<String>), OpenError> {
+    digest: &ReadDigest,
+) -> Result<DirectoryContent, OpenError> {
+    let data = &DirectoryView::open(data, digest)?;
     let summary = LogSummary::read(data, ClusterVersion::LATEST)?;
     let id = match summary.node {
         Some(node) => node,
@@ -40,7 +50,7 @@ pub(super) fn read_directory<F: FileSystem>(
             Err(error) => return Err(error),
         }
     }
-    Ok((replayed, damages))
+    Ok(DirectoryContent { replayed, damages })
 }
 
 /// Returns the node that the first intact snapshot header names.
@@ -61,13 +71,14 @@ pub(super) struct SurveyedReplica {
 }
 
 /// What a data directory holds, without the states of its ranges.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct DirectorySurvey {
     /// A description of each damage that was found.
     pub damages: Vec<String>,
     pub(super) replicas: Vec<SurveyedReplica>,
     pub(super) remnants: Vec<SalvageDescription>,
-    metadata: Metadata,
+    /// `None` for a directory that is left out.
+    metadata: Option<Metadata>,
     has_damaged_log: bool,
     /// The number and the trust level of the latest replica of each key.
     latest_epochs: IntervalMap<(EpochNumber, DiskTrust)>,
@@ -78,9 +89,13 @@ pub struct DirectorySurvey {
 }
 
 impl DirectorySurvey {
-    /// Reads the data directory `data`.
-    pub fn read<F: FileSystem>(data: &F) -> Result<Self, OpenError> {
-        let (Replayed { node, lost, remnants, log_damage, .. }, damages) = read_directory(data)?;
+    /// Returns the survey of a directory that is left out for `damage`.
+    pub(super) fn from_damage(damage: String) -> Self {
+        Self { damages: vec![damage], ..Self::default() }
+    }
+
+    pub(super) fn from_content(DirectoryContent { replayed, damages }: DirectoryContent) -> Self {
+        let Replayed { node, lost, remnants, log_damage, .. } = replayed;
         let (mut replicas, mut latest_epochs) = (Vec::new(), IntervalMap::default());
         for range in node.ranges.iter().filter(|range| range.data.id != RangeId::CONFIGURATION) {
             let number = range.data.epoch_number;
@@ -90,31 +105,32 @@ impl DirectorySurvey {
             replicas.push(SurveyedReplica { log: range.replica.get_log().clone(), trust });
         }
         let removed = node.ranges.removed.iter();
-        Ok(Self {
+        Self {
             damages,
             replicas,
             remnants: remnants.into_iter().map(|remnant| remnant.description).collect(),
-            metadata: node.context.get_metadata().clone(),
+            metadata: Some(node.context.get_metadata().clone()),
             has_damaged_log: log_damage.is_some(),
             latest_epochs,
             removed_ranges: removed.map(|(&id, removed)| (id, removed.epoch_number)).collect(),
             lost_ranges: lost.into_keys().chain(node.ranges.iter_lost_ranges()).collect(),
-        })
+        }
     }
 
     /// Returns the cluster, unless the log's record of it is lost.
     pub fn find_cluster_id(&self) -> Option<u64> {
-        self.metadata.cluster_id
+        self.metadata.as_ref()?.cluster_id
     }
 
-    pub(super) fn get_node(&self) -> NodeId {
-        self.metadata.node
+    pub(super) fn find_node(&self) -> Option<NodeId> {
+        Some(self.metadata.as_ref()?.node)
     }
 
     /// Returns the trust level with which the directory shows that its node is a member of `epoch` and has not reached
     /// it, or `None` if it does not show that.
     pub(super) fn find_trust_before(&self, epoch: &Epoch) -> Option<DiskTrust> {
-        let member = epoch.get_member(epoch.find_member(self.get_node())?);
+        let metadata = self.metadata.as_ref()?;
+        let member = epoch.get_member(epoch.find_member(metadata.node)?);
         let iter_held = || self.latest_epochs.iter_overlapping(&epoch.interval);
         if self.has_damaged_log
             || self.lost_ranges.contains(&epoch.range)
@@ -124,8 +140,8 @@ impl DirectorySurvey {
             return None;
         }
         let trust = match member.boot {
-            Some(boot) => self.metadata.find_trust(boot)?,
-            None => iter_held().map(|(_, &(_, trust))| trust).max().unwrap_or(self.metadata.trust),
+            Some(boot) => metadata.find_trust(boot)?,
+            None => iter_held().map(|(_, &(_, trust))| trust).max().unwrap_or(metadata.trust),
         };
         (trust != DiskTrust::Unusable).then_some(trust)
     }
