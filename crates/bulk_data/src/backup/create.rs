@@ -4,13 +4,14 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use epochkv_api::KeyInterval;
-use epochkv_client::{AdminClient, BackupStream};
+use epochkv_client::{AdminClient, BackupStream, ClientOptions};
 
 use super::BackupSummary;
 use super::manifest::{Manifest, RangeEntry};
+use super::output_directory::DirectoryClaim;
 use super::range_copies::read_range_copies;
 use super::range_file::RangeWriter;
-use crate::{Error, ProgressReporter, Result};
+use crate::{ProgressReporter, Result};
 
 /// Writes a backup to `directory`, which must be empty or absent. It holds every write that was
 /// acknowledged before the call, and is consistent per range.
@@ -21,7 +22,8 @@ pub async fn create_backup(
 ) -> Result<BackupSummary> {
     let started_at_ms = admin.get_cluster_time_ms().await?;
     let cluster_id = admin.get_cluster_id().await?;
-    create_empty_directory(directory)?;
+    let _claim = DirectoryClaim::create(directory)?;
+    let admin = &connect_all_nodes(admin, cluster_id).await?;
     let next_file_number = AtomicU64::new(1);
     let ranges = read_range_copies(admin, progress, async |stream, keys| {
         save_stream(stream, keys, directory, next_file_number.fetch_add(1, Ordering::Relaxed)).await
@@ -33,13 +35,15 @@ pub async fn create_backup(
     Ok(manifest.get_summary())
 }
 
-pub(super) fn create_empty_directory(directory: &Path) -> Result<()> {
-    fs_err::create_dir_all(directory)?;
-    if fs_err::read_dir(directory)?.next().is_some() {
-        let message = "the directory is not empty".into();
-        return Err(Error::InvalidBackup { path: directory.into(), message });
+/// Returns a client that fails over from the endpoints of `admin` to every other node of the cluster `cluster_id`.
+async fn connect_all_nodes(admin: &AdminClient, cluster_id: u64) -> Result<AdminClient> {
+    let mut options = ClientOptions { cluster_id: Some(cluster_id), ..admin.get_options().clone() };
+    for node in admin.get_directory().await?.iter_nodes() {
+        if !options.endpoints.contains(&node.info.grpc_address) {
+            options.endpoints.push(node.info.grpc_address.clone());
+        }
     }
-    Ok(())
+    Ok(AdminClient::new(options)?)
 }
 
 async fn save_stream(

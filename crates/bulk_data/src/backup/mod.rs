@@ -3,11 +3,13 @@
 mod create;
 mod id_removal;
 mod manifest;
+mod output_directory;
 mod range_copies;
 mod range_file;
 mod restore;
 mod salvage;
 mod target;
+mod verification;
 
 use serde::Serialize;
 

@@ -10,6 +10,7 @@ use super::BackupSummary;
 use super::manifest::Manifest;
 use super::range_file::read_items;
 use super::target::Target;
+use super::verification::{create_conflict_error, verify_restore};
 use crate::load::{KeySample, LoadObserver, split_ranges, write_commands};
 use crate::{Error, ProgressReporter, Result};
 
@@ -30,7 +31,7 @@ pub fn check_backup(directory: &Path, progress: &dyn ProgressReporter) -> Result
     Ok(manifest.get_summary())
 }
 
-fn visit_items(
+pub(super) fn visit_items(
     directory: &Path,
     manifest: &Manifest,
     progress: &dyn ProgressReporter,
@@ -62,20 +63,27 @@ pub async fn restore_backup(
         }
         target.as_ref().map_or(Ok(()), |target| target.check_item(item))
     })?;
-    let version_floor = target?.prepare_ranges(&manifest, horizon_ms).await?;
+    let mut target = target?;
+    let version_floor = target.prepare_ranges(&manifest, horizon_ms).await?;
     split_ranges(admin, sample, progress).await;
-    let (backup, directory) = (manifest.get_summary(), directory.to_owned());
-    let commands = manifest.ranges.into_iter().flat_map(move |entry| {
-        let (items, error) = match read_items(&directory, &entry) {
+    let owned_directory = directory.to_owned();
+    let commands = manifest.ranges.clone().into_iter().flat_map(move |entry| {
+        let (items, error) = match read_items(&owned_directory, &entry) {
             Ok(items) => (items, None),
             Err(error) => (Vec::new(), Some(Err(error))),
         };
         let items = items.into_iter().filter(move |item| !is_expired(item, horizon_ms));
         items.map(move |item| Ok(renumber_item(item, version_floor).into_command())).chain(error)
     });
-    let mut observer = RestoreObserver { total_count, version_floor, progress };
+    let mut observer =
+        RestoreObserver { total_count, version_floor, has_conflict: false, progress };
     write_commands(admin, commands, None, &mut observer).await?;
-    Ok(RestoreSummary { backup, version_floor })
+    if observer.has_conflict {
+        let result =
+            verify_restore(admin, &target, (directory, &manifest), version_floor, progress);
+        result.await.map_err(|error| Error::Incomplete(Box::new(error)))?;
+    }
+    Ok(RestoreSummary { backup: manifest.get_summary(), version_floor })
 }
 
 /// Returns whether `item` is a request record that no range needs once it has passed `horizon_ms`.
@@ -85,7 +93,7 @@ fn is_expired(item: &BackupItem, horizon_ms: u64) -> bool {
 }
 
 /// A request record keeps its original result, with the source's version.
-fn renumber_item(mut item: BackupItem, version_floor: u64) -> BackupItem {
+pub(super) fn renumber_item(mut item: BackupItem, version_floor: u64) -> BackupItem {
     if let RestoredRecord::Key { version, .. } = &mut item.record {
         *version = version_floor + 1;
     }
@@ -95,19 +103,23 @@ fn renumber_item(mut item: BackupItem, version_floor: u64) -> BackupItem {
 struct RestoreObserver<'a> {
     total_count: u64,
     version_floor: u64,
+    /// Whether a record has met another one, which may be its own duplicate.
+    has_conflict: bool,
     progress: &'a dyn ProgressReporter,
 }
 
 impl LoadObserver for RestoreObserver<'_> {
-    /// A repeated attempt gives `ConditionFailed` at the restored version. Any higher version means
-    /// that the record lost against another client's write.
+    /// A repeated attempt gives `ConditionFailed` at the restored version, but so does another client's first write to the
+    /// key. Any higher version means that the record lost against such a write.
     fn record_result(&mut self, WriteResult { status, version, .. }: WriteResult) -> Result<()> {
-        if status == WriteStatus::Applied || version <= self.version_floor + 1 {
+        if status == WriteStatus::Applied {
             return Ok(());
         }
-        Err(Error::Precondition(format!(
-            "a key already has version {version}: another client wrote during the restore"
-        )))
+        self.has_conflict = true;
+        if version > self.version_floor + 1 {
+            return Err(create_conflict_error(format!("a key already has version {version}")));
+        }
+        Ok(())
     }
 
     fn record_progress(&mut self, written_count: u64, _is_prefix: bool) {

@@ -9,8 +9,8 @@ use epochkv_node::{DirectorySurvey, SalvageDescription, SalvageStep, SalvagedRan
 use epochkv_storage::OsFileSystem;
 
 use super::BackupSummary;
-use super::create::create_empty_directory;
 use super::manifest::{Manifest, RangeEntry};
+use super::output_directory::DirectoryClaim;
 use super::range_file::{RangeWriter, remove_file};
 use crate::{Error, ProgressReporter, Result};
 
@@ -95,7 +95,7 @@ pub fn salvage_backup(
     output_directory: &Path,
     progress: &dyn ProgressReporter,
 ) -> Result<SalvageReport> {
-    create_empty_directory(output_directory)?;
+    let _claim = DirectoryClaim::create(output_directory)?;
     let directories = data_directories.iter().map(|path| open_directory(path));
     let directories = directories.collect::<Result<Vec<_>>>()?;
     let directory_count = directories.len() as u64;

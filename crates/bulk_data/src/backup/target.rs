@@ -24,6 +24,8 @@ const VERSIONS_PER_MS: u64 = 1_000;
 const VERSION_MARGIN: u64 = 1 << 40;
 
 pub(super) const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
+/// Keys are not empty.
+const LOWEST_KEY: Bytes = Bytes::from_static(b"\0");
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -37,9 +39,10 @@ pub(super) struct Target<'a> {
 
 #[derive(Default)]
 struct TargetContents {
-    /// The lowest version floor of any range.
+    /// The lowest version floor of any range that can hold a key.
     version_floor: u64,
-    max_version_floor: u64,
+    /// The highest version of any floor or tombstone.
+    max_version: u64,
     deleted_keys: Vec<Bytes>,
     /// The key and the ID of each request record.
     requests: HashSet<(Bytes, Bytes)>,
@@ -62,13 +65,18 @@ impl<'a> Target<'a> {
         Ok(Self { admin, client: connect_bulk_client(admin).await?, progress, contents })
     }
 
+    /// Returns whether `item` is a request record whose ID the cluster had before the restore.
+    pub fn has_request_record(&self, BackupItem { key, record }: &BackupItem) -> bool {
+        matches!(record, RestoredRecord::Request { request_id, .. }
+            if self.contents.requests.contains(&(key.clone(), request_id.clone())))
+    }
+
     /// Refuses a request record that the cluster has too: a retry would get the cluster's result.
-    pub fn check_item(&self, BackupItem { key, record }: &BackupItem) -> Result<()> {
-        match record {
-            RestoredRecord::Request { request_id, .. }
-                if self.contents.requests.contains(&(key.clone(), request_id.clone())) =>
-            {
-                let (key, id) = (String::from_utf8_lossy(key), String::from_utf8_lossy(request_id));
+    pub fn check_item(&self, item: &BackupItem) -> Result<()> {
+        match &item.record {
+            RestoredRecord::Request { request_id, .. } if self.has_request_record(item) => {
+                let (key, id) =
+                    (String::from_utf8_lossy(&item.key), String::from_utf8_lossy(request_id));
                 Err(create_target_error(format!("request ID {id:?} was used on key {key:?}")))
             }
             _ => Ok(()),
@@ -76,15 +84,16 @@ impl<'a> Target<'a> {
     }
 
     /// Advances the ranges past `horizon_ms`, and returns their new version floor.
-    pub async fn prepare_ranges(mut self, manifest: &Manifest, horizon_ms: u64) -> Result<u64> {
+    pub async fn prepare_ranges(&mut self, manifest: &Manifest, horizon_ms: u64) -> Result<u64> {
         let version_floor = choose_version_floor(manifest, self.admin.get_cluster_time_ms().await?);
-        // An earlier restore under a faster clock may have left a higher floor.
-        let version_floor = version_floor.max(self.contents.max_version_floor);
+        // An earlier restore, for example of an older backup, may have left higher versions.
+        let version_floor = version_floor.max(self.contents.max_version);
         self.raise_version_floor(version_floor).await?;
         // A tombstone keeps its own version, whatever the floor is.
         let tombstone = RestoredRecord::Key { value: None, version: version_floor };
         let operation = Operation::Restore(Box::new(tombstone));
-        write_keys(&self.client, self.contents.deleted_keys, &operation, "restore".into()).await?;
+        let deleted_keys = std::mem::take(&mut self.contents.deleted_keys);
+        write_keys(&self.client, deleted_keys, &operation, "restore".into()).await?;
         raise_expiry_floor(self.admin, &self.client, horizon_ms).await?;
         adopt_removed_ids(self.admin, &self.client, manifest).await?;
         Ok(version_floor)
@@ -103,7 +112,10 @@ impl<'a> Target<'a> {
             write_every_range(self.admin, &self.client, &operation, "restore".into()).await?;
             self.admin.configure(&OperatorCommand::Verify).await?;
             self.admin.wait_until_settled(TIMEOUT).await?;
-            self.contents = read_contents(self.admin, self.progress).await?;
+            let TargetContents { version_floor, deleted_keys, .. } =
+                read_contents(self.admin, self.progress).await?;
+            (self.contents.version_floor, self.contents.deleted_keys) =
+                (version_floor, deleted_keys);
         }
         Ok(())
     }
@@ -115,7 +127,13 @@ async fn read_contents(
     progress: &dyn ProgressReporter,
 ) -> Result<TargetContents> {
     let parts = read_range_copies(admin, progress, async |mut stream, _| {
-        let mut part = TargetContents { version_floor: stream.version_floor, ..Default::default() };
+        // No command reaches a range that ends at the lowest key.
+        let is_empty = stream.epoch.interval.end == Some(LOWEST_KEY);
+        let mut part = TargetContents {
+            version_floor: if is_empty { u64::MAX } else { stream.version_floor },
+            max_version: stream.version_floor,
+            ..Default::default()
+        };
         while let Some(items) = stream.receive_items().await? {
             for BackupItem { key, record } in items {
                 match record {
@@ -126,7 +144,11 @@ async fn read_contents(
                     RestoredRecord::Request { request_id, .. } => {
                         part.requests.insert((key, request_id));
                     }
-                    _ => part.deleted_keys.push(key),
+                    RestoredRecord::Key { value: None, version } => {
+                        part.max_version = part.max_version.max(version);
+                        part.deleted_keys.push(key);
+                    }
+                    _ => {}
                 }
             }
         }
@@ -135,7 +157,7 @@ async fn read_contents(
     let mut contents = TargetContents { version_floor: u64::MAX, ..Default::default() };
     for part in parts.await? {
         contents.version_floor = contents.version_floor.min(part.version_floor);
-        contents.max_version_floor = contents.max_version_floor.max(part.version_floor);
+        contents.max_version = contents.max_version.max(part.max_version);
         contents.deleted_keys.extend(part.deleted_keys);
         contents.requests.extend(part.requests);
     }
@@ -201,7 +223,7 @@ async fn write_every_range(
     request_id: Bytes,
 ) -> Result<Vec<WriteResult>> {
     let ranges = admin.list_ranges().await?.into_iter();
-    let keys = ranges.map(|epoch| epoch.interval.start.max(Bytes::from_static(b"\0")));
+    let keys = ranges.map(|epoch| epoch.interval.start.max(LOWEST_KEY));
     write_keys(client, keys, operation, request_id).await
 }
 

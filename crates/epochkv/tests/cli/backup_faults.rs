@@ -1,7 +1,11 @@
 //! `backup`, `restore` and `cluster can-stop` while a node has stale state.
 
+use std::sync::Once;
+
+use epochkv_bulk_data::{ProgressReporter, create_backup, restore_backup, salvage_backup};
 use epochkv_client::{AdminClient, Client, ClientOptions};
 use epochkv_consensus::NodeId;
+use epochkv_kv::{Operation, RestoredRecord};
 
 use crate::common::{TIMEOUT, wait_until};
 use crate::runner::{Runner, create_counter_csv};
@@ -96,4 +100,83 @@ async fn restore_leaves_no_old_version_or_result_of_a_used_target() {
     let target = Runner::start(1).await;
     target.run_line("resolve a first", 1);
     target.run_line(&restore, 3).assert_error_contains("request ID \"first\"");
+}
+
+/// Runs a function at each report of progress, while the operation waits.
+struct ProgressHook<F>(F);
+
+impl<F: Fn() + Sync> ProgressReporter for ProgressHook<F> {
+    fn report_progress(&self, _: &'static str, _: u64, _: u64) {
+        self.0()
+    }
+
+    fn report_notice(&self, _: &str) {}
+}
+
+#[tokio::test]
+async fn restore_fails_after_one_client_write_to_a_key_that_it_has_not_loaded() {
+    let source = Runner::start(1).await;
+    source.run_line("put counter 500", 0);
+    source.run_line("backup backup", 0);
+    // The second value equals that of the backup, so only the request record shows the write.
+    for delta in [1, 500] {
+        let (target, write) = (Runner::start(1).await, Once::new());
+        let hook = ProgressHook(|| {
+            if target.run_json("get absent", 1)["version"].as_u64().unwrap() > 0 {
+                write.call_once(|| drop(target.run_line(format!("add counter {delta}"), 0)));
+            }
+        });
+        let admin = target.cluster.create_admin_client().unwrap();
+        let error = restore_backup(&admin, &source.get_path("backup"), &hook).await.unwrap_err();
+        assert!(error.to_string().contains("key \"counter\""), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn restore_replaces_tombstones_that_are_above_its_own_floor() {
+    let source = Runner::start(1).await;
+    source.run_line("put a 1", 0);
+    source.run_line("backup backup", 0);
+    let target = Runner::start(1).await;
+    // This is what a restore of an older backup and a deletion leave.
+    let tombstone = RestoredRecord::Key { value: None, version: 1 << 50 };
+    let client = Client::connect(ClientOptions::new([get_address(&target, 1)])).await.unwrap();
+    client.write("a", Operation::Restore(Box::new(tombstone))).await.unwrap();
+    target.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+    assert_eq!(target.run_line("get a", 0).get_text(), "1");
+}
+
+#[tokio::test]
+async fn restore_ignores_a_range_that_can_hold_no_key() {
+    let source = Runner::start(1).await;
+    source.run_line("put a 1", 0);
+    source.run_line("backup backup", 0);
+    let target = Runner::start(1).await;
+    target.run_line("range split --encoding percent %00", 0);
+    target.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+    assert_eq!(target.run_line("get a", 0).get_text(), "1");
+}
+
+#[tokio::test]
+async fn directory_that_has_no_range_file_yet_is_refused_to_a_second_command() {
+    let stopped = Runner::start(1).await;
+    stopped.run_line("fault kill 1", 0);
+    let data = stopped.cluster.get_layout().get_data_directory(NodeId(1));
+    let runner = Runner::start(1).await;
+    let hook = ProgressHook(|| {
+        runner.run_line("backup backup", 2).assert_error_contains("another backup");
+    });
+    salvage_backup(&[data], &runner.get_path("backup"), &hook).unwrap();
+    runner.run_line("restore --dry-run backup", 0);
+}
+
+#[tokio::test]
+async fn backup_finishes_after_its_only_endpoint_has_died() {
+    let (runner, kill) = (Runner::start(3).await, Once::new());
+    runner.run_line("put a 1", 0);
+    let options = ClientOptions::new([get_address(&runner, 3)]);
+    let admin = AdminClient::new(ClientOptions { timeout: TIMEOUT, ..options }).unwrap();
+    let hook = ProgressHook(|| kill.call_once(|| drop(runner.run_line("fault kill 3", 0))));
+    let summary = create_backup(&admin, &runner.get_path("backup"), &hook).await.unwrap();
+    assert_eq!(summary.key_count, 1);
 }

@@ -1,0 +1,49 @@
+//! The directory of a new backup, which only one command may write.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use crate::{Error, Result};
+
+const CLAIM_FILE_NAME: &str = "unfinished";
+
+/// The exclusive use of an empty directory, until it is dropped. A file stands for it, because locks do not work on every
+/// shared volume.
+pub(super) struct DirectoryClaim {
+    path: PathBuf,
+}
+
+impl DirectoryClaim {
+    /// Claims `directory`, which must be empty or absent.
+    pub fn create(directory: &Path) -> Result<Self> {
+        let create_error = |message: &str| Error::InvalidBackup {
+            path: directory.into(),
+            message: message.into(),
+        };
+        fs_err::create_dir_all(directory)?;
+        let path = directory.join(CLAIM_FILE_NAME);
+        let claim = match fs_err::File::create_new(&path) {
+            Ok(_) => Self { path },
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                return Err(create_error(
+                    "the directory is not empty: another backup is writing to it, or was interrupted",
+                ));
+            }
+            Err(error) => return Err(error.into()),
+        };
+        // Only now, because another backup can start and finish between an earlier check and the claim.
+        for entry in fs_err::read_dir(directory)? {
+            if entry?.file_name() != CLAIM_FILE_NAME {
+                return Err(create_error("the directory is not empty"));
+            }
+        }
+        Ok(claim)
+    }
+}
+
+impl Drop for DirectoryClaim {
+    fn drop(&mut self) {
+        // A file that stays harms no restore.
+        _ = fs_err::remove_file(&self.path);
+    }
+}

@@ -1,0 +1,66 @@
+//! Compares the target of a restore with the backup.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use epochkv_client::AdminClient;
+use epochkv_kv::{BackupItem, RestoredRecord};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::manifest::Manifest;
+use super::range_copies::read_range_copies;
+use super::restore::{renumber_item, visit_items};
+use super::target::Target;
+use crate::{Error, ProgressReporter, Result};
+
+fn compute_hash(item: &BackupItem) -> u64 {
+    let mut bytes = Vec::new();
+    item.encode_item(&mut bytes);
+    xxh3_64(&bytes)
+}
+
+pub(super) fn create_conflict_error(cause: String) -> Error {
+    Error::Precondition(format!("{cause}: another client wrote during the restore"))
+}
+
+/// Checks that the cluster has every key of the backup in `directory` as it was restored above `version_floor`, and no
+/// key or request record of another client.
+pub(super) async fn verify_restore(
+    admin: &AdminClient,
+    target: &Target<'_>,
+    (directory, manifest): (&Path, &Manifest),
+    version_floor: u64,
+    progress: &dyn ProgressReporter,
+) -> Result<()> {
+    let mut expected = HashSet::new();
+    visit_items(directory, manifest, progress, |item| {
+        expected.insert(compute_hash(&renumber_item(item.clone(), version_floor)));
+        Ok(())
+    })?;
+    let key_counts = read_range_copies(admin, progress, async |mut stream, keys| {
+        let mut key_count = 0;
+        while let Some(items) = stream.receive_items().await? {
+            for item in items.iter().filter(|item| keys.contains(&item.key)) {
+                match item.record {
+                    RestoredRecord::Key { value: None, .. } => continue,
+                    RestoredRecord::Key { .. } => key_count += 1,
+                    _ if target.has_request_record(item) => continue,
+                    _ => {}
+                }
+                if !expected.contains(&compute_hash(item)) {
+                    let key = String::from_utf8_lossy(&item.key);
+                    return Err(create_conflict_error(format!(
+                        "key {key:?} differs from the backup"
+                    )));
+                }
+            }
+        }
+        Ok(key_count)
+    });
+    let (actual, expected) =
+        (key_counts.await?.iter().sum::<u64>(), manifest.get_summary().key_count);
+    if actual != expected {
+        return Err(create_conflict_error(format!("key_count is {actual}, expected {expected}")));
+    }
+    Ok(())
+}
