@@ -93,20 +93,24 @@ fn extract_data_directory(version: ClusterVersion) -> TempDir {
 fn data_directory_opens_whole_and_then_refuses_the_previous_release() {
     check_data_directory(ClusterVersion::V1, 12);
     check_data_directory(ClusterVersion::V2, 14);
+    check_data_directory(ClusterVersion::V3, 13);
 }
 
 /// The recording of `version` has written the key `other` up to `other_version`.
 fn check_data_directory(version: ClusterVersion, other_version: u64) {
     let directory = extract_data_directory(version);
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 1).unwrap();
-    assert_eq!(process.node.get_cluster_version(), ClusterVersion::V2);
+    assert_eq!(process.node.get_cluster_version(), version.max(ClusterVersion::V2));
     process.check_contents(other_version);
     process.execute_request(Request::Configure(epochkv_control::ConfigCommand::Verify));
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     drop(process);
 
-    let error = Process::start(directory.path(), ClusterVersion::V2, 2).err().unwrap().to_string();
-    assert!(error.contains("format_version 4, above the supported version 2"), "{error}");
+    for supported in [ClusterVersion::V2, ClusterVersion::V3] {
+        let error = Process::start(directory.path(), supported, 2).err().unwrap().to_string();
+        let expected = format!("format_version 4, above the supported version {supported}");
+        assert!(error.contains(&expected), "{error}");
+    }
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     process.check_contents(other_version);

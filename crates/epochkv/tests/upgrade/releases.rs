@@ -15,6 +15,8 @@ pub enum Release {
     /// Commit `d8188ae`, which supports cluster version 1. Its clusters stop for an upgrade.
     First,
     /// Commit `9e211bb`, which supports cluster version 2.
+    Second,
+    /// Commit `2370959`, which supports cluster version 3.
     Previous,
     Current,
 }
@@ -23,11 +25,21 @@ impl Release {
     pub fn get_binary(self) -> PathBuf {
         let name = match self {
             Self::First => "EPOCHKV_FIRST_BINARY",
+            Self::Second => "EPOCHKV_SECOND_BINARY",
             Self::Previous => "EPOCHKV_PREVIOUS_BINARY",
             Self::Current => return common::BINARY.into(),
         };
         let path = std::env::var_os(name);
         path.unwrap_or_else(|| panic!("{name} is not set; run .ci/suites/upgrade")).into()
+    }
+
+    pub fn get_supported_version(self) -> ClusterVersion {
+        match self {
+            Self::First => ClusterVersion::V1,
+            Self::Second => ClusterVersion::V2,
+            Self::Previous => ClusterVersion::V3,
+            Self::Current => ClusterVersion::LATEST,
+        }
     }
 
     /// Starts a cluster of this release, with these `KEY=VALUE` settings.

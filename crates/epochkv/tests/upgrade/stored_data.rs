@@ -18,6 +18,11 @@ macro_rules! test_each_release {
             }
 
             #[tokio::test]
+            async fn second_release() {
+                super::$name(super::Release::Second).await;
+            }
+
+            #[tokio::test]
             async fn previous_release() {
                 super::$name(super::Release::Previous).await;
             }
