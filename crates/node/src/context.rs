@@ -308,7 +308,7 @@ impl NodeContext {
         self.overlay.monitor_failed_neighbors(&mut self.links, self.now.monotonic_us);
     }
 
-    /// A node without replicas compares its clock with those of the configuration log's members, and has no time until
+    /// A node without replicas compares its clock with those of as many nodes as a range has members, and has no time until
     /// it knows them. Otherwise its own clock would decide, and could expire new request IDs.
     pub fn update_wall_clock(&mut self, has_replicas: bool) {
         let route = self.directory.get_configuration_route();
@@ -319,7 +319,8 @@ impl NodeContext {
         if !has_replicas || self.wall_clock.get_cluster_time_ms(self.now.monotonic_us).is_none() {
             // A learner's range peers send it nothing unless it asks.
             sources.extend(self.links.iter_range_peers().map(|(node, _)| node));
-            sources.extend(route.iter().flat_map(|route| &route.nodes));
+            let members = route.map_or(&[][..], |route| &route.nodes);
+            sources.extend(self.overlay.list_clock_sources(members, &self.links));
         }
         self.links.set_clock_sources(sources, self.now.monotonic_us);
         let (settling_ms, fullness) =

@@ -103,6 +103,24 @@ impl Overlay {
         select_responsive(self.neighbors.iter().copied(), rotation, links)
     }
 
+    /// Returns whether the neighbors and this node have `replica_count` clocks, so that a minority of wrong ones has no
+    /// effect. Only a grid of a few nodes has fewer.
+    pub fn has_enough_clocks(&self, replica_count: usize) -> bool {
+        self.neighbors.len() + 1 >= replica_count
+    }
+
+    /// Returns the nodes to ask for the time: the configuration log's `members`, or in a grid as many neighbors, because
+    /// each member would have a link to every node. Those that answer are first, and of them those in other regions.
+    pub fn list_clock_sources(&self, members: &[NodeId], links: &Links) -> Vec<NodeId> {
+        if self.grid.is_none() || !self.has_enough_clocks(members.len()) {
+            return members.to_vec();
+        }
+        let mut nodes: Vec<_> = self.neighbors.iter().rev().copied().collect();
+        nodes.sort_by_key(|&node| links.is_suspected(node));
+        nodes.truncate(members.len());
+        nodes
+    }
+
     /// Runs at each tick. A failed neighbor gets no messages, so only heartbeats can show that it has returned.
     pub fn monitor_failed_neighbors(&self, links: &mut Links, now_us: u64) {
         for &node in &self.neighbors {

@@ -28,6 +28,9 @@ pub(crate) struct WallClock {
     cluster_offset_ms: Option<i64>,
     /// The agreed offset after the last jump, and the monotonic time of that jump.
     last_jump: Option<(i64, u64)>,
+    /// The latest agreed offset, and the monotonic time at which it last differed from the one before by more than
+    /// [`MAX_DRIFT_MS`]. Unlike `last_jump`, it follows any drift.
+    last_step: Option<(i64, u64)>,
     /// The agreed offset until [`Self::has_reference`], and then the latest one of settled clocks.
     trusted_offset_ms: Option<i64>,
     /// Whether the clocks of a majority have shown the same time, or have settled.
@@ -107,9 +110,10 @@ impl WallClock {
             offsets_ms.len().checked_sub(quorum_size).map(|index| offsets_ms[index]);
         let Some(offset_ms) = self.agreed_offset_ms else { return };
         self.upper_offset_ms = Some(offsets_ms[quorum_size - 1]);
-        let last_jump = self
-            .last_jump
-            .filter(|(steady_ms, _)| steady_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64);
+        let is_near = |other_ms: i64| other_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64;
+        let last_step = self.last_step.filter(|&(previous_ms, _)| is_near(previous_ms));
+        self.last_step = Some((offset_ms, last_step.map_or(now_ms, |(_, at_ms)| at_ms)));
+        let last_jump = self.last_jump.filter(|&(steady_ms, _)| is_near(steady_ms));
         let (_, jumped_at_ms) = *self.last_jump.insert(last_jump.unwrap_or((offset_ms, now_ms)));
         self.is_settled = now_ms >= jumped_at_ms + settling_ms;
         if self.is_settled || !self.has_reference {
@@ -117,9 +121,8 @@ impl WallClock {
         }
         // One clock that is behind decides the agreed offset of the first few readings after a start. The rise to the
         // majority's time is then no jump.
-        let is_near = |other_ms: &&i64| other_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64;
-        self.has_reference |=
-            self.is_settled || offsets_ms.iter().filter(is_near).count() >= quorum_size;
+        let near_count = offsets_ms.into_iter().filter(|&other_ms| is_near(other_ms)).count();
+        self.has_reference |= self.is_settled || near_count >= quorum_size;
     }
 
     /// Returns the time of a majority of the clocks.
@@ -139,9 +142,9 @@ impl WallClock {
         Some(convert_to_unix_s(now_us / 1000, offset_ms))
     }
 
-    /// Returns the time of a majority of the clocks if they have run steadily for `duration_us`, settled or not.
+    /// Returns the time of a majority of the clocks if they have made no step for `duration_us`, settled or not.
     pub fn find_steady_time_s(&self, duration_us: u64, now_us: u64) -> Option<u32> {
-        self.last_jump.filter(|(_, jumped_at_ms)| jumped_at_ms * 1000 + duration_us <= now_us)?;
+        self.last_step.filter(|(_, stepped_at_ms)| stepped_at_ms * 1000 + duration_us <= now_us)?;
         Some(convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?))
     }
 
@@ -175,6 +178,17 @@ mod tests {
         assert_eq!(clock.get_trusted_s(1_000_000), Some(1_800_000_001));
         clock.record_offsets(vec![TRUE_OFFSET_MS + HOUR_MS; 5], 3, 2_000, SETTLING_MS);
         assert_eq!(clock.get_trusted_s(2_000_000), Some(1_800_000_017));
+    }
+
+    #[test]
+    fn step_restarts_the_steady_time_and_drift_does_not() {
+        let (mut clock, duration_us) = (WallClock::default(), 30_000_000);
+        for (now_ms, error_ms) in [(0, -14_000), (1_000, 0), (29_000, 2_000)] {
+            clock.record_offsets(vec![TRUE_OFFSET_MS + error_ms], 1, now_ms, SETTLING_MS);
+        }
+        assert_eq!(clock.find_steady_time_s(duration_us, 30_000_000), Some(1_800_000_032));
+        clock.record_offsets(vec![TRUE_OFFSET_MS - 14_000], 1, 31_000, SETTLING_MS);
+        assert_eq!(clock.find_steady_time_s(duration_us, 60_000_000), None);
     }
 
     #[test]

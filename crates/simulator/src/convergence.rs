@@ -7,6 +7,7 @@ use epochkv_kv::{Command, Operation, WriteStatus, format_request_id};
 use epochkv_node::{Refusal, ReplicaState, ReplicaStatus, Request, Response};
 
 use crate::machine::{get_machine_index, get_node_id};
+use crate::monitor::is_same_chain;
 use crate::simulation::Simulation;
 use crate::{Failure, FailureKind};
 
@@ -18,9 +19,6 @@ const VERIFICATION_INTERVAL_US: u64 = 8_000_000;
 const REPAIR_INTERVAL_US: u64 = 4_000_000;
 /// The largest count of acknowledged writes that are retried at the end, to find lost request records.
 const MAX_RETRY_COUNT: usize = 24;
-/// The most writes that share one [`STEP_TIMEOUT_US`]. With the smallest `max_pending_bytes` and the longest delays, a
-/// cluster admits only 5 large writes per second, and a run can leave a thousand without a result.
-const MAX_CONCURRENT_RETRY_COUNT: usize = 64;
 
 impl Simulation {
     pub(crate) fn check_convergence(&mut self) -> Result<(), Failure> {
@@ -104,14 +102,12 @@ impl Simulation {
         if let Some(call_id) = call.call_id {
             let Some(response) = self.clients.take_response(call_id) else { return };
             call.call_id = None;
-            call.was_overloaded = matches!(response, Response::Refused(Refusal::Overloaded));
             call.result = Some(response).filter(|response| match response {
                 Response::Refused(Refusal::Full(_)) => self.has_data_limit(),
                 response => !matches!(response, Response::Refused(_) | Response::Unknown),
             });
         }
-        // Without jitter, two nodes can fill their request tables with forwards to each other at every attempt.
-        if call.result.is_some() || (call.was_overloaded && self.random.draw_bool(0.25)) {
+        if call.result.is_some() {
             return;
         }
         let mut members = self.list_running_members();
@@ -152,9 +148,7 @@ impl Simulation {
         for command in commands.iter_mut().filter(|_| self.random.draw_bool(0.5)) {
             command.operation = Operation::Resolve;
         }
-        commands.chunks(MAX_CONCURRENT_RETRY_COUNT).try_for_each(|commands| {
-            self.execute_requests(commands.iter().cloned().map(Request::Write).collect()).map(drop)
-        })
+        self.execute_requests(commands.into_iter().map(Request::Write).collect()).map(drop)
     }
 
     /// Checks that the request IDs that clients generate with corrected clocks work on every key.
@@ -176,7 +170,7 @@ impl Simulation {
 
     /// Writes every key with a generated ID, and returns whether one of them is expired.
     fn has_expired_new_id(&mut self) -> Result<bool, Failure> {
-        let now_ms = self.get_wall_ms();
+        let now_ms = self.get_new_id_time_ms();
         let create_write = |key: &Bytes| {
             let request_id = format_request_id(now_ms, self.random.draw_bits().into());
             let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
@@ -242,15 +236,21 @@ impl Simulation {
     }
 
     /// Waits until no change is unfinished, every member votes in its range's recorded epoch, and `check` passes.
+    ///
+    /// With short intervals, some of many ranges always has a periodic switch that is not recorded yet. So the ranges need
+    /// not be recorded at the same time, but each epoch that was held when the conditions first applied must be.
     fn wait_for_epochs(
         &mut self,
         mut check: impl FnMut(&mut Self, &[Epoch]) -> Result<(), String>,
     ) -> Result<Vec<Epoch>, Failure> {
         let deadline_us = self.get_time_us() + STEP_TIMEOUT_US;
+        let mut held_epochs = None;
         loop {
             let checked = self.query_settled_epochs()?.and_then(|epochs| {
                 epochs.iter().try_for_each(|epoch| self.find_voters(epoch).map(drop))?;
-                check(self, &epochs).map(|()| epochs)
+                check(self, &epochs)?;
+                let held = held_epochs.get_or_insert_with(|| self.list_member_epochs());
+                check_recorded(held, &epochs).map(|()| epochs)
             });
             match checked {
                 Ok(epochs) => return Ok(epochs),
@@ -260,6 +260,14 @@ impl Simulation {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Returns the epoch of each voting replica of each member.
+    fn list_member_epochs(&self) -> Vec<Epoch> {
+        let members = self.machines.iter().filter(|machine| machine.is_member());
+        let statuses = members.flat_map(|machine| &machine.statuses);
+        let voters = statuses.filter(|status| status.state == ReplicaState::Voting);
+        voters.map(|status| status.epoch.clone()).collect()
     }
 
     /// Checks that every member reports that it is ready, and has deleted the replicas that it no longer needs.
@@ -334,8 +342,17 @@ impl Simulation {
     }
 }
 
-/// Returns whether `epoch` is the `recorded` one, or the periodic switch after it. With short intervals, some of many
-/// ranges always has one that is not recorded yet.
+/// Checks that each of the `held` epochs, or a successor for each of its keys, is among the `recorded` ones.
+fn check_recorded(held: &[Epoch], recorded: &[Epoch]) -> Result<(), String> {
+    let is_unrecorded = |epoch: &&Epoch| {
+        recorded.iter().any(|other| is_same_chain(other, epoch) && other.number < epoch.number)
+    };
+    held.iter().find(is_unrecorded).map_or(Ok(()), |epoch| {
+        Err(format!("epoch {} of range {} is not recorded", epoch.number, epoch.range))
+    })
+}
+
+/// Returns whether `epoch` is the `recorded` one, or the periodic switch after it.
 fn is_recorded_as(epoch: &Epoch, recorded: &Epoch) -> bool {
     epoch == recorded
         || (matches!(epoch.cause, Cause::Compaction | Cause::Verification)
@@ -351,12 +368,11 @@ struct Call {
     request: Request,
     /// The attempt in flight.
     call_id: Option<u64>,
-    was_overloaded: bool,
     result: Option<Response>,
 }
 
 impl Call {
     fn new(request: Request, machine_index: Option<usize>) -> Self {
-        Self { machine_index, request, call_id: None, was_overloaded: false, result: None }
+        Self { machine_index, request, call_id: None, result: None }
     }
 }

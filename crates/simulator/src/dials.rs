@@ -39,8 +39,10 @@ impl Simulation {
         for &OutgoingFrame { node: receiver, .. } in frames {
             if dials.links.insert((sender, receiver)) {
                 dials.links.insert((receiver, sender));
-                if is_settled && !node.may_dial(receiver) {
-                    dials.unexplained.push((now_us, sender, receiver));
+                match (node.may_dial(receiver), is_settled) {
+                    (true, _) => {}
+                    (false, true) => dials.unexplained.push((now_us, sender, receiver)),
+                    (false, false) => self.counters.add_count("sim_exempt_link", 1),
                 }
             }
         }

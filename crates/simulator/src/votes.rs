@@ -99,6 +99,10 @@ impl Simulation {
             }
         }
         connected.retain(|_, replicas| replicas.len() == replicas[0].get_connected_members().len());
+        // An epoch can name less than a majority, and then executes nothing before its switch.
+        connected.retain(|_, replicas| {
+            replicas.len() >= replicas[0].get_log().get_epoch().get_quorum_size()
+        });
         let mut previous = std::mem::take(&mut self.votes.appended);
         for (key, replicas) in connected {
             let iter_logs = || replicas.iter().map(|replica| replica.get_log());

@@ -81,9 +81,14 @@ impl DirectorySync {
         {
             return Some(node);
         }
+        // The peers of a listed member of the configuration log rely on its directory, also if the log has left it.
+        let lacks_listed_replica = find_local_state(ranges).is_none()
+            && (context.get_directory().get_configuration_route())
+                .is_some_and(|route| route.nodes.contains(&context.get_own_id()));
         // The peers of a replica that has moved away send no gossip to this node, whether or not it knows of the move.
         let needs_poll = !context.links.iter_range_peers().any(|(_, peer)| peer.is_reachable())
-            || ranges.get_totals().possibly_obsolete_count > 0;
+            || ranges.get_totals().possibly_obsolete_count > 0
+            || lacks_listed_replica;
         let is_due = context.events.take_stale_directory_report()
             || (needs_poll && context.get_time_us() >= self.next_poll_us);
         if !is_due {
@@ -92,6 +97,9 @@ impl DirectorySync {
         self.next_poll_us =
             context.get_time_us() + if version == 0 { FETCH_INTERVAL_US } else { POLL_INTERVAL_US };
         self.poll_count += 1;
+        if lacks_listed_replica {
+            context.count_event("listed_member_polled");
+        }
         self.select_polled_node(known_leader, ranges, context)
     }
 

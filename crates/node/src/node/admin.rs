@@ -203,6 +203,10 @@ impl Node {
             || self.ranges.iter().any(|range| range.has_member_or_learner(node))
             || self.catch_ups.has_donor(node)
             || self.failure_detector.reports_to(node)
+            || context.get_directory().get_configuration_route().is_some_and(|route| {
+                route.nodes.contains(&node)
+                    && !context.get_overlay().has_enough_clocks(route.nodes.len())
+            })
     }
 
     /// Returns whether a neighbor in the overlay may answer. Otherwise the node may also dial its seeds.

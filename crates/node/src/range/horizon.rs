@@ -115,15 +115,17 @@ impl Range {
             return false;
         }
         let interval_us = context.get_settings().horizon_interval_ms * 1000;
-        if context.get_wall_clock().get_trusted_s(context.get_time_us()).is_none()
-            || !restart_timer(&mut horizon.next_proposal_us, interval_us, context.get_time_us())
-        {
+        if context.get_time_us() < horizon.next_proposal_us {
             return true;
         }
+        // The interval starts only once the clocks are usable, because new request IDs may wait for a repair.
+        let Some((horizon_s, change)) = horizon.plan_advance(store, state.horizon_s, context)
+        else {
+            return true;
+        };
+        horizon.next_proposal_us = context.get_time_us() + interval_us;
         horizon.has_new_writes = false;
-        if let Some((horizon_s, change)) = horizon.plan_advance(store, state.horizon_s, context)
-            && (horizon_s > state.horizon_s || change.is_some() || must_confirm)
-        {
+        if horizon_s > state.horizon_s || change.is_some() || must_confirm {
             let payload = encode_horizon(horizon_s, change, context.get_cluster_version());
             self.submit_payload(HORIZON_REQUEST_NUMBER, 0, payload, context);
         }

@@ -101,7 +101,10 @@ impl RangeTable {
                 context,
             );
             range.data.dirty_since = data.dirty_since;
-            self.lost_replicas.restrict_trust(&mut range, context);
+            // A replica that moves away keeps its trust level. It owes the successor no vote, and may be its only donor.
+            if epoch.range != id || range.get_role().is_member() {
+                self.lost_replicas.restrict_trust(&mut range, context);
+            }
             self.insert(range);
         }
         log

@@ -1,6 +1,6 @@
 //! The catch-up of one range: whether it is still needed, and which donor to ask.
 
-use epochkv_consensus::{Epoch, EpochNumber, NodeId};
+use epochkv_consensus::{Epoch, EpochNumber, Member, NodeId};
 
 use super::incoming_stream::IncomingStream;
 use crate::context::NodeContext;
@@ -70,14 +70,14 @@ impl CatchUp {
             None => ranges.is_after_removal(epoch, own_id),
         };
         // A slow node spends its time on forwarding its clients' requests, unless the voters are no majority.
-        let iter_voters = || {
-            epoch.members.iter().filter(|member| {
-                member.node != own_id
-                    && member.boot.is_some()
-                    && !context.links.is_suspected(member.node)
-            })
+        // It would not notice the failure of a voter with which it shares no replica.
+        let is_voter = |member: &&Member| {
+            member.boot.is_some()
+                && context.links.shares_range(member.node)
+                && context.is_usable_peer(member.node)
         };
-        let is_postponed = context.is_slow() && iter_voters().count() >= epoch.get_quorum_size();
+        let is_postponed = context.is_slow()
+            && epoch.members.iter().filter(is_voter).count() >= epoch.get_quorum_size();
         is_required && is_possible && !context.is_leaving() && !is_postponed
     }
 
@@ -99,8 +99,11 @@ impl CatchUp {
         if context.get_time_us() < self.next_attempt_us {
             return None;
         }
-        let donors = self.list_donors(context);
+        let donors = self.list_donors(range, context);
         let donor = *donors.get(self.attempt_count % donors.len().max(1))?;
+        if !self.has_donor(donor) {
+            context.count_event("earlier_member_asked");
+        }
         // Every second pass over the donors also accepts an earlier epoch.
         let is_fallback = self.attempt_count / donors.len() % 2 == 1
             && self.epoch.find_member(context.get_own_id()).is_some();
@@ -131,19 +134,25 @@ impl CatchUp {
         true
     }
 
-    /// Returns the holders that are not suspected: the named members first, and the nearest of those first.
-    fn list_donors(&self, context: &mut NodeContext) -> Vec<NodeId> {
-        let members = self.epoch.members.iter().map(|member| (member.boot.is_none(), member.node));
-        let other_holder = self.known_holder.filter(|&node| self.epoch.find_member(node).is_none());
-        let mut donors: Vec<_> = members
-            .chain(other_holder.map(|node| (true, node)))
-            .filter(|&(_, node)| node != context.get_own_id())
-            .collect();
+    /// Returns the holders that are not suspected: the named members first, and the nearest of those first. The members of
+    /// the epoch of the local replica `range` are last. After a move, only they have what it needs to close that epoch.
+    fn list_donors(&self, range: Option<&Range>, context: &mut NodeContext) -> Vec<NodeId> {
+        let members = self.epoch.members.iter();
+        let members = members.map(|member| (u8::from(member.boot.is_none()), member.node));
+        let holder = self.known_holder.map(|node| (1, node));
+        let earlier_members =
+            range.into_iter().flat_map(|range| &range.data.nodes).map(|&node| (2, node));
+        let mut donors: Vec<(u8, NodeId)> = Vec::new();
+        for (rank, node) in members.chain(holder).chain(earlier_members) {
+            if node != context.get_own_id() && donors.iter().all(|&(_, other)| other != node) {
+                donors.push((rank, node));
+            }
+        }
         donors
             .iter()
             .for_each(|&(_, node)| context.links.monitor_peer(node, context.get_time_us()));
         donors.retain(|&(_, node)| !context.links.is_suspected(node));
-        donors.sort_by_cached_key(|&(is_unnamed, node)| (is_unnamed, context.get_distance(node)));
+        donors.sort_by_cached_key(|&(rank, node)| (rank, context.get_distance(node)));
         donors.into_iter().map(|(_, node)| node).collect()
     }
 

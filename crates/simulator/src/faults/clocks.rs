@@ -84,20 +84,28 @@ impl Simulation {
         if offset_ms != 0 {
             self.faults.wrong_clocks.insert(index);
         }
-        self.faults.has_shown_future |= offset_ms > 0;
+        self.faults.fast_clocks.extend((offset_ms > 0).then_some(index));
         self.faults.has_shown_near_future |= (1..MAX_REACHED_MS).contains(&offset_ms);
     }
 
     /// Returns whether new IDs may be expired with right clocks: wrong ones have settled at a time that the run
-    /// reaches later, and the records of that time are deleted. Or they were ahead while a horizon of version 1 answered
-    /// IDs as expired, which its repair must uphold.
+    /// reaches later, and the records of that time are deleted.
     pub(crate) fn may_expire_new_ids(&self) -> bool {
-        let has_settled = self.faults.has_shown_near_future
-            && self.scenario.settings.clock_settling_ms < Settings::default().clock_settling_ms;
-        let has_delayed_repair =
-            self.faults.has_shown_future && self.faults.version_1_clock_error_ms.is_some();
-        self.faults.wrong_clocks.len() > self.get_minority_size()
-            && (has_settled || has_delayed_repair)
+        self.faults.has_shown_near_future
+            && self.faults.wrong_clocks.len() > self.get_minority_size()
+            && self.scenario.settings.clock_settling_ms < Settings::default().clock_settling_ms
+    }
+
+    /// Returns the time of an ID that every range must accept: the correct one.
+    ///
+    /// If more than a minority of the clocks was ahead before the repair of a version 1 horizon, a range has answered the
+    /// IDs of their time as expired, and must uphold that. The nodes then announce a later time, which clients follow.
+    pub(crate) fn get_new_id_time_ms(&self) -> u64 {
+        let is_repair_delayed = self.faults.version_1_clock_error_ms.is_some()
+            && self.faults.fast_clocks.len() > self.get_minority_size();
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        let times_ms = processes.filter_map(|process| process.node.get_request_id_time_ms());
+        times_ms.filter(|_| is_repair_delayed).fold(self.get_wall_ms(), u64::max)
     }
 
     /// Checks that every range accepts the request IDs that any member generates, whatever the clocks did.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, DiskTrust, Epoch};
-use epochkv_node::ReplicaState;
+use epochkv_node::{ReplicaState, ReplicaStatus};
 
 use crate::Failure;
 use crate::machine::{get_machine_index, get_node_id};
@@ -69,7 +69,11 @@ impl Simulation {
         let machine = &mut self.machines[index];
         // Such a marker may be ahead of the restored log, which would be a second rollback.
         machine.disk.stale_marker = None;
-        let current_epochs = machine.statuses.iter().map(|status| &status.epoch);
+        // The monitor skips a process with unflushed inputs, which may have just reported a copy.
+        let unobserved =
+            machine.process.as_mut().map(|process| process.node.get_replica_statuses());
+        let statuses = machine.statuses.iter().chain(unobserved.iter().flatten());
+        let current_epochs = statuses.map(|status| &status.epoch);
         let held_epochs = current_epochs.chain(machine.learned_epochs.values()).cloned().collect();
         machine.last_damage = Some(DamageRecord {
             damage,
@@ -101,10 +105,15 @@ impl Simulation {
         {
             return Ok(());
         }
-        let stalled = self.list_machines(|machine| {
-            machine.statuses.iter().any(|status| {
-                status.state == ReplicaState::Sealed && status.trust == DiskTrust::Unverified
-            })
+        let is_stalled = |status: &ReplicaStatus| {
+            status.state == ReplicaState::Sealed && status.trust == DiskTrust::Unverified
+        };
+        let mut stalled = self.list_machines(|machine| machine.statuses.iter().any(is_stalled));
+        // The observation of a node with an unsynced batch may precede the last confirmation.
+        stalled.retain(|&index| {
+            let process = self.machines[index].process.as_mut();
+            process
+                .is_some_and(|process| process.node.get_replica_statuses().iter().any(is_stalled))
         });
         let is_reported = stalled.iter().any(|&index| {
             self.machines[index].process.as_ref().is_some_and(|process| {

@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochNumber, RangeId};
-use epochkv_node::{ReplicaStatus, Time, open_node, salvage_directories};
+use epochkv_node::{
+    ClusterVersion, NodeConfig, OpenError, ReplicaStatus, Time, open_node, salvage_directories,
+};
 use epochkv_storage::FileSystem;
 
 use super::Damage;
@@ -129,19 +131,27 @@ impl Simulation {
 
     /// Returns the replicas that a start would find on the machine at `index`, whose disk stays as it is.
     fn recover_copy(&self, index: usize) -> Result<Vec<ReplicaStatus>, Failure> {
-        let (config, disk) = (self.machines[index].config.clone(), &self.machines[index].disk);
-        let marker = (
-            disk.marker.create_deep_copy(),
-            MARKER_NAME,
-            &*self.machines[index].get_kernel_boot_id(),
-        );
-        match open_node(
-            config,
-            BootId(u64::MAX),
-            disk.data.create_deep_copy(),
-            marker,
-            Time::default(),
-        ) {
+        let machine = &self.machines[index];
+        let (disk, kernel_boot_id) = (&machine.disk, machine.get_kernel_boot_id());
+        let open_copy = |supported_version| {
+            let config = NodeConfig { supported_version, ..machine.config.clone() };
+            let marker = (disk.marker.create_deep_copy(), MARKER_NAME, &*kernel_boot_id);
+            open_node(
+                config,
+                BootId(u64::MAX),
+                disk.data.create_deep_copy(),
+                marker,
+                Time::default(),
+            )
+        };
+        // A node that was downgraded after the version had risen refuses its directory, and is upgraded again.
+        let result = open_copy(machine.config.supported_version).or_else(|error| match error {
+            OpenError::Format(_) if machine.has_run_latest_release => {
+                open_copy(ClusterVersion::LATEST)
+            }
+            error => Err(error),
+        });
+        match result {
             Ok((node, ..)) => Ok(node.get_replica_statuses()),
             Err(error) => {
                 let message = format!("node {} cannot start: {error}", get_node_id(index));

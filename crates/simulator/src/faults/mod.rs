@@ -155,8 +155,8 @@ pub(crate) struct Faults {
     pub wrong_clocks: BTreeSet<usize>,
     /// Whether a wall clock has shown a later time that the run can reach.
     has_shown_near_future: bool,
-    /// Whether a wall clock has shown any later time.
-    has_shown_future: bool,
+    /// The machines whose wall clock has ever been set ahead.
+    fast_clocks: BTreeSet<usize>,
     /// How far the clocks were ahead while the cluster ran version 1, if they were.
     pub version_1_clock_error_ms: Option<u64>,
     damaged: DamagedNodes,

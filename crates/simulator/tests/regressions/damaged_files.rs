@@ -2,19 +2,9 @@
 
 use epochkv_consensus::NodeId;
 use epochkv_control::ConfigCommand;
-use epochkv_kv::{Command, Condition, Operation};
-use epochkv_node::Request;
 use epochkv_simulator::{Action, Counters, FileChange, NodeFault, Scenario};
 
 use crate::scripts::*;
-
-fn send_put(time_ms: u64, node: u32, key: &'static str, value_size: usize) -> Script {
-    let (value, condition) = (vec![b'v'; value_size].into(), Condition::Always);
-    let operation = Operation::Put { value, condition, returns_previous: false };
-    let command =
-        Command { key: key.into(), request_id: format!("put-{time_ms}").into(), operation };
-    create_script(time_ms, Action::Send(NodeId(node), Request::Write(command)))
-}
 
 fn damage_file(time_ms: u64, node: u32, change: FileChange) -> Script {
     create_script(time_ms, Action::DamageFile(NodeId(node), change))
@@ -161,4 +151,66 @@ fn node_that_keeps_replicas_but_no_metadata_runs_at_a_supported_version() {
     let scenario =
         Scenario { machine_regions: vec![0; 5], ..create_idle_scenario(LEADER, &script) };
     assert_eq!(assert_passes(scenario).get_count("sim_file_changed"), 4);
+}
+
+/// The added node 4 replaces node 2, and the range later moves from node 1 to node 2. Only node 4 executes that closing, and
+/// is then quarantined. Node 3 lacks a write that the closing includes. Only node 1, which is no member of the successor, can
+/// give it a copy.
+#[test]
+fn member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_quarantined() {
+    let mut counters = Counters::default();
+    for cut_ms in (8_250..8_450).step_by(8) {
+        let script = [
+            create_script(1_000, Action::AddNode),
+            inject_fault(START_MS, &[3], NodeFault::Kill, 3_000),
+            inject_fault(5_200, &[3], NodeFault::Kill, 7_000),
+            send_put(6_000, 1, "key-00", 1),
+            send_put(7_000, 1, "other", 1),
+            drain_node(8_000, 1),
+            cut_links(cut_ms, &[4], &[1, 2], 1_000),
+            inject_fault(cut_ms + 15, &[1, 2], NodeFault::PowerLoss, 8_000),
+            // This start logs the metadata that is damaged, after the closing.
+            inject_fault(9_000, &[4], NodeFault::Kill, 100),
+            inject_fault(10_500, &[4], NodeFault::Kill, 500),
+            damage_file(10_600, 4, FileChange::CorruptLastMetadata),
+            send_reads(18_000..18_020, 2),
+        ];
+        let scenario = Scenario {
+            replica_count: 3,
+            machine_regions: vec![0, 1, 2, 3],
+            initial_node_count: 3,
+            ..create_idle_scenario(pin_leader_to_node_1(), &script)
+        };
+        counters.add_all(&assert_passes(scenario).0);
+    }
+    assert_ne!(counters.get_count("earlier_member_asked"), 0);
+    assert_ne!(counters.get_count("answered_from_quarantine"), 0);
+}
+
+/// Node 1 loses its replica, and votes again. It is then the only node to execute the move that removes it, before all
+/// machines lose power and two are emptied. The two others need it as a donor, so its restart must not quarantine it.
+#[test]
+fn repaired_replica_stays_a_donor_after_the_move_that_removes_it() {
+    let mut counters = Counters::default();
+    for cut_ms in (9_100..9_600).step_by(8) {
+        let script = [
+            send_put(START_MS, 1, "key-00", 40_000),
+            inject_fault(4_000, &[1], NodeFault::Kill, 100),
+            damage_file(4_050, 1, FileChange::Remove("1.snapshot")),
+            create_script(9_000, Action::AddNode),
+            drain_node(9_000, 1),
+            cut_links(cut_ms, &[1, 2, 3, 4, 5], &[2, 3, 4, 5, 6], 1_000),
+            inject_fault(cut_ms + 40, &[1, 2, 3, 4, 5, 6], NodeFault::PowerLoss, 2_000),
+            inject_fault(cut_ms + 41, &[4, 5], NodeFault::Wipe, 2_000),
+            send_reads(14_000..14_020, 2),
+        ];
+        let mut scenario = Scenario {
+            machine_regions: vec![0, 1, 2, 3, 4, 0],
+            ..create_idle_scenario(LEADER, &script)
+        };
+        scenario.settings.max_log_bytes = 36_000;
+        counters.add_all(&assert_passes(scenario).0);
+    }
+    assert_ne!(counters.get_count("replica_lost"), 0);
+    assert_ne!(counters.get_count("sim_cause_move"), 0);
 }

@@ -50,3 +50,26 @@ fn copyset_that_shares_no_node_with_another_learns_of_a_new_node() {
         ..create_idle_scenario(LEADER, &[create_script(8_000, Action::AddNode)])
     });
 }
+
+/// Nodes 1, 3 and 5 hold the configuration log, and the others the keys. The log moves to node 6, which restarts at that
+/// moment and deletes its copy. Its peers rely on its directory, which would stay as it is if the log moved on.
+#[test]
+fn listed_member_without_a_replica_of_the_configuration_log_polls_the_directory() {
+    let mut poll_count = 0;
+    for kill_ms in (3_100..3_500).step_by(20) {
+        let script = [
+            drain_node(3_000, 5),
+            inject_fault(kill_ms, &[6], NodeFault::Kill, 100),
+            cut_links(kill_ms, &[1, 3, 5], &[6], 5_000),
+            cut_links(kill_ms, &[6], &[1, 3, 5], 5_000),
+        ];
+        let scenario = Scenario {
+            replica_count: 3,
+            machine_regions: vec![0, 0, 1, 1, 2, 2],
+            initial_node_count: 6,
+            ..create_idle_scenario(LEADER, &script)
+        };
+        poll_count += assert_passes(scenario).get_count("listed_member_polled");
+    }
+    assert_ne!(poll_count, 0);
+}

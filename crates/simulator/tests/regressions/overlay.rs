@@ -40,3 +40,10 @@ fn write_whose_relay_fails_takes_another_path_and_applies_once() {
         assert!(report.scripted_requests[0].latency_us.is_some(), "relay {relay}");
     }
 }
+
+#[test]
+fn nodes_without_a_replica_do_not_all_ask_the_configuration_log_for_the_time() {
+    let counters = assert_passes(create_grid_scenario(16, create_idle_scenario(LEADER, &[])));
+    // They would dial its members as soon as they have a directory, which the check of the links exempts.
+    assert_eq!(counters.get_count("sim_exempt_link"), 0);
+}

@@ -41,20 +41,16 @@ fn fast_clock_of_an_added_node_expires_no_request_id_when_it_gets_its_first_repl
     }
 }
 
-/// The only replica restarts while its clock is behind, so the correction is a forward jump that settles in ten minutes.
-#[test]
-fn repair_of_a_version_1_horizon_does_not_wait_for_a_forward_jump_to_settle() {
-    let nodes = [1, 2, 3, 4, 5];
-    let set_offsets = |time_ms, offset_ms| {
-        nodes
-            .map(|node| create_script(time_ms, Action::SetWallOffset(NodeId(node), offset_ms)))
-            .concat()
-    };
-    let script = [
-        set_offsets(100, -3_600_000),
-        inject_fault(5_000, &nodes, NodeFault::Kill, 100),
-        set_offsets(12_000, 0),
-    ];
+const NODES: [u32; 5] = [1, 2, 3, 4, 5];
+
+fn set_wall_offsets(time_ms: u64, offset_ms: i64) -> Script {
+    NODES
+        .map(|node| create_script(time_ms, Action::SetWallOffset(NodeId(node), offset_ms)))
+        .concat()
+}
+
+/// Runs `scenario` as upgrades of a range with one replica, some of which have a wrong horizon of version 1.
+fn check_version_1_repairs(scenario: &Scenario) {
     let count_wrong_genesis = |seed| {
         let counters = assert_passes(Scenario {
             seed,
@@ -62,39 +58,43 @@ fn repair_of_a_version_1_horizon_does_not_wait_for_a_forward_jump_to_settle() {
             is_upgrade: true,
             faults: vec![FaultKind::ClusterClockJump],
             fault_interval_us: u64::from(u32::MAX),
-            ..create_idle_scenario(LEADER, &script)
+            ..scenario.clone()
         });
         counters.get_count("sim_genesis_with_wrong_clocks")
     };
     assert_ne!((0..24).map(count_wrong_genesis).sum::<u64>(), 0);
 }
 
+/// The only replica restarts while its clock is behind, so the correction is a forward jump that settles in ten minutes.
+#[test]
+fn repair_of_a_version_1_horizon_does_not_wait_for_a_forward_jump_to_settle() {
+    let script = [
+        set_wall_offsets(100, -3_600_000),
+        inject_fault(5_000, &NODES, NodeFault::Kill, 100),
+        set_wall_offsets(12_000, 0),
+    ];
+    check_version_1_repairs(&create_idle_scenario(LEADER, &script));
+}
+
 /// The clocks are ahead before the repair, so it gives up the IDs of the next hours. Only one node has the range.
 #[test]
 fn nodes_without_a_replica_generate_ids_after_the_times_that_a_repair_gives_up() {
-    let nodes = [1, 2, 3, 4, 5];
-    let set_offsets = |time_ms, offset_ms| {
-        nodes
-            .map(|node| create_script(time_ms, Action::SetWallOffset(NodeId(node), offset_ms)))
-            .concat()
-    };
     let script = [
-        set_offsets(100, 7_200_000),
-        inject_fault(200, &nodes, NodeFault::Kill, 100),
-        set_offsets(8_000, 0),
+        set_wall_offsets(100, 7_200_000),
+        inject_fault(200, &NODES, NodeFault::Kill, 100),
+        set_wall_offsets(8_000, 0),
     ];
-    let count_wrong_genesis = |seed| {
-        let counters = assert_passes(Scenario {
-            seed,
-            replica_count: 1,
-            is_upgrade: true,
-            faults: vec![FaultKind::ClusterClockJump],
-            fault_interval_us: u64::from(u32::MAX),
-            expiring_id_probability: 1.0,
-            key_count: 12,
-            ..Scenario::from_script(LEADER, script.concat())
-        });
-        counters.get_count("sim_genesis_with_wrong_clocks")
-    };
-    assert_ne!((0..24).map(count_wrong_genesis).sum::<u64>(), 0);
+    check_version_1_repairs(&Scenario {
+        expiring_id_probability: 1.0,
+        key_count: 12,
+        ..Scenario::from_script(LEADER, script.concat())
+    });
+}
+
+/// The clocks count as steady after 30 s, and the checks wait for 60 s.
+#[test]
+fn repair_of_a_version_1_horizon_does_not_wait_for_horizon_interval_ms() {
+    let mut scenario = create_idle_scenario(LEADER, &[]);
+    scenario.settings.horizon_interval_ms = 100_000;
+    check_version_1_repairs(&scenario);
 }

@@ -52,6 +52,14 @@ pub fn send_puts(time_ms: u64, nodes: &[u32], value_size: usize) -> Script {
     nodes.iter().enumerate().map(send_put).collect()
 }
 
+pub fn send_put(time_ms: u64, node: u32, key: &'static str, value_size: usize) -> Script {
+    let (value, condition) = (vec![b'v'; value_size].into(), Condition::Always);
+    let operation = Operation::Put { value, condition, returns_previous: false };
+    let command =
+        Command { key: key.into(), request_id: format!("put-{time_ms}").into(), operation };
+    create_script(time_ms, Action::Send(NodeId(node), Request::Write(command)))
+}
+
 /// Reads the workload's first key through `node` every 20 ms.
 pub fn send_reads(times_ms: Range<u64>, node: u32) -> Script {
     let read = Action::Send(NodeId(node), Request::Get("key-00".into()));

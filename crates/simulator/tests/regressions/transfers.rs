@@ -141,3 +141,27 @@ fn follower_that_is_ahead_of_every_donor_helps_to_close_the_epoch() {
         assert_last_request_is_answered(create_idle_scenario(PinnedProtocol::Dependency, &script));
     assert_ne!(counters.get_count("donor_behind"), 0);
 }
+
+/// Node 3 is slow, so it is unnamed and has no copy of the epoch in which node 4 has replaced node 2. It does not
+/// monitor node 4, and so must not rely on it as a voter.
+#[test]
+fn slow_member_catches_up_at_once_when_a_voter_is_lost() {
+    let stalls = (START_MS..10_000).step_by(400);
+    let script = [
+        stalls
+            .flat_map(|time_ms| create_script(time_ms, Action::Stop(NodeId(3), 300_000)))
+            .collect(),
+        create_script(8_000, Action::AddNode),
+        create_script(11_000, Action::DeclareLost(NodeId(4))),
+        send_reads(14_000..14_020, 1),
+    ];
+    let counters = assert_last_request_is_answered(Scenario {
+        duration_us: 19_000_000,
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 3],
+        initial_node_count: 3,
+        ..Scenario::from_script(LEADER, script.concat())
+    });
+    assert_ne!(counters.get_count("node_slow"), 0);
+    assert_ne!(counters.get_count("sim_node_lost"), 0);
+}
