@@ -36,9 +36,26 @@ pub enum StorageError {
         /// Its format version.
         version: u32,
     },
+    /// Two readings of the log differ, so a read has failed or returned wrong bytes only once. This is not damage: the
+    /// next attempt decides again.
+    #[error(
+        "two readings of the write-ahead log differ, so the disk is unreliable: the first found {first}, and the second {second}"
+    )]
+    ReadingsDiffer {
+        /// What the earlier reading found.
+        first: String,
+        /// What the later reading found.
+        second: String,
+    },
     /// Another process uses the data directory.
     #[error("data directory {} is locked by another process", .0.display())]
     Locked(PathBuf),
+    /// The path of the locked directory now names another directory, or none.
+    #[error(
+        "{} is no longer the data directory that this process has locked: it was mounted over, unmounted, moved or removed",
+        .0.display()
+    )]
+    DirectoryReplaced(PathBuf),
     /// A batch was appended out of order.
     #[error("log position {position} does not exceed last_position {last_position}")]
     PositionNotIncreasing {
@@ -57,9 +74,11 @@ impl StorageError {
     pub fn is_damage(&self) -> bool {
         use rustix::io::Errno;
         match self {
-            Self::Io { action: "read", error, .. } => {
-                matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
-            }
+            Self::Io { action: "read", error, .. } => match Errno::from_io_error(error) {
+                #[cfg(target_os = "linux")]
+                Some(Errno::UCLEAN) => true,
+                errno => matches!(errno, Some(Errno::IO | Errno::BADMSG)),
+            },
             error => matches!(error, Self::Damaged { .. }),
         }
     }

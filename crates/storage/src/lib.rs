@@ -19,7 +19,7 @@ pub use file_system::{
     Caching, FileHandle, FileSystem, MemoryFile, MemoryFileSystem, OsFile, OsFileSystem, ReadFault,
     SyncDelay,
 };
-pub use log::{Log, RecoveredBatches, RecoveredLog, SpareSpace, read_log};
+pub use log::{Log, LogOutline, RecoveredBatches, RecoveredLog, SpareSpace, is_log_file, read_log};
 pub use marker::{MarkedPosition, Marker};
 pub use set_aside::{
     list_set_aside_files, remove_set_aside_files, set_aside_log, set_aside_snapshots,

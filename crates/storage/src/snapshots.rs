@@ -80,7 +80,8 @@ impl<F: FileSystem> Snapshots<F> {
         Self { file_system, suffix: SALVAGED_SUFFIX }
     }
 
-    fn format_name(&self, id: u64) -> String {
+    /// Returns the name of the file of `id`.
+    pub fn format_name(&self, id: u64) -> String {
         format!("{id}{}", self.suffix)
     }
 
@@ -165,6 +166,13 @@ impl<F: FileSystem> Snapshots<F> {
         Self::read_file(self.file_system.open_file(&self.format_name(id), Caching::Buffered)?, id)
     }
 
+    /// Like [`Self::read`], but from the device and not from the page cache.
+    pub fn read_uncached(&self, id: u64) -> Result<(SnapshotHeader, SnapshotChunks<F>)> {
+        let file = self.file_system.open_file(&self.format_name(id), Caching::Buffered)?;
+        file.drop_cached_pages();
+        Self::read_file(file, id)
+    }
+
     fn read_file(file: F::File, id: u64) -> Result<(SnapshotHeader, SnapshotChunks<F>)> {
         let Some([_, position, salt, versioned_node, boot, cluster_id]) =
             read_header(&file, MAGIC)?.filter(|fields| fields[0] == id)
@@ -184,9 +192,7 @@ impl<F: FileSystem> Snapshots<F> {
 
     /// Reads the snapshot `id` from the device, and returns its size if it is intact and has the `expected` header.
     pub fn verify(&self, id: u64, expected: SnapshotHeader) -> Result<u64> {
-        let file = self.file_system.open_file(&self.format_name(id), Caching::Buffered)?;
-        file.drop_cached_pages();
-        let (header, mut chunks) = Self::read_file(file, id)?;
+        let (header, mut chunks) = self.read_uncached(id)?;
         if header != expected {
             let reason = format!("it has {header:?}, expected {expected:?}");
             return Err(StorageError::from_damage(chunks.file.get_name(), reason));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use epochkv_consensus::{LogPosition, NodeId, RangeId};
 use epochkv_control::ClusterVersion;
-use epochkv_storage::{FileSystem, SnapshotHeader};
+use epochkv_storage::{FileSystem, LogOutline, SnapshotHeader};
 
 use super::OpenError;
 use super::parallel::{DecodedBatch, LogWindows};
@@ -15,8 +15,10 @@ use crate::format::LogRecord;
 pub(super) struct LogSummary {
     /// The owner, unless no metadata record is left.
     pub node: Option<NodeId>,
-    cluster_id: Option<u64>,
+    pub cluster_id: Option<u64>,
     pub last_position: LogPosition,
+    /// What every later reading of the log must find too.
+    pub outline: LogOutline,
     /// The first loss of batches.
     pub damage: Option<String>,
     /// The position of the latest checkpoint record.
@@ -51,6 +53,7 @@ impl LogSummary {
             }
         }
         summary.may_lack_checkpoint = windows.may_lack_truncating_batch();
+        summary.outline = windows.get_outline().clone();
         Ok(summary)
     }
 

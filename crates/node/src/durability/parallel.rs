@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use epochkv_consensus::LogPosition;
-use epochkv_storage::{FileSystem, RecoveredBatches, StorageError, read_log};
+use epochkv_storage::{FileSystem, LogOutline, RecoveredBatches, StorageError, read_log};
 
 use super::OpenError;
 use crate::encoding::decode_next;
@@ -55,12 +55,35 @@ pub(super) struct LogWindows<F: FileSystem> {
     batches: RecoveredBatches<F>,
     thread_count: usize,
     is_selected: fn(&LogRecord) -> bool,
+    /// The position of the previous batch, unless an error has followed it.
+    last_position: Option<LogPosition>,
 }
 
 impl<F: FileSystem> LogWindows<F> {
-    /// Reads the log of `data`, and keeps the records that satisfy `is_selected`.
+    /// Reads the log of `data`, and keeps the records that satisfy `is_selected`, which must include checkpoints.
     pub fn open(data: &F, is_selected: fn(&LogRecord) -> bool) -> Result<Self, StorageError> {
-        Ok(Self { batches: read_log(data)?, thread_count: data.get_reader_count(), is_selected })
+        let (batches, thread_count) = (read_log(data)?, data.get_reader_count());
+        Ok(Self { batches, thread_count, is_selected, last_position: None })
+    }
+
+    /// See [`RecoveredBatches::get_outline`].
+    pub fn get_outline(&self) -> &LogOutline {
+        self.batches.get_outline()
+    }
+
+    /// Returns the damage that precedes `batch` if it skips positions. Only a start that has found damage skips any, and
+    /// its first batch has a checkpoint record.
+    fn find_gap(&mut self, batch: &Result<DecodedBatch, StorageError>) -> Option<StorageError> {
+        let position = batch.as_ref().ok().map(|batch| batch.position);
+        let last_position = std::mem::replace(&mut self.last_position, position)?;
+        let DecodedBatch { position, records, .. } = batch.as_ref().ok()?;
+        let is_checkpoint = |record: &LogRecord| matches!(record, LogRecord::Checkpoint(_));
+        (*position != last_position + 1 && !records.iter().any(is_checkpoint)).then(|| {
+            StorageError::Damaged {
+                file: "the write-ahead log".into(),
+                reason: format!("position {position} follows position {last_position}"),
+            }
+        })
     }
 
     /// See [`RecoveredBatches::may_lack_truncating_batch`].
@@ -85,7 +108,8 @@ impl<F: FileSystem> Iterator for LogWindows<F> {
         let window = map_in_parallel(window, thread_count, |batch| {
             batch.map(|(position, bytes)| decode_batch(LogPosition(position), &bytes, is_selected))
         });
-        (!window.is_empty()).then_some(window)
+        let add_gap = |batch| self.find_gap(&batch).map(Err).into_iter().chain([batch]);
+        (!window.is_empty()).then(|| window.into_iter().flat_map(add_gap).collect())
     }
 }
 

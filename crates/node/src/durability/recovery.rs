@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, DiskTrust, LogPosition, NodeId, RangeId};
-use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
+use epochkv_storage::{FileSystem, Log, LogOutline, SnapshotHeader, Snapshots, StorageError};
 
 use super::checkpoint::{MAX_JOB_FILE_COUNT, create_header};
 use super::log_summary::LogSummary;
@@ -70,7 +70,7 @@ pub(crate) fn recover_node<F: FileSystem>(
         remnants.into_iter().try_for_each(|remnant| remnant.write_file(&data))?;
         set_aside_snapshots(&rejected_files, &data, &mut node)?;
     }
-    let mut salvage_position = None;
+    let (mut salvage_position, mut outline) = (None, summary.outline);
     if let Some(reason) = &log_damage {
         tracing::error!(
             reason,
@@ -79,9 +79,10 @@ pub(crate) fn recover_node<F: FileSystem>(
         salvage_position = Some(save_replicas(&mut node, &mut files, &data)?);
         if summary.damage.is_some() {
             epochkv_storage::set_aside_log(&data, boot.0)?;
+            outline = LogOutline::default();
         }
     }
-    let (log, _) = Log::open(data.clone())?;
+    let log = Log::open_after_reading(data.clone(), &outline)?;
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
     let marker = assess_boot(&mut node, marker, log_damage.is_some())?;

@@ -183,7 +183,8 @@ impl Replay {
     ) -> Result<(), OpenError> {
         // Without their checkpoint, the truncated batches are a gap like any other.
         let mut follows_gap = summary.may_lack_checkpoint;
-        for window in LogWindows::open(data, |_| true)? {
+        let mut windows = LogWindows::open(data, |_| true)?;
+        for window in windows.by_ref() {
             for batch in window {
                 let batch = match batch {
                     Err(error) if error.is_damage() => {
@@ -204,6 +205,8 @@ impl Replay {
             }
             self.apply_deferred_records();
         }
+        // The summary decides whether the node is trusted, so it must describe exactly the batches that were replayed.
+        windows.get_outline().check_equality(&summary.outline)?;
         Ok(())
     }
 

@@ -34,7 +34,18 @@ pub(super) fn load_file<F: FileSystem>(
     snapshots: &Snapshots<F>,
     id: RangeId,
 ) -> Result<LoadedFile, OpenError> {
-    let (header, chunks) = snapshots.read(id.0)?;
+    let first_result =
+        snapshots.read(id.0).map_err(OpenError::from).and_then(|(header, chunks)| {
+            Ok(LoadedFile { header, content: Some(load_snapshot(chunks)?), damage: None })
+        });
+    match first_result {
+        // A read can fail once. The checksums prove a reading that succeeds.
+        Err(OpenError::Storage(error)) if error.is_damage() => {
+            tracing::warn!(range = id.0, %error, "the snapshot is read again");
+        }
+        result => return result,
+    }
+    let (header, chunks) = snapshots.read_uncached(id.0)?;
     match load_snapshot(chunks) {
         Err(OpenError::Storage(error)) if error.is_damage() => {
             let mut defect = Defect::new(error);

@@ -3,6 +3,7 @@
 mod damaged_files;
 mod disk_space;
 mod parallel_recovery;
+mod read_faults;
 
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::{ConfigCommand, Genesis, NodeInfo};

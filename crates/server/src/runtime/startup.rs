@@ -3,10 +3,11 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::Thread;
+use std::time::Duration;
 
 use epochkv_consensus::BootId;
 use epochkv_node::{Node, SnapshotWorker, Storage};
-use epochkv_storage::{OsFileSystem, SyncDelay};
+use epochkv_storage::OsFileSystem;
 use futures::FutureExt;
 use mio::net::TcpListener;
 use mio::{Poll, Registry, Waker};
@@ -28,6 +29,9 @@ use crate::config::ServerConfig;
 use crate::security::Tls;
 use crate::{ServerError, machine};
 
+/// The interval between two checks that `data_directory` still names the locked directory.
+const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 type OpenedNode = (Node, Storage<OsFileSystem>, SnapshotWorker<OsFileSystem>);
 
 /// Returns the running node's handle, and a future that ends when one of its threads fails.
@@ -38,7 +42,8 @@ pub fn start_runtime(
 ) -> Result<(NodeHandle, impl Future<Output = ServerError> + use<>), ServerError> {
     let faults = config.fault_injection.clone().map(FaultInjector::new);
     let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
-    let (node, storage, mut worker) = recover_node(config, sync_delay)?;
+    let data = OsFileSystem::open(&config.data_directory)?.with_sync_delay(sync_delay);
+    let (node, storage, mut worker) = recover_node(config, data.clone())?;
     let (sockets, handle, peer_poll) = create_transport(config, listener, tls, faults)
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
     let (jobs, job_receiver) = mpsc::channel();
@@ -76,14 +81,25 @@ pub fn start_runtime(
         Err(_) => ServerError::ThreadPanicked("core"),
     });
     let (_, log_failure) = spawn_thread("log", sync_batches)?;
-    let failures =
-        [core_failure.boxed(), task_failure.boxed(), worker_failure.boxed(), log_failure.boxed()];
+    // The next start would use the other directory, which lacks whatever this process still writes.
+    let (_, directory_failure) = spawn_thread("directory", move || {
+        loop {
+            data.check_path()?;
+            std::thread::sleep(DIRECTORY_CHECK_INTERVAL);
+        }
+    })?;
+    let failures = [
+        core_failure.boxed(),
+        task_failure.boxed(),
+        worker_failure.boxed(),
+        log_failure.boxed(),
+        directory_failure.boxed(),
+    ];
     Ok((handle, futures::future::select_all(failures).map(|(error, ..)| error)))
 }
 
-fn recover_node(config: &ServerConfig, sync_delay: SyncDelay) -> Result<OpenedNode, ServerError> {
+fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode, ServerError> {
     let convert_error = |cause| ServerError::System { action: "prepare the marker", cause };
-    let data = OsFileSystem::open(&config.data_directory)?.with_sync_delay(sync_delay);
     let marker_directory = match &config.marker_directory {
         Some(directory) => directory.clone(),
         None => machine::create_default_marker_directory().map_err(convert_error)?,

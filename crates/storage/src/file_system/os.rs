@@ -1,11 +1,14 @@
 //! The operating system's file system.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use rustix::fs::{AtFlags, Dir, Mode, OFlags};
+use rustix::io::{Errno, retry_on_intr};
 
 use super::{Caching, FileHandle, FileSystem, SyncDelay};
 use crate::StorageError;
@@ -18,6 +21,9 @@ const MAX_DIRECT_WRITE_SIZE: usize = 1 << 20;
 const MAX_READER_COUNT: usize = 16;
 
 /// A directory on disk. Clones share its lock.
+///
+/// Every operation is relative to the directory's descriptor, because a mount or a rename can give its path to another
+/// directory, which this process has neither locked nor recovered.
 #[derive(Clone, Debug)]
 pub struct OsFileSystem {
     path: PathBuf,
@@ -29,7 +35,9 @@ pub struct OsFileSystem {
 impl OsFileSystem {
     /// Creates `data_directory` if necessary, and locks it until the last clone is dropped.
     pub fn open(data_directory: impl AsRef<Path>) -> Result<Self> {
-        Self::open_unlocked(data_directory)?.lock_directory(File::try_lock)
+        let locked = Self::open_unlocked(data_directory)?.lock_directory(File::try_lock)?;
+        sync_ancestors(&locked.path).map_err(|error| convert_error("sync", &locked.path, error))?;
+        Ok(locked)
     }
 
     /// Opens an existing `data_directory` whose files are opened for reading only. No node can lock it meanwhile.
@@ -59,7 +67,7 @@ impl OsFileSystem {
     /// Like [`Self::open`] without the lock, for a directory that holds the markers of many nodes.
     pub fn open_unlocked(directory: impl AsRef<Path>) -> Result<Self> {
         let path = directory.as_ref();
-        let open_directory = || {
+        let open_directory = || -> io::Result<Self> {
             let path = std::path::absolute(path)?;
             create_directory(&path)?;
             Ok(Self {
@@ -77,11 +85,27 @@ impl OsFileSystem {
         Self { sync_delay, ..self }
     }
 
+    /// Returns an error if the path with which the directory was opened now names another one, or none.
+    pub fn check_path(&self) -> Result<()> {
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let actual = fs::metadata(&self.path).map(get_identity);
+        let is_replaced = match (actual, self.directory.metadata().map(get_identity)) {
+            (Ok(actual), Ok(expected)) => actual != expected,
+            (Err(error), _) => error.kind() == ErrorKind::NotFound,
+            (_, Err(_)) => false,
+        };
+        if is_replaced { Err(StorageError::DirectoryReplaced(self.path.clone())) } else { Ok(()) }
+    }
+
     fn open_with(&self, name: &str, caching: Caching, may_create: bool) -> Result<OsFile> {
         let path = self.path.join(name);
-        let mut options = OpenOptions::new();
-        options.read(true).write(self.is_writable).create(may_create).mode(0o600);
-        let file = options.open(&path).map_err(|error| convert_error("open", &path, error))?;
+        let mut flags = OFlags::CLOEXEC;
+        flags |= if self.is_writable { OFlags::RDWR } else { OFlags::RDONLY };
+        flags.set(OFlags::CREATE, may_create && self.is_writable);
+        let open_file =
+            || rustix::fs::openat(&self.directory, name, flags, Mode::RUSR | Mode::WUSR);
+        let file = retry_on_intr(open_file).map_err(|error| convert_error("open", &path, error))?;
+        let file = File::from(file);
         let is_direct = caching == Caching::Direct && enable_direct_io(&file);
         let name = path.display().to_string();
         Ok(OsFile {
@@ -102,10 +126,26 @@ fn create_directory(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
+/// Makes the entries that lead to the directory `path` durable, within its file system. Whoever created them may not have
+/// synced them. An ancestor that this user cannot read cannot be synced.
+fn sync_ancestors(path: &Path) -> io::Result<()> {
+    let (path, device) = (path.canonicalize()?, path.metadata()?.dev());
+    for ancestor in path.ancestors().skip(1) {
+        if ancestor.metadata()?.dev() != device {
+            break;
+        }
+        match File::open(ancestor) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+            directory => directory?.sync_all()?,
+        }
+    }
+    Ok(())
+}
+
 /// Returns `false` on a file system without `O_DIRECT`; buffered writes are equally durable.
 #[cfg(target_os = "linux")]
 fn enable_direct_io(file: &File) -> bool {
-    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT).is_ok()
+    rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok()
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -113,7 +153,7 @@ fn enable_direct_io(_file: &File) -> bool {
     false
 }
 
-fn convert_error(action: &'static str, path: &Path, error: io::Error) -> StorageError {
+fn convert_error(action: &'static str, path: &Path, error: impl Into<io::Error>) -> StorageError {
     StorageError::from_io(action, &path.display().to_string(), error)
 }
 
@@ -123,12 +163,13 @@ impl FileSystem for OsFileSystem {
     const SECTOR_SIZE: usize = SECTOR_SIZE;
 
     fn list_files(&self) -> Result<Vec<String>> {
-        let mut names = fs::read_dir(&self.path)
+        let mut names = Dir::read_from(&self.directory)
             .and_then(|entries| {
                 let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
-                names.collect::<io::Result<Vec<String>>>()
+                names.collect::<rustix::io::Result<Vec<String>>>()
             })
             .map_err(|error| convert_error("list", &self.path, error))?;
+        names.retain(|name| name != "." && name != "..");
         names.sort();
         Ok(names)
     }
@@ -142,18 +183,14 @@ impl FileSystem for OsFileSystem {
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> Result<()> {
-        let path = self.path.join(old_name);
-        fs::rename(&path, self.path.join(new_name))
-            .map_err(|error| convert_error("rename", &path, error))
+        rustix::fs::renameat(&self.directory, old_name, &self.directory, new_name)
+            .map_err(|error| convert_error("rename", &self.path.join(old_name), error))
     }
 
     fn remove_file(&self, name: &str) -> Result<()> {
-        let path = self.path.join(name);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() != ErrorKind::NotFound => {
-                Err(convert_error("remove", &path, error))
-            }
-            _ => Ok(()),
+        match rustix::fs::unlinkat(&self.directory, name, AtFlags::empty()) {
+            Ok(()) | Err(Errno::NOENT) => Ok(()),
+            Err(error) => Err(convert_error("remove", &self.path.join(name), error)),
         }
     }
 

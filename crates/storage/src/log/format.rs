@@ -29,7 +29,8 @@ pub(super) fn parse_name(name: &str) -> Option<u64> {
     name.strip_suffix(NAME_SUFFIX)?.parse().ok().filter(|&number| format_name(number) == name)
 }
 
-pub(crate) fn is_log_file(name: &str) -> bool {
+/// Returns whether the file `name` belongs to the log.
+pub fn is_log_file(name: &str) -> bool {
     [TEMPORARY_NAME, ERASURE_SENTINEL_NAME].contains(&name) || parse_name(name).is_some()
 }
 

@@ -7,6 +7,7 @@
 
 mod format;
 mod header_repair;
+mod outline;
 mod pool;
 mod reader;
 mod recovery;
@@ -16,8 +17,10 @@ use std::collections::VecDeque;
 use crate::StorageError;
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem};
-pub(crate) use format::is_log_file;
+pub use format::is_log_file;
 use format::{FRAME_HEADER_SIZE, SegmentHeader, encode_batch, format_name};
+use outline::Layout;
+pub use outline::LogOutline;
 pub use pool::SpareSpace;
 use pool::{FilePool, SegmentFile};
 use recovery::{Inventory, Tail, create_log_if_absent, read_inventory};
@@ -57,7 +60,25 @@ impl<F: FileSystem> Log<F> {
     /// Damage is reported here or by [`RecoveredLog::batches`]. [`read_log`] salvages a damaged log.
     pub fn open(file_system: F) -> Result<(Self, RecoveredLog<F>)> {
         create_log_if_absent(&file_system)?;
+        let inventory = read_inventory(&file_system)?;
+        Self::from_inventory(file_system, inventory)
+    }
+
+    /// Opens the log of which a complete [`read_log`] has given `outline`, or creates one if that found none.
+    ///
+    /// It fails, and changes no file, if the log now seems to end elsewhere: the next frame would overwrite a batch
+    /// that the caller has replayed, or follow one that it has not.
+    pub fn open_after_reading(file_system: F, outline: &LogOutline) -> Result<Self> {
         let mut inventory = read_inventory(&file_system)?;
+        Layout::from_inventory(&inventory).check_equality(&outline.layout)?;
+        if !outline.layout.has_segments() {
+            create_log_if_absent(&file_system)?;
+            inventory = read_inventory(&file_system)?;
+        }
+        Ok(Self::from_inventory(file_system, inventory)?.0)
+    }
+
+    fn from_inventory(file_system: F, mut inventory: Inventory) -> Result<(Self, RecoveredLog<F>)> {
         if let Some(error) = inventory.take_damage() {
             return Err(error);
         }

@@ -7,6 +7,7 @@ use super::format::{
     ERASURE_SENTINEL_NAME, SegmentHeader, TEMPORARY_NAME, format_name, parse_name,
 };
 use super::header_repair::repair_segment;
+use super::outline::LogOutline;
 use super::pool::{SegmentFile, create_zeroed_file};
 use super::reader::SegmentReader;
 use crate::StorageError;
@@ -36,7 +37,7 @@ pub(super) struct Inventory {
     frame_damage: Option<StorageError>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Tail {
     /// The offset of the next frame in the newest segment.
     pub offset: u64,
@@ -120,6 +121,8 @@ fn list_segments<F: FileSystem>(file_system: &F, repairs_headers: bool) -> Resul
     let (mut inventory, mut segments) = (Inventory::default(), Vec::new());
     for number in names.iter().filter_map(|name| parse_name(name)) {
         let handle = file_system.open_file(&format_name(number), Caching::Buffered)?;
+        // After a failed sync, the cache can hold frames that the device lacks. It can also hold a wrong earlier read.
+        handle.drop_cached_pages();
         let file = SegmentFile { number, size: handle.get_size()? };
         let segment = SegmentHeader::read(&handle).and_then(|header| match header {
             None if repairs_headers => repair_segment(file_system, file),
@@ -184,6 +187,7 @@ pub struct RecoveredBatches<F: FileSystem> {
     first_sequence: u64,
     has_read_truncation: bool,
     has_failed: bool,
+    outline: LogOutline,
 }
 
 impl<F: FileSystem> RecoveredBatches<F> {
@@ -205,7 +209,13 @@ impl<F: FileSystem> RecoveredBatches<F> {
             first_sequence: inventory.tail.first_sequence,
             has_read_truncation: false,
             has_failed: false,
+            outline: LogOutline::new(inventory),
         }
+    }
+
+    /// Returns what the iteration has found so far.
+    pub fn get_outline(&self) -> &LogOutline {
+        &self.outline
     }
 
     /// Returns whether the first damage so far precedes the frame that made the latest truncation durable. The lost
@@ -263,6 +273,11 @@ impl<F: FileSystem> Iterator for RecoveredBatches<F> {
     type Item = Result<(u64, Vec<u8>)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_batch().inspect_err(|_| self.has_failed = true).transpose()
+        let batch = self.read_batch().inspect_err(|_| self.has_failed = true).transpose()?;
+        match &batch {
+            Ok(_) => self.outline.record_batch(),
+            Err(error) => self.outline.record_error(error),
+        }
+        Some(batch)
     }
 }

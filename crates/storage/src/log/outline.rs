@@ -1,0 +1,76 @@
+//! Compares two readings of one log.
+//!
+//! A read can fail or return wrong bytes once. The checksums then hide a frame or a segment from one reading, so a
+//! result that depends on two readings is valid only if they agree.
+
+use super::recovery::{Inventory, Tail};
+use crate::StorageError;
+use crate::error::Result;
+
+/// The segments and the end of a log, as its headers and its newest segment show them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Layout {
+    /// The file numbers of the needed segments, oldest first.
+    file_numbers: Vec<u64>,
+    tail: Tail,
+}
+
+impl Layout {
+    pub fn from_inventory(inventory: &Inventory) -> Self {
+        let file_numbers = inventory.segments.iter().map(|segment| segment.file.number).collect();
+        Self { file_numbers, tail: inventory.tail }
+    }
+
+    pub fn has_segments(&self) -> bool {
+        !self.file_numbers.is_empty()
+    }
+
+    /// Returns an error unless this layout equals the `earlier` one.
+    pub fn check_equality(&self, earlier: &Self) -> Result<()> {
+        if self == earlier {
+            return Ok(());
+        }
+        let describe = |Self { file_numbers, tail }: &Self| {
+            format!("{} segments up to position {}", file_numbers.len(), tail.last_position)
+        };
+        Err(StorageError::ReadingsDiffer { first: describe(earlier), second: describe(self) })
+    }
+}
+
+/// What one complete reading of a log has found, without the content of its batches. The default is that of no log.
+#[derive(Clone, Debug, Default)]
+pub struct LogOutline {
+    pub(super) layout: Layout,
+    batch_count: u64,
+    /// For each error, the count of batches before it.
+    error_indexes: Vec<u64>,
+    first_error: Option<String>,
+}
+
+impl LogOutline {
+    pub(super) fn new(inventory: &Inventory) -> Self {
+        Self { layout: Layout::from_inventory(inventory), ..Self::default() }
+    }
+
+    pub(super) fn record_batch(&mut self) {
+        self.batch_count += 1;
+    }
+
+    pub(super) fn record_error(&mut self, error: &StorageError) {
+        self.error_indexes.push(self.batch_count);
+        self.first_error.get_or_insert_with(|| error.to_string());
+    }
+
+    /// Returns an error unless this reading has found the same batches and the same gaps as the `earlier` one.
+    pub fn check_equality(&self, earlier: &Self) -> Result<()> {
+        if (self.batch_count, &self.error_indexes) == (earlier.batch_count, &earlier.error_indexes)
+        {
+            return self.layout.check_equality(&earlier.layout);
+        }
+        let describe = |Self { batch_count, first_error, .. }: &Self| match first_error {
+            Some(error) => format!("{batch_count} batches and damage ({error})"),
+            None => format!("{batch_count} batches and no damage"),
+        };
+        Err(StorageError::ReadingsDiffer { first: describe(earlier), second: describe(self) })
+    }
+}
