@@ -19,6 +19,7 @@ pub(crate) struct MachineImage {
     data: MemoryFileSystem,
     marker: MemoryFileSystem,
     reboot_count: u64,
+    boots: Vec<BootId>,
     /// The boots that started after it.
     pub later_boots: Vec<BootId>,
 }
@@ -26,8 +27,16 @@ pub(crate) struct MachineImage {
 impl MachineImage {
     pub fn from_disk(disk: &Disk) -> Self {
         let (data, marker) = (disk.data.create_deep_copy(), disk.marker.create_deep_copy());
-        Self { data, marker, reboot_count: disk.reboot_count, later_boots: Vec::new() }
+        let (reboot_count, boots) = (disk.reboot_count, disk.boots.clone());
+        Self { data, marker, reboot_count, boots, later_boots: Vec::new() }
     }
+}
+
+/// A copy of a data directory.
+#[derive(Clone, Debug)]
+struct DirectoryCopy {
+    data: MemoryFileSystem,
+    boots: Vec<BootId>,
 }
 
 /// What happens to one file.
@@ -66,6 +75,8 @@ fn read_file(directory: &MemoryFileSystem, name: &str) -> Option<Vec<u8>> {
 #[derive(Debug, Default)]
 pub(crate) struct Disk {
     pub data: MemoryFileSystem,
+    /// The boots that have run on `data`, or on the directory that it is a copy of.
+    pub boots: Vec<BootId>,
     pub marker: MemoryFileSystem,
     /// The marker directory of another machine on which the node has run since its last damage.
     pub stale_marker: Option<MemoryFileSystem>,
@@ -77,7 +88,7 @@ pub(crate) struct Disk {
     pub slow_sync_us: u64,
     is_full: bool,
     reboot_count: u64,
-    backups: Vec<MemoryFileSystem>,
+    backups: Vec<DirectoryCopy>,
 }
 
 impl Disk {
@@ -86,8 +97,8 @@ impl Disk {
     }
 
     pub fn restore_image(&mut self, image: MachineImage) {
-        (self.data, self.marker, self.reboot_count) =
-            (image.data, image.marker, image.reboot_count);
+        (self.data, self.marker, self.reboot_count, self.boots) =
+            (image.data, image.marker, image.reboot_count, image.boots);
     }
 
     /// Returns what the faults add to a sync or a job that starts at `now_us`.
@@ -119,14 +130,15 @@ impl Disk {
     }
 
     pub fn erase_data(&mut self) {
-        self.data = MemoryFileSystem::new();
+        (self.data, self.boots) = Default::default();
     }
 
     pub fn take_backup(&mut self, random: &mut Random) {
         if self.backups.len() == MAX_BACKUP_COUNT {
             self.backups.remove(random.draw_index(0..MAX_BACKUP_COUNT));
         }
-        self.backups.push(self.data.create_deep_copy());
+        self.backups
+            .push(DirectoryCopy { data: self.data.create_deep_copy(), boots: self.boots.clone() });
     }
 
     /// Replaces the data directory by an earlier copy, mostly the latest, if there is one.
@@ -134,7 +146,7 @@ impl Disk {
         let first_index =
             if random.draw_bool(0.5) { self.backups.len().saturating_sub(1) } else { 0 };
         if let Some(backup) = random.find_item(&self.backups[first_index..]) {
-            self.data = backup.create_deep_copy();
+            (self.data, self.boots) = (backup.data.create_deep_copy(), backup.boots);
         }
     }
 
@@ -143,7 +155,7 @@ impl Disk {
         use FileDamage::{FlippedBit, OlderCopy, Removal, Truncation};
         let mut content = read_file(&self.data, name).unwrap_or_default();
         let older_copy =
-            random.find_item(&self.backups).and_then(|backup| read_file(&backup, name));
+            random.find_item(&self.backups).and_then(|backup| read_file(&backup.data, name));
         // The end of a file is padding or unused space.
         let used_size = content.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
         let (kind, content) = match (
@@ -167,7 +179,8 @@ impl Disk {
 
     /// Replaces the file `name` by its copy in any backup, if that has one.
     pub fn restore_older_copy(&mut self, name: &str, random: &mut Random) {
-        let content = random.find_item(&self.backups).and_then(|backup| read_file(&backup, name));
+        let content =
+            random.find_item(&self.backups).and_then(|backup| read_file(&backup.data, name));
         if content.is_some() {
             self.replace_file(name, content);
         }
@@ -179,7 +192,7 @@ impl Disk {
             FileChange::Remove(name) => {
                 read_file(&self.data, name).map(|_| self.replace_file(name, None))
             }
-            FileChange::Restore(name) => read_file(self.backups.last()?, name)
+            FileChange::Restore(name) => read_file(&self.backups.last()?.data, name)
                 .map(|content| self.replace_file(name, Some(content))),
             FileChange::CorruptFirstBatch => {
                 self.corrupt_batch(read_log(&self.data).ok()?.flatten().next()?)

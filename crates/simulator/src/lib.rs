@@ -18,6 +18,7 @@
 //! ```
 
 mod backups;
+mod boot_history;
 mod clients;
 mod clock;
 mod convergence;

@@ -90,7 +90,7 @@ impl Machine {
         let wall_offset_ms =
             random.draw_uniform(0..=2 * scenario.max_skew_ms) as i64 - scenario.max_skew_ms as i64;
         let is_old = scenario.is_upgrade && index < scenario.initial_node_count;
-        Self {
+        let mut machine = Self {
             has_run_latest_release: !is_old,
             config: NodeConfig {
                 supported_version: if is_old {
@@ -116,7 +116,9 @@ impl Machine {
             paused_until_us: 0,
             slow_cpu_until_us: 0,
             impaired_until_us: 0,
-        }
+        };
+        machine.run_earlier_boots(scenario.earlier_boot_counts.get(index).copied().unwrap_or(0));
+        machine
     }
 
     pub fn get_kernel_boot_id(&self) -> String {
@@ -195,6 +197,7 @@ impl Simulation {
         machine.knows_address[..self.scenario.initial_node_count].fill(true);
         let boot = BootId(self.random.draw_bits());
         machine.last_damage.iter_mut().for_each(|record| record.later_boots.push(boot));
+        machine.disk.boots.push(boot);
         machine.disk.image.iter_mut().for_each(|image| image.later_boots.push(boot));
         let (data, marker) = (machine.disk.data.clone(), machine.disk.marker.clone());
         let kernel_boot_id = machine.get_kernel_boot_id();

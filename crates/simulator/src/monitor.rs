@@ -96,6 +96,7 @@ impl Simulation {
         let statuses = process.node.get_replica_statuses();
         for status in &statuses {
             self.check_lost_votes(index, status)?;
+            self.check_foreign_boot(index, status)?;
             self.record_status(status)
                 .map_err(|message| self.create_failure(FailureKind::Divergence, message))?;
         }

@@ -6,6 +6,7 @@
 use epochkv_consensus::PinnedProtocol;
 use epochkv_node::{ClusterVersion, ReadMode, Settings};
 
+use crate::boot_history::draw_earlier_boot_counts;
 use crate::faults::FaultKind;
 use crate::random::Random;
 use crate::workload::OperationKind;
@@ -33,6 +34,8 @@ pub struct Scenario {
     pub machine_regions: Vec<usize>,
     /// The count of machines in the initial cluster. The others can be added.
     pub initial_node_count: usize,
+    /// By machine index, how often the node has started before it joins the cluster. The default is 0.
+    pub earlier_boot_counts: Vec<usize>,
     /// Whether the nodes of a region share one host, and so one clock.
     pub shares_hosts: bool,
     /// The one-way delay between regions.
@@ -112,6 +115,7 @@ impl Scenario {
             replica_count,
             machine_regions: (0..machine_count).map(|index| index % region_count).collect(),
             initial_node_count,
+            earlier_boot_counts: draw_earlier_boot_counts(seed, machine_count),
             shares_hosts: region_count == REGION_COUNT && random.draw_bool(0.3),
             delays_us: draw_delays(random),
             jitter_us: random.choose_item(&[0, 200, 3_000, 30_000]),
@@ -156,6 +160,7 @@ impl Scenario {
             replica_count: 5,
             machine_regions: (0..REGION_COUNT).collect(),
             initial_node_count: REGION_COUNT,
+            earlier_boot_counts: Vec::new(),
             shares_hosts: false,
             delays_us: [[10_000; REGION_COUNT]; REGION_COUNT],
             jitter_us: 0,

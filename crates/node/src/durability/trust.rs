@@ -1,12 +1,14 @@
 //! Sets the trust level of the data directory and of its replicas, from the marker, from the boots that epochs name, and
 //! from what peers have seen.
 //!
-//! A replica becomes unusable only on proof that it lacks something that this node wrote for it. Evidence that an
-//! intact directory can meet too, such as a trace of another directory of this node, makes it unverified at most.
+//! A replica becomes unusable if it lacks something that this node wrote for it, or if its epoch names a boot that the
+//! log does not know. Other traces of another directory of this node make it unverified at most.
 //!
 //! A log's *lineage* starts when a boot finds its directory empty or rolled back, and each lineage has its own marker.
 //! Such a boot votes only in epochs that name it and in their successors. So an earlier directory that returns has lost
 //! nothing before those epochs, and recognizes them by a boot that it does not know.
+
+use std::collections::BTreeSet;
 
 use epochkv_consensus::{BootId, DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, MarkedPosition, Marker, StorageError};
@@ -16,11 +18,9 @@ use crate::context::NodeContext;
 use crate::format::Metadata;
 use crate::range::{Range, RangeTable};
 
-/// The count of earlier boots whose trust levels are kept. In a crash loop, a switch can take many boots to finish. A
-/// replica is unverified in a successor that names a dropped boot.
+/// The count of earlier boots whose trust levels are kept, besides those that a replica refers to. In a crash loop, a
+/// switch can take many boots to finish. A dropped boot cannot be distinguished from one of another directory.
 const MAX_BOOT_COUNT: usize = 1_024;
-/// No release has dropped a boot from a list of at most this length. Release 1 keeps only as many earlier boots.
-const MAX_COMPLETE_BOOT_COUNT: usize = 16;
 
 /// The marker of the running log.
 pub(super) struct LogMarker<F: FileSystem> {
@@ -121,22 +121,22 @@ impl Metadata {
         self.boots.iter().rfind(|&&(boot, _)| boot == named_boot).map(|&(_, trust)| trust)
     }
 
-    /// Applies the `trust` of the running `boot` to the node and to its earlier boots.
-    fn lower_trust(&mut self, boot: BootId, trust: DiskTrust) {
+    /// Applies the `trust` of the running `boot` to the node and to its earlier boots, and drops the oldest of those
+    /// unless they are among the `referenced_boots`.
+    fn lower_trust(&mut self, boot: BootId, trust: DiskTrust, referenced_boots: &BTreeSet<BootId>) {
         self.trust = self.trust.max(trust);
         self.boots.retain(|&(other, _)| other != boot);
-        self.boots.drain(..self.boots.len().saturating_sub(MAX_BOOT_COUNT));
+        let latest_boots = self.boots.split_off(self.boots.len().saturating_sub(MAX_BOOT_COUNT));
+        self.boots.retain(|(other, _)| referenced_boots.contains(other));
+        self.boots.extend(latest_boots);
         self.boots.iter_mut().for_each(|(_, worst)| *worst = trust.max(*worst));
         self.boots.push((boot, DiskTrust::Trusted));
     }
+}
 
-    /// Returns whether `boot`, which started after `earlier_boot`, certainly did not run on this directory. One that
-    /// is merely missing from the list may have been dropped from it.
-    fn is_foreign_boot(&self, boot: BootId, earlier_boot: Option<BootId>) -> bool {
-        let is_complete = self.boots.len() <= MAX_COMPLETE_BOOT_COUNT
-            || earlier_boot.is_some_and(|earlier| self.find_trust(earlier).is_some());
-        is_complete && self.find_trust(boot).is_none()
-    }
+/// Returns the boot of `node` that `epoch` names.
+fn find_member_boot(epoch: &Epoch, node: NodeId) -> Option<BootId> {
+    epoch.get_member(epoch.find_member(node)?).boot
 }
 
 /// Changes the trust levels of a node and of its replicas together.
@@ -152,16 +152,29 @@ impl<'a> TrustAssessor<'a> {
 
     /// Applies `trust` to the node's log `log_id`, and to every replica whose epoch does not name the running boot.
     fn lower_trust(&mut self, trust: DiskTrust, log_id: u64) {
-        let boot = self.context.get_boot();
+        let (boot, referenced_boots) = (self.context.get_boot(), self.list_referenced_boots());
         self.context.update_metadata(|metadata| {
             metadata.log_id = log_id;
-            metadata.lower_trust(boot, trust);
+            metadata.lower_trust(boot, trust, &referenced_boots);
         });
         for range in
             self.ranges.iter_mut().filter(|range| range.get_role().find_named_index().is_none())
         {
             range.lower_trust(trust, self.context);
         }
+    }
+
+    /// Returns the boots of this node that a replica's epoch or accepted closing names, or that found a replica lost.
+    fn list_referenced_boots(&self) -> BTreeSet<BootId> {
+        let own_id = self.context.get_own_id();
+        let mut boots: BTreeSet<_> = self.ranges.iter_loss_boots().collect();
+        for range in self.ranges.iter() {
+            boots.extend(range.data.durable.named_boots.get(&own_id));
+            if let Some((_, closing)) = &range.replica.get_log().get_header().accepted {
+                boots.extend(find_member_boot(&closing.successors[0], own_id));
+            }
+        }
+        boots
     }
 
     /// Stops trusting the marker, after a sign that it may have been rolled back together with the directory.
@@ -191,27 +204,30 @@ impl<'a> TrustAssessor<'a> {
             Some(trust) => trust,
             None if trust == DiskTrust::Unusable || held_boot == Some(named_boot) => trust,
             // That boot may have given a write its third vote, and this replica would report that it lacks the write.
-            None if metadata.is_foreign_boot(named_boot, held_boot) => {
+            None => {
                 self.context.count_event("rollback_detected_by_epoch");
                 self.distrust_marker();
                 DiskTrust::Unusable
             }
-            None => trust.max(DiskTrust::Unverified),
         }
+    }
+
+    /// Returns the local replica of an epoch before `epoch`: that of its range, or of the range that it was split from.
+    fn find_predecessor(&self, epoch: &Epoch) -> Option<&Range> {
+        let parent = (self.ranges.find_id_by_key(&epoch.interval.start))
+            .filter(|_| epoch.range != RangeId::CONFIGURATION);
+        let range = self.ranges.find(epoch.range).or_else(|| self.ranges.find(parent?))?;
+        (range.data.epoch_number < epoch.number).then_some(range)
     }
 
     /// Checks the boot that a peer's later `epoch` names. A foreign one may have accepted the closing of the local
     /// epoch, so this replica must not help a bare majority to choose another closing.
     pub fn check_named_boot(&mut self, epoch: &Epoch) {
-        let own_member = epoch.find_member(self.context.get_own_id());
-        let named_boot = own_member.and_then(|index| epoch.get_member(index).boot);
-        let is_usable = |range: &Range| range.replica.get_trust() != DiskTrust::Unusable;
-        if let Some(named_boot) = named_boot
-            && self.ranges.find(epoch.range).is_some_and(is_usable)
-            && self
-                .context
-                .get_metadata()
-                .is_foreign_boot(named_boot, self.find_named_boot(epoch.range))
+        if let Some(named_boot) = find_member_boot(epoch, self.context.get_own_id())
+            && let Some(range) = self.find_predecessor(epoch)
+            && range.replica.get_trust() != DiskTrust::Unusable
+            && self.find_named_boot(range.data.id) != Some(named_boot)
+            && self.context.get_metadata().find_trust(named_boot).is_none()
         {
             self.distrust_marker();
         }
@@ -288,5 +304,36 @@ impl<'a> TrustAssessor<'a> {
             let trust = named_boot.and_then(|&boot| self.context.get_metadata().find_trust(boot));
             range.lower_trust(trust.unwrap_or(DiskTrust::Unusable), self.context);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_metadata() -> Metadata {
+        Metadata {
+            format_version: Default::default(),
+            node: NodeId(1),
+            log_id: 0,
+            cluster_id: None,
+            trust: DiskTrust::Trusted,
+            boots: Vec::new(),
+            lost_nodes: Default::default(),
+            directory: Default::default(),
+            extension: Default::default(),
+        }
+    }
+
+    #[test]
+    fn a_crash_loop_drops_only_the_boots_that_no_replica_refers_to() {
+        let (mut metadata, referenced_boots) = (create_metadata(), BTreeSet::from([BootId(2)]));
+        for boot in 1..=2_000 {
+            let trust = if boot == 3 { DiskTrust::Unverified } else { DiskTrust::Trusted };
+            metadata.lower_trust(BootId(boot), trust, &referenced_boots);
+        }
+        assert_eq!(metadata.find_trust(BootId(2)), Some(DiskTrust::Unverified));
+        assert_eq!(metadata.find_trust(BootId(3)), None);
+        assert_eq!(metadata.boots.len(), MAX_BOOT_COUNT + 2);
     }
 }

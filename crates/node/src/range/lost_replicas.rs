@@ -44,6 +44,11 @@ impl RangeTable {
         self.lost_replicas.boots.keys().copied()
     }
 
+    /// Iterates over the boots that found those losses.
+    pub fn iter_loss_boots(&self) -> impl Iterator<Item = BootId> {
+        self.lost_replicas.boots.values().copied()
+    }
+
     /// Takes the `boots` of a record that is being replayed, and restricts the replicas that are not `is_covered` by a
     /// file.
     pub fn replay_losses(

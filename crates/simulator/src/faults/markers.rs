@@ -1,7 +1,6 @@
 //! Markers that are stale, foreign, or rolled back together with the data.
 
 use epochkv_consensus::{BootId, Epoch};
-use epochkv_node::open_node;
 use epochkv_storage::{FileSystem, MarkedPosition, Marker, MemoryFileSystem};
 
 use crate::Failure;
@@ -52,15 +51,8 @@ impl Simulation {
         duration_us: u64,
     ) -> Result<(), Failure> {
         self.stop_machine(index, duration_us, false)?;
-        let (boot, machine) = (BootId(self.random.draw_bits()), &self.machines[index]);
-        let marker = (machine.disk.marker.clone(), MARKER_NAME, &*machine.get_kernel_boot_id());
-        let time = machine.clock.read_time(self.get_time_us());
-        let (mut node, mut storage, _) =
-            open_node(machine.config.clone(), boot, MemoryFileSystem::new(), marker, time)
-                .expect("an empty directory opens");
-        storage
-            .persist_batch(node.flush().batch.expect("a boot logs its metadata"))
-            .expect("the empty directory works");
+        let (boot, now_us) = (BootId(self.random.draw_bits()), self.get_time_us());
+        self.machines[index].run_short_boot(boot, MemoryFileSystem::new(), now_us);
         Ok(())
     }
 

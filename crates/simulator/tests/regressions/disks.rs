@@ -66,6 +66,33 @@ fn node_reverted_with_its_marker_closes_no_epoch_with_two_stale_members() {
     assert_ne!(counters.get_count("rollback_detected_by_epoch"), 0);
 }
 
+/// Nodes 3 and 4 vote for a write from empty directories, and return to their volumes, which hold the range before
+/// its split. Node 5 has the only copy of the write.
+#[test]
+fn remounted_nodes_with_many_boots_are_unusable_in_the_parts_of_a_split() {
+    for boot_count in [20, 1_030] {
+        let script = [
+            inject_fault(START_MS, &[3, 4], NodeFault::Kill, 100),
+            [3, 4].map(|node| create_script(START_MS, Action::Backup(NodeId(node)))).concat(),
+            inject_fault(START_MS, &[3, 4], NodeFault::Wipe, 100),
+            send_command(8_000, 1, create_split("key-06")),
+            inject_fault(12_000, &[1, 2], NodeFault::Kill, 5_000),
+            send_puts(16_000, &[5], 1),
+            inject_fault(16_900, &[5], NodeFault::Kill, 10_000),
+            [3, 4]
+                .map(|node| create_script(16_900, Action::RemountVolume(NodeId(node), 100_000)))
+                .concat(),
+            send_reads(25_000..25_020, 1),
+        ];
+        let counters = assert_passes(Scenario {
+            earlier_boot_counts: vec![0, 0, boot_count, 20],
+            duration_us: 28_000_000,
+            ..create_idle_scenario(LEADER, &script)
+        });
+        assert_ne!(counters.get_count("rollback_detected_by_epoch"), 0);
+    }
+}
+
 #[test]
 fn stale_and_foreign_markers_on_all_nodes_leave_the_data_usable() {
     for fault in [NodeFault::StaleMarker, NodeFault::ForeignMarker, NodeFault::UnmountedStart] {
