@@ -3,6 +3,7 @@
 //! It is deterministic: replicas that apply the same entries have the same digest. An entry costs time in
 //! proportion to its commands and the unfinished changes; only a change of a node's state visits every range.
 
+mod abandoned_moves;
 mod decoder;
 mod genesis;
 mod history;
@@ -20,6 +21,7 @@ use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
 use epochkv_types::LazyIndex;
 use serde::{Deserialize, Serialize};
 
+use self::abandoned_moves::AbandonedMoves;
 pub use self::decoder::ConfigDecoder;
 use self::history::History;
 use self::operator_commands::ExecutedCommands;
@@ -103,6 +105,8 @@ struct ConfigExtension {
     cluster_version: Option<ClusterVersion>,
     /// Since version 3.
     executed_commands: ExecutedCommands,
+    /// Since version 4.
+    abandoned_moves: BTreeMap<RangeId, AbandonedMoves>,
 }
 
 impl ConfigState {

@@ -74,12 +74,14 @@ impl ConfigState {
         Ok(())
     }
 
-    /// Counts each node's replicas, those that a planned move creates included.
+    /// Counts each node's replicas, those that a planned move creates included. For a node that is not active, those of
+    /// abandoned moves count too, so that its drain waits for them.
     pub(super) fn count_replicas(&self) -> BTreeMap<NodeId, u32> {
         let members = self.epochs.values().flat_map(|epoch| &epoch.members);
         let count_members = || count_occurrences(members.map(|member| member.node));
         let mut counts = self.member_counts.get_or_build(count_members).clone();
-        self.iter_learners().for_each(|node| *counts.entry(node).or_default() += 1);
+        let targets = self.iter_learners().chain(self.iter_leaving_targets().map(|(_, node)| node));
+        targets.for_each(|node| *counts.entry(node).or_default() += 1);
         counts.retain(|_, count| *count > 0);
         counts
     }
@@ -107,9 +109,10 @@ impl ConfigState {
     }
 
     fn check_no_replicas(&self, node: NodeId) -> Result<(), Rejection> {
-        match self.count_replicas().get(&node) {
-            Some(&replica_count) => Err(Rejection::NodeHasReplicas { node, replica_count }),
-            None => Ok(()),
+        let abandoned = self.iter_abandoned_targets().filter(|&(_, target)| target == node);
+        match self.count_replicas().remove(&node).unwrap_or_else(|| abandoned.count() as u32) {
+            0 => Ok(()),
+            replica_count => Err(Rejection::NodeHasReplicas { node, replica_count }),
         }
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::nodes::count_occurrences;
 use super::{ConfigState, Rejection, get_member_nodes};
-use crate::{Change, NodeState, PlannedChange};
+use crate::{Change, ClusterVersion, NodeState, PlannedChange};
 
 /// The sustained rate of approvals in the whole cluster.
 pub(super) const SWITCHES_PER_S: u64 = 2_000;
@@ -56,6 +56,14 @@ struct Learners {
     limit: u32,
 }
 
+/// Why a member leaves its range, by ascending urgency.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum MoveUrgency {
+    Balance,
+    Drain,
+    Repair,
+}
+
 impl ConfigState {
     pub(super) fn request_protocol(
         &mut self,
@@ -89,10 +97,11 @@ impl ConfigState {
 
     pub(super) fn abandon_change(&mut self, range: RangeId, change_id: u64) {
         if self.planned.get(&range).is_some_and(|planned| planned.id == change_id)
-            && let Some(PlannedChange { change: Change::Move { .. }, .. }) =
+            && let Some(PlannedChange { change: Change::Move { nodes }, .. }) =
                 self.planned.remove(&range)
         {
             self.move_retry_times_ms.insert(range, self.limiter.now_ms + MOVE_RETRY_DELAY_MS);
+            self.record_abandoned_move(range, change_id, nodes);
         }
     }
 
@@ -106,6 +115,7 @@ impl ConfigState {
         for range in self.placement.take_changed_ranges() {
             self.update_move_target(range);
         }
+        self.queue_move_exclusions();
         let now_ms = self.limiter.now_ms;
         self.move_retry_times_ms.retain(|_, retry_time_ms| *retry_time_ms > now_ms);
         // One call of `balance_ranges` may leave the placement unbalanced.
@@ -163,7 +173,8 @@ impl ConfigState {
             .move_targets
             .get(&range)
             .filter(|_| !self.move_retry_times_ms.contains_key(&range));
-        let Some(nodes) = target else { return false };
+        let Some(target) = target else { return false };
+        let nodes = self.select_urgent_replacements(range, target);
         let current = self.epochs[&range].members.iter().map(|member| member.node);
         let replacements = current.zip(nodes.iter().copied()).filter(|(old, new)| old != new);
         if replacements.clone().any(|(_, new)| learners.counts.get(&new) >= Some(&learners.limit)) {
@@ -175,8 +186,31 @@ impl ConfigState {
             descriptions.push(format!("{old}{} to {new}", self.describe_departure(old)));
         }
         let reason = format!("replicas move from node {}", descriptions.join(", "));
-        self.approve_change(range, Change::Move { nodes: nodes.clone() }, reason);
+        self.approve_change(range, Change::Move { nodes }, reason);
         true
+    }
+
+    /// Returns the members of `range` with only those replacements of `target` that have the highest urgency. A move is
+    /// abandoned as a whole, so a learner that refuses an optional replica would otherwise block the repair.
+    fn select_urgent_replacements(&self, range: RangeId, target: &[NodeId]) -> Vec<NodeId> {
+        if self.get_cluster_version() < ClusterVersion::V4 {
+            return target.to_vec();
+        }
+        let current = get_member_nodes(&self.epochs[&range]);
+        let pairs = current.into_iter().zip(target.iter().copied());
+        let replaced = pairs.clone().filter(|(old, new)| old != new);
+        let highest = replaced.map(|(old, _)| self.classify_departure(old)).max();
+        let select_node =
+            |(old, new)| if Some(self.classify_departure(old)) == highest { new } else { old };
+        pairs.map(select_node).collect()
+    }
+
+    fn classify_departure(&self, node: NodeId) -> MoveUrgency {
+        match self.directory.get_node(node).map(|entry| entry.state) {
+            _ if self.placement.is_available(node) => MoveUrgency::Balance,
+            Some(NodeState::Draining) => MoveUrgency::Drain,
+            _ => MoveUrgency::Repair,
+        }
     }
 
     fn describe_departure(&self, node: NodeId) -> &'static str {

@@ -34,7 +34,7 @@ pub(super) struct QueuedChanges {
     split_reason: String,
     /// Oldest first. Each keeps its interval, because it applies only to the parts that overlap it.
     pins: Vec<(KeyInterval, Option<Pin>)>,
-    needs_verification: bool,
+    pub needs_verification: bool,
 }
 
 impl QueuedChanges {

@@ -55,6 +55,7 @@ impl ConfigState {
             Some(epoch) => self.epochs.insert(range, Arc::clone(epoch)),
             None => self.epochs.remove(&range),
         };
+        self.forget_excluded_moves(range);
         let Some(counts) = self.member_counts.find_mut() else { return };
         for member in new.iter().flat_map(|epoch| &epoch.members) {
             *counts.entry(member.node).or_default() += 1;

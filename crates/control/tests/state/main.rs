@@ -3,5 +3,6 @@
 mod changes;
 mod cluster;
 mod directory;
+mod moves;
 mod placement;
 mod tickets;

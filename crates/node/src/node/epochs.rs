@@ -165,10 +165,11 @@ impl Node {
                 let supervision = &mut range.data.supervision;
                 match epoch.find_member(sender) {
                     Some(member) if is_ready => supervision.holders.insert(member),
-                    None if is_ready && !supervision.ready_learners.contains(&sender) => {
-                        supervision.ready_learners.push(sender)
+                    Some(_) => {}
+                    None => {
+                        let now_us = self.context.get_time_us();
+                        supervision.ready_learners.record_report(sender, is_ready, now_us)
                     }
-                    _ => {}
                 }
             }
             Some(range) if range.data.epoch_number > epoch.number => {

@@ -354,11 +354,12 @@ impl Node {
 
     fn handle_learn(&mut self, coordinator: NodeId, epoch: &Epoch) {
         self.catch_ups.start_as_learner(epoch, coordinator, self.context.get_time_us());
-        if let Some(range) =
-            self.ranges.find(epoch.range).filter(|_| self.catch_ups.is_following(epoch.range))
-        {
-            self.context.links.send_message(coordinator, &range.describe_holding());
-        }
+        let answer = match self.ranges.find(epoch.range) {
+            Some(range) if self.catch_ups.is_following(epoch.range) => range.describe_holding(),
+            // This withdraws an earlier report, whose copy is deleted or no longer follows a donor.
+            _ => PeerMessage::Holds { epoch: Box::new(epoch.clone()), is_ready: false },
+        };
+        self.context.links.send_message(coordinator, &answer);
     }
 
     fn compare_digest(&mut self, sender: NodeId, id: RangeId, digest: StateDigest) {

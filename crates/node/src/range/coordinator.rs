@@ -5,6 +5,7 @@ use epochkv_control::{ConfigCommand, Observation, PlannedChange};
 
 use super::Range;
 use super::horizon::HorizonState;
+use super::planned_changes::LatestChange;
 use super::successors::Intent;
 use crate::context::NodeContext;
 use crate::format::Transition;
@@ -22,6 +23,7 @@ const MIN_COMPACTION_BASE_BYTES: u64 = 8 << 20;
 pub(crate) struct CoordinatorState {
     pub horizon: HorizonState,
     pub planned: Option<PlannedChange>,
+    pub(super) latest_change: LatestChange,
     pub(super) next_reminder_us: u64,
     next_split_us: u64,
     next_compaction_us: Option<u64>,

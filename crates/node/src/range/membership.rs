@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
-use epochkv_consensus::{BootId, Epoch, MAX_MEMBERS, MemberIndex, MemberSet, NodeId};
-use epochkv_control::RoundTrips;
+use epochkv_consensus::{BootId, Epoch, MAX_MEMBERS, Member, MemberIndex, MemberSet, NodeId};
+use epochkv_control::{NodeState, RoundTrips};
 use smallvec::SmallVec;
 
 use super::RangeData;
@@ -33,6 +33,26 @@ pub(super) struct Selection {
     pub silent: MemberSet,
 }
 
+/// Returns whether the local directory lists `node` with `state`.
+pub(super) fn has_state(node: NodeId, state: NodeState, context: &NodeContext) -> bool {
+    context.get_directory().get_node(node).is_some_and(|entry| entry.state == state)
+}
+
+/// Returns whether a move from `members` to `nodes` leaves enough named members.
+///
+/// A learner can lose its copy unnoticed just before the switch. So a move that removes a named member of an active node
+/// needs one more than a majority. A range with a single replica has no such margin, and a drain is the operator's decision.
+pub(super) fn keeps_majority(members: &[Member], nodes: &[NodeId], context: &NodeContext) -> bool {
+    let is_unnamed = |&node: &NodeId| members.contains(&Member { node, boot: None });
+    let named_count = nodes.iter().filter(|node| !is_unnamed(node)).count();
+    let removes_intact_member = members.iter().any(|member| {
+        member.boot.is_some()
+            && !nodes.contains(&member.node)
+            && has_state(member.node, NodeState::Active, context)
+    });
+    named_count > nodes.len() / 2 + usize::from(removes_intact_member && nodes.len() > 1)
+}
+
 impl RangeData {
     /// Returns the boot of `node` that a successor could name.
     pub fn find_boot(node: NodeId, context: &NodeContext) -> Option<BootId> {
@@ -49,7 +69,8 @@ impl RangeData {
     /// Returns whether each of `nodes` that is no member has caught up, and could be named.
     pub(super) fn has_ready_learners(&self, nodes: &[NodeId], context: &NodeContext) -> bool {
         nodes.iter().filter(|node| !self.nodes.contains(node)).all(|&node| {
-            self.supervision.ready_learners.contains(&node)
+            self.supervision.ready_learners.is_ready(node, context.get_time_us())
+                && !has_state(node, NodeState::Removed, context)
                 && Self::find_boot(node, context).is_some()
         })
     }

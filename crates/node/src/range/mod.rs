@@ -14,6 +14,7 @@ mod membership;
 mod peer_events;
 mod planned_changes;
 mod purge;
+mod ready_learners;
 mod role;
 mod slack;
 mod snapshot;
@@ -141,6 +142,7 @@ impl Range {
         let epoch = log.get_epoch();
         let own_index = epoch.find_member(context.get_own_id());
         volatile.policy.record_epoch(context.get_time_us(), epoch);
+        volatile.coordination.discard_move_unless(own_index == Some(epoch.coordinator));
         volatile
             .coordination
             .horizon

@@ -4,10 +4,24 @@ use epochkv_consensus::{NodeId, RangeId};
 use epochkv_control::{Change, ConfigCommand, NodeState, PlannedChange};
 
 use super::Range;
+use super::coordinator::CoordinatorState;
+use super::membership::{has_state, keeps_majority};
 use super::successors::Intent;
 use super::table::RangeTable;
 use crate::context::NodeContext;
 use crate::format::PeerMessage;
+
+/// How long a move waits in a range with too few named members. The plan of a drain can precede the directory that shows it.
+const DEGRADED_TIMEOUT_US: u64 = 3_000_000;
+
+/// The planned change with the highest ID that a replica has received.
+#[derive(Debug, Default)]
+pub(super) struct LatestChange {
+    id: u64,
+    is_abandoned: bool,
+    /// Since when the range has had too few named members for this move.
+    degraded_since_us: Option<u64>,
+}
 
 /// Whether a planned change can start.
 enum Readiness {
@@ -20,10 +34,38 @@ impl RangeTable {
     /// Stores a change that the configuration leader has sent. The coordinator starts it at its next tick.
     pub fn accept_planned_change(&mut self, planned: PlannedChange) {
         let Some(range) = self.schedule(planned.range) else { return };
+        let is_coordinator = range.replica.get_own_index() == Some(range.get_epoch().coordinator);
         let coordination = &mut range.data.volatile.coordination;
-        if coordination.planned.as_ref().is_none_or(|current| current.id < planned.id) {
-            (coordination.planned, coordination.next_reminder_us) = (Some(planned), 0);
+        if planned.id > coordination.latest_change.id {
+            coordination.latest_change = LatestChange { id: planned.id, ..LatestChange::default() };
+            coordination.planned = None;
+            // A learner of an earlier move may have deleted its copy since its report.
+            range.data.supervision.ready_learners = Default::default();
         }
+        if planned.id == coordination.latest_change.id && coordination.planned.is_none() {
+            (coordination.planned, coordination.next_reminder_us) = (Some(planned), 0);
+            coordination.discard_move_unless(is_coordinator);
+        }
+    }
+}
+
+impl CoordinatorState {
+    /// Only the coordinator stores a move, because no other member learns that it was abandoned. The configuration leader
+    /// repeats a move that is still planned, so the next coordinator receives it again.
+    pub(super) fn discard_move_unless(&mut self, is_coordinator: bool) {
+        self.planned
+            .take_if(|planned| !is_coordinator && matches!(planned.change, Change::Move { .. }));
+    }
+
+    /// Tells the configuration log that `planned` will not run. A repetition of the plan only repeats that command.
+    fn abandon_change(&mut self, planned: &PlannedChange, context: &mut NodeContext) {
+        if !std::mem::replace(&mut self.latest_change.is_abandoned, true) {
+            context.count_event("change_abandoned");
+        }
+        context.events.queue_command(ConfigCommand::AbandonChange {
+            range: planned.range,
+            change_id: planned.id,
+        });
     }
 }
 
@@ -44,10 +86,15 @@ impl Range {
         let last_change_id = self.get_epoch().last_change_id;
         let planned = self.data.volatile.coordination.planned.take();
         let planned = planned.filter(|planned| planned.id > last_change_id)?;
-        match self.prepare_change(&planned.change, is_reminder_due, context) {
+        let readiness = match self.data.volatile.coordination.latest_change.is_abandoned {
+            true => Readiness::Impossible,
+            false => self.prepare_change(&planned.change, is_reminder_due, context),
+        };
+        let coordination = &mut self.data.volatile.coordination;
+        match readiness {
             Readiness::Ready => return Some(Intent::from_planned(planned)),
-            Readiness::Waiting => self.data.volatile.coordination.planned = Some(planned),
-            Readiness::Impossible => abandon_change(&planned, context),
+            Readiness::Waiting => coordination.planned = Some(planned),
+            Readiness::Impossible => coordination.abandon_change(&planned, context),
         }
         None
     }
@@ -56,12 +103,12 @@ impl Range {
     pub fn abandon_move_to(&mut self, learner: NodeId, context: &mut NodeContext) {
         let is_refused = |planned: &mut PlannedChange| matches!(&planned.change, Change::Move { nodes } if nodes.contains(&learner));
         if let Some(planned) = self.data.volatile.coordination.planned.take_if(is_refused) {
-            abandon_change(&planned, context);
+            self.data.volatile.coordination.abandon_change(&planned, context);
         }
     }
 
     fn prepare_change(
-        &self,
+        &mut self,
         change: &Change,
         is_reminder_due: bool,
         context: &mut NodeContext,
@@ -85,12 +132,12 @@ impl Range {
 
     /// Tells the learners to copy the range. The move is ready once a successor on `nodes` could serve.
     fn prepare_move(
-        &self,
+        &mut self,
         nodes: &[NodeId],
         is_reminder_due: bool,
         context: &mut NodeContext,
     ) -> Readiness {
-        let epoch = self.get_epoch();
+        let epoch = self.replica.get_log().get_epoch();
         let learners: Vec<_> =
             nodes.iter().copied().filter(|&node| epoch.find_member(node).is_none()).collect();
         // Without its directory entry a learner has no address, and would be suspected at every attempt.
@@ -99,9 +146,25 @@ impl Range {
         }
         report_lost_learners(&learners, context);
         report_unreachable_learners(epoch.range, &learners, context);
-        if learners.iter().any(|&node| context.links.is_suspected(node) || context.is_lost(node)) {
+        if learners.iter().any(|&node| {
+            context.links.is_suspected(node)
+                || context.is_lost(node)
+                || has_state(node, NodeState::Removed, context)
+        }) {
             return Readiness::Impossible;
         }
+        let degraded_since_us =
+            &mut self.data.volatile.coordination.latest_change.degraded_since_us;
+        if !keeps_majority(&epoch.members, nodes, context) {
+            context.events.report_stale_directory();
+            let now_us = context.get_time_us();
+            if now_us < *degraded_since_us.get_or_insert(now_us) + DEGRADED_TIMEOUT_US {
+                return Readiness::Waiting;
+            }
+            context.count_event("move_awaits_repair");
+            return Readiness::Impossible;
+        }
+        *degraded_since_us = None;
         for &node in &learners {
             context.links.monitor_peer(node, context.get_time_us());
             if is_reminder_due {
@@ -111,23 +174,11 @@ impl Range {
                 context.links.send_message(node, &message);
             }
         }
-        let staying_count = epoch
-            .members
-            .iter()
-            .filter(|member| member.boot.is_some() && nodes.contains(&member.node))
-            .count();
-        let could_serve = self.data.has_ready_learners(nodes, context)
-            && staying_count + learners.len() > nodes.len() / 2;
-        if could_serve { Readiness::Ready } else { Readiness::Waiting }
+        match self.data.has_ready_learners(nodes, context) {
+            true => Readiness::Ready,
+            false => Readiness::Waiting,
+        }
     }
-}
-
-fn abandon_change(planned: &PlannedChange, context: &mut NodeContext) {
-    context.count_event("change_abandoned");
-    context.events.queue_command(ConfigCommand::AbandonChange {
-        range: planned.range,
-        change_id: planned.id,
-    });
 }
 
 /// Repeats the loss of the `learners` that an operator has declared lost at this node. The configuration log may have

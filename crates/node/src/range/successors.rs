@@ -6,6 +6,7 @@ use epochkv_consensus::{
 use epochkv_control::{Change, PlannedChange, choose_coordinator};
 
 use super::RangeData;
+use super::membership::keeps_majority;
 use crate::context::NodeContext;
 use crate::format::Transition;
 
@@ -54,10 +55,11 @@ impl RangeData {
         reporters: MemberSet,
         context: &NodeContext,
     ) -> Vec<Epoch> {
-        let intent = self.resolve_intent(epoch, context);
+        let members = self.name_members(epoch, reporters, context);
+        let intent = self.resolve_intent(epoch, &members, context);
         let mut successor = Epoch {
             number: epoch.number + 1,
-            members: self.name_members(epoch, reporters, context),
+            members,
             pin: epoch.pin.clone().filter(|pin| {
                 pin.expires_at_ms.is_none_or(|at_ms| context.get_cluster_time_ms() < at_ms)
             }),
@@ -114,11 +116,17 @@ impl RangeData {
     /// Returns the sealer's intent. A recovery also carries out an approved pin, which would otherwise stall the range
     /// again right after it, for example when the coordinator has died during that pin's switch.
     ///
-    /// A move whose learner has failed since the seal becomes a recovery, since it would give up an intact replica.
-    fn resolve_intent(&self, epoch: &Epoch, context: &NodeContext) -> Intent {
+    /// A move whose learner has failed since the seal becomes a recovery, since it would give up an intact replica. So
+    /// does one for which `members` has too few named ones.
+    fn resolve_intent(&self, epoch: &Epoch, members: &[Member], context: &NodeContext) -> Intent {
         let intent = self.supervision.intent.clone().expect("a sealer has an intent");
         if self.has_failed_learner(&intent, context) {
             return Intent::new(Cause::Recovery, format!("a learner failed: {}", intent.reason));
+        }
+        if let Some(PlannedChange { change: Change::Move { nodes }, .. }) = &intent.planned
+            && !keeps_majority(members, nodes, context)
+        {
+            return Intent::new(Cause::Recovery, format!("a member failed: {}", intent.reason));
         }
         let is_pending_pin = |planned: &&PlannedChange| {
             planned.id > epoch.last_change_id && matches!(planned.change, Change::Pin(_))

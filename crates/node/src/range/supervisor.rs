@@ -3,11 +3,12 @@
 //! Any member may do either, and safety never depends on which one does. To avoid competing ballots, the members wait
 //! in the order of their rank, and none acts unless a majority that all reach each other would answer: the pre-vote.
 
-use epochkv_consensus::{Cause, MemberIndex, MemberSet, NodeId};
+use epochkv_consensus::{Cause, MemberIndex, MemberSet};
 use epochkv_control::Change;
 
 use super::Range;
 use super::membership::{OPENING_GRACE_US, Selection};
+use super::ready_learners::ReadyLearners;
 use super::stall::StallTimer;
 use super::successors::Intent;
 use crate::context::NodeContext;
@@ -42,7 +43,7 @@ pub(crate) struct Supervision {
     /// The other members whose running boot holds the epoch, and could be named in the successor.
     pub holders: MemberSet,
     /// The nodes that are no members and have caught up.
-    pub ready_learners: Vec<NodeId>,
+    pub ready_learners: ReadyLearners,
     /// This replica follows a donor and has caught up with it.
     pub is_caught_up: bool,
     /// This replica cannot reach a majority, or the majority has left the epoch without it.

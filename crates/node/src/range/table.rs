@@ -98,7 +98,7 @@ impl Range {
     }
 
     fn disconnect_node(&mut self, node: NodeId) {
-        self.data.supervision.ready_learners.retain(|&learner| learner != node);
+        self.data.supervision.ready_learners.remove_report(node);
         self.data.volatile.streams.retain(|stream| stream.node != node);
         if let Some(member) = self.data.find_member(node) {
             self.replica.disconnect_member(member);

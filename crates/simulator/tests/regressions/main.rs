@@ -1,5 +1,6 @@
 //! Scripted schedules: one for each bug in `journal/simulator-findings.md`, and the hazards of lease reads.
 
+mod abandoned_moves;
 mod damaged_files;
 mod directory;
 mod disks;

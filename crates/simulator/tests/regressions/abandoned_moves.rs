@@ -1,0 +1,85 @@
+//! Moves that are abandoned, and the plans and reports that remain of them.
+
+use epochkv_consensus::NodeId;
+use epochkv_control::{ConfigCommand, NodeState};
+use epochkv_simulator::{Action, NodeFault, Scenario};
+
+use crate::scripts::*;
+
+fn set_node_state(time_ms: u64, node: u32, state: NodeState) -> Script {
+    send_command(time_ms, 2, ConfigCommand::SetNodeState { node: NodeId(node), state })
+}
+
+/// Drains `node`, and then tries to remove it once per second.
+fn remove_node(times_ms: std::ops::Range<u64>, node: u32) -> Script {
+    let drain = drain_node(times_ms.start, node);
+    let times_ms = times_ms.step_by(1_000).skip(1);
+    drain
+        .into_iter()
+        .chain(times_ms.flat_map(|time_ms| set_node_state(time_ms, node, NodeState::Removed)))
+        .collect()
+}
+
+#[test]
+fn next_coordinator_does_not_run_an_abandoned_move_to_a_removed_node() {
+    let members = [1, 2, 3, 4, 5];
+    let script = [
+        create_script(START_MS, Action::AddNode),
+        cut_links(START_MS, &[6], &members, 5_000),
+        drain_node(3_000, 1),
+        set_node_state(6_000, 1, NodeState::Active),
+        remove_node(6_000..10_000, 6),
+        inject_fault(12_000, &[1], NodeFault::Handover, 1_000),
+        create_script(18_000, Action::RecordEpoch),
+    ];
+    let report = run_passing_scenario(Scenario {
+        machine_regions: vec![0, 1, 2, 3, 4, 0],
+        ..create_idle_scenario(pin_leader_to_node_1(), &script)
+    });
+    assert_ne!(report.counters.get_count("change_abandoned"), 0);
+    assert_eq!(report.recorded_epochs[0].find_member(NodeId(6)), None);
+    assert_eq!(report.counters.get_count("sim_cause_move"), 0);
+}
+
+#[test]
+fn move_waits_for_a_new_copy_of_a_learner_that_was_ready_in_an_abandoned_attempt() {
+    // Node 7 completes its copy of the first attempt, and deletes it 15 s later. A copy takes about 5 s. After the
+    // replacement timeout, the move is planned without node 6.
+    let script = [
+        send_puts(1_000, &[1], 800_000),
+        create_script(START_MS, Action::AddNode),
+        inject_fault(START_MS, &[6], NodeFault::Kill, 50_000),
+        create_script(START_MS, Action::AddNode),
+        drain_node(START_MS + 50, 1),
+        drain_node(START_MS + 50, 2),
+    ];
+    let mut scenario = Scenario {
+        machine_regions: vec![0, 1, 2, 3, 4, 0, 1],
+        duration_us: 45_000_000,
+        ..create_idle_scenario(LEADER, &script)
+    };
+    scenario.settings.transfer_bytes_per_s = 100_000;
+    scenario.settings.replacement_timeout_ms = 15_000;
+    let counters = run_passing_scenario(scenario).load_counters;
+    assert_ne!(counters.get_count("change_abandoned"), 0);
+    assert_eq!(counters.get_count("sim_cause_move"), 2);
+    assert_eq!(counters.get_count("sim_cause_recovery"), 0);
+}
+
+#[test]
+fn balancing_waits_while_a_range_has_a_bare_majority() {
+    let script = [
+        inject_fault(START_MS, &[4, 5], NodeFault::Kill, 20_000),
+        create_script(6_000, Action::AddNode),
+    ];
+    let report = run_passing_scenario(Scenario {
+        machine_regions: vec![0, 1, 2, 3, 4, 2],
+        key_count: 6,
+        initial_split_count: 3,
+        duration_us: 20_000_000,
+        ..create_idle_scenario(LEADER, &script)
+    });
+    assert_eq!(report.load_counters.get_count("sim_cause_move"), 0);
+    assert_ne!(report.load_counters.get_count("move_awaits_repair"), 0);
+    assert_ne!(report.counters.get_count("sim_cause_move"), 0);
+}

@@ -1,0 +1,37 @@
+# An abandoned move ran after its targets were removed
+
+FA8. An independent test of the moves, by a model, found it.
+
+## Symptom
+
+Five full nodes refused a move, and `cluster remove` retired them. After a later restart of the coordinator, the range moved onto those
+five nodes and the active nodes deleted it. Deleting the removed nodes' directories then lost 51 acknowledged keys.
+
+## Cause
+
+Every member stored the plan, and only the coordinator dropped it. The configuration log forgot an abandoned move at once, although
+nothing had made the move impossible. That second defect needs no stale plan: a late `AbandonChange` can meet a move whose switch
+another coordinator has started.
+
+## Fix
+
+| Part | Change |
+|---|---|
+| Configuration log, from version 4 | It keeps the nodes of an abandoned move until a recorded epoch has a `last_change_id` at or above the move's. They count as replicas for a drain and a removal. For a node that is not active, it plans a verification to get that epoch. This alone keeps the promise. |
+| Members, at every version | Only the coordinator stores a move. It ignores plans below the highest ID that it has seen, answers a repeated abandoned plan by abandoning it again, and never moves to a node that its directory lists as removed. |
+
+Rejected: an expiry of stored plans, and a refusal by the removed node. Both depend on timing or on a current directory, and neither covers
+a closing that is already accepted. Making every abandonment a switch needs no new state, but costs a switch per refused range every 10 s.
+
+## Tests
+
+- `abandoned_moves::next_coordinator_does_not_run_an_abandoned_move_to_a_removed_node` in the simulator's regressions
+- `moves::target_of_an_abandoned_move_is_removed_only_after_a_later_change_is_recorded` and
+  `moves::abandoned_move_that_is_recorded_during_the_drain_of_its_target_is_reversed` in `crates/control/tests/state`
+
+All three fail without the fix.
+
+## Cost
+
+A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority. A new
+coordinator continues a move up to 2 s later. Below cluster version 4, only the members' checks apply.

@@ -1,0 +1,32 @@
+# Balancing gave up an intact member of a degraded range
+
+FA10, known as K2. The simulator had found it, and an independent test of the moves, by a model, reproduced it on real processes.
+
+## Symptom
+
+Two of five members had lost their disks. A balancing move replaced a third, and its target lost its disk just before the switch. The
+successor had two intact members and stalled permanently, although three old members ran.
+
+## Cause
+
+A move needed only a bare majority of the successor, and that could depend on a learner. A learner's loss is noticed only after the
+failure timeout, so no check of the learner closes this window.
+
+## Fix
+
+A move that removes a named member of an active node must leave one more named member than a majority (`keeps_majority`). The
+coordinator checks that before it offers the replica, and the sealer again with the members that it names. A range with a bare majority
+abandons the move after 3 s, so that its repair can be planned. The loss of one target then never costs a range its majority.
+
+A drain is exempt, because an operator may have to empty a failing machine while another is down. For a drain, and for several losses within
+one failure timeout, the fault model still applies to the old and the new members.
+
+Rejected: no balancing while any member is unnamed. One distant member, or a region's outage, would then keep added nodes empty.
+
+## Tests
+
+`abandoned_moves::balancing_waits_while_a_range_has_a_bare_majority` in the simulator's regressions fails without the fix.
+
+## Cost
+
+`cluster add` does not finish while a range that should move has only 3 of 5, or 2 of 3, members.
