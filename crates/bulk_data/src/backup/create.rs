@@ -22,8 +22,8 @@ pub async fn create_backup(
 ) -> Result<BackupSummary> {
     let started_at_ms = admin.get_cluster_time_ms().await?;
     let cluster_id = admin.get_cluster_id().await?;
-    let _claim = DirectoryClaim::create(directory)?;
     let admin = &connect_all_nodes(admin, cluster_id).await?;
+    let _claim = DirectoryClaim::create(directory)?;
     let next_file_number = AtomicU64::new(1);
     let ranges = read_range_copies(admin, progress, async |stream, keys| {
         save_stream(stream, keys, directory, next_file_number.fetch_add(1, Ordering::Relaxed)).await
