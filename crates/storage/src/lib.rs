@@ -22,6 +22,7 @@ pub use file_system::{
 pub use log::{Log, LogOutline, RecoveredBatches, RecoveredLog, SpareSpace, is_log_file, read_log};
 pub use marker::{MarkedPosition, Marker};
 pub use set_aside::{
-    list_set_aside_files, remove_set_aside_files, set_aside_log, set_aside_snapshots,
+    group_set_aside_files, list_set_aside_files, remove_set_aside_files, set_aside_log,
+    set_aside_snapshots,
 };
 pub use snapshots::{SnapshotChunks, SnapshotHeader, Snapshots};

@@ -1,5 +1,7 @@
 //! Keeps the files that recovery cannot use, until peers have replaced their data.
 
+use std::collections::BTreeMap;
+
 use crate::error::Result;
 use crate::file_system::FileSystem;
 use crate::{log, snapshots};
@@ -39,6 +41,19 @@ pub fn list_set_aside_files<F: FileSystem>(file_system: &F) -> Result<Vec<String
             || snapshots::is_salvaged_file(name)
     };
     Ok(file_system.list_files()?.into_iter().filter(is_set_aside).collect())
+}
+
+/// Returns the files that were set aside with each tag, as a map from the original name to the present one.
+pub fn group_set_aside_files<F: FileSystem>(
+    file_system: &F,
+) -> Result<Vec<BTreeMap<String, String>>> {
+    let mut groups: BTreeMap<String, BTreeMap<_, _>> = BTreeMap::new();
+    for name in list_set_aside_files(file_system)? {
+        if let Some((original_name, tag)) = name.split_once(NAME_INFIX) {
+            groups.entry(tag.into()).or_default().insert(original_name.into(), name.clone());
+        }
+    }
+    Ok(groups.into_values().collect())
 }
 
 /// Removes the files of [`list_set_aside_files`].

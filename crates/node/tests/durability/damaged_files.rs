@@ -258,3 +258,57 @@ fn directory_whose_readings_never_agree_is_left_out() {
     (0..10_000).for_each(|index| data.inject_read_fault(index, ReadFault::WrongBit(index)));
     assert!(salvage_directories(&[data]).unwrap().is_empty());
 }
+
+fn salvage_key(data: &MemoryFileSystem, key: &[u8]) -> Option<bytes::Bytes> {
+    let ranges = salvage_directories(std::slice::from_ref(data)).unwrap();
+    let mut holders = ranges
+        .iter()
+        .filter(|range| range.description.intervals.iter().any(|keys| keys.contains(key)));
+    holders.next()?.store.get(key).value
+}
+
+/// The start finds damage that is gone afterwards, as after a failure of the disk's controller.
+#[test]
+fn salvage_reads_intact_files_that_a_start_has_set_aside() {
+    let mut fixture = Fixture::new();
+    fixture.run_step([create_put(40)]);
+    fixture.run_step([]);
+    for (data, name, offset) in
+        [(fixture.data, "2.snapshot", 20), (create_directory(40), "0.segment", 3008)]
+    {
+        let mut original = [0; 6];
+        data.open_file(name, Caching::Buffered).unwrap().read_at(offset, &mut original).unwrap();
+        overwrite_bytes(&data, name, offset);
+        Process::start(2, &data, &MemoryFileSystem::new()).run_step([]);
+        let mut file =
+            data.open_file(&format!("{name}.damaged-{:016x}", 2), Caching::Buffered).unwrap();
+        assert_ne!(salvage_key(&data, b"key"), Some("40".into()), "{name}");
+        file.write_at(offset, &original).unwrap();
+        assert_eq!(salvage_key(&data, b"key"), Some("40".into()), "{name}");
+    }
+}
+
+#[test]
+fn salvage_takes_nothing_from_a_snapshot_of_another_cluster() {
+    let fixture = Fixture::new();
+    assert!(salvage_key(&fixture.data, b"z").is_some());
+    let mut snapshots = Snapshots::new(fixture.data.clone());
+    let (header, chunks) = snapshots.read(3).unwrap();
+    let header = SnapshotHeader { cluster_id: 2, ..header };
+    snapshots.write(header, [(3, chunks.map(Result::unwrap).collect::<Vec<_>>())]).unwrap();
+    assert_eq!(salvage_key(&fixture.data, b"z"), None);
+    Process::start(2, &fixture.data, &fixture.marker).run_step([]);
+    assert_eq!(salvage_key(&fixture.data, b"z"), None);
+}
+
+#[test]
+fn salvage_continues_after_a_file_that_cannot_be_opened() {
+    let intact = Fixture::new().data;
+    for name in intact.list_files().unwrap() {
+        let damaged = intact.create_deep_copy();
+        damaged.damage_inode(&name);
+        let ranges = salvage_directories(&[damaged, intact.clone()]).unwrap();
+        let defects = Vec::from_iter(ranges.into_iter().map(|range| range.description.defect));
+        assert_eq!(defects, [None, None], "{name}");
+    }
+}

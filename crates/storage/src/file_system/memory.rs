@@ -53,6 +53,8 @@ struct Disk {
     read_count: u64,
     /// By the value of `read_count` at the start of their read.
     read_faults: BTreeMap<u64, ReadFault>,
+    /// The file whose opening fails.
+    damaged_inode_name: Option<String>,
 }
 
 impl Disk {
@@ -159,6 +161,11 @@ impl MemoryFileSystem {
         lock(&self.0).remaining_operation_count = operation_count;
     }
 
+    /// Makes every opening of the file `name` fail with `EIO`.
+    pub fn damage_inode(&self, name: &str) {
+        lock(&self.0).damaged_inode_name = Some(name.into());
+    }
+
     /// Returns the count of reads so far. A deep copy starts at 0.
     pub fn get_read_count(&self) -> u64 {
         lock(&self.0).read_count
@@ -193,6 +200,9 @@ impl FileSystem for MemoryFileSystem {
 
     fn open_file(&self, name: &str, caching: Caching) -> Result<MemoryFile> {
         let disk = lock(&self.0);
+        if disk.damaged_inode_name.as_deref() == Some(name) {
+            return Err(StorageError::from_io("open", name, rustix::io::Errno::IO));
+        }
         Ok(MemoryFile {
             disk: self.0.clone(),
             inode: disk.find_inode("open", name)?,

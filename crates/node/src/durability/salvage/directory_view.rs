@@ -1,5 +1,6 @@
 //! A read-only view of a data directory, which records what its reads have returned.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -25,23 +26,38 @@ impl ReadDigest {
     }
 }
 
-/// The files of a directory. A file that the device cannot open counts as damaged, like one that it
+/// What a name of a [`DirectoryView`] stands for.
+#[derive(Clone, Debug)]
+pub(super) enum ViewEntry {
+    /// The directory's file with this name.
+    File(String),
+    /// A file that must not be used, for this reason. Each read of it fails as damage.
+    Rejected(String),
+}
+
+/// The files of a directory under chosen names. A file that the device cannot open counts as damaged, like one that it
 /// cannot read.
 #[derive(Clone)]
 pub(super) struct DirectoryView<F> {
     data: F,
-    names: Arc<Vec<String>>,
+    entries: Arc<BTreeMap<String, ViewEntry>>,
     digest: ReadDigest,
 }
 
 impl<F: FileSystem> DirectoryView<F> {
     /// Shows each file of `data` under its own name.
     pub fn open(data: &F, digest: &ReadDigest) -> Result<Self> {
-        let names = data.list_files()?;
-        for name in &names {
-            digest.add_result(name, u64::MAX, None);
+        let mut entries = BTreeMap::new();
+        for name in data.list_files()? {
+            digest.add_result(&name, u64::MAX, None);
+            entries.insert(name.clone(), ViewEntry::File(name));
         }
-        Ok(Self { data: data.clone(), names: Arc::new(names), digest: digest.clone() })
+        Ok(Self { data: data.clone(), entries: Arc::new(entries), digest: digest.clone() })
+    }
+
+    /// Returns the entries of this view. A change does not affect its clones.
+    pub fn get_entries_mut(&mut self) -> &mut BTreeMap<String, ViewEntry> {
+        Arc::make_mut(&mut self.entries)
     }
 
     /// Returns the file `name` with its size, or the reason why it is damaged.
@@ -75,11 +91,15 @@ impl<F: FileSystem> FileSystem for DirectoryView<F> {
     const SECTOR_SIZE: usize = F::SECTOR_SIZE;
 
     fn list_files(&self) -> Result<Vec<String>> {
-        Ok(self.names.to_vec())
+        Ok(self.entries.keys().cloned().collect())
     }
 
     fn open_file(&self, name: &str, _: Caching) -> Result<Self::File> {
-        let source = self.open_source(name)?;
+        let (name, source) = match self.entries.get(name) {
+            Some(ViewEntry::File(name)) => (name.as_str(), self.open_source(name)?),
+            Some(ViewEntry::Rejected(reason)) => (name, Err(reason.clone())),
+            None => return Err(create_io_error("open", name, ErrorKind::NotFound)),
+        };
         Ok(ViewFile { name: name.into(), source, digest: self.digest.clone() })
     }
 
@@ -141,5 +161,9 @@ impl<F: FileSystem> FileHandle for ViewFile<F> {
 
     fn sync_data(&mut self) -> Result<()> {
         refuse_change(&self.name)
+    }
+
+    fn drop_cached_pages(&self) {
+        self.source.iter().for_each(|(_, file)| file.drop_cached_pages());
     }
 }

@@ -12,6 +12,7 @@
 
 mod closing;
 mod directory_view;
+mod earlier_states;
 mod passes;
 mod plan;
 mod remnant;

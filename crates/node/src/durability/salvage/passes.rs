@@ -1,6 +1,6 @@
 //! Takes both passes of a salvage, and repeats them until the two readings of each directory agree.
 
-use epochkv_storage::FileSystem;
+use epochkv_storage::{FileSystem, StorageError};
 
 use super::directory_view::ReadDigest;
 use super::plan::SalvagePlan;
@@ -50,6 +50,10 @@ impl Readings {
             self.is_confirmed = previous_digest == self.last_digest;
             self.difference_count += u32::from(previous_digest.is_some() && !self.is_confirmed);
             match content {
+                Err(OpenError::Storage(StorageError::ReadingsDiffer { .. })) => {
+                    self.difference_count += u32::from(self.is_confirmed);
+                    has_failed = true;
+                }
                 Err(error) if has_failed && self.is_confirmed => return Err(error),
                 Err(_) => has_failed = true,
                 Ok(_) if self.is_abandoned() => {}

@@ -6,7 +6,7 @@ use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochLog, EpochNumber, NodeId,
 use epochkv_control::{ClusterVersion, IntervalMap, NodeInfo};
 use epochkv_storage::{FileSystem, Snapshots, StorageError};
 
-use super::directory_view::{DirectoryView, ReadDigest};
+use super::directory_view::{DirectoryView, ReadDigest, ViewEntry};
 use super::{SalvageDescription, SalvagedRange};
 use crate::durability::OpenError;
 use crate::durability::log_summary::LogSummary;
@@ -18,7 +18,9 @@ use crate::{NodeConfig, Time};
 pub(super) struct DirectoryContent {
     /// Its remnants include those that earlier starts have saved.
     pub replayed: Replayed,
-    damages: Vec<String>,
+    pub damages: Vec<String>,
+    /// `None` if no file has it.
+    pub cluster_id: Option<u64>,
 }
 
 /// Replays `data`, and adds the result of each file operation to `digest`.
@@ -26,8 +28,63 @@ pub(super) fn read_directory<F: FileSystem>(
     data: &F,
     digest: &ReadDigest,
 ) -> Result<DirectoryContent, OpenError> {
-    let data = &DirectoryView::open(data, digest)?;
-    let summary = LogSummary::read(data, ClusterVersion::LATEST)?;
+    let view = DirectoryView::open(data, digest)?;
+    let summary = LogSummary::read(&view, ClusterVersion::LATEST)?;
+    let (mut own_view, mut cluster_id) = (view.clone(), summary.cluster_id);
+    let foreign_files = reject_foreign_snapshots(&mut own_view, &mut cluster_id)?;
+    let replayed = replay_view(&own_view, &summary)?;
+    let mut damages: Vec<_> = replayed.log_damage.iter().cloned().collect();
+    let unused_files =
+        foreign_files.iter().filter(|(id, _)| !replayed.lost.contains_key(&RangeId(*id)));
+    damages.extend(unused_files.map(|(id, reason)| format!("range {id}: {reason}")));
+    damages.extend(replayed.lost.iter().map(|(id, reason)| format!("range {id}: {reason}")));
+    let mut content = DirectoryContent { replayed, damages, cluster_id };
+    // A start that has set aside another cluster's snapshot may have saved the records of that file.
+    let foreign_ids = content.add_earlier_states(&view)?;
+    let files = Snapshots::for_salvaged(view);
+    for id in files.list()? {
+        match SalvagedRange::read_file(&files, id) {
+            Ok(range) if foreign_ids.contains(&range.description.range.0) => {}
+            Ok(range) => content.replayed.remnants.push(range),
+            Err(OpenError::Storage(error)) if error.is_damage() => {
+                content.damages.push(error.to_string())
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(content)
+}
+
+/// Rejects each snapshot of `view` that does not belong to `cluster_id`, and returns those with the reason. An unknown
+/// `cluster_id` becomes that of the snapshots, if they agree.
+pub(super) fn reject_foreign_snapshots<F: FileSystem>(
+    view: &mut DirectoryView<F>,
+    cluster_id: &mut Option<u64>,
+) -> Result<Vec<(u64, String)>, StorageError> {
+    let snapshots = Snapshots::new(view.clone());
+    let read_cluster_id = |id| Some((id, snapshots.read(id).ok()?.0.cluster_id));
+    let mut files = Vec::from_iter(snapshots.list()?.into_iter().filter_map(read_cluster_id));
+    files.retain(|&(_, cluster_id)| cluster_id != 0);
+    if files.windows(2).all(|pair| pair[0].1 == pair[1].1) {
+        *cluster_id = cluster_id.or(files.first().map(|file| file.1));
+    }
+    files.retain(|file| Some(file.1) != *cluster_id);
+    let expected = cluster_id
+        .map_or("other snapshots do not".into(), |id| format!("the directory to cluster {id}"));
+    let reject_file = |(id, actual)| {
+        let reason = format!("the snapshot belongs to cluster {actual}, and {expected}");
+        view.get_entries_mut()
+            .insert(snapshots.format_name(id), ViewEntry::Rejected(reason.clone()));
+        (id, reason)
+    };
+    Ok(files.into_iter().map(reject_file).collect())
+}
+
+/// Replays `data`, whose log has `summary`, as the node that has written it.
+pub(super) fn replay_view<F: FileSystem>(
+    data: &DirectoryView<F>,
+    summary: &LogSummary,
+) -> Result<Replayed, OpenError> {
     let id = match summary.node {
         Some(node) => node,
         None => find_snapshot_writer(data)?.unwrap_or(NodeId(0)),
@@ -39,18 +96,7 @@ pub(super) fn read_directory<F: FileSystem>(
         settings: Default::default(),
         supported_version: ClusterVersion::LATEST,
     };
-    let mut replayed = replay_directory(config, BootId(0), data, &summary, Time::default())?;
-    let mut damages: Vec<_> = replayed.log_damage.iter().cloned().collect();
-    damages.extend(replayed.lost.iter().map(|(id, reason)| format!("range {id}: {reason}")));
-    let files = Snapshots::for_salvaged(data.clone());
-    for id in files.list()? {
-        match SalvagedRange::read_file(&files, id) {
-            Ok(range) => replayed.remnants.push(range),
-            Err(OpenError::Storage(error)) if error.is_damage() => damages.push(error.to_string()),
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(DirectoryContent { replayed, damages })
+    replay_directory(config, BootId(0), data, summary, Time::default())
 }
 
 /// Returns the node that the first intact snapshot header names.
@@ -79,6 +125,7 @@ pub struct DirectorySurvey {
     pub(super) remnants: Vec<SalvageDescription>,
     /// `None` for a directory that is left out.
     metadata: Option<Metadata>,
+    cluster_id: Option<u64>,
     has_damaged_log: bool,
     /// The number and the trust level of the latest replica of each key.
     latest_epochs: IntervalMap<(EpochNumber, DiskTrust)>,
@@ -94,7 +141,8 @@ impl DirectorySurvey {
         Self { damages: vec![damage], ..Self::default() }
     }
 
-    pub(super) fn from_content(DirectoryContent { replayed, damages }: DirectoryContent) -> Self {
+    pub(super) fn from_content(content: DirectoryContent) -> Self {
+        let DirectoryContent { replayed, damages, cluster_id } = content;
         let Replayed { node, lost, remnants, log_damage, .. } = replayed;
         let (mut replicas, mut latest_epochs) = (Vec::new(), IntervalMap::default());
         for range in node.ranges.iter().filter(|range| range.data.id != RangeId::CONFIGURATION) {
@@ -110,6 +158,7 @@ impl DirectorySurvey {
             replicas,
             remnants: remnants.into_iter().map(|remnant| remnant.description).collect(),
             metadata: Some(node.context.get_metadata().clone()),
+            cluster_id,
             has_damaged_log: log_damage.is_some(),
             latest_epochs,
             removed_ranges: removed.map(|(&id, removed)| (id, removed.epoch_number)).collect(),
@@ -117,9 +166,9 @@ impl DirectorySurvey {
         }
     }
 
-    /// Returns the cluster, unless the log's record of it is lost.
+    /// Returns the cluster, unless no file has it.
     pub fn find_cluster_id(&self) -> Option<u64> {
-        self.metadata.as_ref()?.cluster_id
+        self.cluster_id
     }
 
     pub(super) fn find_node(&self) -> Option<NodeId> {
