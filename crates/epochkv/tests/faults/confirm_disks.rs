@@ -6,7 +6,7 @@ use epochkv_client::{Command, WriteStatus};
 use epochkv_consensus::{DiskTrust, NodeId};
 
 use crate::common;
-use crate::markers::list_files;
+use crate::markers::{DirectorySnapshot, check_value, list_files, start_with_value, write_value};
 use crate::scenario::load::create_put;
 use crate::scenario::recorder::Recorder;
 use crate::scenario::{NODES, Protocol, TestCluster};
@@ -67,6 +67,25 @@ fn run_cluster_command(cluster: &TestCluster, arguments: &[&str]) -> (Option<i32
     (status.code(), String::from_utf8([stdout, stderr].concat()).unwrap())
 }
 
+/// Waits until `confirm-disks` lists exactly `nodes`, and returns the ID of that listing.
+async fn wait_for_listing(cluster: &TestCluster, nodes: &str) -> String {
+    let mut output = String::new();
+    common::wait_until("confirm-disks lists the nodes", async || {
+        output = run_cluster_command(cluster, &["confirm-disks"]).1;
+        output.contains(&format!("node {nodes} are unverified"))
+    })
+    .await;
+    output.split_whitespace().skip_while(|&word| word != "--listing").nth(1).unwrap().to_owned()
+}
+
+fn send_statement(cluster: &TestCluster, listing: &str, statement: &str) -> (Option<i32>, String) {
+    run_cluster_command(cluster, &["confirm-disks", "--listing", listing, statement])
+}
+
+async fn get_trust(cluster: &TestCluster, node: NodeId) -> DiskTrust {
+    cluster.find_replica(node).await.unwrap().trust
+}
+
 /// Asserts that the range serves without node 5, and that node 5 then agrees.
 ///
 /// The disks are confirmed one at a time. A ballot in between has a trusted report of one origin only, and carries the
@@ -99,7 +118,8 @@ async fn confirmed_disks_end_an_ambiguous_closing() {
     let (code, output) = run_cluster_command(&cluster, &["confirm-disks"]);
     assert!(code == Some(3) && output.contains("node 1, 2, 3, 4 are unverified"), "{output}");
     assert_eq!(cluster.find_replica(NODES[0]).await.unwrap().trust, DiskTrust::Unverified);
-    let (code, output) = run_cluster_command(&cluster, &["confirm-disks", "--none-restored"]);
+    let listing = wait_for_listing(&cluster, "1, 2, 3, 4").await;
+    let (code, output) = send_statement(&cluster, &listing, "--none-restored");
     assert_eq!(code, Some(0), "{output}");
     check_recovery(&cluster, &commands).await;
 }
@@ -107,11 +127,68 @@ async fn confirmed_disks_end_an_ambiguous_closing() {
 #[tokio::test]
 async fn disk_that_is_named_as_restored_does_not_count() {
     let (cluster, commands) = start_stalled_cluster().await;
-    let (code, output) = run_cluster_command(&cluster, &["confirm-disks", "--restored", "2"]);
+    let listing = wait_for_listing(&cluster, "1, 2, 3, 4").await;
+    let (code, output) = send_statement(&cluster, &listing, "--restored=2");
     assert_eq!(code, Some(0), "{output}");
     common::wait_until("node 2 answers as unusable", async || {
         cluster.get_event_count(NODES[1], "answered_as_unusable").await > 0
     })
     .await;
     check_recovery(&cluster, &commands).await;
+}
+
+/// Stops all nodes after a write that only nodes 3, 4 and 5 hold, and removes the markers. Returns the data directory
+/// of node 3 and the markers from before that write, but from the boot of node 3 that voted for it.
+async fn stop_after_write_on_three_nodes() -> (TestCluster, [DirectorySnapshot; 2]) {
+    let cluster = start_with_value("old").await;
+    common::wait_until_ready(&cluster).await;
+    cluster.pause_nodes(&NODES[2..3]).await.unwrap();
+    let data = DirectorySnapshot::from_data(&cluster, NODES[2]);
+    let markers = DirectorySnapshot::from_markers(&cluster);
+    cluster.kill_nodes(&NODES[..2]).await.unwrap();
+    cluster.resume_nodes(&NODES[2..3]).await.unwrap();
+    write_value(&cluster, "new").await;
+    cluster.kill_nodes(&NODES[2..]).await.unwrap();
+    cluster.remove_markers().await.unwrap();
+    (cluster, [data, markers])
+}
+
+#[tokio::test]
+async fn restored_node_is_rejected_although_its_marker_was_restored_too() {
+    let (cluster, [data, markers]) = stop_after_write_on_three_nodes().await;
+    cluster.start_nodes(&NODES[..2]).await.unwrap();
+    data.restore_files();
+    markers.restore_files();
+    cluster.start_nodes(&NODES[2..3]).await.unwrap();
+    let listing = wait_for_listing(&cluster, "1, 2").await;
+
+    let (code, output) = send_statement(&cluster, &listing, "--restored=3,4");
+    assert!(code == Some(3) && output.contains("node 4 cannot be rejected"), "{output}");
+    assert_eq!(get_trust(&cluster, NODES[0]).await, DiskTrust::Unverified);
+    assert_eq!(get_trust(&cluster, NODES[2]).await, DiskTrust::Trusted);
+
+    let (code, output) = send_statement(&cluster, &listing, "--restored=3");
+    assert_eq!(code, Some(0), "{output}");
+    assert_eq!(get_trust(&cluster, NODES[2]).await, DiskTrust::Unusable);
+    check_value(&cluster, "new").await;
+}
+
+#[tokio::test]
+async fn node_that_restarts_after_the_listing_is_not_confirmed() {
+    let (cluster, _) = stop_after_write_on_three_nodes().await;
+    cluster.start_nodes(&NODES[..3]).await.unwrap();
+    let listing = wait_for_listing(&cluster, "1, 2, 3").await;
+    cluster.kill_nodes(&NODES[2..3]).await.unwrap();
+    cluster.start_nodes(&NODES[2..3]).await.unwrap();
+    let later_listing = wait_for_listing(&cluster, "1, 2, 3").await;
+    let (code, output) = send_statement(&cluster, &listing, "--none-restored");
+    assert!(code == Some(3) && output.contains("differ from those of --listing"), "{output}");
+    let (code, output) = run_cluster_command(&cluster, &["confirm-disks", "--none-restored"]);
+    assert!(code == Some(3) && output.contains("--listing is required"), "{output}");
+    assert_eq!(get_trust(&cluster, NODES[0]).await, DiskTrust::Unverified);
+
+    let (code, output) = send_statement(&cluster, &later_listing, "--none-restored");
+    assert_eq!(code, Some(0), "{output}");
+    let result = common::connect_client(&cluster, None).await.get(KEY).await.unwrap();
+    assert_eq!(result.value, Some("new".into()));
 }

@@ -17,7 +17,7 @@ pub fn list_files(directory: &Path) -> Vec<PathBuf> {
 }
 
 /// A copy of the files of one directory.
-struct DirectorySnapshot {
+pub struct DirectorySnapshot {
     source: PathBuf,
     copy: TempDir,
 }
@@ -31,15 +31,15 @@ impl DirectorySnapshot {
         Self { source, copy }
     }
 
-    fn from_data(cluster: &TestCluster, node: NodeId) -> Self {
+    pub fn from_data(cluster: &TestCluster, node: NodeId) -> Self {
         Self::create(cluster.get_layout().get_data_directory(node))
     }
 
-    fn from_markers(cluster: &TestCluster) -> Self {
+    pub fn from_markers(cluster: &TestCluster) -> Self {
         Self::create(cluster.load_marker_directory().unwrap())
     }
 
-    fn restore_files(&self) {
+    pub fn restore_files(&self) {
         list_files(&self.source).into_iter().for_each(|path| fs::remove_file(path).unwrap());
         for path in list_files(self.copy.path()) {
             fs::copy(&path, self.source.join(path.file_name().unwrap())).unwrap();
@@ -47,18 +47,18 @@ impl DirectorySnapshot {
     }
 }
 
-async fn write_value(cluster: &TestCluster, value: &'static str) {
+pub async fn write_value(cluster: &TestCluster, value: &'static str) {
     common::connect_client(cluster, None).await.put(KEY, value).await.unwrap();
 }
 
 /// Starts all nodes, and asserts that they serve `expected`.
-async fn check_value(cluster: &TestCluster, expected: &'static str) {
+pub async fn check_value(cluster: &TestCluster, expected: &'static str) {
     cluster.restart_nodes(&NODES).await;
     let result = common::connect_client(cluster, None).await.get(KEY).await.unwrap();
     assert_eq!(result.value, Some(expected.into()));
 }
 
-async fn start_with_value(value: &'static str) -> TestCluster {
+pub async fn start_with_value(value: &'static str) -> TestCluster {
     let cluster = TestCluster::start(common::create_options(5)).await;
     write_value(&cluster, value).await;
     cluster

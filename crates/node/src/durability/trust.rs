@@ -132,6 +132,14 @@ impl Metadata {
         self.boots.iter_mut().for_each(|(_, worst)| *worst = trust.max(*worst));
         self.boots.push((boot, DiskTrust::Trusted));
     }
+
+    /// Trusts the node and each boot, if they are unverified.
+    fn confirm_boots(&mut self) {
+        let trust_levels = self.boots.iter_mut().map(|(_, trust)| trust).chain([&mut self.trust]);
+        trust_levels
+            .filter(|trust| **trust == DiskTrust::Unverified)
+            .for_each(|trust| *trust = DiskTrust::Trusted);
+    }
 }
 
 /// Returns the boot of `node` that `epoch` names.
@@ -265,7 +273,8 @@ impl<'a> TrustAssessor<'a> {
         }
     }
 
-    /// Makes the unverified replicas unusable if the directory `is_restored` from an older copy, and otherwise trusted.
+    /// Applies an operator's statement. If the directory `is_restored` from an older copy, only the replicas that have
+    /// named the running boot stay usable. Otherwise the unverified ones become trusted.
     pub fn confirm_directory(&mut self, is_restored: bool) {
         let mut replica_count = 0;
         for range in self
@@ -279,14 +288,12 @@ impl<'a> TrustAssessor<'a> {
                 false => range.replica.confirm_trust(),
             }
         }
-        if is_restored {
-            self.context.update_metadata(|metadata| {
-                let trust_levels = metadata.boots.iter_mut().map(|(_, trust)| trust);
-                let trust_levels = trust_levels.chain([&mut metadata.trust]);
-                trust_levels
-                    .filter(|trust| **trust == DiskTrust::Unverified)
-                    .for_each(|trust| *trust = DiskTrust::Unusable);
-            });
+        if !is_restored {
+            // A replica takes the trust level of its later epochs from these.
+            self.context.update_metadata(Metadata::confirm_boots);
+        } else if let [.., (previous_boot, _), _] = self.context.get_metadata().boots[..] {
+            // The marker may have been restored too.
+            self.reject_boots_until(previous_boot);
         }
         tracing::warn!(is_restored, replica_count, "an operator has confirmed the data directory");
     }

@@ -93,6 +93,21 @@ fn remounted_nodes_with_many_boots_are_unusable_in_the_parts_of_a_split() {
     }
 }
 
+/// Node 3 has missed a switch, and learns of it only after the confirmation.
+#[test]
+fn confirmation_of_a_disk_outlasts_its_catch_up() {
+    let script = [
+        inject_fault(START_MS, &[3], NodeFault::PowerLoss, 5_000),
+        inject_fault(6_000, &[1, 2], NodeFault::PowerLoss, 1_000),
+        inject_fault(6_000, &[4, 5], NodeFault::PowerLoss, 20_000),
+        cut_links(6_000, &[1, 2], &[3], 3_000),
+        [1, 2, 3].map(|node| create_script(8_000, Action::ConfirmDisk(NodeId(node)))).concat(),
+        send_reads(18_000..18_020, 1),
+    ];
+    let scenario = create_idle_scenario(LEADER, &script);
+    assert_last_request_is_answered(Scenario { duration_us: 20_000_000, ..scenario });
+}
+
 #[test]
 fn stale_and_foreign_markers_on_all_nodes_leave_the_data_usable() {
     for fault in [NodeFault::StaleMarker, NodeFault::ForeignMarker, NodeFault::UnmountedStart] {

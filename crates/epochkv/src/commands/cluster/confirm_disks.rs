@@ -1,10 +1,10 @@
 //! `cluster confirm-disks`: ends the stalls that only the possibility of a restored disk causes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
-use epochkv_api::{NodeId, NodeStatus, Problem};
-use epochkv_client::{AdminClient, find_unverified_disks};
+use anyhow::{Result, bail};
+use epochkv_api::{DiskTrust, Health, NodeId, NodeStatus, Problem};
+use epochkv_client::{AdminClient, Error, Survey, find_unverified_disks};
 use serde_json::json;
 
 use crate::exit_status::ExitStatus;
@@ -19,6 +19,9 @@ pub struct ConfirmDisksArguments {
     /// State that these nodes' data directories, and no others, were restored from an older copy
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     restored: Vec<u32>,
+    /// The ID of the list of nodes that the statement is about, which the command prints without an option
+    #[arg(long, value_name = "ID")]
+    listing: Option<String>,
 }
 
 pub(super) async fn run_confirm_disks(
@@ -28,35 +31,126 @@ pub(super) async fn run_confirm_disks(
 ) -> Result<ExitStatus> {
     let survey = admin.survey_cluster().await?;
     let restored: BTreeSet<_> = arguments.restored.into_iter().map(NodeId).collect();
-    let is_unknown = |&&id: &&NodeId| survey.nodes.iter().all(|node| node.entry.info.id != id);
-    if let Some(node) = restored.iter().find(is_unknown) {
-        return Err(ExitStatus::Usage.into_error(format!("node {node} is not in the cluster")));
-    }
-    let Some(stall) = find_unverified_disks(survey.assess_ranges().1.iter()) else {
+    let restored_statuses = restored.iter().map(|&node| get_restored_status(node, &survey));
+    let restored_statuses = restored_statuses.collect::<Result<Vec<_>>>()?;
+    let stall = find_unverified_disks(survey.assess_ranges().1.iter());
+    let is_listed = |id| stall.as_ref().is_some_and(|stall| stall.nodes.contains(&id));
+    let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
+    let mut listed: Vec<_> = statuses.filter(|node| is_listed(node.info.id)).collect();
+    if let Some(stall) = &stall {
+        let has_statement = arguments.none_restored || !restored.is_empty();
+        if !has_statement || arguments.listing != Some(format_listing_id(&listed)) {
+            let reason = match arguments.listing {
+                _ if !has_statement => "",
+                None => "--listing is required; ",
+                Some(_) => "the nodes or their boots differ from those of --listing; ",
+            };
+            let message = format!("{reason}{}", format_question(stall, &listed));
+            return Err(ExitStatus::Refused.into_error(message));
+        }
+    } else if restored.is_empty() {
         let document = json!({"confirmed": [], "restored": []});
         print_outcome(is_json, document, "no range waits for a disk to be confirmed")?;
         return Ok(ExitStatus::Success);
-    };
-    let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
-    let statuses: Vec<_> = statuses.filter(|node| stall.nodes.contains(&node.info.id)).collect();
-    if !arguments.none_restored && restored.is_empty() {
-        return Err(ExitStatus::Refused.into_error(format_question(&stall, &statuses)));
     }
-    for NodeStatus { info, boot, .. } in statuses {
-        let node = admin.get_node(&info.grpc_address);
-        let outcome = node.confirm_disk(*boot, restored.contains(&info.id)).await;
-        outcome
-            .with_context(|| format!("node {} is not confirmed; repeat the command", info.id))?;
+    listed.retain(|node| !restored.contains(&node.info.id));
+
+    // A confirmed node could otherwise form a majority with a restored one that is still trusted.
+    let mut sender = StatementSender { admin, has_effect: false };
+    sender.send_statements(&restored_statuses, true).await?;
+    if !restored.is_empty() {
+        check_rejection(&restored, &survey, admin).await?;
     }
-    let (restored, confirmed): (Vec<&NodeId>, Vec<_>) =
-        stall.nodes.iter().partition(|node| restored.contains(node));
+    sender.send_statements(&listed, false).await?;
+
     let text = format!(
         "confirmed {} and rejected {}; `cluster status` shows when the ranges serve",
-        format_count(confirmed.len(), "disk"),
+        format_count(listed.len(), "disk"),
         restored.len()
     );
+    let confirmed: Vec<_> = listed.iter().map(|node| node.info.id).collect();
     print_outcome(is_json, json!({"confirmed": confirmed, "restored": restored}), text)?;
     Ok(ExitStatus::Success)
+}
+
+/// Returns the status of a `node` that `--restored` names. It must run, or it could start later and count as intact.
+fn get_restored_status(node: NodeId, survey: &Survey) -> Result<&NodeStatus> {
+    let Some(report) = survey.nodes.iter().find(|report| report.entry.info.id == node) else {
+        return Err(ExitStatus::Usage.into_error(format!("node {node} is not in the cluster")));
+    };
+    report.status.as_ref().map_err(|error| {
+        ExitStatus::Refused.into_error(format!(
+            "node {node} cannot be rejected, because it does not answer ({error}). Nothing was \
+             changed. Start it, or empty its data directory and omit it from --restored"
+        ))
+    })
+}
+
+/// Sends the operator's statement to nodes, and reports no refusal after one of them has applied it.
+struct StatementSender<'a> {
+    admin: &'a AdminClient,
+    has_effect: bool,
+}
+
+impl StatementSender<'_> {
+    async fn send_statements(&mut self, nodes: &[&NodeStatus], is_restored: bool) -> Result<()> {
+        for NodeStatus { info, boot, .. } in nodes {
+            let node = self.admin.get_node(&info.grpc_address);
+            if let Err(error) = node.confirm_disk(*boot, is_restored).await {
+                let (status, progress) = match error {
+                    Error::Refused(_) if !self.has_effect => (ExitStatus::Refused, "no node has"),
+                    _ => (ExitStatus::Unknown, "some nodes may have"),
+                };
+                return Err(status.into_error(format!(
+                    "the call to node {} failed ({error}), and {progress} applied the statement; \
+                     run `cluster confirm-disks` again",
+                    info.id
+                )));
+            }
+            self.has_effect = true;
+        }
+        Ok(())
+    }
+}
+
+/// Fails if one of the `restored` nodes still counts in an epoch that was stalled in the `earlier` survey.
+async fn check_rejection(
+    restored: &BTreeSet<NodeId>,
+    earlier: &Survey,
+    admin: &AdminClient,
+) -> Result<()> {
+    let ranges = earlier.ranges.iter().zip(earlier.assess_ranges().1);
+    let stalled_epochs: BTreeMap<_, _> = ranges
+        .filter(|(_, range)| range.health == Health::Stalled)
+        .filter_map(|(report, _)| Some((report.route.range, report.get_latest_epoch()?.number)))
+        .collect();
+    let create_error = |cause: String| {
+        ExitStatus::Unknown.into_error(format!(
+            "the rejection could not be checked ({cause}), and no disk was confirmed; repeat the command"
+        ))
+    };
+    let survey = admin.survey_cluster().await.map_err(|error| create_error(error.to_string()))?;
+    for &node in restored {
+        get_restored_status(node, &survey)
+            .map_err(|_| create_error(format!("node {node} does not answer")))?;
+        for replica in survey.ranges.iter().filter_map(|range| range.replicas.get(&node)) {
+            let (range, number) = (replica.epoch.range, replica.epoch.number);
+            if replica.trust != DiskTrust::Unusable && stalled_epochs.get(&range) >= Some(&number) {
+                bail!(
+                    "node {node} still counts in range {range}, so no disk was confirmed. Its \
+                     running process has voted there, or is of an earlier release. If that process \
+                     started after the restore and is of this release, omit the node from \
+                     --restored. Otherwise restart it with this release, and repeat the command"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns an ID of the running processes of `statuses`. Boot IDs are random, and a new data directory needs a new boot.
+fn format_listing_id(statuses: &[&NodeStatus]) -> String {
+    format!("{:016x}", statuses.iter().fold(0, |id, status| id ^ status.boot.0))
 }
 
 /// Returns what the operator must find out, and the command for each answer.
@@ -65,13 +159,14 @@ fn format_question(stall: &Problem, statuses: &[&NodeStatus]) -> String {
     let suspects = suspects.map(|node| {
         format!("\nNode {} has run on other data than its directory holds.", node.info.id)
     });
+    let listing_id = format_listing_id(statuses);
     format!(
         "{}. Nothing was changed.\n\
          Starting the missing nodes with their data also ends the stall. Otherwise, find out whether \
          one of these data directories was restored from a backup or a disk snapshot. A wrong answer \
          can lose acknowledged writes.{}\n  \
-         None was:   epochkv cluster confirm-disks --none-restored\n  \
-         Node N was: epochkv cluster confirm-disks --restored N",
+         None was:   epochkv cluster confirm-disks --listing {listing_id} --none-restored\n  \
+         Node N was: epochkv cluster confirm-disks --listing {listing_id} --restored N",
         stall.message,
         suspects.collect::<String>()
     )
