@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochkv_api::{
-    Directory, DirectoryDelta, Epoch, IntervalMap, KeyInterval, NodeEntry, NodeId, NodeState,
-    NodeStatus, RangeId, ReplicaState, ReplicaStatus, Route,
+    BootId, Directory, DirectoryDelta, Epoch, IntervalMap, KeyInterval, NodeEntry, NodeId,
+    NodeState, NodeStatus, RangeId, ReplicaState, ReplicaStatus, Route,
 };
 use futures::{StreamExt, stream};
 
@@ -42,6 +42,8 @@ pub struct RangeReport {
     pub route: Route,
     /// The status of each member that reported a replica.
     pub replicas: BTreeMap<NodeId, ReplicaStatus>,
+    /// The members that report no missing vote or majority in any range, and whose running boot the latest epoch names.
+    ready_nodes: BTreeSet<NodeId>,
 }
 
 impl Survey {
@@ -91,16 +93,18 @@ impl RangeReport {
         self.route.nodes.len() / 2 + 1
     }
 
-    /// Returns the members that vote in the latest epoch.
+    /// Returns the members that vote in the latest epoch, or do so after a running switch.
     pub fn list_voters(&self) -> Vec<NodeId> {
         let replicas = self.list_observations().into_iter();
         replicas.filter(|replica| replica.state == ReplicaState::Voting).map(|r| r.node).collect()
     }
 
-    /// A replica that votes in an earlier epoch counts as catching up.
+    /// A ready member counts as voting: its answer may be from a switch, or from before the one that others report. Any
+    /// other replica that votes in an earlier epoch counts as catching up.
     fn list_observations(&self) -> Vec<ReplicaObservation<'_>> {
         let latest_number = self.get_latest_epoch().map(|epoch| epoch.number);
-        let observations = self.replicas.iter().map(|(&node, replica)| {
+        let others = self.replicas.iter().filter(|(node, _)| !self.ready_nodes.contains(node));
+        let observations = others.map(|(&node, replica)| {
             let is_behind = Some(replica.epoch.number) < latest_number;
             let state = match replica.state {
                 ReplicaState::Voting if is_behind => ReplicaState::CatchingUp,
@@ -113,7 +117,10 @@ impl RangeReport {
                 awaited_nodes: &replica.awaited_nodes,
             }
         });
-        observations.collect()
+        let voters = self.ready_nodes.iter().copied().map(ReplicaObservation::from_voter);
+        let mut observations: Vec<_> = observations.chain(voters).collect();
+        observations.sort_by_key(|observation| observation.node);
+        observations
     }
 }
 
@@ -142,7 +149,9 @@ impl AdminClient {
             let id = node.entry.info.id;
             replicas.into_iter().map(move |replica| ((replica.epoch.range, id), replica))
         });
-        let ranges = group_replicas(&directory, replicas.collect());
+        let ready = nodes.iter().flat_map(|node| &node.status).filter(|status| status.is_ready);
+        let ready_boots = ready.map(|status| (status.info.id, status.boot)).collect();
+        let ranges = group_replicas(&directory, replicas.collect(), &ready_boots);
         Ok(Survey { nodes, ranges })
     }
 
@@ -198,6 +207,7 @@ fn list_entries(directory: &Directory) -> Vec<NodeEntry> {
 fn group_replicas(
     directory: &Directory,
     mut replicas: BTreeMap<(RangeId, NodeId), ReplicaStatus>,
+    ready_boots: &BTreeMap<NodeId, BootId>,
 ) -> Vec<RangeReport> {
     let known_routes = directory.get_configuration_route().into_iter();
     let known_routes = known_routes.chain(directory.iter_routes()).cloned();
@@ -216,7 +226,71 @@ fn group_replicas(
     let create_report = |route: &Route| {
         let take_replica = |&node| Some((node, replicas.remove(&(route.range, node))?));
         let replicas = route.nodes.iter().filter_map(take_replica).collect();
-        RangeReport { route: route.clone(), replicas }
+        let mut report =
+            RangeReport { route: route.clone(), replicas, ready_nodes: BTreeSet::new() };
+        // A route without a reported epoch was recorded after the members had answered.
+        let epoch = report.get_latest_epoch().filter(|epoch| epoch.number >= route.number);
+        let is_ready = |node: &NodeId| {
+            ready_boots.get(node).is_some_and(|&boot| {
+                epoch.is_none_or(|epoch| {
+                    epoch
+                        .members
+                        .iter()
+                        .any(|member| member.boot == Some(boot) && member.node == *node)
+                })
+            })
+        };
+        report.ready_nodes = route.nodes.iter().copied().filter(is_ready).collect();
+        report
     };
     routes.filter(|route| listed_ranges.insert(route.range)).map(create_report).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_api::{DiskTrust, EpochNumber, Member, ProtocolKind};
+
+    use super::*;
+
+    const BOOT: BootId = BootId(1);
+
+    /// Returns the count of voters of a range whose three members report these epochs and states, and run `ready_boot`.
+    fn count_voters(reports: [(u64, ReplicaState); 3], ready_boot: Option<BootId>) -> usize {
+        let nodes = [1, 2, 3].map(NodeId);
+        let members = nodes.map(|node| Member { node, boot: Some(BOOT) });
+        let epoch = Epoch::create_initial(RangeId(1), members.into(), ProtocolKind::Dependency);
+        let replicas = nodes.into_iter().zip(reports).map(|(node, (number, state))| {
+            let status = ReplicaStatus {
+                epoch: Epoch { number: EpochNumber(number), ..epoch.clone() },
+                state,
+                trust: DiskTrust::Trusted,
+                awaited_nodes: Vec::new(),
+                key_count: 0,
+                data_bytes: 0,
+                permanent_id_count: 0,
+                permanent_id_bytes: 0,
+                is_removing_ids: false,
+                backlog_count: 0,
+                writes_per_s: 0.0,
+                reads_per_s: 0.0,
+                write_latency_us: 0,
+                hot_keys: Vec::new(),
+                digest: None,
+            };
+            ((epoch.range, node), status)
+        });
+        let ready_boots = nodes.into_iter().filter_map(|node| Some((node, ready_boot?))).collect();
+        group_replicas(&Directory::default(), replicas.collect(), &ready_boots)[0]
+            .list_voters()
+            .len()
+    }
+
+    #[test]
+    fn member_in_a_switch_counts_as_a_voter_only_if_it_is_ready_and_named() {
+        use ReplicaState::{Sealed, Voting};
+        let reports = [(1, Voting), (1, Sealed), (2, Voting)];
+        assert_eq!(count_voters(reports, Some(BOOT)), 3);
+        assert_eq!(count_voters(reports, Some(BootId(2))), 1);
+        assert_eq!(count_voters(reports, None), 1);
+    }
 }
