@@ -100,6 +100,12 @@ fn incomplete_commands_exhaust_only_the_shared_memory() {
         }
     }
     client.assert_replies(&[("SET c 1", "+OK"), ("GET c", "1")]);
+    let header = format!("*3\r\n$3\r\nSET\r\n$1\r\nc\r\n${MAX_VALUE_SIZE}\r\n");
+    client.send_bytes(format!("{header}{value}\r\nSET c 2\r\nSET d 2\r\n"));
+    let replies = [(); 3].map(|()| client.read_reply());
+    assert!(replies[..2].iter().all(|reply| reply.starts_with("-TRYAGAIN")), "{replies:?}");
+    assert_eq!(replies[2], "+OK");
+    wait_until("the key is admitted again", || client.execute_inline("GET c") == "1");
     drop(stalled_clients);
     wait_until("the memory is released", || client.execute(&["SET", "b", &value]) == "+OK");
 }
@@ -124,4 +130,13 @@ fn clients_that_do_not_read_cannot_grow_memory() {
     let peak_line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
     let peak_kib: u64 = peak_line.split_whitespace().nth(1).unwrap().parse().unwrap();
     assert!(peak_kib < 600 << 10, "{peak_line}");
+}
+
+#[test]
+fn duplicate_of_an_overflowed_increx_is_no_success_of_incrby() {
+    TestNode::start("").connect_resp().assert_replies(&[
+        ("SET a 10", "+OK"),
+        ("ONCE id INCREX a BYINT 9223372036854775807", "*2 :10 :0"),
+        ("ONCE id INCRBY a 9223372036854775807", "-ERR increment or decrement would overflow"),
+    ]);
 }

@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use epochkv_node::Response;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::ListenerState;
 use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
+use super::failed_keys::PauseTimer;
 use super::output::Output;
 use super::pipeline::Pipeline;
 use super::reply::Reply;
@@ -40,6 +41,7 @@ struct Connection<'a> {
     session: Session<'a>,
     decoder: Decoder,
     pipeline: Pipeline,
+    pause_timer: PauseTimer,
     input: BytesMut,
     output: Output,
     memory: &'a ClientMemory,
@@ -69,8 +71,10 @@ pub async fn serve_connection(
     let mut connection = Connection::new(listener_state, activity, cluster_id, memory);
     let mut needs_flush = false;
     loop {
-        let needs_input = connection.process_commands();
-        let needs_admission = submitter.submit_requests(Instant::now(), || {
+        let now = Instant::now();
+        let needs_input = connection.process_commands(now);
+        let pause_deadline = connection.update_pause_timer(needs_input, now);
+        let needs_admission = submitter.submit_requests(now, || {
             connection.pipeline.take_requests(listener_state.context.node.get_request_id_time_ms())
         });
         let needs_write = needs_flush || connection.output.get_size() > 0;
@@ -95,6 +99,14 @@ pub async fn serve_connection(
             }
             result = reader.read_buf(&mut connection.input), if needs_input => {
                 connection.is_closing = result? == 0;
+                connection.pause_timer.record_input();
+            }
+            // It follows the read, so the socket has no input.
+            () = async { sleep_until(pause_deadline.unwrap_or(now).into()).await }, if pause_deadline.is_some() => {
+                if connection.is_between_commands() {
+                    connection.pipeline.release_failures();
+                    connection.pause_timer.record_release();
+                }
             }
             () = &mut shutdown, if !connection.is_closing => connection.is_closing = true,
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
@@ -125,6 +137,7 @@ impl<'a> Connection<'a> {
             session: Session::new(listener_state, cluster_id),
             decoder: Decoder::default(),
             pipeline: Pipeline::default(),
+            pause_timer: PauseTimer::default(),
             input: BytesMut::new(),
             output: Output::default(),
             memory,
@@ -135,14 +148,21 @@ impl<'a> Connection<'a> {
     }
 
     /// Admits buffered commands and encodes finished replies. Returns whether to read more input.
-    fn process_commands(&mut self) -> bool {
+    fn process_commands(&mut self, now: Instant) -> bool {
+        self.pipeline.remove_expired_ids(now);
+        let mut holds_failures =
+            self.pause_timer.find_error_deadline().is_none_or(|deadline| now < deadline);
         self.session.refresh_role();
         // What the socket has taken counts as progress only if it is released before the output is refilled.
         self.update_charge();
         loop {
-            self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2);
+            self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2, holds_failures);
             self.update_charge();
             if self.is_closing || !self.has_capacity() {
+                // The input cannot end before these replies have made room for it.
+                if std::mem::take(&mut holds_failures) {
+                    continue;
+                }
                 return false;
             }
             let Some(action) = self.decode_action() else { break };
@@ -151,6 +171,9 @@ impl<'a> Connection<'a> {
             self.is_closing = matches!(action, Action::Close(_));
             match action {
                 Action::Submit(task) => self.pipeline.push_task(task, version),
+                Action::Discard(arguments, reply) => {
+                    self.pipeline.push_discarded(&arguments, reply, version)
+                }
                 Action::Reply(reply) | Action::Close(reply) => {
                     self.pipeline.push_reply(reply, version);
                 }
@@ -160,6 +183,20 @@ impl<'a> Connection<'a> {
         release_large_buffer(&mut self.input);
         self.input.reserve(READ_SIZE);
         true
+    }
+
+    /// Returns when to release the failed keys, or to send their errors without that.
+    fn update_pause_timer(&mut self, is_reading: bool, now: Instant) -> Option<Instant> {
+        self.pause_timer.update_state(is_reading, self.pipeline.has_releasable_failure(), now);
+        match self.is_between_commands() {
+            true => self.pause_timer.find_release_time(),
+            false => self.pause_timer.find_error_deadline().filter(|&deadline| now < deadline),
+        }
+    }
+
+    /// Returns whether all received input is admitted, and the socket has taken all encoded replies.
+    fn is_between_commands(&self) -> bool {
+        self.input.is_empty() && !self.decoder.has_partial_command() && self.output.get_size() == 0
     }
 
     fn decode_action(&mut self) -> Option<Action> {
@@ -179,12 +216,13 @@ impl<'a> Connection<'a> {
             Ok(Some(Input::TooManyArguments(count))) => {
                 format!("ERR argument count {count} exceeds the limit of {MAX_ARGUMENT_COUNT}")
             }
-            Ok(Some(Input::TooLarge(size))) if size > max_size => {
+            Ok(Some(Input::TooLarge(size, _))) if size > max_size => {
                 format!("ERR command size {size} exceeds the limit of {max_size} bytes")
             }
-            Ok(Some(Input::TooLarge(size))) => {
+            Ok(Some(Input::TooLarge(size, arguments))) => {
                 self.memory.record_refusal();
-                format!("TRYAGAIN no buffer is free for a command of {size} bytes")
+                let message = format!("TRYAGAIN no buffer is free for a command of {size} bytes");
+                return Some(Action::Discard(arguments, Reply::from_error(message)));
             }
             Err(error) => {
                 let reply = Reply::from_error(format_args!("ERR Protocol error: {error}"));
@@ -202,7 +240,7 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// Returns whether another command may be admitted. It is true whenever nothing is in flight,
+    /// Returns whether another command may be admitted. It is true whenever nothing is in flight but a few errors,
     /// so a connection never waits for another one.
     fn has_capacity(&self) -> bool {
         let size = self.pipeline.get_size() + self.output.get_size();
@@ -214,7 +252,7 @@ impl<'a> Connection<'a> {
         !self.pipeline.has_scan()
             && self.pipeline.get_command_count() < max_command_count
             && size + reserved_size < MAX_CONNECTION_SIZE
-            && (size == 0 || reserved_size < room_bytes)
+            && ((size < READ_SIZE && reserved_size == 0) || reserved_size < room_bytes)
             && (size < CONNECTION_ALLOWANCE || self.session.is_authenticated())
     }
 

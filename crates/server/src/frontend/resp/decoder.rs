@@ -43,8 +43,8 @@ pub enum Input {
     Command(Vec<Bytes>),
     /// A command with this many arguments, above [`MAX_ARGUMENT_COUNT`]. The decoder discards it.
     TooManyArguments(usize),
-    /// A command of at least this many bytes, above `max_command_size`. The decoder discards it.
-    TooLarge(usize),
+    /// A command of at least this many bytes, above `max_command_size`, and its arguments so far. The decoder discards the rest.
+    TooLarge(usize, Vec<Bytes>),
 }
 
 /// The state of a partly received command.
@@ -92,6 +92,11 @@ impl Decoder {
         self.announced_size
     }
 
+    /// Returns whether a command has begun and not ended.
+    pub fn has_partial_command(&self) -> bool {
+        self.remaining_argument_count > 0 || self.remaining_discard_size > 0
+    }
+
     fn discard_bytes(&mut self, input: &mut BytesMut) -> Option<Input> {
         let size = self.remaining_discard_size.min(input.len());
         input.advance(size);
@@ -132,7 +137,9 @@ impl Decoder {
         let command_size = self.received_size + length;
         // An argument that was admitted stays admitted when the limit falls while it arrives.
         if self.is_discarding || command_size > max_command_size.max(self.announced_size) {
-            let rejection = (!self.is_discarding).then_some(Input::TooLarge(command_size));
+            let arguments = std::mem::take(&mut self.arguments);
+            let rejection =
+                (!self.is_discarding).then_some(Input::TooLarge(command_size, arguments));
             input.advance(header_size);
             *self = Self {
                 remaining_argument_count: self.remaining_argument_count - 1,
@@ -257,7 +264,7 @@ mod tests {
             prop_assert_eq!(results.len(), commands.len());
             for (result, command) in results.into_iter().zip(commands) {
                 if command.concat().len() > MAX_COMMAND_SIZE {
-                    prop_assert!(matches!(result, Ok(Input::TooLarge(_))));
+                    prop_assert!(matches!(result, Ok(Input::TooLarge(..))));
                 } else {
                     prop_assert_eq!(result, Ok(Input::Command(command.into_iter().map(Bytes::from).collect())));
                 }

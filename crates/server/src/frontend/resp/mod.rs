@@ -9,6 +9,7 @@ mod catalog;
 mod connection;
 mod cursors;
 mod decoder;
+mod failed_keys;
 mod handshake;
 mod inline;
 mod output;
@@ -19,6 +20,7 @@ mod reply;
 mod scan;
 mod session;
 mod task;
+mod unresolved_ids;
 mod writes;
 
 use std::sync::Arc;

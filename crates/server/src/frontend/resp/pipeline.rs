@@ -4,22 +4,29 @@
 //! - Consecutive reads that wait for one key share a request. It starts after all of them arrived,
 //!   so each is linearizable.
 //! - A scan waits for all earlier commands, and no later command is admitted until it is answered.
+//! - A command is refused behind one on its key that has no result; see [`FailedKeys`].
+//! - A command waits until no earlier write with a generated ID can execute on its key; see [`UnresolvedIds`].
 //! - Replies leave in the order of the commands.
 
 use std::collections::{HashMap, VecDeque};
+use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
+use epochkv_kv::{Command, Operation};
 use epochkv_node::{Request, Response};
 
 use super::cursors::CursorTable;
+use super::failed_keys::FailedKeys;
 use super::reply::{Reply, Version};
-use super::task::{Task, is_retryable};
+use super::task::Task;
+use super::unresolved_ids::UnresolvedIds;
 use crate::runtime::{CONNECTION_ALLOWANCE, REQUEST_OVERHEAD};
 
 /// The size that is reserved for an unanswered read before the connection has read any value.
 const INITIAL_VALUE_ESTIMATE: usize = 256 << 10;
 /// The least size that is reserved for an unanswered read.
 const MIN_VALUE_ESTIMATE: usize = 8 << 10;
+const BEHIND_FAILURE: &str = "TRYAGAIN not executed: an earlier command on this key has no result";
 
 #[derive(Debug)]
 enum State {
@@ -39,8 +46,10 @@ struct Entry {
 struct KeyQueue {
     /// Sequence numbers, ascending.
     entries: VecDeque<u64>,
-    /// The count of leading entries that the request at the node answers.
+    /// The count of leading entries that the request at the node answers; 0 for the resolution of an earlier write.
     submitted_count: usize,
+    /// The ID of that request, if it is a write and the client gave it none.
+    generated_id: Option<Bytes>,
 }
 
 /// The commands whose replies have not been encoded.
@@ -60,6 +69,12 @@ pub struct Pipeline {
     expected_value_count: usize,
     /// A decaying maximum of the recent replies' sizes.
     value_estimate: Option<usize>,
+    failed_keys: FailedKeys,
+    /// The errors from this sequence number on may wait for [`Self::release_failures`].
+    released_sequence: u64,
+    /// Whether such an error was encoded without waiting.
+    has_encoded_failure: bool,
+    unresolved_ids: UnresolvedIds,
 }
 
 impl State {
@@ -78,10 +93,28 @@ impl Pipeline {
         self.push_entry(Entry { version, state: State::Answered(reply) });
     }
 
+    /// Appends a command that was refused before its end had arrived. Its key is one of `arguments`.
+    pub fn push_discarded(&mut self, arguments: &[Bytes], reply: Reply, version: Version) {
+        let sequence = self.first_sequence + self.entries.len() as u64;
+        arguments.iter().for_each(|key| self.failed_keys.record_failure(Some(key), sequence));
+        self.push_reply(reply, version);
+    }
+
     /// Appends a command that needs the node. The pipeline must not have a scan.
     pub fn push_task(&mut self, task: Task, version: Version) {
         assert!(!self.has_scan(), "command admitted behind scan {:?}", self.scan);
         let sequence = self.first_sequence + self.entries.len() as u64;
+        let key = task.get_key().map(|key| &key[..]);
+        let needs_id = matches!(task, Task::Write { request_id: None, .. });
+        let refusal = match self.failed_keys.contains_key(key) {
+            true => Some(BEHIND_FAILURE),
+            false => (needs_id && self.unresolved_ids.is_full())
+                .then_some("TRYAGAIN too many writes of this connection have an unknown outcome"),
+        };
+        if let Some(message) = refusal {
+            self.failed_keys.record_failure(key, sequence);
+            return self.push_reply(Reply::from_error(message), version);
+        }
         if let Some(key) = task.get_key() {
             let queue = self.key_queues.entry(key.clone()).or_default();
             if queue.entries.is_empty() {
@@ -101,9 +134,26 @@ impl Pipeline {
         for key in std::mem::take(&mut self.ready_keys) {
             let entries = &self.key_queues[&key].entries;
             let is_read = |&&sequence: &&u64| matches!(self.get_task(sequence), Task::Read { .. });
-            let submitted_count = entries.iter().take_while(is_read).count().max(1);
-            requests.push((entries[0], self.get_task(entries[0]).create_request(unix_ms)));
-            self.key_queues.entry(key).or_default().submitted_count = submitted_count;
+            let (tag, task) = (entries[0], self.get_task(entries[0]));
+            let (request, submitted_count) = match self.unresolved_ids.find_id(&key).cloned() {
+                Some(request_id) => {
+                    let operation = Operation::Resolve;
+                    (Request::Write(Command { key: key.clone(), request_id, operation }), 0)
+                }
+                None => (
+                    task.create_request(unix_ms),
+                    entries.iter().take_while(is_read).count().max(1),
+                ),
+            };
+            let generated_id = match (task, &request) {
+                (Task::Write { request_id: None, .. }, Request::Write(command)) => {
+                    Some(command.request_id.clone())
+                }
+                _ => None,
+            };
+            let queue = self.key_queues.entry(key).or_default();
+            (queue.submitted_count, queue.generated_id) = (submitted_count, generated_id);
+            requests.push((tag, request));
         }
         if let Some((sequence, false)) = self.scan
             && self.key_queues.is_empty()
@@ -126,32 +176,74 @@ impl Pipeline {
     ) {
         let Some(key) = self.get_task(tag).get_key().cloned() else {
             self.scan = None;
-            return self.answer_task(tag, response, cursors, max_size);
+            self.answer_task(tag, response, cursors, max_size);
+            return;
         };
         let mut queue = self.key_queues.remove(&key).expect("a key task has a queue");
-        let is_retryable = is_retryable(&response);
+        let mut has_failed = false;
+        match (queue.submitted_count, &response, queue.generated_id.take()) {
+            (0, Response::Write(_), _) => self.unresolved_ids.remove_id(&key),
+            (0, ..) => has_failed = true,
+            (_, Response::Unknown, Some(request_id)) => {
+                self.unresolved_ids.insert_id(&key, request_id)
+            }
+            _ => {}
+        }
         let responses = std::iter::repeat_n(response, queue.submitted_count);
         for (sequence, response) in queue.entries.drain(..queue.submitted_count).zip(responses) {
-            self.answer_task(sequence, response, cursors, max_size);
+            has_failed |= self.answer_task(sequence, response, cursors, max_size);
         }
-        if is_retryable {
+        if has_failed {
             // Running these now would put them before the retry of the failed command.
-            let message = "TRYAGAIN not executed: an earlier command on this key has no result";
             for sequence in queue.entries {
-                self.set_reply(sequence, Reply::from_error(message));
+                self.set_reply(sequence, Reply::from_error(BEHIND_FAILURE));
             }
         } else if !queue.entries.is_empty() {
             self.ready_keys.push(key.clone());
             self.key_queues.insert(key, queue);
         }
+        if let Some((sequence, _)) = self.scan.take_if(|_| has_failed) {
+            self.set_reply(sequence, Reply::from_error(BEHIND_FAILURE));
+        }
     }
 
-    /// Encodes the leading replies until `output` has `max_output_size` bytes.
-    pub fn encode_replies(&mut self, output: &mut BytesMut, max_output_size: usize) {
+    /// Returns whether [`Self::release_failures`] would let an error leave, or release the key of one that has left.
+    pub fn has_releasable_failure(&self) -> bool {
+        self.has_encoded_failure || self.is_next_reply_unreleased()
+    }
+
+    /// Lets the errors leave that no unanswered command precedes, and admits commands on their keys again.
+    pub fn release_failures(&mut self) {
+        let answered =
+            self.entries.iter().take_while(|entry| matches!(entry.state, State::Answered(_)));
+        self.released_sequence = self.first_sequence + answered.count() as u64;
+        self.failed_keys.release_before(self.released_sequence);
+        self.has_encoded_failure = false;
+    }
+
+    /// Forgets the unknown writes that can no longer execute.
+    pub fn remove_expired_ids(&mut self, now: Instant) {
+        self.unresolved_ids.remove_expired_ids(now);
+    }
+
+    /// Encodes the leading replies until `output` has `max_output_size` bytes. With `holds_failures` it stops at an
+    /// error that is not released.
+    pub fn encode_replies(
+        &mut self,
+        output: &mut BytesMut,
+        max_output_size: usize,
+        holds_failures: bool,
+    ) {
         while output.len() < max_output_size
             && let Some(Entry { version, state: state @ State::Answered(reply) }) =
                 self.entries.front()
         {
+            if self.is_next_reply_unreleased() {
+                if holds_failures {
+                    break;
+                }
+                self.has_encoded_failure = true;
+            }
             reply.encode(*version, output);
             self.size -= state.get_size();
             self.entries.pop_front();
@@ -173,9 +265,11 @@ impl Pipeline {
         self.size
     }
 
-    /// Returns the memory that the requests at the node take beside their commands.
+    /// Returns the memory that the requests at the node take beside their commands, and that of the failed ones.
     pub fn get_request_overhead(&self) -> usize {
         self.key_queues.len() * REQUEST_OVERHEAD / 2
+            + self.failed_keys.get_size()
+            + self.unresolved_ids.get_size()
     }
 
     /// Returns the expected size of the values that have been requested and have not arrived.
@@ -200,6 +294,12 @@ impl Pipeline {
         self.has_scan() || !self.key_queues.is_empty()
     }
 
+    fn is_next_reply_unreleased(&self) -> bool {
+        let next = self.entries.front().map(|entry| &entry.state);
+        self.first_sequence >= self.released_sequence
+            && matches!(next, Some(State::Answered(reply)) if reply.is_retryable())
+    }
+
     fn push_entry(&mut self, entry: Entry) {
         self.size += entry.state.get_size();
         self.entries.push_back(entry);
@@ -212,13 +312,14 @@ impl Pipeline {
         }
     }
 
+    /// Returns whether the client is expected to send the command again.
     fn answer_task(
         &mut self,
         sequence: u64,
         response: Response,
         cursors: &CursorTable,
         max_size: usize,
-    ) {
+    ) -> bool {
         let task = self.get_task(sequence);
         let is_write = matches!(task, Task::Write { .. });
         let mut reply = task.format_reply(response, cursors);
@@ -234,10 +335,16 @@ impl Pipeline {
                 "{code} a reply of {size} bytes was discarded: clients have too many unread replies"
             ));
         }
+        let is_retryable = reply.is_retryable();
         self.set_reply(sequence, reply);
+        is_retryable
     }
 
     fn set_reply(&mut self, sequence: u64, reply: Reply) {
+        if reply.is_retryable() {
+            let key = self.get_task(sequence).get_key().cloned();
+            self.failed_keys.record_failure(key.as_deref(), sequence);
+        }
         self.expected_value_count -= usize::from(self.get_task(sequence).returns_value());
         let state = &mut self.entries[(sequence - self.first_sequence) as usize].state;
         self.size -= state.get_size();

@@ -47,6 +47,11 @@ impl Reply {
         value.map_or(Self::Null, Self::Bulk)
     }
 
+    /// Returns whether a client is expected to send the command again.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Error(text) if text.starts_with("TRYAGAIN ") || text.starts_with("UNKNOWN "))
+    }
+
     /// Returns the approximate memory use, in bytes.
     pub fn get_size(&self) -> usize {
         size_of::<Self>()

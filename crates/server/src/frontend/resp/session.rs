@@ -20,6 +20,8 @@ use crate::{AccessError, Role};
 pub enum Action {
     Reply(Reply),
     Submit(Task),
+    /// Refuses a command of which only these arguments were kept.
+    Discard(Vec<Bytes>, Reply),
     /// Sends the reply after all earlier ones, and closes the connection.
     Close(Reply),
 }

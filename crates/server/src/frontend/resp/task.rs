@@ -94,14 +94,6 @@ impl Task {
     }
 }
 
-/// Returns whether a client is expected to send the command again after `response`.
-pub fn is_retryable(response: &Response) -> bool {
-    match response {
-        Response::Refused(refusal) => get_error_code(refusal) == "TRYAGAIN",
-        other => *other == Response::Unknown,
-    }
-}
-
 fn format_refusal(refusal: &Refusal) -> Reply {
     Reply::from_error(format_args!("{} {refusal}", get_error_code(refusal)))
 }

@@ -174,7 +174,8 @@ impl WriteFormat {
             (_, WriteStatus::NotAnInteger) => {
                 Reply::from_error(CommandError::NotAnInteger("value"))
             }
-            (_, WriteStatus::Overflow) => {
+            // A duplicate gets the result of an `INCREX`, which reports an overflow as an exceeded bound.
+            (_, WriteStatus::Overflow) | (Self::Counter, WriteStatus::OutOfBounds) => {
                 Reply::from_error("ERR increment or decrement would overflow")
             }
             (Self::Status, WriteStatus::Applied) => Reply::OK,

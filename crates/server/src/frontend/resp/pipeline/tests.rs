@@ -47,7 +47,7 @@ fn take_tags(pipeline: &mut Pipeline) -> Vec<u64> {
 fn deliver_response(pipeline: &mut Pipeline, tag: u64, response: Response) -> String {
     pipeline.handle_response(tag, response, &CursorTable::new(), 100_000);
     let mut output = BytesMut::new();
-    pipeline.encode_replies(&mut output, usize::MAX);
+    pipeline.encode_replies(&mut output, usize::MAX, false);
     String::from_utf8(output.to_vec()).unwrap()
 }
 
@@ -114,4 +114,64 @@ fn discards_a_value_above_the_memory_limit() {
     let replies = deliver_response(&mut pipeline, 0, create_read_response("v".repeat(60_000)));
     assert!(replies.starts_with("$60000\r\n"));
     assert!(replies.lines().last().unwrap().starts_with("-TRYAGAIN"));
+}
+
+fn push_write(pipeline: &mut Pipeline, key: &'static str) {
+    let (operation, format) = WriteCommand::Set.parse(&["value".into()]).unwrap();
+    let task = Task::Write { key: key.into(), request_id: None, operation, format };
+    pipeline.push_task(task, Version::Resp2);
+}
+
+#[test]
+fn key_stays_refused_until_its_error_is_released() {
+    let mut pipeline = create_pipeline("set:a");
+    take_tags(&mut pipeline);
+    deliver_response(&mut pipeline, 0, Response::Refused(Refusal::Overloaded));
+    push_write(&mut pipeline, "a");
+    push_write(&mut pipeline, "b");
+    assert_eq!(take_tags(&mut pipeline), [2]);
+    pipeline.release_failures();
+    push_write(&mut pipeline, "a");
+    assert_eq!(take_tags(&mut pipeline), [3]);
+}
+
+#[test]
+fn error_behind_an_unanswered_command_is_not_released() {
+    let mut pipeline = create_pipeline("set:a set:b");
+    take_tags(&mut pipeline);
+    deliver_response(&mut pipeline, 1, Response::Refused(Refusal::Overloaded));
+    pipeline.release_failures();
+    push_write(&mut pipeline, "b");
+    assert!(take_tags(&mut pipeline).is_empty());
+}
+
+#[test]
+fn write_does_not_run_behind_a_discarded_value() {
+    let mut pipeline = create_pipeline("get:a set:a scan:0");
+    take_tags(&mut pipeline);
+    let replies = deliver_response(&mut pipeline, 0, create_read_response("v".repeat(200_000)));
+    assert_eq!(replies.matches("-TRYAGAIN").count(), 3, "{replies}");
+    assert!(take_tags(&mut pipeline).is_empty());
+}
+
+#[test]
+fn generated_id_of_an_unknown_write_is_resolved_before_the_next_command() {
+    let take_command = |pipeline: &mut Pipeline| match pipeline.take_requests(0).pop() {
+        Some((_, Request::Write(command))) => command,
+        request => panic!("{request:?} is no write"),
+    };
+    let mut pipeline = create_pipeline("set:a");
+    let expected = Command { operation: Operation::Resolve, ..take_command(&mut pipeline) };
+    deliver_response(&mut pipeline, 0, Response::Unknown);
+    for (tag, response, expected_reply) in
+        [(1, Response::Unknown, BEHIND_FAILURE), (2, APPLIED, "")]
+    {
+        pipeline.release_failures();
+        push_write(&mut pipeline, "a");
+        assert_eq!(take_command(&mut pipeline), expected);
+        let replies = deliver_response(&mut pipeline, tag, response);
+        assert_eq!(replies.trim_start_matches('-').trim_end(), expected_reply);
+    }
+    assert!(matches!(take_command(&mut pipeline).operation, Operation::Put { .. }));
+    assert_eq!(deliver_response(&mut pipeline, 2, APPLIED), "+OK\r\n");
 }

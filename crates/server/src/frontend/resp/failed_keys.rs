@@ -1,0 +1,87 @@
+//! The keys on which a connection's commands are refused, because an earlier command has no result.
+//!
+//! A command that ran behind a failed one would precede its repetition. RESP does not tell whether the client sent a command
+//! before it read the error. So the error waits until the input pauses, and every command on the key until then is refused.
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::time::{Duration, Instant};
+
+/// The most keys that are told apart. Further failures refuse all keys.
+const MAX_KEY_COUNT: usize = 32_768;
+/// The pause of the input that ends a pipeline.
+const PIPELINE_GAP: Duration = Duration::from_millis(100);
+/// The longest wait for that pause. A connection that many callers share may never have one.
+const MAX_ERROR_DELAY: Duration = Duration::from_secs(1);
+
+/// The sequence number of the last failed command of each key. `None` as a key means a scan, which reads all keys.
+#[derive(Debug, Default)]
+pub struct FailedKeys {
+    by_hash: HashMap<u64, u64>,
+    of_all_keys: Option<u64>,
+}
+
+impl FailedKeys {
+    pub fn record_failure(&mut self, key: Option<&[u8]>, sequence: u64) {
+        let last = match key.filter(|_| self.by_hash.len() < MAX_KEY_COUNT) {
+            Some(key) => self.by_hash.entry(self.by_hash.hasher().hash_one(key)).or_default(),
+            None => self.of_all_keys.get_or_insert_default(),
+        };
+        *last = sequence.max(*last);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_hash.is_empty() && self.of_all_keys.is_none()
+    }
+
+    pub fn contains_key(&self, key: Option<&[u8]>) -> bool {
+        let has_key = |key| self.by_hash.contains_key(&self.by_hash.hasher().hash_one(key));
+        !self.is_empty() && (self.of_all_keys.is_some() || key.is_none_or(has_key))
+    }
+
+    /// Forgets the keys whose failures are all before `end_sequence`.
+    pub fn release_before(&mut self, end_sequence: u64) {
+        self.by_hash.retain(|_, sequence| *sequence >= end_sequence);
+        self.by_hash.shrink_to_fit();
+        self.of_all_keys.take_if(|sequence| *sequence < end_sequence);
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.by_hash.capacity() * size_of::<(u64, u64)>()
+    }
+}
+
+/// Times the wait for a pause of the input. Only the time in which the node reads counts.
+#[derive(Debug, Default)]
+pub struct PauseTimer {
+    silent_since: Option<Instant>,
+    waiting_since: Option<Instant>,
+}
+
+impl PauseTimer {
+    /// Notes that input has arrived.
+    pub fn record_input(&mut self) {
+        self.silent_since = None;
+    }
+
+    /// Runs before each wait of the connection. `has_error` if an error is the next reply, or has left with its key refused.
+    pub fn update_state(&mut self, is_reading: bool, has_error: bool, now: Instant) {
+        self.silent_since = is_reading.then(|| self.silent_since.unwrap_or(now));
+        self.waiting_since = (is_reading && has_error).then(|| self.waiting_since.unwrap_or(now));
+    }
+
+    /// Returns the time from which errors leave without a pause.
+    pub fn find_error_deadline(&self) -> Option<Instant> {
+        Some(self.waiting_since? + MAX_ERROR_DELAY)
+    }
+
+    /// Returns the time from which an empty input releases the keys.
+    pub fn find_release_time(&self) -> Option<Instant> {
+        Some(self.find_error_deadline()?.min(self.silent_since? + PIPELINE_GAP))
+    }
+
+    /// Notes that the keys were released. The next error gets a wait of its own.
+    pub fn record_release(&mut self) {
+        self.waiting_since = None;
+    }
+}
