@@ -4,6 +4,7 @@
 //! fields and variants keep their names, and a new field has a default. Nodes also forward [`ConfigQuery`],
 //! [`ConfigAnswer`] and [`Refusal`] to each other in postcard, so these only gain variants, at the end.
 
+mod clock_jumps;
 mod command;
 mod genesis;
 mod health;
@@ -13,6 +14,7 @@ mod refusal;
 mod status;
 mod text;
 
+pub use clock_jumps::ClockJumps;
 pub use command::{CommandTicket, OperatorCommand};
 pub use epochkv_types::*;
 pub use genesis::{Genesis, InvalidGenesis};

@@ -56,6 +56,9 @@ pub struct NodeStatus {
     /// have reported.
     #[serde(default)]
     pub trusted_time_s: Option<u32>,
+    /// The forward jumps of that time, which a removal of request IDs does not count as a part of their age.
+    #[serde(default)]
+    pub clock_jumps: crate::ClockJumps,
     /// The keys and values in unanswered requests, and in the commands that the replicas' logs retain.
     #[serde(default)]
     pub in_flight_bytes: u64,

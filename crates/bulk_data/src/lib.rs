@@ -12,8 +12,8 @@ mod import;
 mod load;
 
 pub use backup::{
-    BackupSummary, IdRemovalPlan, RestoreSummary, SalvageReport, SalvagedInterval, check_backup,
-    create_backup, restore_backup, salvage_backup,
+    BackupSummary, IdRemovalOptions, IdRemovalPlan, RestoreSummary, SalvageReport,
+    SalvagedInterval, check_backup, create_backup, restore_backup, salvage_backup,
 };
 pub use error::{Error, Result};
 pub use export::export_records;

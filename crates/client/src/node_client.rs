@@ -6,7 +6,7 @@ use epochkv_api::{
     BootId, CommandTicket, ConfigAnswer, ConfigQuery, Directory, Epoch, Genesis, NodeId,
     NodeStatus, OperatorCommand, RangeId, ReplicaStatus,
 };
-use epochkv_kv::{BackupItem, IdSelection, RemovedIdSet, SelectionStats};
+use epochkv_kv::{BackupItem, RemovedIdSet, SelectionQuery, SelectionStats};
 use tokio::{sync::OnceCell, time::Duration};
 use tonic::{Status, Streaming};
 
@@ -181,7 +181,7 @@ impl NodeClient {
     pub async fn open_copy(
         &self,
         range: RangeId,
-        selection: Option<&IdSelection>,
+        selection: Option<&SelectionQuery>,
     ) -> Result<BackupStream, Error> {
         let id_selection = selection.map(proto::encode_json).unwrap_or_default();
         let request = proto::BackupRequest { range_id: range.0, id_selection };

@@ -21,7 +21,9 @@ pub use command::*;
 pub use packed_map::prefetch_value;
 pub use payload::{encode_command, get_encoded_key};
 pub use records::parse_counter;
-pub use removal::{IdSelection, RemovalStep, RemovedIdSet, SelectionStats};
+pub use removal::{
+    IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,
+};
 pub use request_id::{
     GENERATED_LIFETIME_S, format_request_id, format_request_id_with_lifetime, get_request_expiry_s,
     is_permanent_id,
@@ -30,4 +32,4 @@ pub use store::{
     ACCESS_GROUP_SIZE, Access, ExpiryChange, KeyChange, MAX_COPIED_VALUE_SIZE, MemoryUse,
     PermanentRequestStats, Store, StoreChunks, StoreStats, prefetch_accesses,
 };
-pub use validation::{InvalidCommand, validate_key};
+pub use validation::{InvalidCommand, validate_key, validate_lifetime};

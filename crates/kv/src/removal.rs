@@ -20,6 +20,35 @@ pub struct IdSelection {
     pub created_before_s: u32,
 }
 
+/// The records of an [`IdSelection`] that stay, since cluster version 4. The default exempts none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IdExemptions {
+    /// Whether the permanent IDs that were answered as cancelled or expired stay. Only their records keep them from executing.
+    pub keeps_cancellations: bool,
+    /// A permanent ID with this stamp or a later one stays.
+    pub permanent_from_s: Option<u32>,
+    /// An ID that expires within an hour after this Unix second stays.
+    pub time_s: Option<u32>,
+}
+
+/// The records that a removal counts. It travels as JSON, which is that of an [`IdSelection`] without the exemptions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SelectionQuery {
+    /// The selected records.
+    #[serde(flatten)]
+    pub selection: IdSelection,
+    /// Those of them that stay.
+    #[serde(default)]
+    pub exemptions: IdExemptions,
+}
+
+impl SelectionQuery {
+    /// Returns the same query for `keys`.
+    pub fn replace_keys(&self, keys: KeyInterval) -> Self {
+        Self { selection: IdSelection { keys, ..self.selection }, exemptions: self.exemptions }
+    }
+}
+
 /// One step of a removal, for the range of the command's key. It takes effect at a later closing, and is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RemovalStep {
@@ -31,6 +60,8 @@ pub enum RemovalStep {
     RemoveRecords(IdSelection),
     /// Adopts the removals of a backup's source. The status is `ConditionFailed` until that is in effect.
     AdoptRemovedIds(RemovedIdSet),
+    /// Since cluster version 4: like [`Self::RemoveRecords`], without the exempt records.
+    RemoveUnlessExempt(IdSelection, IdExemptions),
 }
 
 impl RemovalStep {
@@ -40,7 +71,9 @@ impl RemovalStep {
             |keys: &KeyInterval| keys.start.len() + keys.end.as_ref().map_or(0, |end| end.len());
         match self {
             Self::RaiseStampFloor(_) => 0,
-            Self::RemoveRecords(selection) => get_size(&selection.keys),
+            Self::RemoveRecords(selection) | Self::RemoveUnlessExempt(selection, _) => {
+                get_size(&selection.keys)
+            }
             Self::AdoptRemovedIds(set) => set.0.iter().map(|ids| get_size(&ids.keys)).sum(),
         }
     }
@@ -90,6 +123,11 @@ impl RemovedIds {
 pub struct RemovedIdSet(Vec<RemovedIds>);
 
 impl RemovedIdSet {
+    /// Returns the permanent IDs of `keys`, and their IDs with a long lifetime and an embedded time before `created_before_s`.
+    pub fn from_interval(keys: KeyInterval, created_before_s: u32) -> Self {
+        Self(vec![RemovedIds { keys, has_permanent_ids: true, created_before_s }])
+    }
+
     /// Returns whether nothing was removed.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -100,7 +138,8 @@ impl RemovedIdSet {
         other.0.iter().for_each(|ids| self.insert_ids(ids.clone()));
     }
 
-    pub(crate) fn contains_set(&self, other: &Self) -> bool {
+    /// Returns whether it includes the IDs of `other`.
+    pub fn contains_set(&self, other: &Self) -> bool {
         other.0.iter().all(|ids| self.contains_ids(ids))
     }
 

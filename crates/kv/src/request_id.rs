@@ -51,8 +51,22 @@ pub fn format_request_id_with_lifetime(unix_ms: u64, random: u128, lifetime_s: u
 
 /// Returns the last Unix second in which `request_id` is remembered; `None` means permanently.
 pub fn get_request_expiry_s(request_id: &[u8]) -> Option<u32> {
-    let [lowercase, _] = find_case_variants(request_id)?;
-    TimedId::parse(&lowercase)?.get_expiry_s()
+    TimedId::parse_in_any_case(request_id)?.get_expiry_s()
+}
+
+/// Returns the embedded Unix millisecond of an ID that has the form of one that expires, and whether its lifetime ends
+/// too late for the binary form, which would make it permanent.
+pub(crate) fn find_embedded_time(request_id: &[u8]) -> Option<(u64, bool)> {
+    if let Some(id) = TimedId::parse_in_any_case(request_id) {
+        return Some((id.unix_ms, id.get_expiry_s().is_none()));
+    }
+    let (uuid, [b'/', b'1'..=b'9', digits @ ..]) =
+        request_id.split_at_checked(Hyphenated::LENGTH)?
+    else {
+        return None;
+    };
+    let unix_ms = TimedId::parse_in_any_case(uuid)?.unix_ms;
+    digits.iter().all(u8::is_ascii_digit).then_some((unix_ms, true))
 }
 
 /// Returns whether `request_id` is remembered permanently.
@@ -109,6 +123,10 @@ impl TimedId {
             flags: select_flag(has_uppercase, UPPERCASE_FLAG)
                 | select_flag(!suffix.is_empty(), SUFFIX_FLAG),
         })
+    }
+
+    fn parse_in_any_case(request_id: &[u8]) -> Option<Self> {
+        Self::parse(request_id).or_else(|| Self::parse(&find_case_variants(request_id)?[0]))
     }
 
     fn get_expiry_s(&self) -> Option<u32> {

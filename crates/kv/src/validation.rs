@@ -1,6 +1,6 @@
 //! Checks of a command before it is proposed.
 
-use crate::request_id::TimedId;
+use crate::request_id::find_embedded_time;
 use crate::{
     Command, Condition, MAX_KEY_SIZE, MAX_REQUEST_ID_SIZE, MAX_VALUE_SIZE, Operation,
     RestoredRecord,
@@ -35,6 +35,11 @@ pub enum InvalidCommand {
         /// The embedded time minus the node's time.
         lead_s: u64,
     },
+    /// The lifetime of a UUIDv7 request ID ends after the last Unix second that a record can hold.
+    #[error(
+        "the lifetime in request_id ends after 2106-02-07; use a shorter lifetime, or an ID that is no UUIDv7"
+    )]
+    RequestIdLifetime,
     /// A restore would expire the request IDs that clients create now.
     #[error(
         "expiry_floor is {lead_s} s in the future; the clock of the backup or of the cluster is wrong"
@@ -69,6 +74,14 @@ pub fn validate_key(key: &[u8]) -> Result<(), InvalidCommand> {
     }
 }
 
+/// Checks that `request_id` really expires, if it names a lifetime.
+pub fn validate_lifetime(request_id: &[u8]) -> Result<(), InvalidCommand> {
+    match find_embedded_time(request_id) {
+        Some((_, true)) => Err(InvalidCommand::RequestIdLifetime),
+        _ => Ok(()),
+    }
+}
+
 fn validate_request_id_size(request_id: &[u8]) -> Result<(), InvalidCommand> {
     match request_id.len() {
         1..=MAX_REQUEST_ID_SIZE => Ok(()),
@@ -79,10 +92,13 @@ fn validate_request_id_size(request_id: &[u8]) -> Result<(), InvalidCommand> {
 impl Command {
     /// Checks that no time in the command is far after the Unix time `wall_ms`.
     pub fn validate_times(&self, wall_ms: u64) -> Result<(), InvalidCommand> {
-        if let Some(id) = TimedId::parse(&self.request_id) {
-            let lead_s = id.unix_ms.saturating_sub(wall_ms) / 1000;
+        if let Some((unix_ms, is_lifetime_too_long)) = find_embedded_time(&self.request_id) {
+            let lead_s = unix_ms.saturating_sub(wall_ms) / 1000;
             if lead_s > MAX_REQUEST_ID_LEAD_S {
                 return Err(InvalidCommand::FutureRequestId { lead_s });
+            }
+            if is_lifetime_too_long {
+                return Err(InvalidCommand::RequestIdLifetime);
             }
         }
         if let Operation::Restore(record) = &self.operation

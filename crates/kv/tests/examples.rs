@@ -85,8 +85,24 @@ fn validation_names_the_parameter_and_its_value() {
         get_error(create_put("key", "id", MAX_VALUE_SIZE + 1)).starts_with("value_size 1048577 ")
     );
     assert!(get_error(create_put("key", UUID, 0)).contains("1800000000 s in the future"));
+    let mixed_case = UUID[..18].to_uppercase() + &UUID[18..];
+    assert!(mixed_case != UUID && mixed_case != UUID.to_uppercase());
+    assert!(get_error(create_put("key", mixed_case, 0)).contains("1800000000 s in the future"));
     let operation = Operation::Add { delta: 1, min: Some(2), max: Some(1), if_present: false };
     assert_eq!(get_error(Command { operation, ..largest }), "min 2 exceeds max 1");
+}
+
+#[test]
+fn lifetime_that_would_make_an_id_permanent_is_refused() {
+    let validate_id = |suffix: &str| {
+        create_put("key", format!("{UUID}/{suffix}"), 0).validate_times(1_800_000_000_000)
+    };
+    for lifetime in ["2494967295", "3155760000", "4294967296", "99999999999999999999999"] {
+        assert_eq!(validate_id(lifetime), Err(InvalidCommand::RequestIdLifetime), "{lifetime}");
+    }
+    for suffix in ["2494967294", "0", "03155760000", "3155760000th"] {
+        assert_eq!(validate_id(suffix), Ok(()), "{suffix}");
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 mod timed_commands;
 
 use epochkv_kv::WriteStatus::{Applied, Cancelled, ConditionFailed, IdExpired};
-use epochkv_kv::{IdSelection, Operation, RemovalStep, Store, WriteStatus};
+use epochkv_kv::{Command, IdExemptions, IdSelection, Operation, RemovalStep, Store, WriteStatus};
 use epochkv_types::KeyInterval;
 use timed_commands::*;
 
@@ -39,7 +39,7 @@ fn removal_takes_bounded_steps_and_removes_what_it_has_measured() {
     }
     let (selection, initial) =
         (select_prefix("b", NOW_S + 1500), store.get_permanent_request_stats());
-    let stats = store.measure_selection(&selection);
+    let stats = store.measure_selection(&selection, IdExemptions::default());
     assert_eq!((stats.record_count, stats.max_stamp_s), (100_000, NOW_S));
 
     remove_ids(&mut store, &selection);
@@ -121,4 +121,77 @@ fn many_removals_take_bounded_space_and_forget_no_removed_id() {
     assert_eq!(count_records(&store), 0);
     assert!(store.clone().into_chunks(None).flatten().count() < 1_500);
     assert!(keys.iter().all(|key| resolve_id(&mut store, key, "booking") == IdExpired));
+}
+
+/// Makes both steps with `exemptions`, and returns a copy that has made the closing of the second.
+fn remove_unless_exempt(mut store: Store, cutoff_s: u32, exemptions: IdExemptions) -> Store {
+    let (selection, initial_count) = (select_prefix("", cutoff_s), count_records(&store) as u64);
+    let selected_count = store.measure_selection(&selection, exemptions).record_count;
+    execute_step(&mut store, RemovalStep::RaiseStampFloor(cutoff_s));
+    close_epoch(&mut store, NOW_S);
+    execute_step(&mut store, RemovalStep::RemoveUnlessExempt(selection, exemptions));
+    let mut copy = copy_store(&store);
+    assert_eq!(copy.compute_digest(), store.compute_digest());
+    close_epoch(&mut copy, NOW_S);
+    assert_eq!(count_records(&copy) as u64, initial_count - selected_count);
+    copy
+}
+
+#[test]
+fn cancelled_or_expired_permanent_id_never_executes_after_a_removal() {
+    let exemptions = IdExemptions { keeps_cancellations: true, ..IdExemptions::default() };
+    let mut store = Store::create_first(NOW_S);
+    increment_counter(&mut store, "removed", NOW_S, Some(NOW_S));
+    assert_eq!(resolve_id(&mut store, "counter", "cancelled"), Cancelled);
+    store = remove_unless_exempt(store, NOW_S + 1, exemptions);
+    assert_eq!(resolve_id(&mut store, "counter", "removed"), IdExpired);
+    store = remove_unless_exempt(store, NOW_S + 2, exemptions);
+    let statuses = ["cancelled", "removed"]
+        .map(|id| increment_counter(&mut store, id, NOW_S, Some(NOW_S)).status);
+    assert_eq!(statuses, [Cancelled, IdExpired]);
+}
+
+/// After a downtime, the horizon is behind the removal's time.
+#[test]
+fn removal_keeps_ids_of_uncertain_age_and_those_that_expire_within_an_hour() {
+    let time_s = NOW_S + 10_000;
+    let mut store = Store::create_first(NOW_S);
+    let kept = ["uncertain".to_owned(), create_id(NOW_S, 13_500)];
+    let results =
+        kept.each_ref().map(|id| increment_counter(&mut store, id, NOW_S, Some(NOW_S + 5)));
+    for id in ["old".to_owned(), create_id(NOW_S, 13_700)] {
+        increment_counter(&mut store, &id, NOW_S, Some(NOW_S));
+    }
+    let exemptions = IdExemptions {
+        keeps_cancellations: false,
+        permanent_from_s: Some(NOW_S + 5),
+        time_s: Some(time_s),
+    };
+    store = remove_unless_exempt(store, time_s, exemptions);
+    assert_eq!(count_records(&store), kept.len());
+    assert_eq!(kept.map(|id| increment_counter(&mut store, &id, NOW_S, Some(time_s))), results);
+}
+
+fn find_status(store: &Store, id: &str, operation: Operation, time_s: u32) -> Option<WriteStatus> {
+    let command = Command { key: "counter".into(), request_id: id.to_owned().into(), operation };
+    store.find_result(&command, time_s).map(|result| result.status)
+}
+
+/// A full node answers from a read, which stores no record.
+#[test]
+fn read_calls_no_id_expired_that_can_still_execute() {
+    let mut store = Store::create_first(NOW_S);
+    increment_counter(&mut store, "removed", NOW_S, Some(NOW_S));
+    remove_ids(&mut store, &select_prefix("", NOW_S + 1));
+    assert_eq!(find_status(&store, "delayed", Operation::Resolve, NOW_S), None);
+    assert_eq!(find_status(&store, &create_id(NOW_S, 60), INCREMENT, NOW_S + 61), None);
+    assert_eq!(increment_counter(&mut store, "delayed", NOW_S, Some(NOW_S)).status, Applied);
+}
+
+#[test]
+fn read_gives_no_result_after_the_lifetime() {
+    let (mut store, id) = (Store::create_first(NOW_S), create_id(NOW_S, 60));
+    increment_counter(&mut store, &id, NOW_S, Some(NOW_S));
+    let statuses = [60, 61].map(|age_s| find_status(&store, &id, INCREMENT, NOW_S + age_s));
+    assert_eq!(statuses, [Some(Applied), Some(IdExpired)]);
 }

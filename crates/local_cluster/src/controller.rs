@@ -140,6 +140,13 @@ impl ClusterController {
         state.save(&self.layout)
     }
 
+    /// Adds `KEY=VALUE` to the settings of every node that starts from now on.
+    pub async fn add_override(&self, assignment: &str) -> Result<()> {
+        let (_lock, mut state) = self.lock_state(&[]).await?;
+        state.overrides.push(assignment.into());
+        state.save(&self.layout)
+    }
+
     /// Stops the processes of `nodes` with SIGSTOP.
     pub async fn pause_nodes(&self, nodes: &[NodeId]) -> Result<()> {
         let (_lock, state) = self.lock_state(nodes).await?;

@@ -16,6 +16,7 @@ use crate::network::Links;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::proposal_streams::ProposalStreams;
+use crate::stamp_history::StampHistory;
 use crate::wall_clock::WallClock;
 use crate::{NodeConfig, ReadMode, Settings, Time};
 
@@ -327,6 +328,22 @@ impl NodeContext {
             (self.config.settings.clock_settling_ms, self.capacity.get_fullness());
         let replica_count = route.map(|route| route.nodes.len());
         self.wall_clock.handle_tick(&self.links, self.now, replica_count, settling_ms, fullness);
+        let time = self.wall_clock.take_stamp_time(self.now.monotonic_us);
+        self.update_stamp_history(|history| history.advance_time(time?));
+    }
+
+    /// Notes that this node is about to stamp a permanent request ID.
+    pub fn record_stamp(&mut self) {
+        let time = self.wall_clock.get_stamp_time(self.now.monotonic_us);
+        self.update_stamp_history(|history| history.record_stamp(time?));
+    }
+
+    fn update_stamp_history(&mut self, update: impl FnOnce(&StampHistory) -> Option<StampHistory>) {
+        if self.get_cluster_version() >= ClusterVersion::V4
+            && let Some(history) = update(&self.metadata.extension.stamp_history)
+        {
+            self.update_metadata(|metadata| metadata.extension.stamp_history = history);
+        }
     }
 
     /// Returns the Unix time of a majority of the clocks, or this node's own until they have reported.

@@ -20,7 +20,7 @@
 //! | `range` | `RangeTable` holds the replicas, each with its role, its supervision and its policy |
 //! | `context` | `NodeContext` has the facts that every part reads, and the services of the next five rows |
 //! | `outbox`, `batch`, `job`, `log_buffer`, `events` | What the parts produce: for the runtime, the log and each other |
-//! | `wall_clock`, `memory` | The trusted Unix time, and the limits on data, writes in flight and responses |
+//! | `wall_clock`, `stamp_history`, `memory` | The trusted Unix time, and the limits on data, writes in flight and responses |
 //! | `proposal_streams` | `ProposalStreams` votes for all ranges at once, and finds the ranges that are due |
 //! | `overlay` | The neighbors through which a node reaches those with which it shares no range |
 //! | `network` | `Links`: gap-free channels, failure detection, gossip, the protocol clock and the second clock |
@@ -55,6 +55,7 @@ mod proposal_streams;
 mod range;
 mod range_copy;
 mod requests;
+mod stamp_history;
 mod state_machine;
 mod transfer;
 mod wall_clock;

@@ -9,6 +9,7 @@ use crate::Time;
 use crate::expired_times::ExpiredTimes;
 use crate::memory::Fullness;
 use crate::network::Links;
+use crate::stamp_history::StampTime;
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 const MAX_DRIFT_MS: i64 = 15_000;
@@ -36,6 +37,8 @@ pub(crate) struct WallClock {
     /// Whether the clocks of a majority have shown the same time, or have settled.
     has_reference: bool,
     is_settled: bool,
+    /// The offset of the stamp time after its last jump.
+    stamp_offset_ms: Option<i64>,
     pub expired_times: ExpiredTimes,
 }
 
@@ -139,7 +142,36 @@ impl WallClock {
     /// Returns a time that neither a minority of slow clocks nor a backward jump that has not settled makes too early.
     pub fn get_latest_time_s(&self, now_us: u64) -> Option<u32> {
         let offset_ms = self.upper_offset_ms?.max(self.trusted_offset_ms?);
+        // The peers' readings are late, which could put a stamp before a cutoff that has just passed.
+        let offset_ms = offset_ms.max(self.cluster_offset_ms.unwrap_or(offset_ms));
         Some(convert_to_unix_s(now_us / 1000, offset_ms))
+    }
+
+    /// Returns a lower bound of [`Self::get_latest_time_s`] that only settled jumps change, and its offset.
+    fn find_stamp_time(&self, now_us: u64) -> Option<(StampTime, i64)> {
+        let (trusted_ms, upper_ms) = (self.trusted_offset_ms?, self.upper_offset_ms?);
+        let offset_ms = if self.has_reference { trusted_ms } else { trusted_ms.max(upper_ms) };
+        let convert_offset = |offset_ms| convert_to_unix_s(now_us / 1000, offset_ms);
+        let time = StampTime {
+            time_s: convert_offset(offset_ms),
+            predicted_s: self.stamp_offset_ms.map(convert_offset),
+            is_settled: self.is_settled,
+            is_behind: self.agreed_offset_ms > Some(offset_ms.saturating_add(MAX_DRIFT_MS)),
+        };
+        Some((time, offset_ms))
+    }
+
+    pub fn get_stamp_time(&self, now_us: u64) -> Option<StampTime> {
+        Some(self.find_stamp_time(now_us)?.0)
+    }
+
+    /// Like [`Self::get_stamp_time`], and later results no longer show its jump.
+    pub fn take_stamp_time(&mut self, now_us: u64) -> Option<StampTime> {
+        let (time, offset_ms) = self.find_stamp_time(now_us)?;
+        if time.has_jumped() {
+            self.stamp_offset_ms = Some(offset_ms);
+        }
+        Some(time)
     }
 
     /// Returns the time of a majority of the clocks if they have made no step for `duration_us`, settled or not.

@@ -6,15 +6,17 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochkv_api::{EpochNumber, KeyInterval, format_count};
-use epochkv_client::{AdminClient, Operation, Refusal, RefusalReason, get_unix_ms};
-use epochkv_kv::{IdSelection, RemovalStep, SelectionStats};
+use epochkv_api::{ClusterVersion, EpochNumber, KeyInterval, format_count};
+use epochkv_client::{AdminClient, Client, Operation, Refusal, RefusalReason, Survey};
+use epochkv_kv::{
+    IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::range_copies::read_interval_copies;
 use super::target::MAX_CONCURRENT_REQUEST_COUNT;
 use crate::load::connect_bulk_client;
-use crate::{ProgressReporter, Result};
+use crate::{Error, ProgressReporter, Result};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -23,42 +25,79 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 struct Part {
     keys: KeyInterval,
     stats: SelectionStats,
+    /// Whether the range has adopted [`IdRemovalPlan::removed_ids`].
+    has_removed_ids: bool,
     /// A switch is progress too, because it may have examined only records that stay.
     epoch_number: EpochNumber,
+}
+
+/// What an operator asks to remove.
+#[derive(Clone, Debug)]
+pub struct IdRemovalOptions {
+    /// The keys that were written.
+    pub keys: KeyInterval,
+    /// This machine's Unix time at the start of the command, before anything has waited.
+    pub started_at_s: u32,
+    /// The lowest age at `started_at_s`. With `None`, every permanent ID that exists when its range is counted is selected.
+    pub min_age_s: Option<u32>,
+    /// Whether the permanent IDs that were answered as cancelled or expired are selected too.
+    pub includes_cancellations: bool,
 }
 
 /// The request IDs that a removal will remove. Its cutoff is fixed.
 #[derive(Clone, Debug)]
 pub struct IdRemovalPlan {
-    selection: IdSelection,
-    /// The intervals that have selected records.
+    query: SelectionQuery,
+    /// What the ranges treat as removed afterwards, even without a selected record: a removal of cluster version 2 may
+    /// have deleted it, and left no trace.
+    removed_ids: RemovedIdSet,
+    /// The unfinished intervals.
     parts: Vec<Part>,
 }
 
 impl IdRemovalPlan {
-    /// Selects the IDs of `keys` that are at least `min_age_s` old, or all that exist now if that is 0. It changes nothing.
+    /// Selects the IDs of `options`, with the nodes' times from `survey`. It changes nothing.
     pub async fn create(
         admin: &AdminClient,
-        keys: KeyInterval,
-        min_age_s: u32,
+        survey: &Survey,
+        options: IdRemovalOptions,
         progress: &dyn ProgressReporter,
     ) -> Result<Self> {
-        let now_s = get_earliest_time_s(admin).await?;
-        let (stamped_before_s, created_before_s) = match min_age_s {
-            0 => (u32::MAX, now_s.saturating_add(1)),
-            _ => (now_s.saturating_sub(min_age_s), now_s.saturating_sub(min_age_s)),
+        let IdRemovalOptions { keys, started_at_s, min_age_s, includes_cancellations } = options;
+        let cluster_time_s = get_earliest_time_s(survey)?;
+        let now_s = started_at_s.min(cluster_time_s);
+        let cutoff_s = match min_age_s {
+            // Stamps are whole seconds, and the nodes' readings of each other's clocks are a little late.
+            None | Some(0) => started_at_s.min(cluster_time_s.saturating_add(1)).saturating_add(1),
+            Some(min_age_s) => now_s.saturating_sub(min_age_s),
         };
-        let mut selection = IdSelection { keys: keys.clone(), stamped_before_s, created_before_s };
-        let parts = measure_parts(admin, &selection, vec![keys], progress).await?;
-        // Wrong clocks can have left stamps in the future, so "every ID" is not "every ID before now".
-        let max_stamp_s = parts.iter().map(|part| part.stats.max_stamp_s).max();
-        selection.stamped_before_s = max_stamp_s.map_or(0, |stamp_s| stamp_s.saturating_add(1));
-        Ok(Self { selection, parts })
+        let selection = IdSelection {
+            keys: keys.clone(),
+            stamped_before_s: min_age_s.map_or(u32::MAX, |_| cutoff_s),
+            created_before_s: cutoff_s,
+        };
+        let exemptions = IdExemptions {
+            keeps_cancellations: !includes_cancellations,
+            permanent_from_s: (min_age_s.filter(|&min_age_s| min_age_s > 0))
+                .and_then(|_| find_lowest_stamp_s(survey, cutoff_s)),
+            time_s: Some(now_s),
+        };
+        let mut plan = Self {
+            query: SelectionQuery { selection, exemptions },
+            removed_ids: RemovedIdSet::from_interval(keys.clone(), cutoff_s.min(now_s)),
+            parts: Vec::new(),
+        };
+        plan.parts = plan.measure_parts(admin, vec![keys], progress).await?;
+        // Every later record gets at least this stamp, so it must be no higher than necessary.
+        let max_stamp_s = plan.parts.iter().map(|part| part.stats.max_stamp_s).max();
+        plan.query.selection.stamped_before_s = (plan.query.selection.stamped_before_s)
+            .min(max_stamp_s.map_or(0, |stamp_s| stamp_s.saturating_add(1)));
+        Ok(plan)
     }
 
     /// Returns the Unix second before which the selected IDs were first used.
     pub fn get_cutoff_s(&self) -> u32 {
-        self.selection.created_before_s
+        self.query.selection.created_before_s
     }
 
     /// Returns the count of the selected IDs.
@@ -71,7 +110,8 @@ impl IdRemovalPlan {
         self.parts.iter().map(|part| part.stats.record_bytes).sum()
     }
 
-    /// Removes the selected IDs. The outcome is unknown after `stall_timeout` without progress.
+    /// Removes the selected IDs. It fails after `stall_timeout` without progress, and any error after its first step is
+    /// [`Error::Incomplete`].
     pub async fn remove_ids(
         &self,
         admin: &AdminClient,
@@ -79,27 +119,38 @@ impl IdRemovalPlan {
         progress: &dyn ProgressReporter,
     ) -> Result<()> {
         let client = connect_bulk_client(admin).await?;
+        (self.send_steps(admin, &client, stall_timeout, progress).await)
+            .map_err(|error| Error::Incomplete(Box::new(error)))
+    }
+
+    async fn send_steps(
+        &self,
+        admin: &AdminClient,
+        client: &Client,
+        stall_timeout: Duration,
+        progress: &dyn ProgressReporter,
+    ) -> Result<()> {
         let (mut parts, mut changed_at) = (self.parts.clone(), Instant::now());
         while !parts.is_empty() {
             if changed_at.elapsed() > stall_timeout {
                 let ranges = format_count(parts.len(), "range");
-                let message = format!(
-                    "the removal is unfinished in {ranges}; see `cluster status`, and run it again"
-                );
+                let message = format!("no progress in {ranges} for {stall_timeout:?}");
                 return Err(
                     epochkv_client::Error::Unknown { request_id: Bytes::new(), message }.into()
                 );
             }
-            let writes = parts.iter().filter_map(|Part { keys, stats, .. }| {
-                let key = keys.start.clone().max(Bytes::from_static(b"\0"));
-                let operation = Operation::Removal(Box::new(self.find_next_step(stats)?));
-                Some(client.write(key, operation).with_request_id("removal").into_future())
+            let writes = parts.iter().flat_map(|part| {
+                self.iter_next_steps(part).map(|step| {
+                    let key = part.keys.start.clone().max(Bytes::from_static(b"\0"));
+                    let operation = Operation::Removal(Box::new(step));
+                    client.write(key, operation).with_request_id("removal").into_future()
+                })
             });
             let results = stream::iter(writes).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
             results.try_collect::<Vec<_>>().await?;
             tokio::time::sleep(ROUND_INTERVAL).await;
             let intervals = parts.iter().map(|part| part.keys.clone()).collect();
-            let remaining = measure_parts(admin, &self.selection, intervals, progress).await?;
+            let remaining = self.measure_parts(admin, intervals, progress).await?;
             if remaining != parts {
                 (parts, changed_at) = (remaining, Instant::now());
             }
@@ -108,43 +159,60 @@ impl IdRemovalPlan {
     }
 
     /// The records are removed only after the stamp floor was seen, so no delay of that step lets it reach a later record.
-    fn find_next_step(&self, stats: &SelectionStats) -> Option<RemovalStep> {
-        let cutoff_s = self.selection.stamped_before_s;
-        (!stats.has_pending_steps).then(|| match stats.stamp_floor_s < cutoff_s {
-            true => RemovalStep::RaiseStampFloor(cutoff_s),
-            false => RemovalStep::RemoveRecords(self.selection.clone()),
-        })
+    fn iter_next_steps(&self, part: &Part) -> impl Iterator<Item = RemovalStep> {
+        let SelectionQuery { selection, exemptions } = &self.query;
+        let cutoff_s = selection.stamped_before_s;
+        let adoption =
+            (!part.has_removed_ids).then(|| RemovalStep::AdoptRemovedIds(self.removed_ids.clone()));
+        let removal =
+            (part.stats.record_count > 0).then(|| match part.stats.stamp_floor_s < cutoff_s {
+                true => RemovalStep::RaiseStampFloor(cutoff_s),
+                false => RemovalStep::RemoveUnlessExempt(selection.clone(), *exemptions),
+            });
+        adoption.into_iter().chain(removal).filter(|_| !part.stats.has_pending_steps)
     }
-}
 
-/// Returns the earliest of this machine's time and the times that the nodes trust, so that no fast clock ages an ID.
-async fn get_earliest_time_s(admin: &AdminClient) -> Result<u32> {
-    let survey = admin.survey_cluster().await?;
-    let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
-    let Some(time_s) = statuses.filter_map(|status| status.trusted_time_s).min() else {
-        let message = "no node reports the time of a majority of the clocks; wait until a \
-                       majority runs release 0.2.0 or later";
-        return Err(create_refusal(RefusalReason::Unavailable, message));
-    };
-    Ok(time_s.min(u32::try_from(get_unix_ms() / 1000).unwrap_or(u32::MAX)))
-}
-
-/// Returns the parts of `intervals` that have records of `selection`.
-async fn measure_parts(
-    admin: &AdminClient,
-    selection: &IdSelection,
-    intervals: Vec<KeyInterval>,
-    progress: &dyn ProgressReporter,
-) -> Result<Vec<Part>> {
-    let parts =
-        read_interval_copies(admin, intervals, Some(selection), progress, async |copy, keys| {
+    /// Returns the unfinished parts of `intervals`.
+    async fn measure_parts(
+        &self,
+        admin: &AdminClient,
+        intervals: Vec<KeyInterval>,
+        progress: &dyn ProgressReporter,
+    ) -> Result<Vec<Part>> {
+        let query = Some(&self.query);
+        let parts = read_interval_copies(admin, intervals, query, progress, async |copy, keys| {
             let message = "a node runs a release that cannot count request IDs; upgrade every node";
             let stats = copy
                 .selection_stats
                 .ok_or_else(|| create_refusal(RefusalReason::Invalid, message))?;
-            Ok(Part { keys: keys.clone(), stats, epoch_number: copy.epoch.number })
+            let has_removed_ids = copy.removed_ids.contains_set(&self.removed_ids);
+            Ok(Part { keys: keys.clone(), stats, has_removed_ids, epoch_number: copy.epoch.number })
         });
-    Ok(parts.await?.into_iter().filter(|part| part.stats.record_count > 0).collect())
+        let is_unfinished = |part: &Part| part.stats.record_count > 0 || !part.has_removed_ids;
+        Ok(parts.await?.into_iter().filter(is_unfinished).collect())
+    }
+}
+
+/// Returns the lowest stamp that a node can have given since `time_s`, if its clocks were behind until they jumped.
+fn find_lowest_stamp_s(survey: &Survey, time_s: u32) -> Option<u32> {
+    let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
+    statuses.map(|status| status.clock_jumps.get_lowest_stamp_s(time_s)).min()
+}
+
+/// Returns the earliest of the times that the nodes trust, so that no fast clock ages an ID.
+fn get_earliest_time_s(survey: &Survey) -> Result<u32> {
+    let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
+    let version = statuses.clone().map(|status| status.cluster_version).max();
+    if let Some(version) = version.filter(|&version| version < ClusterVersion::V4) {
+        let message = format!(
+            "a removal needs cluster version 4, and the cluster has version {version}; upgrade every node"
+        );
+        return Err(create_refusal(RefusalReason::Invalid, &message));
+    }
+    let message =
+        "no node reports the time of a majority of the clocks; wait until a majority runs";
+    (statuses.filter_map(|status| status.trusted_time_s).min())
+        .ok_or_else(|| create_refusal(RefusalReason::Unavailable, message))
 }
 
 fn create_refusal(reason: RefusalReason, message: &str) -> crate::Error {

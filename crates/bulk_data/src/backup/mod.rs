@@ -14,7 +14,7 @@ mod verification;
 use serde::Serialize;
 
 pub use self::create::create_backup;
-pub use self::id_removal::IdRemovalPlan;
+pub use self::id_removal::{IdRemovalOptions, IdRemovalPlan};
 pub use self::restore::{RestoreSummary, check_backup, restore_backup};
 pub use self::salvage::{SalvageReport, SalvagedInterval, salvage_backup};
 

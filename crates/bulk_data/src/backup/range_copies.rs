@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use epochkv_api::{KeyInterval, NodeEntry, NodeId, Route};
 use epochkv_client::{AdminClient, BackupStream, NodeClient, Refusal, RefusalReason};
-use epochkv_kv::IdSelection;
+use epochkv_kv::SelectionQuery;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
@@ -36,7 +36,7 @@ pub(super) async fn read_range_copies<T>(
 pub(super) async fn read_interval_copies<T>(
     admin: &AdminClient,
     intervals: Vec<KeyInterval>,
-    selection: Option<&IdSelection>,
+    selection: Option<&SelectionQuery>,
     progress: &dyn ProgressReporter,
     read_copy: impl AsyncFn(BackupStream, &KeyInterval) -> Result<T>,
 ) -> Result<Vec<T>> {
@@ -147,9 +147,9 @@ impl Sources {
     async fn open_copy(
         &self,
         keys: &KeyInterval,
-        selection: Option<&IdSelection>,
+        selection: Option<&SelectionQuery>,
     ) -> Result<BackupStream> {
-        let selection = selection.map(|whole| IdSelection { keys: keys.clone(), ..*whole });
+        let selection = selection.map(|whole| whole.replace_keys(keys.clone()));
         let mut last_error = create_routing_error();
         let Some(route) = self.routes[..self.count_routes_up_to(&keys.start)].last() else {
             return Err(last_error.into());

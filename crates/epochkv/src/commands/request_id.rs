@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use epochkv_bulk_data::IdRemovalPlan;
+use epochkv_bulk_data::{Error, IdRemovalOptions, IdRemovalPlan};
 use epochkv_client::{Survey, get_unix_ms};
-use epochkv_kv::format_request_id_with_lifetime;
+use epochkv_kv::{format_request_id_with_lifetime, validate_lifetime};
 use epochkv_node::ReplicaStatus;
 use serde_json::json;
 
+use super::bulk::convert_error;
 use crate::byte_arguments::EncodingArguments;
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
@@ -35,6 +36,7 @@ pub enum RequestIdCommand {
 /// The arguments of `request-id remove`.
 #[derive(Debug, clap::Args)]
 #[command(group(clap::ArgGroup::new("selection").required(true)))]
+#[command(group(clap::ArgGroup::new("age").required(true)))]
 pub struct RemoveArguments {
     /// The IDs of the writes to keys with this prefix
     #[arg(long, group = "selection")]
@@ -42,9 +44,15 @@ pub struct RemoveArguments {
     /// The IDs of the writes to all keys
     #[arg(long, group = "selection")]
     all: bool,
-    /// Only the IDs that were first used at least this long ago, for example 30days; 0s selects every ID that exists now
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration_s)]
-    older_than: u32,
+    /// Only the IDs that were first used at least this long ago, for example 30days; 0s selects those of the present second too
+    #[arg(long, group = "age", value_name = "DURATION", value_parser = parse_duration_s)]
+    older_than: Option<u32>,
+    /// Every ID that exists when its range is counted, also if wrong clocks have dated it in the future; stop the writers first
+    #[arg(long, group = "age")]
+    any_age: bool,
+    /// Also the permanent IDs that were answered as cancelled or expired; their writes can then execute
+    #[arg(long)]
+    include_cancelled: bool,
     /// Count the selected IDs, and remove nothing
     #[arg(long)]
     dry_run: bool,
@@ -75,8 +83,9 @@ pub async fn run_request_id_command(
 ) -> Result<ExitStatus> {
     match command {
         RequestIdCommand::Create { lifetime } => {
-            let request_id =
-                String::from_utf8(create_request_id(lifetime, connection).await.into())?;
+            let request_id = create_request_id(lifetime, connection).await;
+            validate_lifetime(&request_id).map_err(|error| ExitStatus::Usage.into_error(error))?;
+            let request_id = String::from_utf8(request_id.into())?;
             match connection.json {
                 true => print_json(&json!({ "request_id": request_id }))?,
                 false => print_line(request_id)?,
@@ -100,15 +109,32 @@ async fn create_request_id(lifetime_s: u32, connection: &ConnectionOptions) -> B
 }
 
 async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) -> Result<()> {
-    let keys = arguments.encoding.decode_prefix(arguments.prefix.as_deref())?;
+    let options = IdRemovalOptions {
+        keys: arguments.encoding.decode_prefix(arguments.prefix.as_deref())?,
+        started_at_s: u32::try_from(get_unix_ms() / 1000).unwrap_or(u32::MAX),
+        min_age_s: arguments.older_than,
+        includes_cancellations: arguments.include_cancelled,
+    };
     let (admin, progress) = (connection.create_admin()?, Progress::start());
     let initial = admin.survey_cluster().await?;
-    let plan = IdRemovalPlan::create(&admin, keys, arguments.older_than, &progress).await?;
+    let plan =
+        IdRemovalPlan::create(&admin, &initial, options, &progress).await.map_err(convert_error)?;
     if !arguments.dry_run {
-        plan.remove_ids(&admin, arguments.stall_timeout, &progress).await?;
+        let outcome = plan.remove_ids(&admin, arguments.stall_timeout, &progress).await;
+        outcome.map_err(|error| match error {
+            Error::Incomplete(cause) => ExitStatus::Unknown.into_error(format!(
+                "the removal is unfinished, and may have removed some IDs; see `cluster status`, and run it again; its last request: {cause}"
+            )),
+            error => convert_error(error),
+        })?;
     }
     drop(progress);
-    let survey = admin.survey_cluster().await?;
+    let survey = admin.survey_cluster().await.map_err(|error| match arguments.dry_run {
+        true => error.into(),
+        false => ExitStatus::Unknown.into_error(format!(
+            "the IDs are removed, but the remaining ones could not be counted; its last request: {error}"
+        )),
+    })?;
     let ((count, bytes), data_bytes) = (sum_permanent_ids(&survey), sum_data_bytes(&survey));
     let cutoff = format_time(u64::from(plan.get_cutoff_s()) * 1000);
     if connection.json {

@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
+use epochkv_client::get_unix_ms;
 use tempfile::TempDir;
 
 use crate::cluster::{TestCluster, YEAR_S, create_request_id};
+use crate::common::{connect_client, wait_until};
 
+const USAGE: i32 = 2;
+const REFUSED: i32 = 3;
+const UNKNOWN: i32 = 4;
 const ID_EXPIRED: i32 = 5;
 
 #[tokio::test]
@@ -63,6 +68,119 @@ async fn fast_clocks_remove_no_young_id_and_ids_from_the_future_are_removable() 
 
     cluster.run_successfully("add seats 1 --request-id booking-2");
     cluster.set_all_offsets(0);
-    let removed = cluster.run_successfully("request-id remove --all --older-than 0s");
+    let removed = cluster.run_successfully("request-id remove --all --any-age");
     assert_eq!(removed["permanent_id_count"], 0);
+}
+
+/// The paused node delays the command's survey, so the ranges are counted seconds after its start.
+#[tokio::test(flavor = "multi_thread")]
+async fn removal_keeps_the_ids_from_after_its_cutoff() {
+    let cluster = TestCluster::start(3, &[]).await;
+    let client = connect_client(&cluster.local, None).await;
+    cluster.run_successfully("add seats/old 1 --request-id booking");
+    cluster.local.pause_nodes(&cluster.nodes[2..]).await.unwrap();
+    let (sender, mut receiver) = tokio::sync::oneshot::channel::<()>();
+    let writer = tokio::spawn(async move {
+        let mut writes = Vec::new();
+        while receiver.try_recv().is_err() {
+            let (key, sent_ms) = (format!("seats/{}", writes.len()), get_unix_ms());
+            let result = client.put(key.clone(), "1").with_request_id("booking").await.unwrap();
+            writes.push((key, sent_ms, result));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        (client, writes)
+    });
+    let removed = cluster.run_successfully("request-id remove --prefix seats/ --older-than 0s");
+    sender.send(()).unwrap();
+    let (client, writes) = writer.await.unwrap();
+    cluster.local.resume_nodes(&cluster.nodes[2..]).await.unwrap();
+
+    let cutoff = humantime::parse_rfc3339(removed["cutoff"].as_str().unwrap()).unwrap();
+    let cutoff_ms = cutoff.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64;
+    assert_ne!(removed["selected_id_count"], 0);
+    // A node's time is a sum of two readings in whole milliseconds.
+    for (key, _, result) in writes.into_iter().filter(|write| write.1 > cutoff_ms + 2) {
+        let retry = client.put(key.clone(), "1").with_request_id("booking").await.unwrap();
+        assert_eq!(retry, result, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn cancelled_id_stays_cancelled_unless_the_operator_includes_it() {
+    let cluster = TestCluster::start(1, &[]).await;
+    assert_eq!(cluster.run_line("resolve seats booking").1["status"], "cancelled");
+    cluster.run_successfully("request-id remove --all --any-age");
+    assert_eq!(cluster.run_line("add seats 1 --request-id booking").1["status"], "cancelled");
+    let removed = cluster.run_successfully("request-id remove --all --any-age --include-cancelled");
+    assert_eq!(removed["selected_id_count"], 1);
+}
+
+/// A removal of cluster version 2 leaves a range in this state.
+#[tokio::test]
+async fn removal_without_a_selected_record_leaves_its_trace() {
+    let cluster = TestCluster::start(1, &[]).await;
+    let removed = cluster.run_successfully("request-id remove --all --older-than 1h");
+    assert_eq!(removed["selected_id_count"], 0);
+    let (old_id, young_id) = (create_request_id(-7_200, 86_400), create_request_id(-5, 86_400));
+    assert_eq!(cluster.run_line(&format!("add seats 1 --request-id {old_id}")).0, ID_EXPIRED);
+    assert_eq!(cluster.run_line("resolve seats booking").0, ID_EXPIRED);
+    cluster.run_successfully(&format!("add seats 1 --request-id {young_id}"));
+}
+
+#[tokio::test]
+async fn lifetime_that_ends_after_2106_is_refused() {
+    let cluster = TestCluster::start(1, &[]).await;
+    assert_eq!(cluster.run_line("request-id create --lifetime 100years").0, USAGE);
+    let request_id = create_request_id(0, u32::MAX);
+    assert_eq!(cluster.run_line(&format!("add seats 1 --request-id {request_id}")).0, REFUSED);
+}
+
+#[tokio::test]
+async fn unfinished_removal_has_an_unknown_outcome() {
+    let cluster = TestCluster::start(1, &[]).await;
+    cluster.run_successfully("add seats 1 --request-id booking");
+    let (status, output) = cluster.run_line("request-id remove --all --any-age --stall-timeout 0s");
+    assert_eq!(status, UNKNOWN, "{output}");
+    assert!(output.as_str().unwrap().contains("the removal is unfinished"), "{output}");
+}
+
+/// Returns the earliest of the times that the nodes trust, less the true time.
+async fn find_trusted_offset_s(cluster: &TestCluster) -> Option<i64> {
+    let survey = cluster.local.create_admin_client().unwrap().survey_cluster().await.ok()?;
+    let times_s = survey.nodes.iter().map(|node| node.status.as_ref().ok()?.trusted_time_s);
+    Some(i64::from(times_s.min()??) - (get_unix_ms() / 1000) as i64)
+}
+
+async fn wait_for_trusted_offset(cluster: &TestCluster, offset_s: i64) {
+    wait_until("the nodes trust the clocks", async || {
+        find_trusted_offset_s(cluster).await.is_some_and(|found_s| found_s.abs_diff(offset_s) < 30)
+    })
+    .await;
+}
+
+/// The cluster starts an hour before the true time of `booking-1`, and its clocks then jump to that time.
+async fn assert_young_id_stays(cluster: &TestCluster, result: serde_json::Value) {
+    wait_for_trusted_offset(cluster, 3_600).await;
+    cluster.run_successfully("request-id remove --all --older-than 30min");
+    assert_eq!(cluster.run_successfully("add seats 1 --request-id booking-1"), result);
+}
+
+#[tokio::test]
+async fn correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart() {
+    let cluster = TestCluster::start(3, &["clock_settling_ms=500"]).await;
+    let result = cluster.run_successfully("add seats 1 --request-id booking-1");
+    cluster.set_all_offsets(3_600);
+    wait_for_trusted_offset(&cluster, 3_600).await;
+    // Every node syncs its log for it, after the record of the jump.
+    cluster.run_successfully("cluster verify");
+    cluster.restart_with_offset(3_600).await;
+    assert_young_id_stays(&cluster, result).await;
+}
+
+#[tokio::test]
+async fn restart_that_corrects_unsettled_clocks_does_not_age_an_id() {
+    let cluster = TestCluster::start(1, &[]).await;
+    let result = cluster.run_successfully("add seats 1 --request-id booking-1");
+    cluster.restart_with_offset(3_600).await;
+    assert_young_id_stays(&cluster, result).await;
 }

@@ -20,6 +20,7 @@ async fn upgrade_repairs_a_horizon_a_year_ahead_and_applies_nothing_twice() {
     assert_eq!(get_write_status(), "id_expired");
 
     cluster.install_binary(&Current.get_binary());
+    cluster.local.add_override("repair_future_horizon=true").await.unwrap();
     cluster.restart_with_offset(0).await;
     wait_until("new request IDs work", async || get_write_status() == "applied").await;
     assert_eq!(cluster.run_line(&booking).1["status"], "id_expired");
@@ -40,10 +41,32 @@ async fn upgrade_with_clocks_that_are_briefly_behind_applies_nothing_twice() {
     cluster.run_successfully("add booked 1 --request-id permanent");
 
     cluster.install_binary(&Current.get_binary());
+    cluster.local.add_override("repair_future_horizon=true").await.unwrap();
     cluster.restart_with_offset(-YEAR_S).await;
     tokio::time::sleep(JUMP_DURATION).await;
     assert_eq!(cluster.run_successfully("cluster status")["cluster_version"], 3);
     cluster.set_all_offsets(YEAR_S);
+    let status = cluster.run_line(&booking).1["status"].clone();
+    assert_eq!(cluster.run_successfully("get booked")["value"], "2");
+    assert_eq!(status, "id_expired");
+}
+
+/// The clocks stay behind for longer than the delay of a repair.
+#[tokio::test]
+async fn upgrade_with_clocks_that_stay_behind_applies_nothing_twice() {
+    const JUMP_DURATION: Duration = Duration::from_secs(38);
+    let cluster = TestCluster::start_binary(&First.get_binary(), 1, &[]).await;
+    let booking = format!("add booked 1 --request-id {}", create_request_id(0, 60));
+    cluster.run_successfully(&booking);
+    cluster.restart_with_offset(YEAR_S).await;
+    wait_until("the record is deleted", async || cluster.count_request_records() == 0).await;
+    cluster.run_successfully("add booked 1 --request-id permanent");
+
+    cluster.install_binary(&Current.get_binary());
+    cluster.restart_with_offset(-YEAR_S).await;
+    tokio::time::sleep(JUMP_DURATION).await;
+    // A node refuses an ID that is over an hour ahead of its clock.
+    cluster.set_all_offsets(0);
     let status = cluster.run_line(&booking).1["status"].clone();
     assert_eq!(cluster.run_successfully("get booked")["value"], "2");
     assert_eq!(status, "id_expired");

@@ -5,6 +5,7 @@
 //! prefix, a count, and (key suffix, record) pairs.
 
 use super::Store;
+use super::id_removal::IdRemoval;
 use super::key_table::PurgeState;
 use super::request_table::split_request_key;
 use crate::MAX_KEY_SIZE;
@@ -84,7 +85,7 @@ impl Store {
                 }
                 REMOVAL_KIND => {
                     let removal =
-                        reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
+                        reader.read_sized().and_then(IdRemoval::decode_changes).map(Box::new);
                     self.requests.removal = removal.ok_or(DecodeError::Malformed("removal"))?;
                 }
                 KEYS_KIND => {

@@ -118,8 +118,9 @@ impl Store {
         }
     }
 
-    /// Returns what a duplicate of `command` gets, or `None` if its ID has not executed. It changes nothing.
-    pub fn find_result(&self, command: &Command) -> Option<WriteResult> {
+    /// Returns what a duplicate of `command` with the Unix time `time_s` gets, or `None` if its ID may still execute. It
+    /// changes nothing, so it answers only what lasts without a new record.
+    pub fn find_result(&self, command: &Command, time_s: u32) -> Option<WriteResult> {
         let mut payload = Vec::new();
         encode_command(command, &mut payload);
         let command = CommandView::decode(&payload)?;
@@ -131,9 +132,11 @@ impl Store {
         let state = self.keys.get_state(self.keys.get_map().find_position(command.key));
         let slot = self.requests.find_slot_in_any_case(command.id, command.key);
         let (id, record) = (slot.get_id(), self.requests.get_record(&slot));
-        let is_removed = record.is_none()
-            && self.requests.removal.must_expire(id, command.key, fingerprint.is_none());
-        if is_removed || self.requests.is_given_up(id) {
+        let is_expired = match record {
+            Some(_) => id.expiry_s < time_s,
+            None => self.requests.removal.must_expire(id, command.key, false),
+        };
+        if is_expired || self.requests.is_given_up(id) {
             return Some(describe_state(WriteStatus::IdExpired, state));
         }
         Some(answer_duplicate(&record?, fingerprint, state))

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::Store;
 use crate::records::{RequestRecord, get_stamp_s};
 use crate::removal::RemovedIds;
-use crate::request_id::{EncodedId, NO_EXPIRY};
-use crate::{IdSelection, RemovalStep, RemovedIdSet, SelectionStats, WriteStatus};
+use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY};
+use crate::{IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionStats, WriteStatus};
 
 /// The count of request records that one closing examines for removal.
 pub(super) const MAX_EXAMINED_RECORD_COUNT: usize = 200_000;
@@ -25,6 +25,16 @@ pub(super) struct IdRemoval {
     requested_adoptions: BTreeSet<RemovedIdSet>,
     /// Each with the table key at which its next step starts; empty for the first step.
     scans: BTreeSet<(IdSelection, Bytes)>,
+    /// It follows the other fields unless it is the default.
+    #[serde(skip)]
+    extension: IdRemovalExtension,
+}
+
+/// The fields of [`IdRemoval`] since cluster version 4.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct IdRemovalExtension {
+    /// Like [`IdRemoval::scans`], for the removals with exemptions.
+    scans: BTreeSet<(IdSelection, IdExemptions, Bytes)>,
 }
 
 /// Returns whether a removal may select the record of `id`.
@@ -44,11 +54,37 @@ impl IdSelection {
     }
 }
 
+impl IdExemptions {
+    fn contains_record(&self, id: EncodedId, record: &[u8]) -> bool {
+        if id.expiry_s != NO_EXPIRY {
+            let remaining_s = self.time_s.and_then(|time_s| id.expiry_s.checked_sub(time_s));
+            return remaining_s.is_some_and(|remaining_s| remaining_s <= DEFAULT_LIFETIME_S);
+        }
+        let status = RequestRecord::decode_stored(record).status;
+        (self.keeps_cancellations
+            && matches!(status, WriteStatus::Cancelled | WriteStatus::IdExpired))
+            || self.permanent_from_s.is_some_and(|from_s| get_stamp_s(record) >= from_s)
+    }
+}
+
 impl IdRemoval {
     /// Returns the encoding, or `None` for the default, with which older snapshots and digests must not change.
     pub fn encode_changes(&self) -> Option<Vec<u8>> {
-        (*self != Self::default())
-            .then(|| postcard::to_extend(self, Vec::new()).expect("encoding to a Vec cannot fail"))
+        let bytes = match self.extension == IdRemovalExtension::default() {
+            true if *self == Self::default() => return None,
+            true => postcard::to_extend(self, Vec::new()),
+            false => postcard::to_extend(&(self, &self.extension), Vec::new()),
+        };
+        Some(bytes.expect("encoding to a Vec cannot fail"))
+    }
+
+    /// Decodes the result of [`Self::encode_changes`].
+    pub fn decode_changes(bytes: &[u8]) -> Option<Self> {
+        let (mut removal, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        if !rest.is_empty() {
+            removal.extension = postcard::from_bytes(rest).ok()?;
+        }
+        Some(removal)
     }
 
     /// Returns the stamp of a new record of `id` with `status`, which would otherwise be `stamp_s`.
@@ -81,11 +117,10 @@ impl IdRemoval {
                 WriteStatus::ConditionFailed
             }
             RemovalStep::RemoveRecords(selection) => {
-                if selection.stamped_before_s > self.stamp_floor_s {
-                    return WriteStatus::ConditionFailed;
-                }
-                self.scans.insert((selection.clone(), Bytes::new()));
-                WriteStatus::Applied
+                self.request_scan(selection, IdExemptions::default())
+            }
+            RemovalStep::RemoveUnlessExempt(selection, exemptions) => {
+                self.request_scan(selection, *exemptions)
             }
             RemovalStep::RaiseStampFloor(_) | RemovalStep::AdoptRemovedIds(_) => {
                 WriteStatus::Applied
@@ -93,10 +128,32 @@ impl IdRemoval {
         }
     }
 
+    fn request_scan(&mut self, selection: &IdSelection, exemptions: IdExemptions) -> WriteStatus {
+        if selection.stamped_before_s > self.stamp_floor_s {
+            return WriteStatus::ConditionFailed;
+        }
+        self.insert_scan(selection.clone(), exemptions, Bytes::new());
+        WriteStatus::Applied
+    }
+
+    fn insert_scan(&mut self, selection: IdSelection, exemptions: IdExemptions, cursor: Bytes) {
+        match exemptions == IdExemptions::default() {
+            true => self.scans.insert((selection, cursor)),
+            false => self.extension.scans.insert((selection, exemptions, cursor)),
+        };
+    }
+
+    fn take_scan(&mut self) -> Option<(IdSelection, IdExemptions, Bytes)> {
+        (self.scans.pop_first())
+            .map(|(selection, cursor)| (selection, IdExemptions::default(), cursor))
+            .or_else(|| self.extension.scans.pop_first())
+    }
+
     pub fn has_pending_steps(&self) -> bool {
         self.requested_stamp_floor_s > self.stamp_floor_s
             || !self.requested_adoptions.is_empty()
             || !self.scans.is_empty()
+            || !self.extension.scans.is_empty()
     }
 }
 
@@ -106,15 +163,30 @@ impl Store {
         &self.requests.removal.removed
     }
 
+    /// Returns a stamp that no removed record has reached. It changes only at a closing.
+    pub fn get_stamp_floor_s(&self) -> u32 {
+        self.requests.removal.stamp_floor_s
+    }
+
+    /// Returns whether a removal may have deleted the record of a permanent ID on `key`.
+    pub fn has_removed_permanent_ids(&self, key: &[u8]) -> bool {
+        self.get_removed_ids().iter_at_key(key).any(|ids| ids.has_permanent_ids)
+    }
+
     /// Counts the records that a removal of `selection` would remove now. It reads every long-lived record.
-    pub fn measure_selection(&self, selection: &IdSelection) -> SelectionStats {
+    pub fn measure_selection(
+        &self,
+        selection: &IdSelection,
+        exemptions: IdExemptions,
+    ) -> SelectionStats {
         let mut stats = SelectionStats {
             stamp_floor_s: self.requests.removal.stamp_floor_s,
             has_pending_steps: self.is_removing_requests(),
             ..SelectionStats::default()
         };
         self.requests.visit_lasting_records(|id, key, record| {
-            if selection.contains_record(id, key, record) {
+            if selection.contains_record(id, key, record) && !exemptions.contains_record(id, record)
+            {
                 stats.record_count += 1;
                 stats.record_bytes += (id.bytes.len() + key.len() + record.len()) as u64;
                 stats.max_stamp_s = stats.max_stamp_s.max(get_stamp_s(record));
@@ -136,7 +208,7 @@ impl Store {
         for set in std::mem::take(&mut removal.requested_adoptions) {
             removal.removed.insert_set(&set);
         }
-        let Some((selection, cursor)) = removal.scans.pop_first() else { return };
+        let Some((selection, exemptions, cursor)) = removal.take_scan() else { return };
         // Replicas differ in which expired records they still hold; the count of examined records must not.
         self.requests.remove_expired(horizon_s);
         let (keys, imminent) = (selection.keys.clone(), self.requests.get_imminent_expiries());
@@ -144,7 +216,10 @@ impl Store {
         let mut has_removed = false;
         let next_cursor =
             self.requests.remove_selected(&cursor, MAX_EXAMINED_RECORD_COUNT, |id, key, record| {
-                if imminent.contains(&id.expiry_s) || !selection.contains_record(id, key, record) {
+                if imminent.contains(&id.expiry_s)
+                    || !selection.contains_record(id, key, record)
+                    || exemptions.contains_record(id, record)
+                {
                     return false;
                 }
                 if id.expiry_s == NO_EXPIRY {
@@ -156,7 +231,9 @@ impl Store {
                 true
             });
         let removal = &mut self.requests.removal;
-        removal.scans.extend(next_cursor.map(|cursor| (selection, cursor)));
+        if let Some(cursor) = next_cursor {
+            removal.insert_scan(selection, exemptions, cursor);
+        }
         if has_removed {
             removal.removed.insert_ids(ids);
             self.forbid_earlier_deltas(horizon_s);

@@ -150,8 +150,10 @@ fn compute_response(
         }
         (Some(Request::Write(command)), Contents::Keys(store)) => {
             let refusal = requests.find_deferred_refusal(request_number)?;
+            let time_s = (context.get_wall_clock())
+                .get_command_time_s(context.get_wall_ms(), context.get_time_us());
             store
-                .find_result(command)
+                .find_result(command, time_s)
                 .map_or_else(|| Response::Refused(refusal.clone()), Response::Write)
         }
         (Some(Request::Query(query)), Contents::Configuration(state)) => {

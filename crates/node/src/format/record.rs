@@ -11,6 +11,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::snapshot::SnapshotPart;
+use crate::stamp_history::StampHistory;
 
 /// The node's own durable state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +40,8 @@ pub(crate) struct Metadata {
 pub(crate) struct MetadataExtension {
     /// Since cluster version 3: the size of the records from version 1 that do not count against `max_data_bytes`.
     pub exempt_record_bytes: u64,
+    /// Since cluster version 4.
+    pub stamp_history: StampHistory,
 }
 
 /// [`Metadata`] without its extension.

@@ -11,7 +11,7 @@ use epochkv_consensus::{
     SwitchMessage,
 };
 use epochkv_control::{Change, ClusterVersion, ConfigAnswer, ConfigCommand, ConfigQuery};
-use epochkv_kv::{Condition, Operation, RestoredRecord, WriteStatus};
+use epochkv_kv::{Condition, Operation, RemovalStep, RestoredRecord, WriteStatus};
 
 use super::frame::{FrameKind, PeerMessage, StreamItem};
 use super::record::LogRecord;
@@ -275,7 +275,12 @@ impl VersionedContent for Operation {
             },
             Self::Add { .. } | Self::Resolve => V1,
             Self::RemoveRequestIds { .. } => V2,
-            Self::Removal(_) => ClusterVersion::V3,
+            Self::Removal(step) => match **step {
+                RemovalStep::RaiseStampFloor(_)
+                | RemovalStep::RemoveRecords(_)
+                | RemovalStep::AdoptRemovedIds(_) => ClusterVersion::V3,
+                RemovalStep::RemoveUnlessExempt(..) => ClusterVersion::V4,
+            },
             Self::Restore(record) => match &**record {
                 RestoredRecord::Request { result, .. } => result.status.get_min_version(),
                 RestoredRecord::Key { .. } | RestoredRecord::VersionFloor(_) => V1,

@@ -252,6 +252,7 @@ impl Node {
                 && !context.get_config().info.has_host(),
             is_slow: context.is_slow(),
             trusted_time_s: context.get_wall_clock().get_trusted_s(now_us),
+            clock_jumps: context.get_metadata().extension.stamp_history.jumps.clone(),
             health: Default::default(),
             http_port: None,
             in_flight_bytes: totals.log_bytes + self.requests.get_bytes() as u64,

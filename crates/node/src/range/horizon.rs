@@ -30,6 +30,7 @@ pub(crate) struct HorizonState {
     offset_ms: Option<i64>,
     next_proposal_us: u64,
     next_switch_us: u64,
+    has_reported_future: bool,
 }
 
 impl HorizonState {
@@ -53,7 +54,16 @@ impl HorizonState {
         let now_s = context.get_wall_clock().get_trusted_s(context.get_time_us())?;
         let can_change = context.get_cluster_version() >= ClusterVersion::V2;
         if can_change && store.must_reopen(now_s, horizon_s) {
-            // A backward jump looks the same, and a reopening at its time would let deleted IDs execute again.
+            // Clocks that are behind look the same, and a reopening at their time would let deleted IDs execute again.
+            if !context.get_settings().repair_future_horizon {
+                if !std::mem::replace(&mut self.has_reported_future, true) {
+                    tracing::warn!(
+                        lead_s = horizon_s - now_s,
+                        "the expiry time of request IDs is ahead of the clocks; correct the clocks, or set repair_future_horizon if they are right"
+                    );
+                }
+                return None;
+            }
             // After a forward jump the later time is the safe one, so that need not settle.
             let now_s = (context.get_wall_clock())
                 .find_steady_time_s(REOPENING_DELAY_US, context.get_time_us())?;

@@ -157,7 +157,7 @@ impl RequestRouter {
             return self.forward_request(request_number, pending, ranges, context);
         };
 
-        if let Some(result) = find_carried_result(range, &pending) {
+        if let Some(result) = find_carried_result(range, &pending, context) {
             context.count_event("answered_from_record");
             return self.answer_request(
                 pending,

@@ -202,12 +202,18 @@ impl RequestRouter {
 
 /// Returns the stored result of a write that has waited at `range` for a switch. Its closing may have carried an attempt
 /// through a failed replica, and a duplicate would take another round only to find that result.
-pub(super) fn find_carried_result(range: &Range, pending: &PendingRequest) -> Option<WriteResult> {
+pub(super) fn find_carried_result(
+    range: &Range,
+    pending: &PendingRequest,
+    context: &NodeContext,
+) -> Option<WriteResult> {
     let (Request::Write(command), Location::Local(_)) = (&pending.request, pending.location) else {
         return None;
     };
     let state = &range.data.durable.state;
-    let result = range.is_serving().then(|| state.find_store()?.find_result(command))??;
+    let time_s =
+        context.get_wall_clock().get_command_time_s(context.get_wall_ms(), context.get_time_us());
+    let result = range.is_serving().then(|| state.find_store()?.find_result(command, time_s))??;
     // These two are not stored: they describe the key's present state, which this replica may not have.
     (!matches!(result.status, WriteStatus::IdExpired | WriteStatus::IdMismatch)).then_some(result)
 }
@@ -220,7 +226,10 @@ pub(super) fn has_command_time(request: &Request, context: &NodeContext) -> bool
 
 /// A command's time expires an ID with a lifetime, so it must not be ahead. It is the start of a permanent ID's age, so
 /// there it must not be behind.
-fn encode_payload(command: &Command, context: &NodeContext) -> bytes::Bytes {
+fn encode_payload(command: &Command, context: &mut NodeContext) -> bytes::Bytes {
+    if is_permanent_id(&command.request_id) {
+        context.record_stamp();
+    }
     let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
     let time_s = match clock.get_latest_time_s(now_us) {
         Some(time_s) if is_permanent_id(&command.request_id) => time_s,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochkv_client::proto::{BackupChunk, encode_json};
 use epochkv_client::{Refusal, RefusalReason};
 use epochkv_consensus::{Epoch, RangeId};
-use epochkv_kv::{IdSelection, Store};
+use epochkv_kv::{SelectionQuery, Store};
 use epochkv_node::{RangeCopy, Request, Response};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
@@ -50,7 +50,7 @@ pub async fn start_backup(
     node: &NodeHandle,
     budget: &CopyBudget,
     range: RangeId,
-    selection: Option<IdSelection>,
+    selection: Option<SelectionQuery>,
 ) -> Result<ChunkStream, Refusal> {
     let RangeCopy { epoch, store } = match node.execute(Request::Copy(range)).await {
         Response::Copy(copy) => *copy,
@@ -65,10 +65,10 @@ pub async fn start_backup(
     };
     let permit = budget.reserve_store(&store)?;
     let (sender, receiver) = mpsc::channel(1);
-    if let Some(selection) = selection {
+    if let Some(SelectionQuery { selection, exemptions }) = selection {
         tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            let selection_stats = encode_json(&store.measure_selection(&selection));
+            let selection_stats = encode_json(&store.measure_selection(&selection, exemptions));
             let header = create_header(&epoch, &store);
             _ = sender.try_send(Ok(BackupChunk { selection_stats, is_last: true, ..header }));
         });

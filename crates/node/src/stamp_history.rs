@@ -1,0 +1,65 @@
+//! What a node remembers about the times that it gave to permanent request IDs, so that none looks older than it is.
+//!
+//! Clocks that are behind cannot be recognized until they are corrected. So the node stores each forward jump of its time,
+//! and a removal counts no jump as a part of an ID's age. A restart can hide the correction, so it counts as a jump if the
+//! previous process gave stamps under clocks that never settled.
+
+use epochkv_api::ClockJumps;
+use serde::{Deserialize, Serialize};
+
+/// The time has jumped if it differs from the monotonic clock's prediction by more than this.
+const MAX_DRIFT_S: u32 = 15;
+/// How far [`StampHistory::unsettled_stamp_s`] may be behind the latest stamp.
+const MAX_STAMP_LAG_S: u32 = 5;
+
+/// The durable part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StampHistory {
+    pub jumps: ClockJumps,
+    /// The time of the latest stamp that the clocks have not confirmed by settling.
+    unsettled_stamp_s: Option<u32>,
+}
+
+/// A node's stamp time at one tick.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StampTime {
+    /// No stamp of the present is earlier than this Unix second.
+    pub time_s: u32,
+    /// The value that `time_s` would have without a jump; `None` at the first reading of a process.
+    pub predicted_s: Option<u32>,
+    pub is_settled: bool,
+    /// Whether the clocks have jumped forward, and `time_s` has yet to follow.
+    pub is_behind: bool,
+}
+
+impl StampTime {
+    pub fn has_jumped(&self) -> bool {
+        self.predicted_s.is_none_or(|time_s| time_s.abs_diff(self.time_s) > MAX_DRIFT_S)
+    }
+}
+
+impl StampHistory {
+    /// Returns the history after a tick at `now`, if it changes.
+    pub fn advance_time(&self, now: StampTime) -> Option<Self> {
+        let mut next = self.clone();
+        if now.has_jumped() {
+            let from_s = now.predicted_s.or(self.unsettled_stamp_s);
+            let from_s = from_s.filter(|from_s| from_s.abs_diff(now.time_s) > MAX_DRIFT_S);
+            next.jumps.record_jump(from_s.unwrap_or(now.time_s), now.time_s);
+            next.unsettled_stamp_s = self.unsettled_stamp_s.map(|_| now.time_s);
+        }
+        if now.is_settled {
+            next.unsettled_stamp_s = None;
+        } else if now.is_behind {
+            next.unsettled_stamp_s.get_or_insert(now.time_s);
+        }
+        (next != *self).then_some(next)
+    }
+
+    /// Returns the history after a stamp at `now`, if it changes.
+    pub fn record_stamp(&self, now: StampTime) -> Option<Self> {
+        let is_recent = |stamp_s: u32| stamp_s.abs_diff(now.time_s) <= MAX_STAMP_LAG_S;
+        (!now.is_settled && !self.unsettled_stamp_s.is_some_and(is_recent))
+            .then(|| Self { jumps: self.jumps.clone(), unsettled_stamp_s: Some(now.time_s) })
+    }
+}
