@@ -44,7 +44,7 @@ async fn upgrade_with_clocks_that_are_briefly_behind_applies_nothing_twice() {
     cluster.local.add_override("repair_future_horizon=true").await.unwrap();
     cluster.restart_with_offset(-YEAR_S).await;
     tokio::time::sleep(JUMP_DURATION).await;
-    assert_eq!(cluster.run_successfully("cluster status")["cluster_version"], 3);
+    assert_eq!(cluster.run_successfully("cluster status")["cluster_version"], 4);
     cluster.set_all_offsets(YEAR_S);
     let status = cluster.run_line(&booking).1["status"].clone();
     assert_eq!(cluster.run_successfully("get booked")["value"], "2");

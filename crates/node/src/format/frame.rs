@@ -380,4 +380,16 @@ pub(crate) enum PeerMessage<M = Message> {
     Relay(Box<Envelope>),
     /// Some range treats the request IDs that expire at these Unix seconds as expired, although they are yet to come.
     ExpiredTimes(std::ops::Range<u32>),
+    /// `Forward` or `RelayRequest`, for a change with a permanent request ID. Its record gets at least the stamp `first_use_s`.
+    ForwardWithFirstUse {
+        request_number: u64,
+        path: Option<RelayPath>,
+        first_use_s: u32,
+        request: Box<Request>,
+    },
+    /// The forwarded attempt had no effect, because a removal may have deleted the record of an earlier one.
+    RejectFirstUse {
+        request_number: u64,
+        stamp_floor_s: u32,
+    },
 }

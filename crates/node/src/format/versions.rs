@@ -83,6 +83,10 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             }
             Self::RelayRequest { request, .. } => request.get_min_version().max(ClusterVersion::V3),
             Self::Relay(envelope) => envelope.message.get_min_version(),
+            Self::ForwardWithFirstUse { request, .. } => {
+                request.get_min_version().max(ClusterVersion::V4)
+            }
+            Self::RejectFirstUse { .. } => ClusterVersion::V4,
         }
     }
 }

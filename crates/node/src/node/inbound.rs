@@ -266,10 +266,23 @@ impl Node {
             }
             PeerMessage::Digest { range, digest } => self.compare_digest(sender, range, digest),
             PeerMessage::Forward { request_number, request } => {
-                self.handle_forward(sender, request_number, None, *request)
+                self.handle_forward(sender, request_number, None, 0, *request)
             }
             PeerMessage::RelayRequest { request_number, path, request } => {
-                self.handle_forward(sender, request_number, Some(path), *request)
+                self.handle_forward(sender, request_number, Some(path), 0, *request)
+            }
+            PeerMessage::ForwardWithFirstUse { request_number, path, first_use_s, request } => {
+                self.handle_forward(sender, request_number, path, first_use_s, *request)
+            }
+            PeerMessage::RejectFirstUse { request_number, stamp_floor_s } => {
+                let Self { requests, ranges, context, .. } = self;
+                requests.handle_first_use_rejection(
+                    sender,
+                    request_number,
+                    stamp_floor_s,
+                    ranges,
+                    context,
+                )
             }
             PeerMessage::Relay(envelope) => {
                 self.configuration.handle_envelope(*envelope, &mut self.ranges, &mut self.context)
@@ -335,11 +348,15 @@ impl Node {
         sender: NodeId,
         request_number: u64,
         path: Option<RelayPath>,
+        first_use_s: u32,
         request: Request,
     ) {
         let peer = self.context.links.find_peer(sender);
         let boot = peer.and_then(Peer::get_boot).expect("the link is established");
-        self.start_request(request, Caller::Peer { node: sender, boot, request_number, path });
+        self.start_request(
+            request,
+            Caller::Peer { node: sender, boot, request_number, path, first_use_s },
+        );
     }
 
     fn handle_stream_item(&mut self, donor: NodeId, id: RangeId, stream: u64, item: StreamItem) {

@@ -95,6 +95,8 @@ pub(crate) struct RangeData {
     pub durable: DurableState,
     /// The version of absent keys, which changes only at a closing.
     pub version_floor: u64,
+    /// See [`Store::get_stamp_floor_s`].
+    pub stamp_floor_s: u32,
     pub volatile: VolatileState,
     pub supervision: Supervision,
     slack: slack::Slack,
@@ -161,6 +163,7 @@ impl Range {
             group: GroupKey::from_epoch(epoch, context.get_own_id()),
             is_streaming: false,
             version_floor: durable.state.find_store().map_or(0, Store::get_version_floor),
+            stamp_floor_s: durable.state.find_store().map_or(0, Store::get_stamp_floor_s),
             durable,
             volatile,
             slack: slack::Slack::new(epoch),

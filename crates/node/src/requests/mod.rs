@@ -1,6 +1,7 @@
 //! The requests in flight at this node. Each one gets exactly one answer, at the latest at its deadline.
 
 mod configuration_entries;
+mod first_use;
 mod pending;
 mod redirecting_peers;
 mod responses;
@@ -36,6 +37,8 @@ pub(crate) enum Caller {
         boot: BootId,
         request_number: u64,
         path: Option<RelayPath>,
+        /// See [`first_use`]; 0 if the message has none.
+        first_use_s: u32,
     },
     /// This node's own use of the configuration log.
     Internal,
@@ -70,6 +73,8 @@ struct PendingRequest {
     charge: WriteCharge,
     arrived_at_us: u64,
     moved_at_us: u64,
+    /// For a change with a permanent request ID: the lowest stamp of its record; see [`first_use`].
+    first_use_s: Option<u32>,
     /// The attempts that may have taken effect.
     open_attempt_count: u32,
     /// The replicas that were tried, in order.

@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::configuration_entries::ConfigurationEntries;
+use super::first_use::find_first_use_s;
 use super::responses::reply_to_boot;
 use super::submission::{find_carried_result, has_command_time};
 use super::{Caller, Location, PendingRequest, RequestRouter};
@@ -20,7 +21,7 @@ use crate::format::{PeerMessage, RelayPath};
 use crate::memory::WriteCharge;
 use crate::overlay::MAX_HOP_COUNT;
 use crate::range::{Range, RangeTable};
-use crate::{Refusal, Request, Response};
+use crate::{ClusterVersion, Refusal, Request, Response};
 
 /// How long a request waits for the local replica's switch, or for a silent node, before it tries another replica.
 pub(super) const ATTEMPT_TIMEOUT_US: u64 = 1_300_000;
@@ -92,8 +93,8 @@ impl PendingRequest {
     /// Notes that a forwarded attempt, the latest or an earlier one, has ended without effect.
     ///
     /// No attempt is closed twice: a link delivers each `Forward` at most once, its receiver consumes the request with
-    /// its one `Reply` or `Redirect`, and that goes only to the boot that owns the request number.
-    fn close_refused_attempt(&mut self) {
+    /// its one `Reply`, `Redirect` or `RejectFirstUse`, and that goes only to the boot that owns the request number.
+    pub(super) fn close_refused_attempt(&mut self) {
         self.open_attempt_count =
             self.open_attempt_count.checked_sub(1).expect("a Forward has at most one answer");
     }
@@ -115,6 +116,7 @@ impl RequestRouter {
             } else {
                 0
             }),
+            first_use_s: find_first_use_s(&request, caller, context),
             request,
             caller,
             location: Location::Queued,
@@ -133,7 +135,7 @@ impl RequestRouter {
         }
     }
 
-    fn refuse_request(
+    pub(super) fn refuse_request(
         &mut self,
         pending: PendingRequest,
         refusal: Refusal,
@@ -142,7 +144,7 @@ impl RequestRouter {
         self.answer_request(pending, Response::Refused(refusal), Release::Immediately, context);
     }
 
-    fn route_request(
+    pub(super) fn route_request(
         &mut self,
         request_number: u64,
         mut pending: PendingRequest,
@@ -174,6 +176,10 @@ impl RequestRouter {
             && has_command_time(&pending.request, context)
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))
         {
+            if pending.may_have_lost_record(range, context) {
+                let floor_s = range.data.stamp_floor_s;
+                return self.renew_first_use(request_number, pending, floor_s, ranges, context);
+            }
             if let Err(refusal) = self.submit_request(range, request_number, &mut pending, context)
             {
                 return self.refuse_request(pending, refusal, context);
@@ -198,7 +204,7 @@ impl RequestRouter {
             return self.refuse_request(pending, Refusal::Unavailable, context);
         }
         let local = find_local_range(&pending.request, ranges).and_then(|id| ranges.find(id));
-        if let Caller::Peer { node, boot, request_number: peer_request_number, path } =
+        if let Caller::Peer { node, boot, request_number: peer_request_number, path, .. } =
             pending.caller
         {
             let path = path.filter(|_| pending.tried.is_empty());
@@ -250,12 +256,18 @@ impl RequestRouter {
             context.links.request_local_echo(node, context.get_time_us());
         }
         let request = Box::new(pending.request.clone());
-        let message = if node == path.target {
-            PeerMessage::Forward { request_number, request }
-        } else {
+        let remaining_path = (node != path.target).then(|| {
             context.count_event("request_relayed");
-            let path = RelayPath { remaining_hop_count: path.remaining_hop_count - 1, ..path };
-            PeerMessage::RelayRequest { request_number, path, request }
+            RelayPath { remaining_hop_count: path.remaining_hop_count - 1, ..path }
+        });
+        let first_use_s =
+            pending.first_use_s.filter(|_| context.get_cluster_version() >= ClusterVersion::V4);
+        let message = match (first_use_s, remaining_path) {
+            (Some(first_use_s), path) => {
+                PeerMessage::ForwardWithFirstUse { request_number, path, first_use_s, request }
+            }
+            (None, Some(path)) => PeerMessage::RelayRequest { request_number, path, request },
+            (None, None) => PeerMessage::Forward { request_number, request },
         };
         match pending.caller {
             // The node's own command can report an epoch whose closing it has not synced.

@@ -57,7 +57,7 @@ impl RequestRouter {
         match &pending.request {
             Request::Write(command) => match self.check_write(range, command, context) {
                 Ok(()) => {
-                    let payload = encode_payload(command, context);
+                    let payload = encode_payload(command, pending.first_use_s, context);
                     range.submit_payload(request_number, xxh3_64(&command.key), payload, context);
                     let proposer = range.data.supervision.proposer;
                     if let Some(node) = proposer.map(|index| range.data.nodes[usize::from(index)]) {
@@ -95,10 +95,11 @@ impl RequestRouter {
             && let Request::Write(command) = &pending.request
             // The closing may raise the version floor, against which a restored key must be checked.
             && !matches!(command.operation, Operation::Restore(_))
+            && !pending.is_below_stamp_floor(range)
             && has_command_time(&pending.request, context)
             && self.check_write(range, command, context).is_ok()
         {
-            let payload = encode_payload(command, context);
+            let payload = encode_payload(command, pending.first_use_s, context);
             range.submit_to_next_leader(request_number, xxh3_64(&command.key), payload, context);
             pending.open_attempt_count += 1;
         }
@@ -226,7 +227,11 @@ pub(super) fn has_command_time(request: &Request, context: &NodeContext) -> bool
 
 /// A command's time expires an ID with a lifetime, so it must not be ahead. It is the start of a permanent ID's age, so
 /// there it must not be behind.
-fn encode_payload(command: &Command, context: &mut NodeContext) -> bytes::Bytes {
+fn encode_payload(
+    command: &Command,
+    first_use_s: Option<u32>,
+    context: &mut NodeContext,
+) -> bytes::Bytes {
     if is_permanent_id(&command.request_id) {
         context.record_stamp();
     }
@@ -235,7 +240,7 @@ fn encode_payload(command: &Command, context: &mut NodeContext) -> bytes::Bytes 
         Some(time_s) if is_permanent_id(&command.request_id) => time_s,
         _ => clock.get_command_time_s(context.get_wall_ms(), now_us),
     };
-    encode_write(command, time_s, context.get_cluster_version())
+    encode_write(command, time_s.max(first_use_s.unwrap_or(0)), context.get_cluster_version())
 }
 
 fn start_read(

@@ -63,7 +63,9 @@ impl Simulation {
             self.faults.wrong_clocks.extend(0..self.machines.len());
             self.scenario.faults.retain(|&kind| kind != FaultKind::ClusterClockJump);
             self.faults.version_1_clock_error_ms = Some(error_ms);
-            self.scenario.settings.repair_future_horizon = true;
+            for machine in &mut self.machines {
+                machine.config.settings.repair_future_horizon = true;
+            }
         }
     }
 

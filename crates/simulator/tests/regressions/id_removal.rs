@@ -3,7 +3,7 @@
 use epochkv_consensus::{KeyInterval, NodeId};
 use epochkv_kv::{Command, IdSelection, Operation, RemovalStep};
 use epochkv_node::Request;
-use epochkv_simulator::{Action, NodeFault};
+use epochkv_simulator::{Action, NodeFault, Scenario};
 
 use crate::scripts::*;
 
@@ -116,4 +116,31 @@ fn removal_keeps_a_request_id_that_was_used_while_all_clocks_had_jumped_back() {
         send_booking(115_000, 2),
         set_offsets(117_000, 0),
     ]);
+}
+
+fn create_four_node_scenario(script: &[Script]) -> Scenario {
+    Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0],
+        initial_node_count: 4,
+        delays_us: [[500; 5]; 5],
+        ..create_idle_scenario(LEADER, script)
+    }
+}
+
+/// The stamp floor is an hour ahead of every first use.
+#[test]
+fn new_id_executes_through_every_node_after_a_removal_with_a_future_cutoff() {
+    for node in [1, 4] {
+        let increment = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        let script = [
+            drain_node(START_MS, 4),
+            send_booking(20_000, 2),
+            send_stamp_floor(21_000, 2, START_WALL_S + 3_600),
+            send_removal(24_000, 2, START_WALL_S + 3_600),
+            send_write(28_000, node, "booking-2", increment),
+        ];
+        let counters = assert_last_request_is_answered(create_four_node_scenario(&script));
+        assert_ne!(counters.get_count("attempt_before_id_removal"), 0);
+    }
 }
