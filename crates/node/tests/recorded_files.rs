@@ -108,7 +108,9 @@ fn check_data_directory(version: ClusterVersion, other_version: u64) {
 
     for supported in [ClusterVersion::V2, ClusterVersion::V3] {
         let error = Process::start(directory.path(), supported, 2).err().unwrap().to_string();
-        let expected = format!("format_version 4, above the supported version {supported}");
+        // The log's first record above the supported version is the one that is refused.
+        let refused = if version > supported { version } else { ClusterVersion::LATEST };
+        let expected = format!("format_version {refused}, above the supported version {supported}");
         assert!(error.contains(&expected), "{error}");
     }
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
