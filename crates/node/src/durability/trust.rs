@@ -21,6 +21,8 @@ use crate::range::{Range, RangeTable};
 /// The count of earlier boots whose trust levels are kept, besides those that a replica refers to. In a crash loop, a
 /// switch can take many boots to finish. A dropped boot cannot be distinguished from one of another directory.
 const MAX_BOOT_COUNT: usize = 1_024;
+/// The count of earlier boots whose last log positions are kept for the comparison with a peer's late report.
+const MAX_END_POSITION_COUNT: usize = 64;
 
 /// The marker of the running log.
 pub(super) struct LogMarker<F: FileSystem> {
@@ -110,7 +112,10 @@ pub(super) fn assess_boot<F: FileSystem>(
     }
     node.recovered_position = LogPosition(recovered.position);
     // The trust levels are in the first batch, so they are durable before the marker says that the log is current.
-    TrustAssessor::new(&mut node.ranges, &mut node.context).lower_trust(trust, log_id);
+    TrustAssessor::new(&mut node.ranges, &mut node.context).lower_trust(trust, |metadata| {
+        metadata.log_id = log_id;
+        metadata.record_log_end(LogPosition(recovered.position));
+    });
     Ok(marker)
 }
 
@@ -131,6 +136,21 @@ impl Metadata {
         self.boots.extend(latest_boots);
         self.boots.iter_mut().for_each(|(_, worst)| *worst = trust.max(*worst));
         self.boots.push((boot, DiskTrust::Trusted));
+    }
+
+    /// Notes that the latest boot has ended at `position`. Call it before the running boot joins the list.
+    fn record_log_end(&mut self, position: LogPosition) {
+        let positions = &mut self.extension.log_ends.positions;
+        positions.extend(self.boots.last().map(|&(boot, _)| (boot, position)));
+        positions.drain(..positions.len().saturating_sub(MAX_END_POSITION_COUNT));
+    }
+
+    /// Returns a log position that `boot` cannot have passed unless the directory was rolled back, if one is recorded.
+    fn find_log_end(&self, boot: BootId) -> Option<LogPosition> {
+        let positions = &self.extension.log_ends.positions;
+        // The first entry follows an older boot. An unknown one may have continued the log of any of them.
+        let entry = positions.iter().find(|&&(other, _)| other == boot).or(positions.first());
+        entry.map(|&(_, position)| position)
     }
 
     /// Trusts the node and each boot, if they are unverified.
@@ -158,11 +178,11 @@ impl<'a> TrustAssessor<'a> {
         Self { ranges, context }
     }
 
-    /// Applies `trust` to the node's log `log_id`, and to every replica whose epoch does not name the running boot.
-    fn lower_trust(&mut self, trust: DiskTrust, log_id: u64) {
+    /// Applies `trust` to the metadata after `update`, and to every replica whose epoch does not name the running boot.
+    fn lower_trust(&mut self, trust: DiskTrust, update: impl FnOnce(&mut Metadata)) {
         let (boot, referenced_boots) = (self.context.get_boot(), self.list_referenced_boots());
         self.context.update_metadata(|metadata| {
-            metadata.log_id = log_id;
+            update(metadata);
             metadata.lower_trust(boot, trust, &referenced_boots);
         });
         for range in
@@ -191,7 +211,7 @@ impl<'a> TrustAssessor<'a> {
         if let [.., (_, DiskTrust::Trusted), _] = self.context.get_metadata().boots[..] {
             tracing::warn!("this node has run on other data than its data directory holds");
             self.context.count_event("marker_distrusted");
-            self.lower_trust(DiskTrust::Unverified, self.context.get_metadata().log_id);
+            self.lower_trust(DiskTrust::Unverified, |_| {});
         }
     }
 
@@ -250,6 +270,9 @@ impl<'a> TrustAssessor<'a> {
         log_position: LogPosition,
         recovered_position: LogPosition,
     ) {
+        // The boots after `boot` may have taken the log past `log_position` again.
+        let recovered_position =
+            self.context.get_metadata().find_log_end(boot).unwrap_or(recovered_position);
         if boot == self.context.get_boot()
             || !(LogPosition(1)..log_position).contains(&recovered_position)
         {

@@ -42,6 +42,17 @@ pub(crate) struct MetadataExtension {
     pub exempt_record_bytes: u64,
     /// Since cluster version 4.
     pub stamp_history: StampHistory,
+    /// Before cluster version 4 it does not survive a restart.
+    pub log_ends: LogEnds,
+}
+
+/// What the latest starts have found at the end of the log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LogEnds {
+    /// The latest earlier boots, oldest first, each with its last log position that the next boot found.
+    pub positions: Vec<(BootId, LogPosition)>,
+    /// The latest boot that dropped an invalid last frame, and had no marker to show that the frame was never synced.
+    pub dropped_frame_boot: Option<BootId>,
 }
 
 /// [`Metadata`] without its extension.
@@ -50,10 +61,14 @@ struct MetadataBase(#[serde(with = "Metadata")] Metadata);
 
 impl Serialize for Metadata {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.format_version {
-            ClusterVersion::V1 => Self::serialize(self, serializer),
-            _ => (MetadataBase(self.clone()), &self.extension).serialize(serializer),
+        if self.format_version == ClusterVersion::V1 {
+            return Self::serialize(self, serializer);
         }
+        let mut extension = self.extension.clone();
+        if self.format_version < ClusterVersion::V4 {
+            extension.log_ends = LogEnds::default();
+        }
+        (MetadataBase(self.clone()), extension).serialize(serializer)
     }
 }
 

@@ -6,6 +6,7 @@ mod clock_frames;
 mod gossip;
 mod held_messages;
 mod peer;
+mod previous_positions;
 mod reliable_channel;
 mod second_clock;
 
@@ -310,7 +311,9 @@ impl Links {
     ) -> &mut Vec<u8> {
         let sync = sync.filter(|_| self.is_pipelined);
         let target_bytes = self.body_target_bytes;
-        let link = &mut self.get_peer_mut(node).channels[channel as usize];
+        let peer = self.get_peer_mut(node);
+        peer.send_previous_positions();
+        let link = &mut peer.channels[channel as usize];
         match sync {
             Some(sync) => link.held.get_open_body(sync, target_bytes),
             None => link.get_open_body(target_bytes, due_us),
@@ -409,8 +412,8 @@ impl Links {
                 .map(|difference_us| now_us as i64 - local_sent_at_us(difference_us));
             self.clock.follow_peer(now_us, heartbeat.promise, transit_us);
         }
-        if let Handshake::Reset { previous: Some((boot, log_position)) } = handshake {
-            self.send_message(sender, &PeerMessage::PreviousPosition { boot, log_position });
+        if is_addressed || handshake == Handshake::Reset {
+            peer.send_previous_positions();
         }
         Arrival { has_reset: handshake != Handshake::Unchanged, is_in_order }
     }

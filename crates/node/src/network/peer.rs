@@ -5,6 +5,7 @@ use epochkv_consensus::{BootId, LinkState, LogPosition, Timestamp};
 
 use super::SNAPSHOT_WINDOW_BYTES;
 use super::clock::PathEstimate;
+use super::previous_positions::PreviousPositions;
 use super::reliable_channel::ReliableChannel;
 
 use crate::Channel;
@@ -52,6 +53,7 @@ pub(crate) struct Peer {
     /// While the buffers exceed their limit: their state at the last comparison.
     overflow: Option<BufferSample>,
     pub(super) log_position: LogPosition,
+    previous_positions: PreviousPositions,
     processing_delay_ms: u16,
     pub(super) monitored_until_us: u64,
     pub(super) echoes_until_us: u64,
@@ -92,10 +94,8 @@ pub(crate) struct Assessment {
 pub(super) enum Handshake {
     Stale,
     Unchanged,
-    /// Messages were lost in both directions. `previous` is the boot and log position that were replaced.
-    Reset {
-        previous: Option<(BootId, LogPosition)>,
-    },
+    /// Messages were lost in both directions.
+    Reset,
 }
 
 impl Peer {
@@ -248,6 +248,12 @@ impl Peer {
         self.generation += 1;
         self.overflow = None;
         self.channels = Default::default();
+        self.previous_positions.record_reset();
+    }
+
+    /// Starts a new link with the log positions of the peer's earlier boots, unless the peer has acted on them.
+    pub(super) fn send_previous_positions(&mut self) {
+        self.previous_positions.send_positions(&mut self.channels[Channel::Control as usize]);
     }
 
     pub(super) fn handle_endpoint(&mut self, source: Endpoint) -> Handshake {
@@ -262,17 +268,18 @@ impl Peer {
         self.remote = Some(source);
         if source.boot == remote.boot {
             (self.channels, self.overflow) = Default::default();
-            return Handshake::Reset { previous: None };
+            self.previous_positions.record_reset();
+            return Handshake::Reset;
         }
         // Boots are unordered, so a late frame can bring back a dead one. The new generation ensures that the live boot
         // then starts a new link too, rather than repeat messages that were already delivered.
         self.reset_channels();
-        let previous = Some((remote.boot, std::mem::take(&mut self.log_position)));
+        self.previous_positions.add_position(remote.boot, std::mem::take(&mut self.log_position));
         (self.path, self.received, self.gossip, self.is_reachable, self.latest_echo_us) =
             Default::default();
         self.link_state =
             LinkState { grant_expiry_us: self.link_state.grant_expiry_us, ..LinkState::default() };
-        Handshake::Reset { previous }
+        Handshake::Reset
     }
 
     /// Handles the link's part of a frame, and returns whether the frame directly follows those handled so far.
@@ -287,6 +294,10 @@ impl Peer {
         link.must_send |= has_body && header.channel == Channel::Bulk;
         let acknowledged_bytes = link.acknowledged_bytes;
         let is_in_order = link.receive_frame(header.position, has_body, now_us, round_trip_us);
+        if let Some(heartbeat) = header.heartbeat.filter(|_| header.channel == Channel::Control) {
+            let log_position = self.log_position.max(heartbeat.log_position);
+            self.previous_positions.record_heartbeat(link, log_position);
+        }
         // Only the last frame of a flush has a heartbeat, so no echo advances while a large flush is in transit in either
         // direction. Its progress counts as an answer, which [`MAX_EXTRA_ECHO_AGE_US`] bounds.
         let has_progress = (is_in_order && has_body && header.heartbeat.is_none())

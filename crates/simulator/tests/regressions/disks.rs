@@ -165,6 +165,30 @@ fn late_report_of_a_repaired_rollback_leaves_a_trusted_replica_usable() {
     assert_ne!(counters.get_count("rollback_detected_by_peer"), 0);
 }
 
+/// Only node 3 remembers how far node 1 had written. Its report is lost with the link: in a long one-way partition, or
+/// in a restart of node 1, whose log has by then passed the reported position again.
+#[test]
+fn report_of_a_rollback_is_repeated_after_a_link_reset() {
+    let send_writes = |times_ms: std::ops::Range<u64>| -> Script {
+        times_ms.step_by(20).flat_map(|time_ms| send_puts(time_ms, &[2], 1)).collect()
+    };
+    for (cut_ms, restarted_nodes) in [(35_000, &[][..]), (8_000, &[1])] {
+        let script = [
+            create_script(2_500, Action::Backup(NodeId(1))),
+            send_writes(3_000..3_400),
+            cut_links(7_000, &[3], &[1], cut_ms),
+            inject_fault(7_100, &[2, 4, 5], NodeFault::Kill, 100),
+            inject_fault(7_100, &[1], NodeFault::PowerLoss, 100),
+            inject_fault(7_100, &[1], NodeFault::Rollback, 100),
+            send_writes(11_000..13_500),
+            inject_fault(14_000, restarted_nodes, NodeFault::Kill, 100),
+        ];
+        let scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+        let counters = assert_passes(Scenario { duration_us: (9_000 + cut_ms) * 1000, ..scenario });
+        assert_eq!(counters.get_count("rollback_detected_by_peer"), 1, "cut_ms {cut_ms}");
+    }
+}
+
 #[test]
 fn late_report_of_an_emptied_disk_does_not_reject_the_rebuilt_log() {
     let script = [
