@@ -6,7 +6,7 @@ use epochkv_api::{
     BootId, CommandTicket, ConfigAnswer, ConfigQuery, Directory, Epoch, Genesis, NodeId,
     NodeStatus, OperatorCommand, RangeId, ReplicaStatus,
 };
-use epochkv_kv::{BackupItem, RemovedIdSet, SelectionQuery, SelectionStats};
+use epochkv_kv::{BackupItem, ExpiredIdSet, RemovedIdSet, SelectionQuery, SelectionStats};
 use tokio::{sync::OnceCell, time::Duration};
 use tonic::{Status, Streaming};
 
@@ -184,7 +184,7 @@ impl NodeClient {
         selection: Option<&SelectionQuery>,
     ) -> Result<BackupStream, Error> {
         let id_selection = selection.map(proto::encode_json).unwrap_or_default();
-        let request = proto::BackupRequest { range_id: range.0, id_selection };
+        let request = proto::BackupRequest { range_id: range.0, id_selection, keeps_id_sets: true };
         let mut chunks = self.read(|mut stub| async move { stub.backup(request).await }).await?;
         let timeout = self.connector.options.timeout;
         let header = receive_chunk(&mut chunks, timeout).await?;
@@ -200,6 +200,7 @@ impl NodeClient {
             epoch: decode_json(&header.epoch)?,
             version_floor: header.version_floor,
             removed_ids: proto::decode_optional_json(&header.removed_ids)?.unwrap_or_default(),
+            expired_ids: proto::decode_optional_json(&header.expired_ids)?,
             selection_stats: proto::decode_optional_json(&header.selection_stats)?,
             chunks,
             timeout,
@@ -239,6 +240,8 @@ pub struct BackupStream {
     pub version_floor: u64,
     /// The request IDs whose records an operator may have removed.
     pub removed_ids: RemovedIdSet,
+    /// The request IDs whose records expiry may have deleted, if the node knows them.
+    pub expired_ids: Option<ExpiredIdSet>,
     /// What the range holds of the selection of [`NodeClient::open_copy`].
     pub selection_stats: Option<SelectionStats>,
     chunks: Streaming<proto::BackupChunk>,

@@ -7,6 +7,7 @@
 mod backup;
 mod codec;
 mod command;
+mod expired_ids;
 mod packed_map;
 mod payload;
 mod records;
@@ -18,6 +19,7 @@ mod validation;
 pub use backup::{BackupItem, MalformedBackupItem, RestoredRecord};
 pub use codec::DecodeError;
 pub use command::*;
+pub use expired_ids::ExpiredIdSet;
 pub use packed_map::prefetch_value;
 pub use payload::{encode_command, get_encoded_key};
 pub use records::parse_counter;

@@ -6,6 +6,8 @@
 use epochkv_types::KeyInterval;
 use serde::{Deserialize, Serialize};
 
+use crate::ExpiredIdSet;
+
 /// Above this count, a range joins the [`RemovedIds`] of neighboring intervals.
 const MAX_REMOVED_INTERVAL_COUNT: usize = 64;
 
@@ -62,6 +64,9 @@ pub enum RemovalStep {
     AdoptRemovedIds(RemovedIdSet),
     /// Since cluster version 4: like [`Self::RemoveRecords`], without the exempt records.
     RemoveUnlessExempt(IdSelection, IdExemptions),
+    /// Since cluster version 4: adopts the expired IDs of a backup's source. Those without a record are answered as
+    /// expired. The status is `ConditionFailed` until that is in effect.
+    AdoptExpiredIds(ExpiredIdSet),
 }
 
 impl RemovalStep {
@@ -75,6 +80,7 @@ impl RemovalStep {
                 get_size(&selection.keys)
             }
             Self::AdoptRemovedIds(set) => set.0.iter().map(|ids| get_size(&ids.keys)).sum(),
+            Self::AdoptExpiredIds(set) => set.get_size(),
         }
     }
 }

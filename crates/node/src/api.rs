@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use epochkv_api::Refusal;
-use epochkv_consensus::{NodeId, RangeId};
+use epochkv_consensus::NodeId;
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, ConfigResult};
 use epochkv_kv::{Command, Operation, ReadResult, Scan, ScanPage, WriteResult};
 use serde::{Deserialize, Serialize};
 
-use crate::RangeCopy;
 use crate::range_copy::reject_encoding;
+use crate::{CopyRequest, RangeCopy};
 
 /// The largest frame that a node sends or accepts, in bytes.
 pub const MAX_FRAME_SIZE: usize = 64 << 20;
@@ -37,7 +37,7 @@ pub enum Request {
     Query(ConfigQuery),
     /// Reads a whole key range. It is refused unless this node's own replica can confirm the read.
     #[serde(skip_serializing, deserialize_with = "reject_encoding")]
-    Copy(RangeId),
+    Copy(CopyRequest),
 }
 
 impl Request {

@@ -80,4 +80,4 @@ pub use job::{Job, JobResult};
 pub use memory::SMALL_PAYLOAD_BYTES;
 pub use network::SIMULATED_HOST_PREFIX;
 pub use node::{Node, open_node};
-pub use range_copy::RangeCopy;
+pub use range_copy::{CopyRequest, RangeCopy};

@@ -3,9 +3,18 @@
 //! A copy is a read of every key. The replica that confirms the read clones its own store, and the request is never
 //! forwarded: a read that another replica has confirmed says nothing about the state of this one.
 
-use epochkv_consensus::Epoch;
+use epochkv_consensus::{Epoch, RangeId};
 use epochkv_kv::Store;
 use serde::Deserializer;
+
+/// The request for a [`RangeCopy`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyRequest {
+    /// The key range.
+    pub range: RangeId,
+    /// Whether the copy must be one point of the range's history, which can cost a switch. Otherwise only each key is.
+    pub is_point: bool,
+}
 
 /// The state of one range, with every write that was acknowledged before the request arrived.
 #[derive(Clone, Debug)]
@@ -14,6 +23,8 @@ pub struct RangeCopy {
     pub epoch: Epoch,
     /// A copy-on-write clone of the replica.
     pub store: Store,
+    /// The expiry horizon of `store`.
+    pub horizon_s: u32,
 }
 
 impl PartialEq for RangeCopy {

@@ -2,6 +2,7 @@
 //!
 //! A backup asks any node that has a replica, however stale, until copies cover every key. Each copy is a read of all
 //! its keys in the clients' history, and must hold the request record of every write that was acknowledged before it.
+//! A copy that must be one point of its range's history also holds those acknowledged before any of its writes was sent.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +12,7 @@ use epochkv_kv::{
     BackupItem, Command, Operation, RestoredRecord, Store, WriteResult, WriteStatus,
     get_request_expiry_s,
 };
-use epochkv_node::{RangeCopy, Request, Response, Settings};
+use epochkv_node::{CopyRequest, RangeCopy, Request, Response, Settings};
 
 use crate::faults::REMOVAL_KEY;
 use crate::simulation::Simulation;
@@ -19,6 +20,8 @@ use crate::{Failure, FailureKind, Scenario};
 
 /// The share of the runs that restore their last backup. A restore is a second, short run.
 const RESTORE_PROBABILITY: f64 = 0.1;
+/// One in this many seeds asks for points. In dependency order those cause so many switches that no epoch grows old.
+const POINT_SEED_INTERVAL: u64 = 8;
 /// The most copies in flight. One that waits at a paused node must not stop the backup.
 const MAX_COPY_COUNT: usize = 8;
 
@@ -27,6 +30,8 @@ const MAX_COPY_COUNT: usize = 8;
 pub(crate) struct Backups {
     /// By request ID, the write, its result and the time of its first acknowledgement.
     results: BTreeMap<Bytes, (Command, WriteResult, u64)>,
+    /// By request ID, the time of the first attempt.
+    invocations_us: BTreeMap<Bytes, u64>,
     has_started: bool,
     /// The requests of the running backup, by call ID.
     call_ids: Vec<u64>,
@@ -36,6 +41,23 @@ pub(crate) struct Backups {
 }
 
 impl Backups {
+    pub fn record_request(&mut self, request: &Request, invoked_us: u64) {
+        if let Request::Write(command) = request {
+            self.invocations_us.entry(command.request_id.clone()).or_insert(invoked_us);
+        }
+    }
+
+    /// Returns the latest time at which a write of `store` was first sent.
+    fn find_last_invocation_us(&self, store: &Store) -> Option<u64> {
+        let find_invocation_us = |item: BackupItem| match item.record {
+            RestoredRecord::Request { request_id, .. } => {
+                self.invocations_us.get(&request_id).copied()
+            }
+            _ => None,
+        };
+        store.iter_backup_items().filter_map(find_invocation_us).max()
+    }
+
     /// Records a write's result, or checks a copy against the results from before `invoked_us`.
     pub fn check_response(
         &mut self,
@@ -54,7 +76,10 @@ impl Backups {
                 entry.or_insert_with(|| (command.clone(), result.clone(), now_us));
                 Ok(())
             }
-            (_, Response::Copy(copy)) => {
+            (Request::Copy(request), Response::Copy(copy)) => {
+                let last_us =
+                    self.find_last_invocation_us(&copy.store).filter(|_| request.is_point);
+                let invoked_us = invoked_us.max(last_us.unwrap_or(0));
                 let Epoch { range, interval, .. } = &copy.epoch;
                 self.check_request_records(*range, interval, &copy.store, invoked_us)
             }
@@ -121,7 +146,8 @@ impl Simulation {
         if backups.call_ids.len() < MAX_COPY_COUNT
             && let Some((index, range)) = self.choose_replica(&key)
         {
-            let call_id = self.send_request(index, Request::Copy(range));
+            let is_point = self.scenario.seed.is_multiple_of(POINT_SEED_INTERVAL);
+            let call_id = self.send_request(index, Request::Copy(CopyRequest { range, is_point }));
             self.clients.await_response(call_id);
             self.backups.call_ids.push(call_id);
         }

@@ -296,6 +296,7 @@ impl Simulation {
         self.trace_event(machine_index, format_args!("request {call_id}: {request:?}"));
         let is_duplicate = matches!(&request, Request::Write(command) if self.clients.settled_ids.contains(&command.request_id));
         let invoked_us = self.get_time_us();
+        self.backups.record_request(&request, invoked_us);
         let attempt = Attempt { request: request.clone(), machine_index, invoked_us, is_duplicate };
         // The history keeps the lower-case ID, so a second execution in upper case is a violation.
         let node = self.machines[machine_index].process.as_ref().map(|process| &process.node);

@@ -58,6 +58,7 @@ async fn save_stream(
         epoch_number: stream.epoch.number,
         max_version: stream.version_floor,
         removed_ids: stream.removed_ids.clone(),
+        expired_ids: stream.expired_ids.clone(),
         ..RangeEntry::default()
     };
     let mut writer = RangeWriter::create(directory, entry)?;

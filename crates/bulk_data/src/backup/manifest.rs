@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 
 use epochkv_api::EpochNumber;
-use epochkv_kv::RemovedIdSet;
+use epochkv_kv::{ExpiredIdSet, RemovedIdSet};
 use fs_err::File;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -13,14 +13,15 @@ use super::BackupSummary;
 use crate::{Error, Result};
 
 const FILE_NAME: &str = "manifest.json";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 has added [`RangeEntry::expired_ids`].
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub cluster_id: u64,
     /// Every write that was acknowledged before this Unix time is in the backup.
     pub started_at_ms: u64,
-    /// The records of request IDs that expired before this Unix time may be missing.
+    /// The time of the source's clocks at the end, which may have been wrong.
     pub finished_at_ms: u64,
     /// In key order. Together they cover every key.
     pub ranges: Vec<RangeEntry>,
@@ -37,6 +38,9 @@ pub(super) struct RangeEntry {
     pub max_version: u64,
     #[serde(default, skip_serializing_if = "RemovedIdSet::is_empty")]
     pub removed_ids: RemovedIdSet,
+    /// `None` if they are unknown.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired_ids: Option<ExpiredIdSet>,
     pub byte_count: u64,
     pub checksum: String,
 }
@@ -63,10 +67,10 @@ impl Manifest {
         })?;
         let envelope: Envelope<serde_json::Value> =
             serde_json::from_slice(&text).map_err(|error| create_error(error.to_string()))?;
-        if envelope.format_version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&envelope.format_version) {
             let version = envelope.format_version;
             return Err(create_error(format!(
-                "format_version {version}, expected {FORMAT_VERSION}"
+                "format_version {version}, expected 1 to {FORMAT_VERSION}"
             )));
         }
         let manifest: Self = serde_json::from_value(envelope.manifest)
@@ -80,7 +84,10 @@ impl Manifest {
     /// Writes the manifest atomically, after the directory entries of the synced range files.
     pub fn save(&self, directory: &Path) -> Result<()> {
         let checksum = self.compute_checksum();
-        let envelope = Envelope { format_version: FORMAT_VERSION, checksum, manifest: self };
+        // The release of nodes that send no expired IDs must be able to restore their backup.
+        let has_expired_ids = self.ranges.iter().any(|range| range.expired_ids.is_some());
+        let format_version = if has_expired_ids { FORMAT_VERSION } else { 1 };
+        let envelope = Envelope { format_version, checksum, manifest: self };
         let text = serde_json::to_string_pretty(&envelope).expect("a manifest has only JSON types");
         File::open(directory)?.sync_all()?;
         epochkv_storage::replace_file(&directory.join(FILE_NAME), (text + "\n").as_bytes())?;

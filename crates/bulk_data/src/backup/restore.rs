@@ -51,10 +51,9 @@ pub async fn restore_backup(
     progress: &dyn ProgressReporter,
 ) -> Result<RestoreSummary> {
     let manifest = Manifest::load(directory)?;
-    // Not this machine's time: a clock that is ahead would expire the request IDs that clients are yet to create.
-    let horizon_ms = manifest.finished_at_ms;
     // A damaged backup is reported before a wrong target.
     let target = Target::open(admin, &manifest, progress).await;
+    let horizon_ms = target.as_ref().map_or(0, |target| target.horizon_ms);
     let (mut sample, mut total_count) = (KeySample::default(), 0);
     visit_items(directory, &manifest, progress, |item| {
         total_count += u64::from(!is_expired(item, horizon_ms));
@@ -64,7 +63,7 @@ pub async fn restore_backup(
         target.as_ref().map_or(Ok(()), |target| target.check_item(item))
     })?;
     let mut target = target?;
-    let version_floor = target.prepare_ranges(&manifest, horizon_ms).await?;
+    let version_floor = target.prepare_ranges(&manifest).await?;
     split_ranges(admin, sample, progress).await;
     let owned_directory = directory.to_owned();
     let commands = manifest.ranges.clone().into_iter().flat_map(move |entry| {

@@ -171,6 +171,9 @@ fn write_range_file(
         epoch_number: description.epoch_number,
         max_version: store.get_version_floor(),
         removed_ids: store.get_removed_ids().clone(),
+        expired_ids: store
+            .find_expired_ids(description.horizon_s)
+            .filter(|_| description.horizon_s > 0),
         ..RangeEntry::default()
     };
     let mut writer = RangeWriter::create(directory, entry)?;

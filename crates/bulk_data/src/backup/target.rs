@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use epochkv_api::OperatorCommand;
 use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus};
-use epochkv_kv::{BackupItem, RemovalStep, RemovedIdSet, RestoredRecord};
+use epochkv_kv::{BackupItem, ExpiredIdSet, RemovalStep, RemovedIdSet, RestoredRecord};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::manifest::Manifest;
@@ -35,6 +35,9 @@ pub(super) struct Target<'a> {
     client: Client,
     progress: &'a dyn ProgressReporter,
     contents: TargetContents,
+    /// The Unix time before which every request ID expires. It is the earlier of the backup's end and the cluster's time,
+    /// because a clock that is ahead would expire the IDs that clients are yet to create.
+    pub horizon_ms: u64,
 }
 
 #[derive(Default)]
@@ -62,7 +65,14 @@ impl<'a> Target<'a> {
             )));
         }
         let contents = read_contents(admin, progress).await?;
-        Ok(Self { admin, client: connect_bulk_client(admin).await?, progress, contents })
+        let horizon_ms = manifest.finished_at_ms.min(admin.get_cluster_time_ms().await?);
+        Ok(Self {
+            admin,
+            client: connect_bulk_client(admin).await?,
+            progress,
+            contents,
+            horizon_ms,
+        })
     }
 
     /// Returns whether `item` is a request record whose ID the cluster had before the restore.
@@ -83,8 +93,8 @@ impl<'a> Target<'a> {
         }
     }
 
-    /// Advances the ranges past `horizon_ms`, and returns their new version floor.
-    pub async fn prepare_ranges(&mut self, manifest: &Manifest, horizon_ms: u64) -> Result<u64> {
+    /// Advances the ranges past [`Self::horizon_ms`], and returns their new version floor.
+    pub async fn prepare_ranges(&mut self, manifest: &Manifest) -> Result<u64> {
         let version_floor = choose_version_floor(manifest, self.admin.get_cluster_time_ms().await?);
         // An earlier restore, for example of an older backup, may have left higher versions.
         let version_floor = version_floor.max(self.contents.max_version);
@@ -94,7 +104,9 @@ impl<'a> Target<'a> {
         let operation = Operation::Restore(Box::new(tombstone));
         let deleted_keys = std::mem::take(&mut self.contents.deleted_keys);
         write_keys(&self.client, deleted_keys, &operation, "restore".into()).await?;
-        raise_expiry_floor(self.admin, &self.client, horizon_ms).await?;
+        let floor_s = u32::try_from(self.horizon_ms / 1000).unwrap_or(u32::MAX);
+        raise_expiry_floor(self.admin, &self.client, floor_s).await?;
+        adopt_expired_ids(self.admin, &self.client, manifest, floor_s).await?;
         adopt_removed_ids(self.admin, &self.client, manifest).await?;
         Ok(version_floor)
     }
@@ -175,11 +187,30 @@ fn choose_version_floor(manifest: &Manifest, now_ms: u64) -> u64 {
     max_version + age_ms * VERSIONS_PER_MS + VERSION_MARGIN
 }
 
-/// Makes every range treat the request IDs that expire before `unix_ms` as expired, also if the clocks go back later.
-async fn raise_expiry_floor(admin: &AdminClient, client: &Client, unix_ms: u64) -> Result<()> {
-    let floor_s = u32::try_from(unix_ms / 1000).unwrap_or(u32::MAX);
+/// Makes every range treat the request IDs that expire before `floor_s` as expired, also if the clocks go back later.
+async fn raise_expiry_floor(admin: &AdminClient, client: &Client, floor_s: u32) -> Result<()> {
     let operation = Operation::Restore(Box::new(RestoredRecord::ExpiryFloor(floor_s)));
     apply_to_every_range(admin, client, &operation, &format!("expiry floor {floor_s}")).await
+}
+
+/// Keeps every range from executing an ID that expires from `floor_s` on, and whose record the source has deleted. If the
+/// backup does not say which those are, any ID from before `floor_s` may be one.
+async fn adopt_expired_ids(
+    admin: &AdminClient,
+    client: &Client,
+    manifest: &Manifest,
+    floor_s: u32,
+) -> Result<()> {
+    let (mut expired_ids, earlier_ids) =
+        (ExpiredIdSet::default(), ExpiredIdSet::from_creation_time(floor_s));
+    for range in &manifest.ranges {
+        expired_ids.insert_set(range.expired_ids.as_ref().unwrap_or(&earlier_ids));
+    }
+    if !expired_ids.has_expiry_from(floor_s) {
+        return Ok(());
+    }
+    let operation = Operation::Removal(Box::new(RemovalStep::AdoptExpiredIds(expired_ids)));
+    apply_to_every_range(admin, client, &operation, "the expired request IDs").await
 }
 
 /// Keeps every range from denying a write whose request record the source had removed.

@@ -116,14 +116,16 @@ impl<F: Fn() + Sync> ProgressReporter for ProgressHook<F> {
 #[tokio::test]
 async fn restore_fails_after_one_client_write_to_a_key_that_it_has_not_loaded() {
     let source = Runner::start(1).await;
-    source.run_line("put counter 500", 0);
+    source.run_line("put counter 500 --request-id first", 0);
     source.run_line("backup backup", 0);
-    // The second value equals that of the backup, so only the request record shows the write.
-    for delta in [1, 500] {
+    // After the last two, only a request record differs from the backup.
+    for (line, status) in
+        [("add counter 1", 0), ("add counter 500", 0), ("resolve counter first", 1)]
+    {
         let (target, write) = (Runner::start(1).await, Once::new());
         let hook = ProgressHook(|| {
             if target.run_json("get absent", 1)["version"].as_u64().unwrap() > 0 {
-                write.call_once(|| drop(target.run_line(format!("add counter {delta}"), 0)));
+                write.call_once(|| drop(target.run_line(line, status)));
             }
         });
         let admin = target.cluster.create_admin_client().unwrap();

@@ -7,3 +7,4 @@ mod common;
 mod generated_ids;
 mod outcomes;
 mod removal;
+mod restores;

@@ -126,6 +126,40 @@ async fn backup_restores_whole(release: Release) {
     check_contents(&target, &expected).await;
 }
 
+/// That release's manifest has no field for the removed IDs.
+#[tokio::test]
+async fn backup_that_would_lack_the_removed_ids_is_refused() {
+    let cluster = Current.start_cluster(1, &[]).await;
+    Current.run_line(&cluster, "put a 1 --request-id booking").await;
+    Release::Second.run_line(&cluster, "backup before").await;
+    Current.run_line(&cluster, "request-id remove --all --older-than 0s").await;
+    let output = Release::Second.try_line(&cluster, "backup after").await;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.contains("would lack"), "{stderr}");
+}
+
+/// An earlier release's backup does not say which records have expired, so no earlier ID without one may execute.
+#[tokio::test]
+async fn backup_of_the_previous_release_expires_the_earlier_ids_that_it_lacks() {
+    let (source, target) =
+        (Release::Previous.start_cluster(1, &[]).await, Current.start_cluster(1, &[]).await);
+    let create_line = |offset_s| {
+        format!(
+            "add a 1 --json --request-id {}",
+            crate::clock_cluster::create_request_id(offset_s, 86_400)
+        )
+    };
+    let (recorded, unrecorded) = (create_line(-60), create_line(-60));
+    let result = Release::Previous.run_line(&source, &recorded).await;
+    Release::Previous.run_line(&source, "backup backup").await;
+    let path = source.get_layout().get_directory().join("backup");
+    Current.run_line(&target, &format!("restore {}", path.display())).await;
+    assert_eq!(Current.run_line(&target, &recorded).await, result);
+    let output = Current.try_line(&target, &unrecorded).await;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("id_expired"), "{output:?}");
+    Current.run_line(&target, &create_line(0)).await;
+}
+
 /// An operator has replaced one node of the first release while the others ran, which this release does not support.
 #[tokio::test]
 async fn rolling_restart_of_the_first_release_loses_nothing() {

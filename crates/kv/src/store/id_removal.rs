@@ -11,7 +11,9 @@ use super::Store;
 use crate::records::{RequestRecord, get_stamp_s};
 use crate::removal::RemovedIds;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY};
-use crate::{IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionStats, WriteStatus};
+use crate::{
+    ExpiredIdSet, IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionStats, WriteStatus,
+};
 
 /// The count of request records that one closing examines for removal.
 pub(super) const MAX_EXAMINED_RECORD_COUNT: usize = 200_000;
@@ -35,6 +37,9 @@ pub(super) struct IdRemoval {
 struct IdRemovalExtension {
     /// Like [`IdRemoval::scans`], for the removals with exemptions.
     scans: BTreeSet<(IdSelection, IdExemptions, Bytes)>,
+    /// What the sources of restored backups had given up.
+    expired: ExpiredIdSet,
+    requested_expired: BTreeSet<ExpiredIdSet>,
 }
 
 /// Returns whether a removal may select the record of `id`.
@@ -102,7 +107,12 @@ impl IdRemoval {
             NO_EXPIRY => is_resolve && ids.has_permanent_ids,
             _ => id.has_long_lifetime() && id.get_created_s() < ids.created_before_s,
         };
-        !self.removed.is_empty() && self.removed.iter_at_key(key).any(includes_id)
+        (!self.removed.is_empty() && self.removed.iter_at_key(key).any(includes_id))
+            || self.extension.expired.contains_id(id)
+    }
+
+    pub fn get_adopted_expired_ids(&self) -> &ExpiredIdSet {
+        &self.extension.expired
     }
 
     /// Executes the command of `step`. The status depends only on what earlier closings have done.
@@ -116,15 +126,19 @@ impl IdRemoval {
                 self.requested_adoptions.insert(set.clone());
                 WriteStatus::ConditionFailed
             }
+            RemovalStep::AdoptExpiredIds(set) if !self.extension.expired.contains_set(set) => {
+                self.extension.requested_expired.insert(set.clone());
+                WriteStatus::ConditionFailed
+            }
             RemovalStep::RemoveRecords(selection) => {
                 self.request_scan(selection, IdExemptions::default())
             }
             RemovalStep::RemoveUnlessExempt(selection, exemptions) => {
                 self.request_scan(selection, *exemptions)
             }
-            RemovalStep::RaiseStampFloor(_) | RemovalStep::AdoptRemovedIds(_) => {
-                WriteStatus::Applied
-            }
+            RemovalStep::RaiseStampFloor(_)
+            | RemovalStep::AdoptRemovedIds(_)
+            | RemovalStep::AdoptExpiredIds(_) => WriteStatus::Applied,
         }
     }
 
@@ -154,6 +168,7 @@ impl IdRemoval {
             || !self.requested_adoptions.is_empty()
             || !self.scans.is_empty()
             || !self.extension.scans.is_empty()
+            || !self.extension.requested_expired.is_empty()
     }
 }
 
@@ -207,6 +222,9 @@ impl Store {
         removal.stamp_floor_s = removal.requested_stamp_floor_s.max(removal.stamp_floor_s);
         for set in std::mem::take(&mut removal.requested_adoptions) {
             removal.removed.insert_set(&set);
+        }
+        for set in std::mem::take(&mut removal.extension.requested_expired) {
+            removal.extension.expired.insert_set(&set);
         }
         let Some((selection, exemptions, cursor)) = removal.take_scan() else { return };
         // Replicas differ in which expired records they still hold; the count of examined records must not.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Store;
 use super::expired_intervals::{ExpiredIntervals, Interval, MAX_INTERVAL_COUNT};
 use super::id_removal::{MAX_EXAMINED_RECORD_COUNT, is_removable};
+use crate::ExpiredIdSet;
 use crate::records::{RequestRecord, get_stamp_s};
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY};
 
@@ -173,7 +174,24 @@ impl Store {
             .map(move |interval| interval.start_s..interval.get_end_s(horizon_s))
             // A clock that was ahead before a reopening leaves this end in the future.
             .chain(std::iter::once(0..forgotten.created_before_s))
+            .chain(self.requests.removal.get_adopted_expired_ids().iter_times())
             .filter(move |times| is_final && !times.is_empty())
+    }
+
+    /// Returns the IDs that the range has given up at `horizon_s`, which a backup must carry. It is `None` while an
+    /// [`ExpiryChange::Reopen`] may yet replace them.
+    pub fn find_expired_ids(&self, horizon_s: u32) -> Option<ExpiredIdSet> {
+        let Retention { intervals, forgotten, is_confirmed, requested } = &self.requests.retention;
+        if !is_confirmed || matches!(requested.change, Some((ExpiryChange::Reopen { .. }, _))) {
+            return None;
+        }
+        let horizon_s = horizon_s.max(self.requests.get_floor_s());
+        let intervals = intervals.get_intervals().iter();
+        let expiries = intervals.map(|interval| interval.start_s..interval.get_end_s(horizon_s));
+        let mut set =
+            ExpiredIdSet::new(expiries, forgotten.created_before_s, forgotten.expiry_before_s);
+        set.insert_set(self.requests.removal.get_adopted_expired_ids());
+        Some(set)
     }
 
     /// Returns the lowest expiry, from `start_s` on, of a request record.

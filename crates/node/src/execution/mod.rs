@@ -111,8 +111,10 @@ fn finish_completion(
             _ = requests.finish_request(request_number, Response::Get(result), release, context)
         }
         Answer::Deferred => {
-            let range = ranges.find(range).expect(MISSING_RANGE_MESSAGE);
-            answer_read(range, request_number, release, requests, context)
+            let range = ranges.find_mut(range).expect(MISSING_RANGE_MESSAGE);
+            if !range.defer_point_copy(request_number) {
+                answer_read(range, request_number, release, requests, context)
+            }
         }
     }
 }
@@ -160,7 +162,9 @@ fn compute_response(
             Response::Query(Box::new(state.query(query)))
         }
         (Some(Request::Copy(_)), Contents::Keys(store)) => {
-            let copy = RangeCopy { epoch: range.get_epoch().clone(), store: store.clone() };
+            let (epoch, horizon_s) =
+                (range.get_epoch().clone(), range.data.durable.state.horizon_s);
+            let copy = RangeCopy { epoch, store: store.clone(), horizon_s };
             Response::Copy(Box::new(copy))
         }
         (Some(Request::Copy(_)), Contents::Configuration(_)) => {

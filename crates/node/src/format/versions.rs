@@ -283,7 +283,9 @@ impl VersionedContent for Operation {
                 RemovalStep::RaiseStampFloor(_)
                 | RemovalStep::RemoveRecords(_)
                 | RemovalStep::AdoptRemovedIds(_) => ClusterVersion::V3,
-                RemovalStep::RemoveUnlessExempt(..) => ClusterVersion::V4,
+                RemovalStep::RemoveUnlessExempt(..) | RemovalStep::AdoptExpiredIds(_) => {
+                    ClusterVersion::V4
+                }
             },
             Self::Restore(record) => match &**record {
                 RestoredRecord::Request { result, .. } => result.status.get_min_version(),

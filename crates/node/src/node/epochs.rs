@@ -254,7 +254,8 @@ impl Node {
                 range.data.record_write_latency(latency_us);
             }
         }
-        for &request_number in range.replica.list_closing_reads() {
+        let copies = &range.data.supervision.copies.awaiting_closing;
+        for &request_number in range.replica.list_closing_reads().iter().chain(copies) {
             answer_read(range, request_number, Release::AfterSync, &mut self.requests, context);
         }
         let is_new = |epoch: &&Epoch| epoch.range == id || self.ranges.find(epoch.range).is_none();

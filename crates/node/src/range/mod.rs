@@ -3,6 +3,7 @@
 mod adjacent_epochs;
 mod commands;
 mod coordinator;
+mod copies;
 mod cutover;
 mod followers;
 mod horizon;

@@ -7,6 +7,7 @@ use epochkv_consensus::{Cause, MemberIndex, MemberSet};
 use epochkv_control::Change;
 
 use super::Range;
+use super::copies::PointCopies;
 use super::membership::{OPENING_GRACE_US, Selection};
 use super::ready_learners::ReadyLearners;
 use super::stall::StallTimer;
@@ -55,6 +56,7 @@ pub(crate) struct Supervision {
     pub intent: Option<Intent>,
     /// The proposer for this replica's commands.
     pub proposer: Option<MemberIndex>,
+    pub copies: PointCopies,
     /// The end of [`RETURN_GRACE_US`] after the last visit without a majority.
     grace_until_us: u64,
     queried_at_us: u64,
@@ -351,7 +353,15 @@ impl Range {
                 allows_cutover: true,
             });
         }
-        self.check_log_limits(context)
+        self.check_log_limits(context).or_else(|| self.find_copy_trigger())
+    }
+
+    fn find_copy_trigger(&self) -> Option<RecoveryTrigger> {
+        (!self.data.supervision.copies.awaiting_closing.is_empty()).then(|| RecoveryTrigger {
+            delay_us: 0,
+            reason: "a backup needs one point of the history".into(),
+            allows_cutover: true,
+        })
     }
 
     /// Returns when and why to take over the running switch.

@@ -37,8 +37,8 @@ fn find_routing_key(request: &Request) -> Option<&[u8]> {
 }
 
 fn find_local_range(request: &Request, ranges: &RangeTable) -> Option<RangeId> {
-    if let Request::Copy(id) = *request {
-        return Some(id);
+    if let Request::Copy(copy) = request {
+        return Some(copy.range);
     }
     find_routing_key(request).map_or(Some(RangeId::CONFIGURATION), |key| ranges.find_id_by_key(key))
 }

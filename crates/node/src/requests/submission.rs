@@ -75,7 +75,13 @@ impl RequestRouter {
             Request::Configure(_) => self.configuration_entries.add_request(request_number),
             Request::Get(key) => read(range, Some(xxh3_64(key)), context)?,
             Request::Scan(_) | Request::Query(_) => read(range, None, context)?,
-            Request::Copy(_) => read(range, None, context)?,
+            Request::Copy(copy) => {
+                // The read must also cover the writes that were acknowledged before those that have executed here.
+                start_read(range, request_number, None, context.get_time_us(), context)?;
+                if copy.is_point {
+                    range.start_point_copy(request_number);
+                }
+            }
         }
         pending.open_attempt_count += 1;
         Ok(())

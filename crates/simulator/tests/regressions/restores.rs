@@ -1,8 +1,8 @@
-//! Late duplicates of a restore's commands.
+//! The copies of a backup, and late duplicates of a restore's commands.
 
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{NodeId, PinnedProtocol, RangeId};
 use epochkv_kv::{Command, Condition, Operation, RestoredRecord};
-use epochkv_node::Request;
+use epochkv_node::{CopyRequest, Request};
 use epochkv_simulator::{Action, Scenario};
 
 use crate::scripts::*;
@@ -35,4 +35,28 @@ fn restored_key_does_not_return_in_the_switch_that_removes_its_tombstone() {
     settings.horizon_interval_ms = 500;
     let counters = assert_passes(scenario);
     assert_ne!(counters.get_count("sim_cause_compaction"), 0);
+}
+
+/// Node 5 executes the writes of node 2 before the earlier ones of node 1, which are on another key.
+#[test]
+fn copy_in_dependency_order_is_one_point_of_the_history() {
+    let mut script =
+        vec![create_script(START_MS, Action::DelayLink(NodeId(1), NodeId(5), 200_000))];
+    for time_ms in (START_MS..START_MS + 4_000).step_by(20) {
+        for node in [1, 2] {
+            let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+            let (key, request_id) =
+                (format!("key-0{node}").into(), format!("add-{node}-{time_ms}").into());
+            let request = Request::Write(Command { key, request_id, operation });
+            script.push(create_script(time_ms, Action::Send(NodeId(node), request)));
+        }
+    }
+    let copy = Request::Copy(CopyRequest { range: RangeId(1), is_point: true });
+    script.push(create_script(START_MS + 1_000, Action::Send(NodeId(5), copy)));
+    let scenario = Scenario {
+        delays_us: [[10_000; 5]; 5],
+        ..create_idle_scenario(PinnedProtocol::Dependency, &script)
+    };
+    let requests = run_passing_scenario(scenario).scripted_requests;
+    assert!(requests.iter().all(|request| request.latency_us.is_some()), "a request has no result");
 }

@@ -230,7 +230,10 @@ impl Admin for AdminService {
         let request = self.admit_call(request, Role::Admin).await?;
         let (range, selection) =
             (RangeId(request.range_id), proto::decode_optional_json(&request.id_selection)?);
-        Ok(Response::new(start_backup(self.get_node(), &self.copy_budget, range, selection).await?))
+        let (node, budget) = (self.get_node(), &self.copy_budget);
+        Ok(Response::new(
+            start_backup(node, budget, range, selection, request.keeps_id_sets).await?,
+        ))
     }
 }
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochkv_client::proto::{BackupChunk, encode_json};
-use epochkv_client::{Refusal, RefusalReason};
-use epochkv_consensus::{Epoch, RangeId};
+use epochkv_client::{Refusal, RefusalReason, get_unix_ms};
+use epochkv_consensus::RangeId;
 use epochkv_kv::{SelectionQuery, Store};
-use epochkv_node::{RangeCopy, Request, Response};
+use epochkv_node::{CopyRequest, RangeCopy, Request, Response};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
@@ -18,6 +18,8 @@ const CHUNK_SIZE: usize = 128 << 10;
 const MAX_COPY_BYTES: u64 = 512 << 20;
 /// The time after which a client that does not read loses its copy, which holds memory.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+/// How far expiry may be ahead of this node's clock without a jump of the clocks.
+const MAX_EXPIRY_LEAD_S: u64 = 30;
 
 pub type ChunkStream = ReceiverStream<Result<BackupChunk, Status>>;
 
@@ -51,8 +53,10 @@ pub async fn start_backup(
     budget: &CopyBudget,
     range: RangeId,
     selection: Option<SelectionQuery>,
+    keeps_id_sets: bool,
 ) -> Result<ChunkStream, Refusal> {
-    let RangeCopy { epoch, store } = match node.execute(Request::Copy(range)).await {
+    let request = CopyRequest { range, is_point: selection.is_none() };
+    let copy = match node.execute(Request::Copy(request)).await {
         Response::Copy(copy) => *copy,
         Response::Refused(refusal) if refusal != epochkv_node::Refusal::Unavailable => {
             return Err(refusal.into());
@@ -63,20 +67,26 @@ pub async fn start_backup(
             return Err(Refusal::new(RefusalReason::Unavailable, message));
         }
     };
-    let permit = budget.reserve_store(&store)?;
+    if selection.is_none() && !keeps_id_sets && needs_id_sets(&copy) {
+        return Err(Refusal::invalid(format!(
+            "range {range} has removed or expired request IDs that this client's backup would lack; use the executable of the nodes' release"
+        )));
+    }
+    let permit = budget.reserve_store(&copy.store)?;
     let (sender, receiver) = mpsc::channel(1);
     if let Some(SelectionQuery { selection, exemptions }) = selection {
         tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            let selection_stats = encode_json(&store.measure_selection(&selection, exemptions));
-            let header = create_header(&epoch, &store);
+            let selection_stats =
+                encode_json(&copy.store.measure_selection(&selection, exemptions));
+            let header = create_header(&copy);
             _ = sender.try_send(Ok(BackupChunk { selection_stats, is_last: true, ..header }));
         });
         return Ok(ReceiverStream::new(receiver));
     }
     tokio::spawn(async move {
         let _permit = permit;
-        for chunk in iter_chunks(&epoch, &store) {
+        for chunk in iter_chunks(&copy) {
             if sender.send_timeout(Ok(chunk), SEND_TIMEOUT).await.is_err() {
                 return;
             }
@@ -87,20 +97,32 @@ pub async fn start_backup(
     Ok(ReceiverStream::new(receiver))
 }
 
-fn create_header(epoch: &Epoch, store: &Store) -> BackupChunk {
+/// Returns whether an ID that has executed could execute again after a restore of only the items of `copy`.
+fn needs_id_sets(RangeCopy { store, horizon_s, .. }: &RangeCopy) -> bool {
+    let limit_s = u32::try_from(get_unix_ms() / 1000 + MAX_EXPIRY_LEAD_S).unwrap_or(u32::MAX);
+    !store.get_removed_ids().is_empty()
+        || store.find_expired_ids(*horizon_s).is_some_and(|ids| ids.has_expiry_from(limit_s))
+}
+
+fn create_header(RangeCopy { epoch, store, horizon_s }: &RangeCopy) -> BackupChunk {
     let removed_ids = Some(store.get_removed_ids()).filter(|ids| !ids.is_empty());
     BackupChunk {
         epoch: encode_json(epoch),
         version_floor: store.get_version_floor(),
         is_confirmed: true,
         removed_ids: removed_ids.map(encode_json).unwrap_or_default(),
+        expired_ids: store
+            .find_expired_ids(*horizon_s)
+            .as_ref()
+            .map(encode_json)
+            .unwrap_or_default(),
         ..Default::default()
     }
 }
 
-fn iter_chunks(epoch: &Epoch, store: &Store) -> impl Iterator<Item = BackupChunk> {
-    let header = create_header(epoch, store);
-    let mut items = store.iter_backup_items();
+fn iter_chunks(copy: &RangeCopy) -> impl Iterator<Item = BackupChunk> {
+    let header = create_header(copy);
+    let mut items = copy.store.iter_backup_items();
     let item_chunks = std::iter::from_fn(move || {
         let mut encoded = Vec::new();
         while encoded.len() < CHUNK_SIZE
