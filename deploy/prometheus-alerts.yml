@@ -30,6 +30,14 @@ groups:
           summary: "Ranges have lost their majority and serve no request; missing node: {{ $labels.node }}"
           description: Run `epochkv cluster status`, and start the nodes that it names. Empty no data directory.
 
+      - alert: EpochkvDisksUnverified
+        expr: max by (node) (epochkv_problem{kind="unverified-disks"})
+        for: 30s
+        labels: { severity: critical, kind: unverified-disks }
+        annotations:
+          summary: "Ranges are stalled, because the disk of node {{ $labels.node }} is unverified after a reboot"
+          description: Start the missing nodes. If you cannot, run `epochkv cluster confirm-disks`.
+
       - alert: EpochkvNodeCutOff
         expr: |
           max by (node) (epochkv_node_info and on (instance) (

@@ -38,6 +38,9 @@ pub struct NodeStatus {
     /// The count of replicas whose range has no majority, as far as this node knows.
     #[serde(default)]
     pub stalled_replica_count: u32,
+    /// The count of those whose disk is unverified after a reboot, although a majority of the members answers.
+    #[serde(default)]
+    pub unverified_replica_count: u32,
     /// The memory that the replicas' keys, values, tombstones and request records use.
     pub data_bytes: u64,
     /// The value of `data_bytes` above which growth is refused.

@@ -76,10 +76,11 @@ impl Diagnosis {
             diagnosis.node_problems.push(Problem::new(kind, [id], format!("node {id} {symptom}")));
         }
         for (&id, status) in &statuses {
-            use ProblemKind::{NoMajority, OneWayPartition, Partition};
+            use ProblemKind::{NoMajority, OneWayPartition, Partition, UnverifiedDisks};
             let problems = status.health.problems.iter();
-            let own =
-                problems.filter(|p| !matches!(p.kind, NoMajority | OneWayPartition | Partition));
+            let own = problems.filter(|p| {
+                !matches!(p.kind, NoMajority | OneWayPartition | Partition | UnverifiedDisks)
+            });
             diagnosis.node_problems.extend(own.cloned());
             for peer in status.peers.iter().filter(|peer| !peer.is_reachable) {
                 if statuses.contains_key(&peer.node) {

@@ -10,6 +10,7 @@ mod markers;
 mod overlay;
 mod packet_loss;
 mod second_clock;
+mod unverified_disks;
 
 use epochkv_consensus::Cause;
 use scenario::load::{GROUP_COUNT, format_group_start};

@@ -244,6 +244,7 @@ impl Node {
             replica_count: totals.replica_count as u32,
             voting_replica_count: totals.voting_count as u32,
             stalled_replica_count: totals.stalled_count as u32,
+            unverified_replica_count: totals.unverified_count as u32,
             data_bytes: totals.data_bytes,
             max_data_bytes: (context.get_settings().max_data_bytes)
                 .saturating_add(context.get_capacity().get_exempt_record_bytes()),

@@ -1,5 +1,7 @@
 //! Tells a range without a majority from one in an ordinary switch. Only the node's status depends on it.
 
+use epochkv_consensus::DiskTrust;
+
 use super::Range;
 
 /// A switch, and a query of the members that hold the epoch, take less than this.
@@ -27,5 +29,13 @@ impl Range {
         let supervision = &self.data.supervision;
         !supervision.is_superseded
             && (supervision.is_cut_off || supervision.stall_timer.has_expired)
+    }
+
+    /// Returns whether the range is stalled although a majority of its named members answers, and this replica's disk is
+    /// unverified.
+    pub fn awaits_disk_confirmation(&self) -> bool {
+        self.is_stalled()
+            && !self.data.supervision.is_cut_off
+            && self.replica.get_trust() == DiskTrust::Unverified
     }
 }

@@ -13,6 +13,8 @@ pub(crate) struct RangeTotals {
     pub unready_count: u64,
     /// The replicas for which [`Range::is_stalled`] holds.
     pub stalled_count: u64,
+    /// The replicas for which [`Range::awaits_disk_confirmation`] holds.
+    pub unverified_count: u64,
     /// The replicas for which [`Range::may_be_obsolete`] holds.
     pub possibly_obsolete_count: u64,
     pub unexecuted_count: u64,
@@ -34,6 +36,7 @@ impl RangeTotals {
             voting_count: range.replica.is_voting().into(),
             unready_count: range.is_unready().into(),
             stalled_count: range.is_stalled().into(),
+            unverified_count: range.awaits_disk_confirmation().into(),
             possibly_obsolete_count: range.may_be_obsolete().into(),
             unexecuted_count: range.replica.get_log().get_unexecuted_count() as u64,
             data_bytes: memory.stored_bytes,
@@ -54,6 +57,7 @@ impl RangeTotals {
             voting_count: replace(|terms| terms.voting_count),
             unready_count: replace(|terms| terms.unready_count),
             stalled_count: replace(|terms| terms.stalled_count),
+            unverified_count: replace(|terms| terms.unverified_count),
             possibly_obsolete_count: replace(|terms| terms.possibly_obsolete_count),
             unexecuted_count: replace(|terms| terms.unexecuted_count),
             data_bytes: replace(|terms| terms.data_bytes),

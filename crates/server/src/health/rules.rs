@@ -39,6 +39,7 @@ pub fn list_problems(
     credentials: &CredentialState,
 ) -> Vec<Problem> {
     let own_symptoms = [
+        (ProblemKind::UnverifiedDisks, describe_unverified_disk(status)),
         (ProblemKind::DiskFull, describe_full_disk(status)),
         (ProblemKind::DataLimit, describe_data_limit(status)),
         (ProblemKind::Overloaded, describe_overload(history)),
@@ -131,6 +132,12 @@ fn iter_duplicate_processes(status: &NodeStatus) -> impl Iterator<Item = Problem
         let message = format!("node {id} rejects a second process with ID {node}, at {address}");
         Problem::new(ProblemKind::DuplicateProcess, [node], message)
     })
+}
+
+fn describe_unverified_disk(status: &NodeStatus) -> Option<String> {
+    let ranges = format_count(status.unverified_replica_count, "range");
+    (status.unverified_replica_count > 0)
+        .then(|| format!("has a disk that is unverified after a reboot, which stalls {ranges}"))
 }
 
 fn describe_full_disk(status: &NodeStatus) -> Option<String> {
