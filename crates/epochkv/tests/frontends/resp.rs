@@ -74,6 +74,7 @@ fn unsupported_commands_are_refused_by_name_without_effect() {
         ("SET a 2 IFEQ 1 XX", "-ERR syntax error"),
         ("INCREX a BYINT 9 UBOUND 5 SATURATE", "-ERR SATURATE is not supported"),
         ("SELECT 1", "-ERR DB index is out of range"),
+        ("SELECT 0", "+OK"),
         (r#""X\r\n+OK""#, r"-ERR unknown command 'X\r\n+OK'"),
         ("MULTI", "-ERR MULTI is not supported"),
         ("DEL a", "-ERR MULTI is not supported"),

@@ -140,3 +140,64 @@ fn duplicate_of_an_overflowed_increx_is_no_success_of_incrby() {
         ("ONCE id INCRBY a 9223372036854775807", "-ERR increment or decrement would overflow"),
     ]);
 }
+
+#[test]
+fn commands_behind_a_refused_select_do_not_use_database_0() {
+    TestNode::start("").connect_resp().assert_replies(&[
+        ("SET a 1", "+OK"),
+        ("SELECT 1", "-ERR DB index is out of range"),
+        ("SET a 2", "-ERR the connection asked for database 1"),
+        ("SELECT 0", "+OK"),
+        ("GET a", "1"),
+    ]);
+}
+
+#[test]
+fn client_that_reads_only_after_its_whole_pipeline_gets_every_reply() {
+    const READ_COUNT: usize = 10_000;
+    let node = TestNode::start("");
+    let (mut client, key, value) = (node.connect_resp(), "k".repeat(4000), "v".repeat(20_000));
+    assert_eq!(client.execute(&["SET", &key, &value]), "+OK");
+    client.0.get_ref().set_write_timeout(Some(crate::common::TIMEOUT)).unwrap();
+    client.send_bytes(format!("GET {key}\r\n").repeat(READ_COUNT) + &format!("DEL {key}\r\n"));
+    for _ in 0..READ_COUNT {
+        let reply = client.read_reply();
+        assert!(reply == value || reply.starts_with("-TRYAGAIN"), "{reply}");
+    }
+    assert!(client.read_reply().starts_with("-TRYAGAIN"));
+    wait_until("the key is admitted again", || client.execute(&["GET", &key]) == value);
+}
+
+#[test]
+fn scan_with_an_expensive_pattern_ends_its_page_early_and_misses_no_key() {
+    let node = TestNode::start("");
+    let mut client = node.connect_resp();
+    let keys = ["a", "b", "c", "d", "e"].map(|letter| letter.repeat(4000));
+    keys.iter().for_each(|key| assert_eq!(client.execute(&["SET", key, "1"]), "+OK"));
+    let (pattern, mut cursor, mut pages) =
+        (format!("*{}", "?".repeat(254)), "0".to_owned(), Vec::new());
+    while pages.is_empty() || cursor != "0" {
+        let reply = client.execute(&["SCAN", &cursor, "MATCH", &pattern]);
+        let words: Vec<_> = reply.split(' ').map(str::to_owned).collect();
+        cursor = words[1].clone();
+        pages.push(words[3..].to_vec());
+    }
+    assert!(pages.len() == 3 && pages.concat() == keys, "{} pages", pages.len());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn connection_that_stalls_behind_a_large_command_releases_its_input_buffer() {
+    let node = TestNode::start("");
+    let command =
+        format!("*2\r\n$7\r\nUNKNOWN\r\n$4000000\r\n{}\r\n*3\r\n$", "v".repeat(4_000_000));
+    let mut clients: Vec<_> = (0..150).map(|_| node.connect_resp()).collect();
+    for client in &mut clients {
+        client.send_bytes(&command);
+        assert!(client.read_reply().starts_with("-ERR unknown command"));
+    }
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node.process.id())).unwrap();
+    let line = status.lines().find(|line| line.starts_with("RssAnon")).unwrap();
+    let resident_kib: u64 = line.split_whitespace().nth(1).unwrap().parse().unwrap();
+    assert!(resident_kib < 400 << 10, "{line}");
+}

@@ -1,12 +1,13 @@
 //! Moves bytes between one client's socket and its pipeline.
 //!
-//! A connection at its limits stops reading, so TCP slows the client down. It is closed only after
+//! A connection at its limits stops reading, so TCP slows the client down. If the client does not read either, its
+//! further commands are refused, which takes only a counter. The connection is closed only after
 //! a framing error, at an eviction, or when the client holds shared memory or is unauthenticated, and stalls.
 
 use std::io;
 use std::time::{Duration, Instant};
 
-use bytes::BytesMut;
+use bytes::{BufMut, BytesMut};
 use epochkv_node::Response;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -23,8 +24,7 @@ use crate::frontend::read_ahead::extend_sparse_page;
 use crate::runtime::{Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, Submitter};
 use crate::{ClientConnection, NodeHandle};
 
-/// The size of a connection's commands and unsent replies at which it stops reading. Clients such
-/// as redis-py send a whole pipeline before they read a reply, so this bounds such a pipeline.
+/// The size of a connection's commands and unsent replies at which it stops reading.
 const MAX_CONNECTION_SIZE: usize = 32 << 20;
 /// The largest command of a client that has not authenticated.
 const MAX_UNAUTHENTICATED_SIZE: usize = 16 << 10;
@@ -32,6 +32,11 @@ const MAX_UNAUTHENTICATED_SIZE: usize = 16 << 10;
 const READ_SIZE: usize = 8 << 10;
 /// The time that a client may stall while it holds shared memory or has not authenticated.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time without a sent byte after which a connection at its limits refuses further commands. Clients such as redis-py
+/// send a whole pipeline before they read a reply, and would wait for the node while it waits for them.
+const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most bytes that one read takes beyond the announced ones.
+const MAX_READ_AHEAD_SIZE: usize = CONNECTION_ALLOWANCE / 2;
 /// The time for which a closing connection discards input.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -50,6 +55,10 @@ struct Connection<'a> {
     transfer_charge: Charge,
     /// Set when no further command is admitted. The admitted ones still get their replies.
     is_closing: bool,
+    /// Set from a [`DEADLOCK_TIMEOUT`] until the socket takes further output.
+    is_refusing: bool,
+    /// The count of refused commands that follow those in the pipeline.
+    refused_count: u64,
 }
 
 /// Serves one client until it disconnects or the node shuts down.
@@ -83,10 +92,15 @@ pub async fn serve_connection(
             break;
         }
         let has_stall_timeout = !needs_response && connection.has_stall_timeout();
+        let may_deadlock = !(needs_input || needs_response || connection.is_closing)
+            && connection.session.is_authenticated();
+        let missing_size =
+            connection.decoder.get_announced_size().saturating_sub(connection.input.len());
+        let mut input = (&mut connection.input).limit(missing_size + MAX_READ_AHEAD_SIZE);
         tokio::select! {
             biased;
             result = connection.output.write_part(&mut writer), if needs_write => {
-                needs_flush = result?;
+                (needs_flush, connection.is_refusing) = (result?, false);
             }
             mut responses = receiver.receive(), if needs_response => {
                 // A scan is the connection's only unanswered command.
@@ -97,7 +111,7 @@ pub async fn serve_connection(
                 }
                 connection.handle_responses(responses);
             }
-            result = reader.read_buf(&mut connection.input), if needs_input => {
+            result = reader.read_buf(&mut input), if needs_input => {
                 connection.is_closing = result? == 0;
                 connection.pause_timer.record_input();
             }
@@ -110,6 +124,7 @@ pub async fn serve_connection(
             }
             () = &mut shutdown, if !connection.is_closing => connection.is_closing = true,
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
+            () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
             () = async { sleep(STALL_TIMEOUT).await }, if has_stall_timeout => {
                 return Err(io::ErrorKind::TimedOut.into());
             }
@@ -144,6 +159,8 @@ impl<'a> Connection<'a> {
             pipeline_charge: memory.create_charge(0, Awaited::Node),
             transfer_charge: memory.create_charge(0, Awaited::Client),
             is_closing: false,
+            is_refusing: false,
+            refused_count: 0,
         }
     }
 
@@ -158,11 +175,24 @@ impl<'a> Connection<'a> {
         loop {
             self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2, holds_failures);
             self.update_charge();
+            if self.refused_count > 0 && self.has_capacity() {
+                self.refused_count -= 1;
+                let reply = Reply::from_error(
+                    "TRYAGAIN not executed: the connection has too many unread replies",
+                );
+                self.pipeline.push_discarded(&[], reply, self.session.get_version());
+                continue;
+            }
             if self.is_closing || !self.has_capacity() {
                 // The input cannot end before these replies have made room for it.
                 if std::mem::take(&mut holds_failures) {
                     continue;
                 }
+                if self.is_refusing && !self.is_closing {
+                    self.refuse_input();
+                    break;
+                }
+                self.release_large_buffer();
                 return false;
             }
             let Some(action) = self.decode_action() else { break };
@@ -180,9 +210,28 @@ impl<'a> Connection<'a> {
             }
         }
         self.update_charge();
-        release_large_buffer(&mut self.input);
+        self.release_large_buffer();
         self.input.reserve(READ_SIZE);
-        true
+        !self.is_closing
+    }
+
+    /// Discards the buffered commands, and counts them.
+    fn refuse_input(&mut self) {
+        loop {
+            match self.decoder.decode_input(&mut self.input, 0) {
+                Ok(Some(_)) => self.refused_count += 1,
+                Ok(None) => return,
+                Err(_) => return self.is_closing = true,
+            }
+        }
+    }
+
+    /// Replaces an input buffer that has grown for a large command, if what it holds and expects is much smaller.
+    fn release_large_buffer(&mut self) {
+        let needed_size = self.input.len().max(self.decoder.get_announced_size());
+        if self.input.try_reclaim(CONNECTION_ALLOWANCE + 2 * needed_size) {
+            self.input = BytesMut::from(&self.input[..]);
+        }
     }
 
     /// Returns when to release the failed keys, or to send their errors without that.
@@ -267,12 +316,5 @@ impl<'a> Connection<'a> {
         self.transfer_charge.set_size(transfer_size.min(self.transfer_charge.get_size()));
         self.pipeline_charge.set_size(pipeline_size);
         self.transfer_charge.set_size(transfer_size);
-    }
-}
-
-/// Frees an empty buffer that has grown for a large command.
-fn release_large_buffer(buffer: &mut BytesMut) {
-    if buffer.is_empty() && buffer.try_reclaim(CONNECTION_ALLOWANCE) {
-        *buffer = BytesMut::new();
     }
 }

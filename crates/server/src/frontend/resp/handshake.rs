@@ -17,6 +17,8 @@ const NO_PASSWORD_MESSAGE: &str = "AUTH <password> called without any password c
 const MAX_NAME_SIZE: usize = 1024;
 /// The most patterns in one `CONFIG GET`. Each costs a compilation.
 const MAX_PATTERN_COUNT: usize = 16;
+/// The count of databases that Redis has by default.
+const REDIS_DATABASE_COUNT: i64 = 16;
 /// The Redis parameters that tools read, with the values that describe this store.
 const PARAMETERS: [(&str, &str); 6] = [
     ("appendonly", "yes"),
@@ -54,6 +56,8 @@ pub struct ClientState {
     cluster_id: Option<u64>,
     /// Set if the latest user name was another cluster's. The commands behind it in a pipeline must not execute.
     expects_other_cluster: bool,
+    /// The database of the latest `SELECT` that a Redis with its defaults would have accepted. Only 0 has keys.
+    pub database_index: i64,
 }
 
 type CommandResult = Result<Reply, CommandError>;
@@ -69,6 +73,7 @@ impl ClientState {
             token: None,
             cluster_id,
             expects_other_cluster: false,
+            database_index: 0,
         }
     }
 
@@ -99,10 +104,16 @@ impl ClientState {
                 self.set_token(token, &context.authenticator).map(|()| Reply::OK)
             }
             (SessionCommand::Hello, _) => self.execute_hello(arguments, &context.authenticator),
-            (SessionCommand::Select, [index]) => match parse_integer_argument(index, "value")? {
-                0 => Ok(Reply::OK),
-                _ => Err(CommandError::Invalid("DB index is out of range".into())),
-            },
+            (SessionCommand::Select, [index]) => {
+                let index = parse_integer_argument(index, "value")?;
+                if (0..REDIS_DATABASE_COUNT).contains(&index) {
+                    self.database_index = index;
+                }
+                match index {
+                    0 => Ok(Reply::OK),
+                    _ => Err(CommandError::Invalid("DB index is out of range".into())),
+                }
+            }
             (SessionCommand::Client, [name, rest @ ..]) => self.execute_client(name, rest),
             (SessionCommand::Command, _) => describe_commands(arguments),
             (SessionCommand::Config, [name, rest @ ..]) => get_parameters(name, rest),

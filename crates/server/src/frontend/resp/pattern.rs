@@ -16,6 +16,8 @@ pub struct Pattern {
     prefix: Vec<u8>,
     /// What must follow the prefix; `None` for anything. A regular expression needs no backtracking.
     suffix: Option<Regex>,
+    /// The size of the part of the pattern that `suffix` stands for.
+    wildcard_size: usize,
 }
 
 impl Pattern {
@@ -27,7 +29,7 @@ impl Pattern {
             pattern = rest;
         }
         if pattern == b"*" {
-            return Ok(Self { prefix, suffix: None });
+            return Ok(Self { prefix, suffix: None, wildcard_size: 0 });
         }
         if pattern.len() > MAX_WILDCARD_SIZE {
             return Err(CommandError::Invalid(format!(
@@ -40,12 +42,17 @@ impl Pattern {
             .dot_matches_new_line(true)
             .build()
             .map_err(|error| CommandError::Invalid(format!("invalid pattern: {error}")))?;
-        Ok(Self { prefix, suffix: Some(suffix) })
+        Ok(Self { prefix, suffix: Some(suffix), wildcard_size: pattern.len() })
     }
 
     /// Returns the literal bytes that every match starts with.
     pub fn get_prefix(&self) -> &[u8] {
         &self.prefix
+    }
+
+    /// Returns an upper bound of the steps that [`Self::is_match`] takes for `text`.
+    pub fn get_step_count(&self, text: &[u8]) -> usize {
+        self.wildcard_size * text.len()
     }
 
     /// Returns whether the whole of `text` matches.

@@ -93,9 +93,12 @@ impl Pipeline {
         self.push_entry(Entry { version, state: State::Answered(reply) });
     }
 
-    /// Appends a command that was refused before its end had arrived. Its key is one of `arguments`.
+    /// Appends a command that was refused before its end had arrived. Its key is one of `arguments`, or unknown without any.
     pub fn push_discarded(&mut self, arguments: &[Bytes], reply: Reply, version: Version) {
         let sequence = self.first_sequence + self.entries.len() as u64;
+        if arguments.is_empty() {
+            self.failed_keys.record_failure(None, sequence);
+        }
         arguments.iter().for_each(|key| self.failed_keys.record_failure(Some(key), sequence));
         self.push_reply(reply, version);
     }

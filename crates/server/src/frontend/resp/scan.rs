@@ -13,6 +13,8 @@ use super::reply::Reply;
 const DEFAULT_COUNT: i64 = 1000;
 /// The most keys that one call reads.
 const MAX_COUNT: i64 = 10_000;
+/// The matching steps after which a page ends, because they block the other connections. Each takes up to 10 ns.
+const MAX_STEP_COUNT: usize = 2_000_000;
 
 /// Selects the keys of a page that a `SCAN` returns.
 #[derive(Clone, Debug, Default)]
@@ -62,7 +64,16 @@ fn find_position(cursor: &[u8], cursors: &CursorTable) -> Result<Bytes, CommandE
 
 impl ScanFilter {
     /// Returns the next cursor and the matching keys of `page`.
-    pub fn format_reply(&self, page: ScanPage, cursors: &CursorTable) -> Reply {
+    pub fn format_reply(&self, mut page: ScanPage, cursors: &CursorTable) -> Reply {
+        let mut step_count = 0;
+        let excess_index = page.entries.iter().position(|entry| {
+            let is_excess = step_count >= MAX_STEP_COUNT;
+            step_count += self.pattern.get_step_count(&entry.key);
+            is_excess
+        });
+        if let Some(index) = excess_index {
+            page.next_start = page.entries.drain(index..).next().map(|entry| entry.key);
+        }
         let next_start = page.next_start.filter(|_| !self.excludes_strings);
         let cursor = next_start.map_or(0, |key| cursors.create_cursor(&key));
         let keys = page.entries.into_iter().map(|entry| entry.key);

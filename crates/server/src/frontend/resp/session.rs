@@ -115,6 +115,12 @@ impl<'a> Session<'a> {
                 Task::Scan { scan, filter }
             }
         };
+        // Clients send their commands without waiting for the reply to `SELECT`, or ignore its error.
+        if let index @ 1.. = self.client.database_index {
+            return Err(CommandError::Invalid(format!(
+                "the connection asked for database {index}, and only 0 exists; send SELECT 0"
+            )));
+        }
         Ok(Action::Submit(task))
     }
 
