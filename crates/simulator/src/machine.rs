@@ -179,12 +179,11 @@ impl Simulation {
         (0..self.machines.len()).filter(|&index| predicate(&self.machines[index])).collect()
     }
 
-    /// Starts a process, unless one runs or the machine is down. During the faults, some recoveries crash.
+    /// Starts a process, unless one runs or the machine is down. During the faults, some recoveries crash or have a faulty read.
     pub fn start_process(&mut self, index: usize) -> Result<(), Failure> {
         let now_us = self.get_time_us();
-        let is_interrupted = self.faults.is_running
-            && !self.scenario.faults.is_empty()
-            && self.random.draw_bool(0.15);
+        let has_faults = self.faults.is_running && !self.scenario.faults.is_empty();
+        let is_interrupted = has_faults && self.random.draw_bool(0.15);
         let machine = &mut self.machines[index];
         if machine.process.is_some() || now_us < machine.down_until_us {
             return Ok(());
@@ -199,17 +198,24 @@ impl Simulation {
         machine.last_damage.iter_mut().for_each(|record| record.later_boots.push(boot));
         machine.disk.boots.push(boot);
         machine.disk.image.iter_mut().for_each(|image| image.later_boots.push(boot));
-        let (data, marker) = (machine.disk.data.clone(), machine.disk.marker.clone());
         let kernel_boot_id = machine.get_kernel_boot_id();
         let time = machine.clock.read_time(now_us);
-        let opened = open_node(
-            machine.config.clone(),
-            boot,
-            data,
-            (marker, MARKER_NAME, &kernel_boot_id),
-            time,
-        );
+        let open = |data, marker| {
+            open_node(
+                machine.config.clone(),
+                boot,
+                data,
+                (marker, MARKER_NAME, &kernel_boot_id),
+                time,
+            )
+        };
+        let (opened, read_event) = match has_faults && !is_interrupted {
+            // It takes nothing from the run's random numbers.
+            true => machine.disk.open_with_read_fault(&mut Random::new(boot.0), open),
+            false => (open(machine.disk.data.clone(), machine.disk.marker.clone()), None),
+        };
         machine.disk.clear_crash_point();
+
         match opened {
             Ok((mut node, storage, worker)) => {
                 let max_task_count = self.scenario.max_task_count;
@@ -231,6 +237,7 @@ impl Simulation {
             }
             Err(error) => return self.handle_disk_error(index, &error),
         }
+        read_event.into_iter().for_each(|name| self.count_event(index, name));
         self.trace_event(index, format_args!("starts as boot {:04x}", boot.0 as u16));
         let is_full = self.machines[index].disk.is_full();
         self.push_input(index, Input::DiskFull(is_full));

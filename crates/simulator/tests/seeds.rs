@@ -27,6 +27,7 @@ const EXPECTED_COUNTERS: [&str; 26] = [
     "sim_epoch_leaderless-timestamp",
     "sim_progress_without_minority",
     "sim_restore",
+    "sim_stop_on_read_fault",
     "slow_path",
     "switch_takeover",
     "transfer_delta",

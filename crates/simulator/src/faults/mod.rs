@@ -13,6 +13,7 @@ mod late_removals;
 mod markers;
 mod network;
 mod node;
+mod read_faults;
 mod slow_syncs;
 
 use std::collections::{BTreeMap, BTreeSet};
