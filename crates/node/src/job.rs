@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochkv_consensus::{Closing, EpochNumber, RangeId};
+use epochkv_consensus::{Closing, EpochLog, EpochNumber, Frontier, KeyInterval, RangeId};
 use epochkv_storage::{SnapshotHeader, StorageError};
 
 use crate::StateDigest;
@@ -31,6 +31,21 @@ impl FileContent {
     }
 }
 
+/// An unusable replica with commands that the image of the same epoch, which is to replace it, lacks.
+pub(crate) struct ReplacedReplica {
+    pub own: (StateMachine, EpochLog),
+    pub image: (StateMachine, EpochLog),
+}
+
+/// What a salvaged file holds.
+#[derive(Clone, Debug)]
+pub(crate) struct RemnantExtent {
+    pub range: RangeId,
+    /// `None` if the damage has destroyed it.
+    pub epoch_number: Option<EpochNumber>,
+    pub intervals: Vec<KeyInterval>,
+}
+
 pub(crate) enum JobKind {
     Write {
         header: SnapshotHeader,
@@ -40,6 +55,7 @@ pub(crate) enum JobKind {
     /// Verifies at least the first of these files.
     Verify(Vec<(RangeId, SnapshotHeader)>),
     RemoveSetAsideFiles,
+    SaveRemnant(Box<ReplacedReplica>),
     Digest {
         range: RangeId,
         epoch_number: EpochNumber,
@@ -68,6 +84,8 @@ pub(crate) enum JobOutcome {
     Written(Vec<RangeId>, Result<SnapshotHeader, StorageError>),
     Verified(VerifiedFiles),
     SetAsideFilesRemoved(Result<(), StorageError>),
+    /// The remnant of a replica whose log had this end.
+    RemnantSaved(RemnantExtent, Frontier, Result<(), StorageError>),
     Digest(RangeId, StateDigest),
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use epochkv_consensus::RangeId;
 use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 
+use super::salvage::SalvagedRange;
 use super::trust::LogMarker;
 use super::verification;
 use crate::job::{FileContent, JobKind, JobOutcome, VerifiedFiles};
@@ -76,6 +77,12 @@ impl<F: FileSystem> SnapshotWorker<F> {
             JobKind::RemoveSetAsideFiles => JobOutcome::SetAsideFilesRemoved(
                 epochkv_storage::remove_set_aside_files(&self.data),
             ),
+            JobKind::SaveRemnant(replica) => {
+                let end = replica.own.1.get_end();
+                let remnant = SalvagedRange::from_replaced_replica(*replica);
+                let extent = remnant.description.get_extent();
+                JobOutcome::RemnantSaved(extent, end, remnant.write_file(&self.data))
+            }
             JobKind::Digest { range, epoch_number, state } => JobOutcome::Digest(
                 range,
                 StateDigest { epoch_number, hash: state.compute_digest() },

@@ -8,7 +8,7 @@ use epochkv_storage::{FileSystem, Log, LogOutline, SnapshotHeader, Snapshots, St
 use super::checkpoint::{MAX_JOB_FILE_COUNT, create_header};
 use super::log_summary::LogSummary;
 use super::replay::{RecoveredNode, Replayed, replay_directory};
-use super::salvage::find_snapshot_writer;
+use super::salvage::{SalvagedRange, find_snapshot_writer};
 use super::trust::assess_boot;
 use super::{Checkpointer, SetAsideFiles, SnapshotWorker, Storage};
 use crate::job::FileContent;
@@ -104,7 +104,9 @@ pub(crate) fn recover_node<F: FileSystem>(
         node.ranges.log_losses(lost.into_keys().collect(), &mut node.context);
     }
     let has_set_aside_files = !epochkv_storage::list_set_aside_files(&data)?.is_empty();
-    node.set_aside_files = SetAsideFiles::new(has_set_aside_files, node.context.get_time_us());
+    let remnants = SalvagedRange::read_extents(&data)?;
+    node.set_aside_files =
+        SetAsideFiles::new(has_set_aside_files, remnants, node.context.get_time_us());
     node.context.restore_directory();
     Ok((node, Storage { log, marker }, SnapshotWorker { data }))
 }

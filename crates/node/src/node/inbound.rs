@@ -42,6 +42,9 @@ impl Node {
             JobOutcome::SetAsideFilesRemoved(result) => {
                 self.set_aside_files.handle_removal(result, context)
             }
+            JobOutcome::RemnantSaved(remnant, end, result) => {
+                self.set_aside_files.handle_saved_remnant((remnant, end), result, ranges, context)
+            }
             JobOutcome::Digest(id, digest) => {
                 self.digest_jobs.finish_job(id, context);
                 if let Some(range) = ranges.find_mut(id) {

@@ -87,7 +87,7 @@ impl Node {
         self.checkpointer.handle_tick(self.ranges.get_totals().get_memory_use(), &mut self.context);
         if self.set_aside_files.is_check_due(self.context.get_time_us()) {
             let is_replaced = self.votes_in_assigned_ranges();
-            self.set_aside_files.handle_check(is_replaced, &mut self.context);
+            self.set_aside_files.handle_check(is_replaced, &self.ranges, &mut self.context);
         }
     }
 

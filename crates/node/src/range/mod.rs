@@ -106,6 +106,9 @@ pub(crate) struct RangeData {
     /// The start found this replica unusable, so its state may come from damaged or mixed files. Until a peer's full
     /// image replaces it, it executes no closing and so never votes, and it is neither a donor nor the base of a delta.
     pub is_quarantined: bool,
+    /// A salvaged file holds the log up to here.
+    pub remnant_end: epochkv_consensus::Frontier,
+    pub is_saving_remnant: bool,
 }
 
 #[derive(Debug)]
@@ -171,6 +174,8 @@ impl Range {
             supervision: Supervision::new(context.get_time_us()),
             dirty_since: None,
             is_quarantined: false,
+            remnant_end: Default::default(),
+            is_saving_remnant: false,
         };
         let replica =
             Replica::new(log, own_index, trust, context.get_boot_time_us() + MAX_GRANT_DURATION_US);

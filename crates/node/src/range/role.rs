@@ -107,6 +107,14 @@ impl Range {
         self.replica.takes_requests() && !self.data.supervision.is_cut_off
     }
 
+    /// Returns whether the replica, on the node `own_id`, is damaged or unusable and has not caught up. If a majority
+    /// is, no other node need have its writes.
+    pub fn may_hold_last_copy(&self, own_id: NodeId) -> bool {
+        self.data.is_quarantined
+            || (self.replica.get_trust() == DiskTrust::Unusable
+                && self.data.nodes.contains(&own_id))
+    }
+
     /// Returns whether the range may have been split or moved without this replica. The members of a split range answer
     /// nothing about it, so the only sign is that no majority votes with this replica.
     pub fn may_be_obsolete(&self) -> bool {

@@ -10,7 +10,9 @@ use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::{LogRecord, SnapshotPart, StreamItem};
-use crate::range::{RangeTable, SnapshotBuilder, SnapshotError};
+use crate::job::{Job, JobKind, ReplacedReplica};
+use crate::range::{Range, RangeTable, SnapshotBuilder, SnapshotError};
+use crate::state_machine::StateMachine;
 
 /// A donor whose stream leaves the follower behind for this long is replaced.
 const STALL_TIMEOUT_US: u64 = 3_000_000;
@@ -170,6 +172,13 @@ impl IncomingStream {
         };
         let (trust, kept) =
             plan_installation(&snapshot, ranges, context).ok_or(StreamEnd::Obsolete)?;
+        if let Some(range) =
+            ranges.find_mut(id).filter(|range| needs_remnant(range, &snapshot, context))
+        {
+            // A later attempt installs its image, once the remnant is durable.
+            save_remnant(range, *snapshot, context)?;
+            return Err(StreamEnd::Obsolete);
+        }
         let (mut had_requests, mut close) = (false, None);
         if let Some(range) = ranges.find_mut(id) {
             // An earlier epoch would take back a closing that this replica has helped to choose.
@@ -204,6 +213,32 @@ impl IncomingStream {
         }
         Ok(StreamEvent::Installed { had_requests })
     }
+}
+
+/// Returns whether `range` may hold the last copy of a write that `snapshot` lacks. A write is acknowledged before every
+/// member has executed it. The replica cannot keep such a command or refuse the image, because no peer may ever have it.
+fn needs_remnant(range: &Range, snapshot: &SnapshotBuilder, context: &NodeContext) -> bool {
+    let kept_end = snapshot.log.get_end().join(range.data.remnant_end);
+    range.data.id != RangeId::CONFIGURATION
+        && range.may_hold_last_copy(context.get_own_id())
+        && range.data.epoch_number == snapshot.log.get_epoch().number
+        && !kept_end.covers_all(&range.replica.get_log().get_end())
+}
+
+/// Starts the job that saves the commands of `range` and of `snapshot` for a salvage, unless one is running.
+fn save_remnant(
+    range: &mut Range,
+    snapshot: SnapshotBuilder,
+    context: &mut NodeContext,
+) -> Result<(), SnapshotError> {
+    if !range.data.is_saving_remnant {
+        let (log, durable) = snapshot.finish()?;
+        let own = (StateMachine::clone(&range.data.durable.state), range.replica.get_log().clone());
+        let replica = ReplacedReplica { own, image: (StateMachine::clone(&durable.state), log) };
+        context.outbox.push_job(Job(JobKind::SaveRemnant(Box::new(replica))));
+        range.data.is_saving_remnant = true;
+    }
+    Ok(())
 }
 
 /// Returns the trust level of the replica that `snapshot` creates and the records that it keeps of its predecessor, or

@@ -9,10 +9,12 @@ use epochkv_control::IntervalMap;
 use epochkv_kv::{RestoredRecord, Store};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::closing::count_instances;
 use crate::durability::OpenError;
 use crate::encoding::encode_value;
+use crate::job::{RemnantExtent, ReplacedReplica};
 use crate::range::{Range, SnapshotError};
 use crate::state_machine::StateMachine;
 
@@ -45,6 +47,13 @@ pub struct SalvageDescription {
     pub intervals: Vec<KeyInterval>,
     /// Why the state may lack acknowledged writes.
     pub defect: Option<String>,
+}
+
+impl SalvageDescription {
+    pub(crate) fn get_extent(&self) -> RemnantExtent {
+        let epoch_number = Some(self.epoch_number).filter(|number| number.0 != 0);
+        RemnantExtent { range: self.range, epoch_number, intervals: self.intervals.clone() }
+    }
 }
 
 /// The state of one key range from the data directories.
@@ -108,6 +117,26 @@ impl SalvagedRange {
         Some(remnant)
     }
 
+    /// Returns the remnant of a key range after the commands of both the replica and its image, as a salvage of their
+    /// two directories would.
+    pub(crate) fn from_replaced_replica(ReplacedReplica { own, image }: ReplacedReplica) -> Self {
+        // The quarantined holder of a closing that the others chose again has another epoch with the same number.
+        let image = Some(&image).filter(|(_, log)| log.get_epoch() == own.1.get_epoch());
+        let replicas: Vec<_> = image.into_iter().chain([&own]).collect();
+        let logs: Vec<_> = replicas.iter().map(|(_, log)| log).collect();
+        let merged = replicas.iter().map(|(state, log)| {
+            let mut log = log.clone();
+            log.append_missing_instances(&logs);
+            (state, log)
+        });
+        let (state, log) = merged
+            .max_by_key(|(_, log)| [log.get_end(), log.get_executed()].map(count_instances))
+            .expect("the replica itself is a candidate");
+        let closing = Closing::from_all_instances(&log, &logs);
+        let defect = "an image without some of its commands has replaced the replica".to_owned();
+        Self::from_closing(state, log, &closing, Some(defect)).expect("it is a key range")
+    }
+
     /// Returns the records of a range whose epoch is unknown. They stand for the keys from their first to their last.
     pub(crate) fn from_records(range: RangeId, store: Store, defect: &Defect) -> Option<Self> {
         let (start, last) = find_key_bounds(&store)?;
@@ -124,11 +153,37 @@ impl SalvagedRange {
     }
 
     /// Writes the range's salvaged file: the description, and then the store's chunks.
+    ///
+    /// An earlier remnant of the range may be the better one, so it stays. The file's ID is then a hash of the
+    /// content, with which a start that is repeated after a crash adds no further file.
     pub(crate) fn write_file<F: FileSystem>(self, data: &F) -> Result<(), StorageError> {
         let Self { description, store } = self;
-        let chunks = std::iter::once(encode_value(&description)).chain(store.into_chunks(None));
-        Snapshots::for_salvaged(data.clone())
-            .write(SnapshotHeader::default(), [(description.range.0, chunks)])
+        let iter_chunks =
+            || std::iter::once(encode_value(&description)).chain(store.clone().into_chunks(None));
+        let mut files = Snapshots::for_salvaged(data.clone());
+        let id = match files.list()?.contains(&description.range.0) {
+            true => iter_chunks().fold(0, |hash, chunk| xxh3_64_with_seed(&chunk, hash)),
+            false => description.range.0,
+        };
+        files.write(SnapshotHeader::default(), [(id, iter_chunks())])
+    }
+
+    /// Returns what the salvaged files of `data` hold. A file that cannot be read now may hold anything.
+    pub(crate) fn read_extents<F: FileSystem>(data: &F) -> Result<Vec<RemnantExtent>, OpenError> {
+        let files = Snapshots::for_salvaged(data.clone());
+        let read_extent =
+            |id| match files.read(id).and_then(|(_, mut chunks)| chunks.next().transpose()) {
+                Ok(chunk) => {
+                    let chunk = chunk.ok_or(SnapshotError::Incomplete)?;
+                    Ok(postcard::from_bytes::<SalvageDescription>(&chunk)?.get_extent())
+                }
+                Err(error) if error.is_damage() => {
+                    let intervals = vec![KeyInterval::default()];
+                    Ok(RemnantExtent { range: RangeId(id), epoch_number: None, intervals })
+                }
+                Err(error) => Err(error.into()),
+            };
+        files.list()?.into_iter().map(read_extent).collect()
     }
 
     pub(super) fn read_file<F: FileSystem>(

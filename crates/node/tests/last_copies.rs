@@ -1,0 +1,277 @@
+//! After damage to a majority, which the simulator's fault model excludes, the nodes keep what a salvage can recover.
+
+use epochkv_consensus::{BootId, NodeId, Pin, PinnedProtocol, RangeId};
+use epochkv_control::{ClusterVersion, ConfigCommand, Genesis, NodeInfo};
+use epochkv_kv::{Command, Condition, Operation};
+use epochkv_node::{
+    Node, NodeConfig, Request, Response, Settings, SnapshotWorker, Storage, Time, open_node,
+    salvage_directories,
+};
+use epochkv_storage::{
+    Caching, FileHandle, FileSystem, Log, MemoryFileSystem, list_set_aside_files, read_log,
+};
+
+const START_WALL_MS: u64 = 1_800_000_000_000;
+const STEP_US: u64 = 10_000;
+
+#[derive(Default)]
+struct Machine {
+    data: MemoryFileSystem,
+    marker: MemoryFileSystem,
+    process: Option<(Node, Storage<MemoryFileSystem>, SnapshotWorker<MemoryFileSystem>)>,
+}
+
+/// Machine `index` runs node `index + 1`. A frame takes one step.
+struct Cluster {
+    machines: Vec<Machine>,
+    settings: Settings,
+    now_us: u64,
+    boot_count: u64,
+    /// The undelivered frames, with the receiver's index.
+    frames: Vec<(usize, Vec<u8>)>,
+    /// The machine to which all frames are lost.
+    deaf_index: Option<usize>,
+}
+
+fn create_info(index: usize) -> NodeInfo {
+    let name = format!("node-{}", index + 1);
+    let [region, host, peer_address, grpc_address] = std::array::from_fn(|_| name.clone());
+    NodeInfo { id: NodeId(index as u32 + 1), region, host, peer_address, grpc_address }
+}
+
+impl Cluster {
+    fn start(node_count: usize, replica_count: u8, max_log_bytes: u64) -> Self {
+        let mut cluster = Self {
+            machines: (0..node_count).map(|_| Machine::default()).collect(),
+            settings: Settings { max_log_bytes, ..Default::default() },
+            now_us: STEP_US,
+            boot_count: 0,
+            frames: Vec::new(),
+            deaf_index: None,
+        };
+        let nodes = (0..node_count).map(|index| (create_info(index), cluster.start_node(index)));
+        let genesis = Genesis {
+            cluster_version: ClusterVersion::LATEST,
+            cluster_id: 7,
+            nodes: nodes.collect(),
+            replica_count,
+            created_at_ms: START_WALL_MS,
+        };
+        (0..node_count).for_each(|index| cluster.get_node(index).initialize(&genesis).unwrap());
+        cluster.run_for(2);
+        cluster
+    }
+
+    fn get_time(&self) -> Time {
+        Time { monotonic_us: self.now_us, wall_ms: START_WALL_MS + self.now_us / 1000 }
+    }
+
+    fn get_node(&mut self, index: usize) -> &mut Node {
+        &mut self.machines[index].process.as_mut().expect("the node runs").0
+    }
+
+    fn get_counter(&mut self, index: usize, name: &str) -> u64 {
+        self.get_node(index).get_status().counters.get(name).copied().unwrap_or(0)
+    }
+
+    fn start_node(&mut self, index: usize) -> BootId {
+        let config = NodeConfig {
+            supported_version: ClusterVersion::LATEST,
+            info: create_info(index),
+            seeds: (0..self.machines.len())
+                .filter(|&other| other != index)
+                .map(|other| create_info(other).id)
+                .collect(),
+            settings: self.settings.clone(),
+        };
+        self.boot_count += 1;
+        let (boot, now) = (BootId(self.boot_count), self.get_time());
+        let Machine { data, marker, process } = &mut self.machines[index];
+        let marker = (marker.clone(), "marker", "kernel");
+        *process = Some(open_node(config, boot, data.clone(), marker, now).unwrap());
+        boot
+    }
+
+    fn start_nodes(&mut self, indexes: &[usize]) {
+        for &index in indexes {
+            self.start_node(index);
+        }
+    }
+
+    fn stop_nodes(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.process = None);
+        (self.frames, self.deaf_index) = Default::default();
+    }
+
+    fn run_step(&mut self) -> Vec<(u64, Response)> {
+        self.now_us += STEP_US;
+        let (now, frames, mut responses) =
+            (self.get_time(), std::mem::take(&mut self.frames), Vec::new());
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            let Some((node, storage, worker)) = &mut machine.process else { continue };
+            node.set_time(now);
+            for (_, frame) in frames.iter().filter(|(receiver, _)| *receiver == index) {
+                if self.deaf_index != Some(index) {
+                    node.handle_frame(frame).unwrap();
+                }
+            }
+            let outputs = node.flush();
+            if let Some(batch) = outputs.batch {
+                node.finish_sync(storage.persist_batch(batch).unwrap());
+            }
+            outputs.jobs.into_iter().for_each(|job| node.handle_job_result(worker.run(job, drop)));
+            self.frames.extend(outputs.frames.into_iter().map(|frame| {
+                (frame.node.0 as usize - 1, [&frame.header[..], &frame.body].concat())
+            }));
+            responses.extend(outputs.responses);
+        }
+        responses
+    }
+
+    fn run_for(&mut self, duration_s: u64) {
+        (0..duration_s * 1_000_000 / STEP_US).for_each(|_| drop(self.run_step()));
+    }
+
+    /// Sends `request` to the first node, and returns its response.
+    fn run_request(&mut self, request: Request) -> Response {
+        let call_id = self.now_us;
+        self.get_node(0).handle_request(call_id, request);
+        let mut responses = (0..1_000).flat_map(|_| self.run_step());
+        responses.find(|(id, _)| *id == call_id).expect("a request ends within 10 s").1
+    }
+
+    fn put_value(&mut self, key: &'static str, value: &[u8]) {
+        let (value, condition) = (value.to_vec().into(), Condition::Always);
+        let operation = Operation::Put { value, condition, returns_previous: false };
+        let request_id = self.now_us.to_string().into();
+        let response =
+            self.run_request(Request::Write(Command { key: key.into(), request_id, operation }));
+        assert!(matches!(response, Response::Write(_)), "{response:?}");
+    }
+
+    /// Writes filler values until the node at `index` has finished two more checkpoints and truncated its log.
+    fn run_checkpoints(&mut self, index: usize) {
+        // This value puts `key` and the filler into different chunks of a snapshot.
+        self.put_value("m", &[8; 200_000]);
+        let expected_count = self.get_counter(index, "checkpoint") + 2;
+        for _ in 0..200 {
+            if self.get_counter(index, "checkpoint") >= expected_count {
+                return self.put_value("y", b"");
+            }
+            self.put_value("z", &[7; 200_000]);
+        }
+        panic!("node index {index} has no two checkpoints after 200 writes");
+    }
+
+    fn salvage_value(&self) -> Option<Vec<u8>> {
+        let directories: Vec<_> =
+            self.machines.iter().map(|machine| machine.data.clone()).collect();
+        let ranges = salvage_directories(&directories).unwrap();
+        let range = ranges.iter().find(|range| {
+            range.description.intervals.iter().any(|keys| keys.contains(b"key".as_slice()))
+        });
+        range?.store.get(b"key").value.map(Vec::from)
+    }
+}
+
+fn read_file(data: &MemoryFileSystem, name: &str) -> Vec<u8> {
+    let file = data.open_file(name, Caching::Buffered).unwrap();
+    let mut content = vec![0; file.get_size().unwrap() as usize];
+    file.read_at(0, &mut content).unwrap();
+    content
+}
+
+/// Damages the filler value in the snapshot of range 1.
+fn corrupt_filler(data: &MemoryFileSystem) {
+    let offset = read_file(data, "1.snapshot").windows(100).rposition(|bytes| bytes == [7; 100]);
+    let mut file = data.open_file("1.snapshot", Caching::Buffered).unwrap();
+    file.write_at(offset.expect("the snapshot has the filler") as u64, &[0]).unwrap();
+}
+
+#[test]
+fn unexecuted_write_of_a_quarantined_replica_outlasts_a_stale_image() {
+    let mut cluster = Cluster::start(3, 3, 1 << 20);
+    let protocol = PinnedProtocol::MultiPaxos { leader_region: Some("node-1".into()) };
+    let pin = Some(Pin { protocol, is_strict: true, expires_at_ms: None });
+    cluster
+        .run_request(Request::Configure(ConfigCommand::Pin { interval: Default::default(), pin }));
+    cluster.run_for(3);
+    cluster.put_value("key", b"old-value");
+    cluster.run_for(1);
+    cluster.deaf_index = Some(2);
+    cluster.put_value("key", b"new-value");
+    // These give the second node later frames.
+    (0..3).for_each(|_| cluster.put_value("other", b""));
+    cluster.stop_nodes();
+
+    cluster.machines[0].data = MemoryFileSystem::new();
+    // The second node's log loses everything after its vote, which includes the execution.
+    let data = std::mem::take(&mut cluster.machines[1].data);
+    let (mut log, _) = Log::open(cluster.machines[1].data.clone()).unwrap();
+    for (position, batch) in read_log(&data).unwrap().map(Result::unwrap) {
+        log.append(position, &batch).unwrap();
+        if batch.windows(9).any(|bytes| bytes == b"new-value") {
+            break;
+        }
+    }
+    log.sync().unwrap();
+    assert_eq!(cluster.salvage_value().unwrap(), b"new-value");
+
+    cluster.start_nodes(&[0, 1, 2]);
+    cluster.run_for(20);
+    assert_eq!(cluster.get_counter(1, "quarantined_replica_replaced"), 2);
+    assert_eq!(cluster.salvage_value().unwrap(), b"new-value");
+}
+
+#[test]
+fn remnant_of_a_stale_copy_does_not_replace_an_earlier_remnant() {
+    let mut cluster = Cluster::start(3, 3, 300_000);
+    cluster.put_value("key", b"old-value");
+    cluster.run_checkpoints(0);
+    cluster.machines[2].process = None;
+    cluster.run_for(5);
+    cluster.run_checkpoints(0);
+    cluster.run_for(1);
+    // No snapshot has this write, so only a remnant keeps it once the log is truncated.
+    cluster.put_value("key", b"new-value");
+    cluster.stop_nodes();
+    cluster.machines[1].data = MemoryFileSystem::new();
+    for _ in 0..2 {
+        corrupt_filler(&cluster.machines[0].data);
+        cluster.start_nodes(&[0, 2]);
+        cluster.run_for(20);
+        assert_eq!(cluster.get_counter(0, "damaged_snapshot_found"), 1);
+        cluster.stop_nodes();
+        assert_eq!(cluster.salvage_value().unwrap(), b"new-value");
+    }
+}
+
+/// A node without the range has the remnant of a later epoch than its directory knows, as after a move that is not recorded.
+#[test]
+fn remnant_stays_until_the_directory_has_a_later_route() {
+    let mut cluster = Cluster::start(2, 1, 300_000);
+    let holder = usize::from(cluster.get_node(1).list_range_ids().contains(&RangeId(1)));
+    let other = 1 - holder;
+    cluster.put_value("key", b"value");
+    cluster.run_request(Request::Configure(ConfigCommand::Verify));
+    cluster.run_checkpoints(holder);
+    cluster.stop_nodes();
+    let original = cluster.machines[holder].data.create_deep_copy();
+    let marker = cluster.machines[holder].marker.create_deep_copy();
+    corrupt_filler(&cluster.machines[holder].data);
+    cluster.start_node(holder);
+    let content = read_file(&cluster.machines[holder].data, "1.salvaged");
+    cluster.machines[holder] = Machine { data: original, marker, process: None };
+    let data = cluster.machines[other].data.clone();
+    data.create_file("1.salvaged", Caching::Buffered).unwrap().write_at(0, &content).unwrap();
+
+    cluster.start_nodes(&[0, 1]);
+    cluster.run_for(20);
+    assert!(cluster.get_node(other).get_status().is_ready);
+    assert!(!cluster.get_node(other).list_range_ids().contains(&RangeId(1)));
+    assert_eq!(list_set_aside_files(&data).unwrap(), ["1.salvaged"]);
+    let split = ConfigCommand::Split { keys: vec!["m".into()], reason: "test".into() };
+    cluster.run_request(Request::Configure(split));
+    cluster.run_for(20);
+    assert_eq!(list_set_aside_files(&data).unwrap(), [""; 0]);
+}
