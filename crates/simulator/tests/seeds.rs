@@ -4,7 +4,7 @@ use clap::ValueEnum;
 use epochkv_simulator::{Counters, Family, Scenario, run_scenario};
 
 /// Branches that the fixed seeds must reach. `.ci/suites/simulator` requires the rarer ones too.
-const EXPECTED_COUNTERS: [&str; 26] = [
+const EXPECTED_COUNTERS: [&str; 27] = [
     "answered_as_unusable",
     "boot_rolled_back",
     "boot_unverified",
