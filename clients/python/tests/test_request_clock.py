@@ -1,11 +1,14 @@
 """Generated request IDs have the cluster's time."""
 
 import time
+from collections.abc import Iterator
 from types import SimpleNamespace
 
 import pytest
 
 from epochkv import Client, IdExpiredError, RefusedError, create_request_id
+from epochkv._request_id import RequestClock
+from epochkv.v1 import epochkv_pb2 as proto
 
 
 @pytest.mark.parametrize("offset_s", [-86_400, 86_400])
@@ -20,3 +23,28 @@ def test_wrong_clock_fails_no_write(
         client.add(prefix, 1, request_id=create_request_id())
     assert client.add(prefix, 1).counter == 2
     assert client.add(prefix, 1, request_id=client.create_request_id(600)).counter == 3
+
+
+def encode_time(time_s: int | None) -> bytes:
+    time_ms = None if time_s is None else time_s * 1000
+    return proto.GetDirectoryResponse(request_id_time_ms=time_ms).SerializeToString()
+
+
+def test_node_without_the_time_is_skipped_and_the_local_time_is_not_cached() -> None:
+    rounds = iter([[None], [None, 5_000]])
+    clock = RequestClock(lambda: map(encode_time, next(rounds)))
+    assert clock.get_time_s() == pytest.approx(time.time(), abs=60)
+    assert clock.get_time_s() == pytest.approx(5_000, abs=60)
+
+
+def test_answer_from_before_a_pause_gives_no_old_time(monkeypatch: pytest.MonkeyPatch) -> None:
+    state = SimpleNamespace(time_s=0)
+    local_clock = SimpleNamespace(time=lambda: state.time_s, monotonic=lambda: state.time_s)
+    monkeypatch.setattr("epochkv._request_id.time", local_clock)
+
+    def read_directories() -> Iterator[bytes]:
+        answer = encode_time(5_000 + state.time_s)
+        state.time_s = 65
+        yield answer
+
+    assert RequestClock(read_directories).get_time_s() == 5_065

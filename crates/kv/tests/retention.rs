@@ -247,3 +247,35 @@ fn jump_of_the_horizon_before_a_realignment_expires_no_id_early() {
     assert_eq!(increment_counter(&mut store, &request_id, NOW_S, Some(NOW_S)).status, Applied);
     assert_eq!(store.get_expiry_time_s(NOW_S), NOW_S);
 }
+
+/// The later write hides that the key was written at the time of the booking.
+#[test]
+fn reopening_keeps_every_time_of_the_fast_clocks_expired() {
+    let (mut store, used_from_s) = (Store::new(0), NOW_S + YEAR_S);
+    let (booking, horizon_s) = (create_id(used_from_s, 60), used_from_s + 1_000);
+    increment_counter(&mut store, &booking, used_from_s, None);
+    increment_counter(&mut store, "later", horizon_s, None);
+    store.remove_expired_requests(horizon_s);
+    let change = ExpiryChange::ReopenBefore { now_s: NOW_S, used_from_s };
+    store.request_expiry_change(Some(change), horizon_s);
+    close_epoch(&mut store, horizon_s);
+    let statuses = [booking, create_id(NOW_S + 10, 60)]
+        .map(|id| increment_counter(&mut store, &id, horizon_s, Some(NOW_S + 10)).status);
+    assert_eq!(statuses, [IdExpired, Applied]);
+}
+
+#[test]
+fn abandoned_times_lose_their_records_and_stay_expired() {
+    let (mut store, start_s) = (Store::create_first(NOW_S), NOW_S + YEAR_S);
+    let ids = [create_id(start_s, 60), create_id(NOW_S, 60), create_id(NOW_S, 2 * YEAR_S)];
+    let execute_ids = |store: &mut Store| {
+        ids.each_ref().map(|id| increment_counter(store, id, NOW_S, Some(NOW_S)).counter)
+    };
+    assert_eq!(execute_ids(&mut store), [Some(1), Some(2), Some(3)]);
+    let end_s = start_s + 100;
+    assert!(store.can_abandon(start_s..end_s));
+    store.request_expiry_change(Some(ExpiryChange::Abandon { start_s, end_s }), NOW_S);
+    close_epoch(&mut store, NOW_S);
+    assert_eq!(execute_ids(&mut store), [None, Some(2), Some(3)]);
+    assert_eq!((count_records(&store), store.can_abandon(start_s..end_s)), (2, false));
+}

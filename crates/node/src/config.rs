@@ -45,9 +45,9 @@ pub struct Settings {
     pub horizon_interval_ms: u64,
     /// How long the wall clocks must run steadily after a jump or a start before the deletion of request IDs follows them.
     pub clock_settling_ms: u64,
-    /// The operator's statement that the wall clocks are right, so that a horizon of cluster version 1 that is over an hour
-    /// ahead of them is wrong, and is repaired.
-    pub repair_future_horizon: bool,
+    /// The operator's statement that the wall clocks are right, and that fast clocks under cluster version 1 showed no Unix
+    /// second before this one. A horizon that they left over an hour ahead is then repaired.
+    pub fast_clocks_from_s: Option<u32>,
     /// The time between background comparisons of a range's replicas.
     pub verification_interval_ms: u64,
     /// The shortest time between two switches of a range that remove old tombstones.
@@ -86,7 +86,7 @@ impl Default for Settings {
             replacement_timeout_ms: 300_000,
             horizon_interval_ms: 10_000,
             clock_settling_ms: 600_000,
-            repair_future_horizon: false,
+            fast_clocks_from_s: None,
             verification_interval_ms: 86_400_000,
             compaction_interval_ms: 1_200_000,
             max_tombstone_percent: 12,

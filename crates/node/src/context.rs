@@ -330,6 +330,8 @@ impl NodeContext {
         self.wall_clock.handle_tick(&self.links, self.now, replica_count, settling_ms, fullness);
         let time = self.wall_clock.take_stamp_time(self.now.monotonic_us);
         self.update_stamp_history(|history| history.advance_time(time?));
+        let times = self.wall_clock.take_abandoned_times(self.now.monotonic_us);
+        self.update_stamp_history(|history| Some(history.add_abandoned_times(times?)));
     }
 
     /// Notes that this node is about to stamp a permanent request ID.

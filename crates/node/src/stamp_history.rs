@@ -4,6 +4,8 @@
 //! and a removal counts no jump as a part of an ID's age. A restart can hide the correction, so it counts as a jump if the
 //! previous process gave stamps under clocks that never settled.
 
+use std::ops::Range;
+
 use epochkv_api::ClockJumps;
 use serde::{Deserialize, Serialize};
 
@@ -12,12 +14,17 @@ const MAX_DRIFT_S: u32 = 15;
 /// How far [`StampHistory::unsettled_stamp_s`] may be behind the latest stamp.
 const MAX_STAMP_LAG_S: u32 = 5;
 
+/// Above this count, the oldest of [`StampHistory::abandoned_times`] is forgotten.
+const MAX_ABANDONED_COUNT: usize = 8;
+
 /// The durable part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StampHistory {
     pub jumps: ClockJumps,
     /// The time of the latest stamp that the clocks have not confirmed by settling.
     unsettled_stamp_s: Option<u32>,
+    /// The Unix seconds that the clocks showed during forward jumps that were stepped back. IDs were generated at them.
+    pub abandoned_times: Vec<Range<u32>>,
 }
 
 /// A node's stamp time at one tick.
@@ -60,6 +67,14 @@ impl StampHistory {
     pub fn record_stamp(&self, now: StampTime) -> Option<Self> {
         let is_recent = |stamp_s: u32| stamp_s.abs_diff(now.time_s) <= MAX_STAMP_LAG_S;
         (!now.is_settled && !self.unsettled_stamp_s.is_some_and(is_recent))
-            .then(|| Self { jumps: self.jumps.clone(), unsettled_stamp_s: Some(now.time_s) })
+            .then(|| Self { unsettled_stamp_s: Some(now.time_s), ..self.clone() })
+    }
+
+    /// Returns the history with `times` among its abandoned times.
+    pub fn add_abandoned_times(&self, times: Range<u32>) -> Self {
+        let mut next = self.clone();
+        next.abandoned_times.insert(0, times);
+        next.abandoned_times.truncate(MAX_ABANDONED_COUNT);
+        next
     }
 }

@@ -39,6 +39,10 @@ pub(crate) struct WallClock {
     is_settled: bool,
     /// The offset of the stamp time after its last jump.
     stamp_offset_ms: Option<i64>,
+    /// The monotonic time since which [`Self::get_cluster_time_ms`] has a result.
+    has_time_since_us: Option<u64>,
+    /// The Unix seconds that the clocks have shown since a forward jump that has not settled.
+    unsettled_times: Option<Range<u32>>,
     pub expired_times: ExpiredTimes,
 }
 
@@ -69,7 +73,26 @@ impl WallClock {
             let nearest_ms = own_offset_ms.clamp(lower_ms, upper_ms);
             let is_near = nearest_ms.abs_diff(own_offset_ms) <= MAX_DRIFT_MS as u64;
             self.cluster_offset_ms = Some(if is_near { own_offset_ms } else { nearest_ms });
+            self.has_time_since_us.get_or_insert(now.monotonic_us);
         }
+    }
+
+    /// Returns whether the node knew the cluster's time at the monotonic time `time_us`.
+    pub fn had_cluster_time(&self, time_us: u64) -> bool {
+        self.has_time_since_us.is_some_and(|since_us| since_us < time_us)
+    }
+
+    /// Runs at each tick. Returns the Unix seconds that the clocks showed during a forward jump, when they have been
+    /// stepped back before it settled.
+    pub fn take_abandoned_times(&mut self, now_us: u64) -> Option<Range<u32>> {
+        let time_s = convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?);
+        let max_drift_s = (MAX_DRIFT_MS / 1000) as u32;
+        let ended = self.unsettled_times.take_if(|times| times.end.abs_diff(time_s) > max_drift_s);
+        let start_s = self.unsettled_times.take().map_or(time_s, |times| times.start);
+        if self.get_stamp_time(now_us)?.is_behind {
+            self.unsettled_times = Some(start_s..time_s);
+        }
+        ended.filter(|times| times.start > time_s)
     }
 
     /// Returns the present time of the clocks, on which a minority of them has no effect.
@@ -135,8 +158,9 @@ impl WallClock {
 
     /// Returns the time of a majority of the clocks, without a forward jump that has not settled.
     pub fn get_trusted_s(&self, now_us: u64) -> Option<u32> {
-        let limit_ms = self.trusted_offset_ms?.saturating_add(MAX_DRIFT_MS);
-        Some(convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?.min(limit_ms)))
+        let (trusted_ms, agreed_ms) = (self.trusted_offset_ms?, self.agreed_offset_ms?);
+        let has_jumped = agreed_ms > trusted_ms.saturating_add(MAX_DRIFT_MS);
+        Some(convert_to_unix_s(now_us / 1000, if has_jumped { trusted_ms } else { agreed_ms }))
     }
 
     /// Returns a time that neither a minority of slow clocks nor a backward jump that has not settled makes too early.
@@ -209,7 +233,7 @@ mod tests {
         clock.record_offsets(offsets_ms, 3, 1_000, SETTLING_MS);
         assert_eq!(clock.get_trusted_s(1_000_000), Some(1_800_000_001));
         clock.record_offsets(vec![TRUE_OFFSET_MS + HOUR_MS; 5], 3, 2_000, SETTLING_MS);
-        assert_eq!(clock.get_trusted_s(2_000_000), Some(1_800_000_017));
+        assert_eq!(clock.get_trusted_s(2_000_000), Some(1_800_000_002));
     }
 
     #[test]
@@ -228,6 +252,6 @@ mod tests {
         let mut clock = WallClock::default();
         clock.record_offsets(vec![TRUE_OFFSET_MS], 1, 0, SETTLING_MS);
         clock.record_offsets(vec![TRUE_OFFSET_MS + HOUR_MS], 1, 1_000, SETTLING_MS);
-        assert_eq!(clock.get_trusted_s(1_000_000), Some(1_800_000_016));
+        assert_eq!(clock.get_trusted_s(1_000_000), Some(1_800_000_001));
     }
 }

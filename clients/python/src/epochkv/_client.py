@@ -61,7 +61,7 @@ class Client:
             endpoints, token, ca_path, timeout_s, attempt_timeout_s, cluster_id
         )
         self._clock = RequestClock(
-            lambda: self._transport.call(DIRECTORY_METHOD, DIRECTORY_REQUEST)
+            lambda: self._transport.iterate_answers(DIRECTORY_METHOD, DIRECTORY_REQUEST)
         )
 
     @staticmethod

@@ -3,7 +3,7 @@
 import secrets
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from epochkv.v1 import epochkv_pb2 as proto
@@ -30,27 +30,45 @@ def format_request_id(unix_s: float, lifetime_s: int) -> str:
 
 
 class _Reading(NamedTuple):
+    """The cluster's time, with the local clocks from before the call that asked for it."""
+
     cluster_s: float
     wall_s: float
     monotonic_s: float
+
+    def get_time_s(self) -> float:
+        return self.cluster_s + time.monotonic() - self.monotonic_s
+
+    def is_recent(self) -> bool:
+        # The monotonic clock stops during a suspension, which only the wall clock shows.
+        age_s = max(time.monotonic() - self.monotonic_s, time.time() - self.wall_s)
+        return age_s < _MAX_READING_AGE_S
 
 
 class RequestClock:
     """The time for new request IDs. The cluster tells it, so this machine's clock may be wrong."""
 
-    def __init__(self, read_directory: Callable[[], bytes]) -> None:
-        self._read_directory = read_directory
+    def __init__(self, read_directories: Callable[[], Iterator[bytes]]) -> None:
+        """`read_directories` asks one node after the other."""
+        self._read_directories = read_directories
         self._reading: _Reading | None = None
 
     def get_time_s(self) -> float:
         """Returns the Unix time for a new ID, and first asks a node unless it did so recently."""
-        if (reading := self._reading) is not None:
-            age_s = time.monotonic() - reading.monotonic_s
-            # The monotonic clock stops during a suspension, which only the wall clock shows.
-            if max(age_s, time.time() - reading.wall_s) < _MAX_READING_AGE_S:
-                return reading.cluster_s + age_s
-        response = proto.GetDirectoryResponse.FromString(self._read_directory())
-        has_time = response.HasField("request_id_time_ms")
-        cluster_s = response.request_id_time_ms / 1000 if has_time else time.time()
-        self._reading = _Reading(cluster_s, time.time(), time.monotonic())
-        return cluster_s
+        # A pause of the process can make the first answer old.
+        for _ in range(2):
+            if self._reading is not None and self._reading.is_recent():
+                break
+            if (reading := self._read_time()) is None:
+                break
+            self._reading = reading
+        return time.time() if self._reading is None else self._reading.get_time_s()
+
+    def _read_time(self) -> _Reading | None:
+        """Asks the nodes until one knows the cluster's time."""
+        wall_s, monotonic_s = time.time(), time.monotonic()
+        for encoded in self._read_directories():
+            response = proto.GetDirectoryResponse.FromString(encoded)
+            if response.HasField("request_id_time_ms"):
+                return _Reading(response.request_id_time_ms / 1000, wall_s, monotonic_s)
+        return None

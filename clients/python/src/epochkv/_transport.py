@@ -3,7 +3,7 @@
 import random
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import grpc
@@ -183,6 +183,15 @@ class Transport:
     def try_call(self, method: str, request: bytes) -> bytes | None:
         """Makes one attempt at a call without effect, and returns `None` if it fails."""
         return self._try_endpoint(self._preferred_index, method, request)
+
+    def iterate_answers(self, method: str, request: bytes) -> Iterator[bytes]:
+        """Yields the result of a call without effect, and then those of the other endpoints."""
+        yield self.call(method, request)
+        answered_index = self._preferred_index
+        for index in range(len(self._endpoints)):
+            answer = None if index == answered_index else self._try_endpoint(index, method, request)
+            if answer is not None:
+                yield answer
 
     def _try_endpoint(self, index: int, method: str, request: bytes) -> bytes | None:
         try:

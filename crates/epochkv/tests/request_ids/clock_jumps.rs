@@ -2,10 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use epochkv_client::get_unix_ms;
+use futures::future::try_join_all;
 use serde_json::Value;
 
 use crate::cluster::{TestCluster, YEAR_S, create_request_id};
-use crate::common::wait_until;
+use crate::common::{connect_client, wait_until};
 
 /// How long the clocks stay wrong: enough for every node to hear of them, and for several advances of the horizon.
 const JUMP_DURATION: Duration = Duration::from_secs(3);
@@ -140,4 +142,34 @@ async fn writes_work_in_a_cluster_that_was_initialized_a_year_ahead() {
     cluster.set_all_offsets(0);
     let request_id = create_request_id(0, 60);
     cluster.run_successfully(&format!("add a 1 --request-id {request_id} {endpoints}"));
+}
+
+/// The records of the library's IDs expire a year ahead, and fill the node.
+#[tokio::test]
+async fn records_from_a_forward_jump_do_not_keep_a_node_full() {
+    let cluster = TestCluster::start(1, &["max_data_bytes=20000"]).await;
+    cluster.run_successfully("put key value");
+    cluster.set_all_offsets(YEAR_S);
+    wait_for_request_id_time(&cluster, YEAR_S).await;
+    let client = connect_client(&cluster.local, None).await;
+    try_join_all((0..1000).map(|_| client.delete("absent").into_future())).await.unwrap();
+    wait_until("writes are refused", async || cluster.run_line("put key value").0 != 0).await;
+    cluster.set_all_offsets(0);
+    wait_for_request_id_time(&cluster, 0).await;
+    // The node syncs its log for it, after the record of the correction.
+    cluster.run_successfully("cluster verify");
+
+    cluster.local.add_override("clock_settling_ms=500").await.unwrap();
+    cluster.restart_with_offset(0).await;
+    wait_until("writes work", async || cluster.run_line("put key value").0 == 0).await;
+}
+
+/// Waits until the IDs of the cluster have the true time plus `offset_s`.
+async fn wait_for_request_id_time(cluster: &TestCluster, offset_s: i64) {
+    wait_until("the node follows the clocks", async || {
+        let request_id = connect_client(&cluster.local, None).await.create_request_id(0);
+        let time_s = i64::from(epochkv_kv::get_request_expiry_s(&request_id).unwrap());
+        time_s.abs_diff((get_unix_ms() / 1000) as i64 + offset_s) < 600
+    })
+    .await;
 }

@@ -6,8 +6,18 @@ use crate::clock_cluster::{TestCluster, YEAR_S, create_request_id};
 use crate::common::wait_until;
 use crate::releases::Release::{Current, First};
 
+fn get_unix_s() -> i64 {
+    (epochkv_client::get_unix_ms() / 1000) as i64
+}
+
+/// Makes the nodes repair their horizons from their next start on.
+async fn state_fast_clocks(cluster: &TestCluster, from_s: i64) {
+    cluster.local.add_override(&format!("fast_clocks_from_s={from_s}")).await.unwrap();
+}
+
 #[tokio::test]
 async fn upgrade_repairs_a_horizon_a_year_ahead_and_applies_nothing_twice() {
+    let started_at_s = get_unix_s();
     let cluster = TestCluster::start_binary(&First.get_binary(), 3, &[]).await;
     let booking = format!("add booked 1 --request-id {}", create_request_id(0, 3600));
     cluster.run_successfully(&booking);
@@ -20,7 +30,7 @@ async fn upgrade_repairs_a_horizon_a_year_ahead_and_applies_nothing_twice() {
     assert_eq!(get_write_status(), "id_expired");
 
     cluster.install_binary(&Current.get_binary());
-    cluster.local.add_override("repair_future_horizon=true").await.unwrap();
+    state_fast_clocks(&cluster, started_at_s + YEAR_S).await;
     cluster.restart_with_offset(0).await;
     wait_until("new request IDs work", async || get_write_status() == "applied").await;
     assert_eq!(cluster.run_line(&booking).1["status"], "id_expired");
@@ -32,6 +42,7 @@ async fn upgrade_repairs_a_horizon_a_year_ahead_and_applies_nothing_twice() {
 async fn upgrade_with_clocks_that_are_briefly_behind_applies_nothing_twice() {
     /// Enough for the rise of the cluster version, and for several advances of the horizon.
     const JUMP_DURATION: Duration = Duration::from_secs(8);
+    let started_at_s = get_unix_s();
     let cluster = TestCluster::start_binary(&First.get_binary(), 3, &[]).await;
     let booking = format!("add booked 1 --request-id {}", create_request_id(0, 60));
     cluster.run_successfully(&booking);
@@ -41,7 +52,7 @@ async fn upgrade_with_clocks_that_are_briefly_behind_applies_nothing_twice() {
     cluster.run_successfully("add booked 1 --request-id permanent");
 
     cluster.install_binary(&Current.get_binary());
-    cluster.local.add_override("repair_future_horizon=true").await.unwrap();
+    state_fast_clocks(&cluster, started_at_s + YEAR_S).await;
     cluster.restart_with_offset(-YEAR_S).await;
     tokio::time::sleep(JUMP_DURATION).await;
     assert_eq!(cluster.run_successfully("cluster status")["cluster_version"], 4);

@@ -48,6 +48,21 @@ pub enum ExpiryChange {
         /// The expiry of a record that no interval is about to reach. An empty interval starts there.
         unreached_s: Option<u32>,
     },
+    /// Since cluster version 4: a [`Self::Reopen`] that keeps every time from `used_from_s` on expired. A key's stamp shows
+    /// only its last write, so the stamps alone miss times at which IDs were used.
+    ReopenBefore {
+        /// The time.
+        now_s: u32,
+        /// The earliest time that the fast clocks showed.
+        used_from_s: u32,
+    },
+    /// Since cluster version 4: gives up the IDs that expire at future times which only wrong clocks have shown.
+    Abandon {
+        /// The first of the times.
+        start_s: u32,
+        /// The first time after them.
+        end_s: u32,
+    },
 }
 
 /// A removal of cluster version 2, of the long-lived request records of the keys from `start` until before `end`.
@@ -182,7 +197,12 @@ impl Store {
     /// [`ExpiryChange::Reopen`] may yet replace them.
     pub fn find_expired_ids(&self, horizon_s: u32) -> Option<ExpiredIdSet> {
         let Retention { intervals, forgotten, is_confirmed, requested } = &self.requests.retention;
-        if !is_confirmed || matches!(requested.change, Some((ExpiryChange::Reopen { .. }, _))) {
+        if !is_confirmed
+            || matches!(
+                requested.change,
+                Some((ExpiryChange::Reopen { .. } | ExpiryChange::ReopenBefore { .. }, _))
+            )
+        {
             return None;
         }
         let horizon_s = horizon_s.max(self.requests.get_floor_s());
@@ -216,6 +236,12 @@ impl Store {
         (expiry_s < before_s).then_some(expiry_s)
     }
 
+    /// Returns whether an [`ExpiryChange::Abandon`] of `times` would free a record, and needs no join of intervals.
+    pub fn can_abandon(&self, times: std::ops::Range<u32>) -> bool {
+        self.requests.retention.intervals.get_intervals().len() < MAX_INTERVAL_COUNT / 2
+            && self.find_next_expiry_s(times.start).is_some_and(|expiry_s| expiry_s < times.end)
+    }
+
     /// Returns whether no horizon command of cluster version 2 has compared the range's horizon with the clocks.
     pub fn has_unconfirmed_horizon(&self) -> bool {
         !self.requests.retention.is_confirmed
@@ -232,7 +258,8 @@ impl Store {
         // A later backward jump of the clocks looks like a horizon in the future, and must reopen nothing.
         let was_confirmed = std::mem::replace(&mut retention.is_confirmed, true);
         match change {
-            Some(ExpiryChange::Reopen { .. }) if was_confirmed => {}
+            Some(ExpiryChange::Reopen { .. } | ExpiryChange::ReopenBefore { .. })
+                if was_confirmed => {}
             Some(change) => _ = retention.requested.change.get_or_insert((change, horizon_s)),
             None => {}
         }
@@ -253,7 +280,7 @@ impl Store {
         if let Some((change, requested_at_s)) = self.requests.retention.requested.change.take() {
             let elapsed_s = match change {
                 ExpiryChange::RealignWithHorizon { .. } => horizon_s.saturating_sub(requested_at_s),
-                ExpiryChange::Realign { .. } | ExpiryChange::Reopen { .. } => 0,
+                _ => 0,
             };
             match change {
                 ExpiryChange::Realign { now_s, start_s, unreached_s }
@@ -267,7 +294,16 @@ impl Store {
                         intervals.insert_interval(interval, horizon_s);
                     }
                 }
-                ExpiryChange::Reopen { now_s } => self.reopen_intervals(now_s, horizon_s),
+                ExpiryChange::Reopen { now_s } => {
+                    self.reopen_intervals(now_s, horizon_s, horizon_s)
+                }
+                ExpiryChange::ReopenBefore { now_s, used_from_s } => {
+                    self.reopen_intervals(now_s, used_from_s, horizon_s)
+                }
+                ExpiryChange::Abandon { start_s, end_s } => {
+                    let interval = Interval::create_fixed(start_s, end_s);
+                    self.requests.retention.intervals.insert_interval(interval, horizon_s);
+                }
             }
         }
         let retention = &mut self.requests.retention;
@@ -279,8 +315,8 @@ impl Store {
     }
 
     /// Replaces "everything before `horizon_s`" by the IDs that can have been used: those created before `now_s`, and
-    /// those that expired while the keys were written with a horizon after `now_s`.
-    fn reopen_intervals(&mut self, now_s: u32, horizon_s: u32) {
+    /// those that expired while the keys were written with a horizon after `now_s`, or from `used_from_s` on.
+    fn reopen_intervals(&mut self, now_s: u32, used_from_s: u32, horizon_s: u32) {
         let stamps = self.keys.get_map().iter_entries().map(|entry| get_stamp_s(entry.value));
         let first_stamp_s = stamps.filter(|&stamp_s| stamp_s > now_s).min().unwrap_or(horizon_s);
         let retention = &mut self.requests.retention;
@@ -289,7 +325,7 @@ impl Store {
             expiry_before_s: horizon_s,
         };
         retention.intervals = ExpiredIntervals::new(Interval::create_moving(0, now_s, horizon_s));
-        let start_s = first_stamp_s.min(horizon_s).saturating_sub(STAMP_MARGIN_S);
+        let start_s = first_stamp_s.min(used_from_s).min(horizon_s).saturating_sub(STAMP_MARGIN_S);
         retention.intervals.insert_interval(Interval::create_fixed(start_s, horizon_s), horizon_s);
         self.forbid_earlier_deltas(horizon_s);
     }

@@ -4,7 +4,7 @@
 //! time, before which it deletes request records, moves with the horizon and stays behind the wall clocks. When the
 //! clocks have settled far from it, after a jump or a downtime, a switch realigns it and leaves the horizon as it is.
 
-use epochkv_kv::{ExpiryChange, Store};
+use epochkv_kv::{ExpiryChange, GENERATED_LIFETIME_S, Store};
 
 use super::Range;
 use super::coordinator::restart_timer;
@@ -19,6 +19,8 @@ use crate::state_machine::{HORIZON_REQUEST_NUMBER, encode_horizon};
 const MAX_MISALIGNMENT_S: u32 = 30;
 /// How long the clocks must run steadily before a horizon of cluster version 1 counts as wrong, instead of them.
 const REOPENING_DELAY_US: u64 = 30_000_000;
+/// The records of a nearer time are left to expire when it comes.
+const MIN_ABANDONED_LEAD_S: u32 = 3_600;
 /// The time in which a range serves between two switches that change its request records.
 const RETENTION_SWITCH_INTERVAL_US: u64 = 1_000_000;
 
@@ -49,26 +51,30 @@ impl HorizonState {
         &mut self,
         store: &Store,
         horizon_s: u32,
+        is_full: bool,
         context: &NodeContext,
     ) -> Option<(u32, Option<ExpiryChange>)> {
         let now_s = context.get_wall_clock().get_trusted_s(context.get_time_us())?;
         let can_change = context.get_cluster_version() >= ClusterVersion::V2;
         if can_change && store.must_reopen(now_s, horizon_s) {
             // Clocks that are behind look the same, and a reopening at their time would let deleted IDs execute again.
-            if !context.get_settings().repair_future_horizon {
+            let Some(used_from_s) = (context.get_settings().fast_clocks_from_s)
+                .filter(|_| context.get_cluster_version() >= ClusterVersion::V4)
+            else {
                 if !std::mem::replace(&mut self.has_reported_future, true) {
                     tracing::warn!(
                         lead_s = horizon_s - now_s,
-                        "the expiry time of request IDs is ahead of the clocks; correct the clocks, or set repair_future_horizon if they are right"
+                        "the expiry time of request IDs is ahead of the clocks; correct the clocks, or if they are right, upgrade every node and set fast_clocks_from_s"
                     );
                 }
                 return None;
-            }
+            };
             // After a forward jump the later time is the safe one, so that need not settle.
             let now_s = (context.get_wall_clock())
                 .find_steady_time_s(REOPENING_DELAY_US, context.get_time_us())?;
-            let change =
-                store.must_reopen(now_s, horizon_s).then_some(ExpiryChange::Reopen { now_s });
+            let change = store
+                .must_reopen(now_s, horizon_s)
+                .then_some(ExpiryChange::ReopenBefore { now_s, used_from_s });
             return Some((horizon_s, change));
         }
         let expiry_time_s = store.get_expiry_time_s(horizon_s);
@@ -97,8 +103,23 @@ impl HorizonState {
                 false => ExpiryChange::RealignWithHorizon { now_s, start_s, unreached_s },
             }
         });
-        Some((next_s, change))
+        let find_abandonment = || is_full.then(|| plan_abandonment(store, now_s, context))?;
+        Some((next_s, change.or_else(find_abandonment)))
     }
+}
+
+/// Returns the change that frees the records of the IDs that were generated during a forward jump, which would otherwise
+/// stay until its times really come. Other IDs that expire at those times lose their results, so only a full range makes it.
+fn plan_abandonment(store: &Store, now_s: u32, context: &NodeContext) -> Option<ExpiryChange> {
+    let abandoned_times = &context.get_metadata().extension.stamp_history.abandoned_times;
+    abandoned_times.iter().find_map(|times| {
+        let [start_s, end_s] =
+            [times.start, times.end].map(|time_s| time_s.saturating_add(GENERATED_LIFETIME_S));
+        let start_s = start_s.saturating_sub(MAX_MISALIGNMENT_S);
+        let end_s = end_s.saturating_add(MAX_MISALIGNMENT_S);
+        (start_s > now_s.saturating_add(MIN_ABANDONED_LEAD_S) && store.can_abandon(start_s..end_s))
+            .then_some(ExpiryChange::Abandon { start_s, end_s })
+    })
 }
 
 impl Range {
@@ -111,6 +132,7 @@ impl Range {
 
     /// Proposes a later horizon when one is due. Returns whether the range will need one, or a switch for its records.
     pub(super) fn advance_horizon(&mut self, context: &mut NodeContext) -> bool {
+        let is_full = self.find_fullest_member(context).is_some();
         let (state, horizon) =
             (&self.data.durable.state, &mut self.data.volatile.coordination.horizon);
         let Some(store) = state.find_store() else { return false };
@@ -129,7 +151,8 @@ impl Range {
             return true;
         }
         // The interval starts only once the clocks are usable, because new request IDs may wait for a repair.
-        let Some((horizon_s, change)) = horizon.plan_advance(store, state.horizon_s, context)
+        let Some((horizon_s, change)) =
+            horizon.plan_advance(store, state.horizon_s, is_full, context)
         else {
             return true;
         };

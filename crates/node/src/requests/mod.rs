@@ -2,6 +2,7 @@
 
 mod configuration_entries;
 mod first_use;
+mod generated_ids;
 mod pending;
 mod redirecting_peers;
 mod responses;

@@ -53,11 +53,12 @@ impl RequestRouter {
     /// Gives `response` to the caller. A refusal becomes "unknown" if an earlier attempt may have taken effect.
     pub(super) fn answer_request(
         &mut self,
-        pending: PendingRequest,
+        mut pending: PendingRequest,
         response: Response,
         release: Release,
         context: &mut NodeContext,
     ) {
+        let response = pending.replace_clock_error(response, context);
         let is_uncertain = pending.open_attempt_count > 0 && pending.request.has_effect();
         let response = if is_uncertain && matches!(response, Response::Refused(_)) {
             Response::Unknown

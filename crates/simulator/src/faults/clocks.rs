@@ -63,8 +63,9 @@ impl Simulation {
             self.faults.wrong_clocks.extend(0..self.machines.len());
             self.scenario.faults.retain(|&kind| kind != FaultKind::ClusterClockJump);
             self.faults.version_1_clock_error_ms = Some(error_ms);
+            let from_s = u32::try_from((self.get_wall_ms() + error_ms) / 1000).unwrap_or(u32::MAX);
             for machine in &mut self.machines {
-                machine.config.settings.repair_future_horizon = true;
+                machine.config.settings.fast_clocks_from_s = Some(from_s);
             }
         }
     }

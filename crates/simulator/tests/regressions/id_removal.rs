@@ -144,3 +144,55 @@ fn new_id_executes_through_every_node_after_a_removal_with_a_future_cutoff() {
         assert_ne!(counters.get_count("attempt_before_id_removal"), 0);
     }
 }
+
+/// Sends one booking once, through node 4, which has no replica, during `faults`. From `removal_ms` on its ID is removed.
+/// Returns the count of the attempts that were rejected.
+fn run_booking_during_removal(faults: Script, removal_ms: u64) -> u64 {
+    /// The history omits this key, because a client's retry may execute again on it.
+    const KEY: &str = "key-00/removed";
+    let send_once = |time_ms, node, request_id: &'static str, operation| {
+        let command = Command { key: KEY.into(), request_id: request_id.into(), operation };
+        create_script(time_ms, Action::SendOnce(NodeId(node), Request::Write(command)))
+    };
+    let send_step =
+        |time_ms, step| send_once(time_ms, 2, "removal", Operation::Removal(Box::new(step)));
+    let (keys, cutoff_s) = (KeyInterval::from_prefix(KEY.as_bytes()), START_WALL_S + 3_600);
+    let selection = IdSelection { keys, stamped_before_s: cutoff_s, created_before_s: 0 };
+    let removals = (removal_ms + 300..removal_ms + 1_500).step_by(200);
+    let increment = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+    let script = [
+        drain_node(START_MS, 4),
+        faults,
+        send_once(20_000, 4, "booking-1", increment),
+        send_step(removal_ms, RemovalStep::RaiseStampFloor(cutoff_s)),
+        removals
+            .flat_map(|time_ms| send_step(time_ms, RemovalStep::RemoveRecords(selection.clone())))
+            .collect(),
+        create_script(35_000, Action::CheckValue(KEY, "1")),
+    ];
+    assert_passes(create_four_node_scenario(&script)).get_count("attempt_before_id_removal")
+}
+
+/// The answer to the first attempt is lost.
+#[test]
+fn retry_by_a_node_does_not_execute_after_a_removal() {
+    let run_with_cut = |duration_ms| {
+        run_booking_during_removal(cut_links(20_000, &[1, 2, 3], &[4], duration_ms), 20_100)
+    };
+    assert_ne!([1_400, 1_800, 2_200, 2_600, 3_000].map(run_with_cut), [0; 5]);
+}
+
+/// The first attempt is on a slow link to the nearest replica, and the second executes at another.
+#[test]
+fn delayed_first_attempt_does_not_execute_after_a_removal() {
+    let run_with_delay = |node| {
+        let set_delay = |time_ms, delay_us| {
+            create_script(time_ms, Action::DelayLink(NodeId(4), NodeId(node), delay_us))
+        };
+        run_booking_during_removal(
+            [set_delay(19_999, 5_000_000), set_delay(20_100, 0)].concat(),
+            21_700,
+        )
+    };
+    assert_ne!([1, 2, 3].map(run_with_delay), [0; 3]);
+}

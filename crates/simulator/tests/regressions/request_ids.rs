@@ -98,3 +98,23 @@ fn repair_of_a_version_1_horizon_does_not_wait_for_horizon_interval_ms() {
     scenario.settings.horizon_interval_ms = 100_000;
     check_version_1_repairs(&scenario);
 }
+
+/// The frontend of the restarted node has no other time than its machine's.
+#[test]
+fn id_from_the_slow_clock_of_a_starting_node_is_not_answered_as_expired() {
+    const OFFSET_MS: i64 = -300_000;
+    let time_ms = (START_WALL_MS + 5_200).saturating_add_signed(OFFSET_MS);
+    let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+    let command = Command {
+        key: "key-00/removed".into(),
+        request_id: format_request_id(time_ms, 1),
+        operation,
+    };
+    let script = [
+        create_script(1_000, Action::SetWallOffset(NodeId(1), OFFSET_MS)),
+        inject_fault(5_000, &[1], NodeFault::Kill, 100),
+        create_script(5_200, Action::SendOnce(NodeId(1), Request::Write(command))),
+    ];
+    let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
+    assert_eq!(counters.get_count("local_time_refused"), 1);
+}

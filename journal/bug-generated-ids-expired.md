@@ -1,0 +1,16 @@
+# New request IDs were answered as expired
+
+FB7, in part. Found by independent tests of the core and of the clients, by models.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| A node with a slow clock answered plain writes with `IDEXPIRED` right after its start. | Until it knows the cluster's time, a frontend generates IDs from its machine's clock. | The node answers such a write with a refusal, which clients retry with a new ID. | `id_from_the_slow_clock_of_a_starting_node_is_not_answered_as_expired` in the simulator's regressions |
+| The Python client used its own slow clock for 10 s. | It cached the local time if its node did not know the cluster's. | It asks the other endpoints, keeps its previous reading, and never caches the local time. | `test_node_without_the_time_is_skipped_and_the_local_time_is_not_cached` |
+| After a pause of 65 s, the Python client generated expired IDs for 10 s. | A reading's age counted from the end of its call. | It counts from the start, and an old answer is asked for again. | `test_answer_from_before_a_pause_gives_no_old_time` |
+| An unsettled forward jump took 15 s off every lifetime. | The trusted time followed the jump by the tolerated drift. | It ignores the whole jump. | The two tests in `crates/node/src/wall_clock.rs`, which expected the 15 s |
+
+**Open.** If most clocks of one copyset are over 60 s behind, its nodes generate IDs that other copysets answer as expired, because each node counts only its own peers'
+clocks. Counting the overlay's neighbors too needs gossip on links that are otherwise idle. After fast clocks have settled and been corrected, only IDs of 60 s skip the
+expired times, so those of the command line can be expired.
+
+**Cost.** None measured.
