@@ -157,7 +157,26 @@ impl NodeClient {
 
     /// Tells the node whether the unverified data directory of its `boot` was restored from an older copy.
     pub async fn confirm_disk(&self, boot: BootId, is_restored: bool) -> Result<(), Error> {
-        let request = proto::ConfirmDiskRequest { boot: boot.0, is_restored };
+        self.send_confirmation(proto::ConfirmDiskRequest {
+            boot: boot.0,
+            is_restored,
+            accepts_dropped_frame: false,
+        })
+        .await
+    }
+
+    /// Like [`Self::confirm_disk`] for a directory that was not restored. It is trusted even if its log ended in an
+    /// invalid frame, which loses acknowledged writes if that frame had been synced.
+    pub async fn confirm_disk_with_dropped_frame(&self, boot: BootId) -> Result<(), Error> {
+        self.send_confirmation(proto::ConfirmDiskRequest {
+            boot: boot.0,
+            is_restored: false,
+            accepts_dropped_frame: true,
+        })
+        .await
+    }
+
+    async fn send_confirmation(&self, request: proto::ConfirmDiskRequest) -> Result<(), Error> {
         self.call(|mut stub| async move { stub.confirm_disk(request).await }).await.map(drop)
     }
 

@@ -129,6 +129,31 @@ fn corruption_is_reported_unless_it_hits_the_last_frame_or_unused_bytes() {
     assert!(damage_count > 2000 && torn_count > 0, "{damage_count} damaged, {torn_count} torn");
 }
 
+/// A frame has 48 bytes besides its batch, and a sector 64. Only a frame of several sectors can be torn.
+#[test]
+fn every_wrong_bit_in_the_last_frame_is_reported() {
+    for batch_size in [16, 100] {
+        let original = MemoryFileSystem::new();
+        let mut log = recover_log(&original).unwrap().0;
+        log.append(1, &vec![7; batch_size]).unwrap();
+        log.sync().unwrap();
+        assert!(!read_log(&original).unwrap().get_outline().has_invalid_last_frame());
+        for bit in 0..(48 + batch_size) * 8 {
+            let (disk, offset) = (original.create_deep_copy(), 64 + bit as u64 / 8);
+            let name = disk.list_files().unwrap().remove(0);
+            let (mut file, mut byte) = (disk.open_file(&name, Caching::Buffered).unwrap(), [0]);
+            file.read_at(offset, &mut byte).unwrap();
+            file.write_at(offset, &[byte[0] ^ 1 << (bit % 8)]).unwrap();
+            file.sync_data().unwrap();
+            let mut batches = read_log(&disk).unwrap();
+            let may_be_torn = batch_size > 16 && bit >= 32 * 8;
+            assert_eq!(batches.get_outline().has_invalid_last_frame(), may_be_torn, "bit {bit}");
+            let is_damage = batches.next().is_some_and(|batch| batch.unwrap_err().is_damage());
+            assert_eq!(is_damage, !may_be_torn, "bit {bit}");
+        }
+    }
+}
+
 #[test]
 fn a_missing_or_headerless_segment_is_damage() {
     let original = MemoryFileSystem::new();

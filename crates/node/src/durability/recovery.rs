@@ -85,7 +85,8 @@ pub(crate) fn recover_node<F: FileSystem>(
     let log = Log::open_after_reading(data.clone(), &outline)?;
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
-    let marker = assess_boot(&mut node, marker, log_damage.is_some())?;
+    let marker =
+        assess_boot(&mut node, marker, log_damage.is_some(), outline.has_invalid_last_frame())?;
     raise_old_version(&mut node);
     // The trust level is durable, so the quarantine also outlasts a restart that finds sound files.
     for range in node.ranges.iter_mut() {

@@ -73,6 +73,7 @@ pub(super) fn assess_boot<F: FileSystem>(
     node: &mut RecoveredNode,
     (directory, previous_name, kernel_boot_id): (F, &str, &str),
     is_log_damaged: bool,
+    has_invalid_last_frame: bool,
 ) -> Result<LogMarker<F>, StorageError> {
     let (own_id, boot) = (node.context.get_own_id(), node.context.get_boot());
     let recovered = MarkedPosition {
@@ -111,11 +112,25 @@ pub(super) fn assess_boot<F: FileSystem>(
         directory.remove_file(previous_name)?;
     }
     node.recovered_position = LogPosition(recovered.position);
+    // A matching marker shows that nothing that rests on the frame has left the node.
+    let may_lack_frame = has_invalid_last_frame && trust == DiskTrust::Unverified;
+    if may_lack_frame {
+        tracing::warn!(
+            log_position = recovered.position,
+            "the log ended in an invalid frame, which was torn by a power loss or damaged after its sync"
+        );
+    }
     // The trust levels are in the first batch, so they are durable before the marker says that the log is current.
     TrustAssessor::new(&mut node.ranges, &mut node.context).lower_trust(trust, |metadata| {
         metadata.log_id = log_id;
         metadata.record_log_end(LogPosition(recovered.position));
+        if may_lack_frame {
+            metadata.extension.log_ends.dropped_frame_boot = Some(boot);
+        }
     });
+    if node.ranges.iter().any(|range| predates_dropped_frame(range, node.context.get_metadata())) {
+        node.context.count_event("log_frame_dropped");
+    }
     Ok(marker)
 }
 
@@ -153,13 +168,31 @@ impl Metadata {
         entry.map(|&(_, position)| position)
     }
 
-    /// Trusts the node and each boot, if they are unverified.
+    /// Returns the count of the first `boots` that may have written a frame which a later one has dropped.
+    fn count_boots_before_dropped_frame(&self) -> Option<usize> {
+        let dropping_boot = self.extension.log_ends.dropped_frame_boot?;
+        self.boots.iter().position(|&(boot, _)| boot == dropping_boot)
+    }
+
+    /// Trusts the node and each boot that is unverified, unless it may have written a dropped frame.
     fn confirm_boots(&mut self) {
-        let trust_levels = self.boots.iter_mut().map(|(_, trust)| trust).chain([&mut self.trust]);
-        trust_levels
+        let skipped_count = self.count_boots_before_dropped_frame();
+        let node_trust = skipped_count.is_none().then_some(&mut self.trust);
+        let boots = self.boots[skipped_count.unwrap_or(0)..].iter_mut();
+        boots
+            .map(|(_, trust)| trust)
+            .chain(node_trust)
             .filter(|trust| **trust == DiskTrust::Unverified)
             .for_each(|trust| *trust = DiskTrust::Trusted);
     }
+}
+
+/// Returns whether a frame that a boot has dropped may have held a vote, a promise or an acceptance of `range`.
+fn predates_dropped_frame(range: &Range, metadata: &Metadata) -> bool {
+    let named_boot = range.data.durable.named_boots.get(&metadata.node);
+    metadata.count_boots_before_dropped_frame().is_some_and(|count| {
+        metadata.boots[count..].iter().all(|(boot, _)| Some(boot) != named_boot)
+    })
 }
 
 /// Returns the boot of `node` that `epoch` names.
@@ -192,10 +225,11 @@ impl<'a> TrustAssessor<'a> {
         }
     }
 
-    /// Returns the boots of this node that a replica's epoch or accepted closing names, or that found a replica lost.
+    /// Returns the boots of this node that a replica's epoch or accepted closing names, or that found a loss.
     fn list_referenced_boots(&self) -> BTreeSet<BootId> {
         let own_id = self.context.get_own_id();
         let mut boots: BTreeSet<_> = self.ranges.iter_loss_boots().collect();
+        boots.extend(self.context.get_metadata().extension.log_ends.dropped_frame_boot);
         for range in self.ranges.iter() {
             boots.extend(range.data.durable.named_boots.get(&own_id));
             if let Some((_, closing)) = &range.replica.get_log().get_header().accepted {
@@ -297,7 +331,8 @@ impl<'a> TrustAssessor<'a> {
     }
 
     /// Applies an operator's statement. If the directory `is_restored` from an older copy, only the replicas that have
-    /// named the running boot stay usable. Otherwise the unverified ones become trusted.
+    /// named the running boot stay usable. Otherwise the unverified ones become trusted, unless they may lack a
+    /// dropped frame.
     pub fn confirm_directory(&mut self, is_restored: bool) {
         let mut replica_count = 0;
         for range in self
@@ -308,6 +343,9 @@ impl<'a> TrustAssessor<'a> {
             replica_count += 1;
             match is_restored {
                 true => range.lower_trust(DiskTrust::Unusable, self.context),
+                false if predates_dropped_frame(range, self.context.get_metadata()) => {
+                    self.context.count_event("log_frame_dropped")
+                }
                 false => range.replica.confirm_trust(),
             }
         }

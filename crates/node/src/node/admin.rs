@@ -119,17 +119,33 @@ impl Node {
     }
 
     /// Takes an operator's word on the directory that `boot` found: it `is_restored` from an older copy, or it is not.
-    /// The unverified replicas become unusable or trusted.
+    /// The replicas become unusable or trusted.
     ///
-    /// Trust is not logged, so a restart may withdraw it.
+    /// The trust of a replica is not logged, so a restart may withdraw it.
     pub fn confirm_directory(&mut self, boot: BootId, is_restored: bool) -> Result<(), String> {
-        if boot != self.context.get_boot() {
-            let (own_id, own_boot) = (self.context.get_own_id(), self.context.get_boot());
-            return Err(format!("node {own_id} has restarted: it has boot {own_boot}, not {boot}"));
-        }
+        self.check_boot(boot)?;
         TrustAssessor::new(&mut self.ranges, &mut self.context).confirm_directory(is_restored);
         self.wake_ranges();
         Ok(())
+    }
+
+    /// Takes an operator's word that the invalid last frame of the log, which `boot` or an earlier one has dropped, was
+    /// never synced. [`Self::confirm_directory`] then also trusts the replicas that may lack it.
+    pub fn accept_dropped_frame(&mut self, boot: BootId) -> Result<(), String> {
+        self.check_boot(boot)?;
+        self.context
+            .update_metadata(|metadata| metadata.extension.log_ends.dropped_frame_boot = None);
+        Ok(())
+    }
+
+    fn check_boot(&self, boot: BootId) -> Result<(), String> {
+        let (own_id, own_boot) = (self.context.get_own_id(), self.context.get_boot());
+        match boot == own_boot {
+            true => Ok(()),
+            false => {
+                Err(format!("node {own_id} has restarted: it has boot {own_boot}, not {boot}"))
+            }
+        }
     }
 
     /// Starts to leave every epoch, so that the process can stop without stalling a request.

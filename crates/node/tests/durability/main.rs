@@ -2,6 +2,7 @@
 
 mod damaged_files;
 mod disk_space;
+mod last_frame;
 mod parallel_recovery;
 mod read_faults;
 

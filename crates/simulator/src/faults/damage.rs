@@ -127,6 +127,7 @@ impl Simulation {
         for index in stalled {
             let is_restored = self.faults.damaged.get(&index) == Some(&Damage::Rollback);
             if let Some(process) = &mut self.machines[index].process {
+                process.node.accept_dropped_frame(process.boot).expect("the boot runs");
                 process.node.confirm_directory(process.boot, is_restored).expect("the boot runs");
             }
         }

@@ -86,6 +86,15 @@ impl SegmentHeader {
         file.sync_data()
     }
 
+    /// Returns whether `bytes`, at `offset`, are a frame header of this segment, or one with damage either in its salt or
+    /// in the rest.
+    pub fn resembles_frame_header(&self, offset: u64, bytes: &[u8]) -> bool {
+        let salt = self.salt.to_le_bytes();
+        let Some(rest) = bytes.get(salt.len()..FRAME_HEADER_SIZE) else { return false };
+        bytes.starts_with(&salt)
+            || self.decode_frame_header(offset, &[&salt, rest].concat()).is_some()
+    }
+
     fn compute_frame_checksum(&self, offset: u64, fields: &[u8]) -> u32 {
         let location = u128::from(self.sequence) << 64 | u128::from(offset);
         crc32c::crc32c_append(crc32c::crc32c(&location.to_le_bytes()), fields)

@@ -13,12 +13,17 @@ pub(super) struct Layout {
     /// The file numbers of the needed segments, oldest first.
     file_numbers: Vec<u64>,
     tail: Tail,
+    has_invalid_last_frame: bool,
 }
 
 impl Layout {
     pub fn from_inventory(inventory: &Inventory) -> Self {
         let file_numbers = inventory.segments.iter().map(|segment| segment.file.number).collect();
-        Self { file_numbers, tail: inventory.tail }
+        Self {
+            file_numbers,
+            tail: inventory.tail,
+            has_invalid_last_frame: inventory.has_invalid_last_frame,
+        }
     }
 
     pub fn has_segments(&self) -> bool {
@@ -30,7 +35,7 @@ impl Layout {
         if self == earlier {
             return Ok(());
         }
-        let describe = |Self { file_numbers, tail }: &Self| {
+        let describe = |Self { file_numbers, tail, .. }: &Self| {
             format!("{} segments up to position {}", file_numbers.len(), tail.last_position)
         };
         Err(StorageError::ReadingsDiffer { first: describe(earlier), second: describe(self) })
@@ -50,6 +55,11 @@ pub struct LogOutline {
 impl LogOutline {
     pub(super) fn new(inventory: &Inventory) -> Self {
         Self { layout: Layout::from_inventory(inventory), ..Self::default() }
+    }
+
+    /// Returns whether the log ends in a frame that was either torn before its sync or damaged after it.
+    pub fn has_invalid_last_frame(&self) -> bool {
+        self.layout.has_invalid_last_frame
     }
 
     pub(super) fn record_batch(&mut self) {

@@ -9,6 +9,19 @@ use crate::file_system::{Caching, FileHandle, FileSystem};
 /// The sectors of one read during the search for frames after an invalid one.
 const SEARCH_SECTOR_COUNT: usize = 64;
 
+/// The smallest sector of a device. An interrupted write leaves it old, new or unrecognizable, but never partly new.
+const ATOMIC_WRITE_SIZE: usize = 512;
+
+/// What a segment holds after its last valid frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum TailContent {
+    Unused,
+    /// A frame that was torn before its sync, or damaged after it.
+    TornOrDamagedFrame,
+    /// A frame with an error that no interrupted write can cause.
+    DamagedFrame,
+}
+
 pub(super) struct Frame {
     pub first_sequence: u64,
     /// Empty in the frame that ends a segment.
@@ -56,6 +69,20 @@ impl<F: FileSystem> SegmentReader<F> {
         self.offset =
             (payload_offset + header.payload_size).next_multiple_of(F::SECTOR_SIZE as u64);
         Ok(Some(Frame { first_sequence: header.first_sequence, batches }))
+    }
+
+    /// Classifies the bytes at `self.offset`, which are no valid frame.
+    pub fn inspect_tail(&self) -> Result<TailContent> {
+        let bytes = self.read_bytes(self.offset, F::SECTOR_SIZE.min(ATOMIC_WRITE_SIZE) as u64)?;
+        Ok(match self.header.decode_frame_header(self.offset, &bytes) {
+            Some(header) if header.payload_size > (bytes.len() - FRAME_HEADER_SIZE) as u64 => {
+                TailContent::TornOrDamagedFrame
+            }
+            _ if self.header.resembles_frame_header(self.offset, &bytes) => {
+                TailContent::DamagedFrame
+            }
+            _ => TailContent::Unused,
+        })
     }
 
     /// Returns the offset of the first frame header after `self.offset`. A frame is written only after the

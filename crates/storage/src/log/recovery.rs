@@ -9,7 +9,7 @@ use super::format::{
 use super::header_repair::repair_segment;
 use super::outline::LogOutline;
 use super::pool::{SegmentFile, create_zeroed_file};
-use super::reader::SegmentReader;
+use super::reader::{SegmentReader, TailContent};
 use crate::StorageError;
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem};
@@ -31,6 +31,8 @@ pub(super) struct Inventory {
     pub segments: VecDeque<Segment>,
     pub unused_files: Vec<SegmentFile>,
     pub tail: Tail,
+    /// A frame at `tail` is torn or damaged.
+    pub has_invalid_last_frame: bool,
     /// Why batches after `tail` may be lost.
     tail_damage: Option<StorageError>,
     /// The newest segment has an invalid frame before `tail`.
@@ -72,7 +74,12 @@ impl Inventory {
                 self.frame_damage.get_or_insert(reader.describe_damage("corrupt"));
                 (reader.offset, self.tail.offset) = (offset, offset);
             } else {
-                return Ok(());
+                let content = reader.inspect_tail()?;
+                self.has_invalid_last_frame = content == TailContent::TornOrDamagedFrame;
+                return match content {
+                    TailContent::DamagedFrame => Err(reader.describe_damage("corrupt")),
+                    TailContent::Unused | TailContent::TornOrDamagedFrame => Ok(()),
+                };
             }
         }
     }

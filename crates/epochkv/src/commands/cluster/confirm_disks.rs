@@ -22,6 +22,10 @@ pub struct ConfirmDisksArguments {
     /// The ID of the list of nodes that the statement is about, which the command prints without an option
     #[arg(long, value_name = "ID")]
     listing: Option<String>,
+    /// Also confirm the nodes whose log ended in an invalid frame. If a disk has damaged that frame after its sync,
+    /// this can lose acknowledged writes
+    #[arg(long)]
+    accept_dropped_frames: bool,
 }
 
 pub(super) async fn run_confirm_disks(
@@ -56,21 +60,46 @@ pub(super) async fn run_confirm_disks(
     listed.retain(|node| !restored.contains(&node.info.id));
 
     // A confirmed node could otherwise form a majority with a restored one that is still trusted.
-    let mut sender = StatementSender { admin, has_effect: false };
+    let accepts_dropped_frames = arguments.accept_dropped_frames;
+    let mut sender = StatementSender { admin, accepts_dropped_frames, has_effect: false };
     sender.send_statements(&restored_statuses, true).await?;
     if !restored.is_empty() {
         check_rejection(&restored, &survey, admin).await?;
     }
     sender.send_statements(&listed, false).await?;
 
+    let (unconfirmed, confirmed): (Vec<_>, Vec<_>) =
+        listed.into_iter().partition(|node| has_dropped_frame(node) && !accepts_dropped_frames);
     let text = format!(
-        "confirmed {} and rejected {}; `cluster status` shows when the ranges serve",
-        format_count(listed.len(), "disk"),
-        restored.len()
+        "confirmed {} and rejected {}; `cluster status` shows when the ranges serve{}",
+        format_count(confirmed.len(), "disk"),
+        restored.len(),
+        format_dropped_frames(&unconfirmed)
     );
-    let confirmed: Vec<_> = listed.iter().map(|node| node.info.id).collect();
-    print_outcome(is_json, json!({"confirmed": confirmed, "restored": restored}), text)?;
-    Ok(ExitStatus::Success)
+    let list_ids = |nodes: &[&NodeStatus]| Vec::from_iter(nodes.iter().map(|node| node.info.id));
+    let document = json!({
+        "confirmed": list_ids(&confirmed),
+        "restored": restored,
+        "unconfirmed": list_ids(&unconfirmed),
+    });
+    print_outcome(is_json, document, text)?;
+    Ok(ExitStatus::from_check(unconfirmed.is_empty()))
+}
+
+fn has_dropped_frame(node: &NodeStatus) -> bool {
+    node.counters.contains_key("log_frame_dropped")
+}
+
+/// Returns a line for each of `nodes` that a statement confirms only with `--accept-dropped-frames`.
+fn format_dropped_frames(nodes: &[&NodeStatus]) -> String {
+    let lines = nodes.iter().filter(|node| has_dropped_frame(node)).map(|node| {
+        format!(
+            "\nThe log of node {} ended in a torn or damaged frame, which may have held acknowledged \
+             writes. It stays unverified without --accept-dropped-frames.",
+            node.info.id
+        )
+    });
+    lines.collect()
 }
 
 /// Returns the status of a `node` that `--restored` names. It must run, or it could start later and count as intact.
@@ -89,6 +118,7 @@ fn get_restored_status(node: NodeId, survey: &Survey) -> Result<&NodeStatus> {
 /// Sends the operator's statement to nodes, and reports no refusal after one of them has applied it.
 struct StatementSender<'a> {
     admin: &'a AdminClient,
+    accepts_dropped_frames: bool,
     has_effect: bool,
 }
 
@@ -96,7 +126,11 @@ impl StatementSender<'_> {
     async fn send_statements(&mut self, nodes: &[&NodeStatus], is_restored: bool) -> Result<()> {
         for NodeStatus { info, boot, .. } in nodes {
             let node = self.admin.get_node(&info.grpc_address);
-            if let Err(error) = node.confirm_disk(*boot, is_restored).await {
+            let outcome = match self.accepts_dropped_frames && !is_restored {
+                true => node.confirm_disk_with_dropped_frame(*boot).await,
+                false => node.confirm_disk(*boot, is_restored).await,
+            };
+            if let Err(error) = outcome {
                 let (status, progress) = match error {
                     Error::Refused(_) if !self.has_effect => (ExitStatus::Refused, "no node has"),
                     _ => (ExitStatus::Unknown, "some nodes may have"),
@@ -168,6 +202,6 @@ fn format_question(stall: &Problem, statuses: &[&NodeStatus]) -> String {
          None was:   epochkv cluster confirm-disks --listing {listing_id} --none-restored\n  \
          Node N was: epochkv cluster confirm-disks --listing {listing_id} --restored N",
         stall.message,
-        suspects.collect::<String>()
+        suspects.chain([format_dropped_frames(statuses)]).collect::<String>()
     )
 }

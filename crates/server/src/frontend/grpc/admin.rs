@@ -194,10 +194,14 @@ impl Admin for AdminService {
     }
 
     async fn confirm_disk(&self, request: Request<proto::ConfirmDiskRequest>) -> CallResult<Empty> {
-        let proto::ConfirmDiskRequest { boot, is_restored } =
+        let proto::ConfirmDiskRequest { boot, is_restored, accepts_dropped_frame } =
             self.admit_call(request, Role::Admin).await?;
-        let result =
-            self.get_node().call(move |node| node.confirm_directory(BootId(boot), is_restored));
+        let result = self.get_node().call(move |node| {
+            if accepts_dropped_frame {
+                node.accept_dropped_frame(BootId(boot))?;
+            }
+            node.confirm_directory(BootId(boot), is_restored)
+        });
         result.await.map_err(Refusal::invalid)?;
         Ok(Response::new(Empty {}))
     }

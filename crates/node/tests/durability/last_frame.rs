@@ -1,0 +1,55 @@
+//! A last frame that may have been damaged after its sync.
+
+use epochkv_consensus::{BootId, DiskTrust};
+use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem, read_log};
+
+use crate::{Process, create_put};
+
+/// Returns a directory whose last frame has a write. With `is_damaged`, the last bit of that frame is inverted.
+fn create_directory(is_damaged: bool) -> MemoryFileSystem {
+    let data = MemoryFileSystem::new();
+    Process::initialize(&data, &MemoryFileSystem::new()).run_step([create_put(1)]);
+    let (_, batch) = read_log(&data).unwrap().last().unwrap().unwrap();
+    for name in data.list_files().unwrap() {
+        let mut file = data.open_file(&name, Caching::Buffered).unwrap();
+        let mut content = vec![0; file.get_size().unwrap() as usize];
+        file.read_at(0, &mut content).unwrap();
+        let start = content.windows(batch.len()).position(|window| window == batch);
+        if let Some(offset) = start.filter(|_| is_damaged).map(|start| start + batch.len() - 1) {
+            file.write_at(offset as u64, &[content[offset] ^ 1]).unwrap();
+            file.sync_data().unwrap();
+        }
+    }
+    data
+}
+
+#[track_caller]
+fn assert_trust(process: &mut Process, expected: DiskTrust) {
+    let statuses = process.node.get_replica_statuses();
+    assert_eq!(Vec::from_iter(statuses.iter().map(|status| status.trust)), [expected; 2]);
+}
+
+#[test]
+fn confirmation_trusts_a_complete_log() {
+    let mut process = Process::start(2, &create_directory(false), &MemoryFileSystem::new());
+    process.node.confirm_directory(BootId(2), false).unwrap();
+    assert_trust(&mut process, DiskTrust::Trusted);
+    assert_eq!(process.get_counter("log_frame_dropped"), 0);
+}
+
+/// The first start overwrites the frame.
+#[test]
+fn confirmation_does_not_trust_a_log_that_has_dropped_a_frame_even_after_a_restart() {
+    let (data, marker) = (create_directory(true), MemoryFileSystem::new());
+    let mut process = Process::start(2, &data, &marker);
+    process.storage.persist_batch(process.node.flush().batch.unwrap()).unwrap();
+    assert!(!read_log(&data).unwrap().get_outline().has_invalid_last_frame());
+
+    let mut process = Process::start(3, &data, &marker);
+    assert_eq!(process.get_counter("log_frame_dropped"), 1);
+    process.node.confirm_directory(BootId(3), false).unwrap();
+    assert_trust(&mut process, DiskTrust::Unverified);
+    process.node.accept_dropped_frame(BootId(3)).unwrap();
+    process.node.confirm_directory(BootId(3), false).unwrap();
+    assert_trust(&mut process, DiskTrust::Trusted);
+}
