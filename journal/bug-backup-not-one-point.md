@@ -9,9 +9,9 @@ commands of the fast lanes without earlier ones of the slow lane.
 
 **Fix.** If no command executes during the read, the state has every write that was acknowledged before any of its own was sent, and it is the copy.
 Otherwise the replica starts a switch, and copies the state at the closing: no write of a later epoch is acknowledged before that is chosen.
-A second read was rejected, because it admits further commands whose predecessors are again unknown. The statistics for `request-id remove` need no point, and cause no switch.
+A second read was rejected, because it admits further commands whose predecessors are again unknown. Waiting for the member's rank before the switch, as after a failure, exceeded a short `request_timeout_ms`. The statistics for `request-id remove` need no point, and cause no switch.
 
 **Tests.** `copy_in_dependency_order_is_one_point_of_the_history`. Every eighth seed of the simulator asks for points and checks them; the others
 keep their long epochs. The mutant is `backup-copies-any-state-of-dependency-order`.
 
-**Cost.** One switch per busy range in dependency order and backup. A member that is not the coordinator waits 0.4 s per rank before it starts that.
+**Cost.** One switch per busy range in dependency order and backup. Unless the coordinator takes the copy, that switch begins with a seal, so writes pause for two round trips.

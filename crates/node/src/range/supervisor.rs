@@ -95,11 +95,13 @@ struct RecoveryTrigger {
     reason: String,
     /// Every member works, so the switch can be a cutover.
     allows_cutover: bool,
+    /// No other member has this reason, so this one does not wait for its rank.
+    is_local: bool,
 }
 
 impl RecoveryTrigger {
     fn new(delay_us: u64, reason: String) -> Self {
-        Self { delay_us, reason, allows_cutover: false }
+        Self { delay_us, reason, allows_cutover: false, is_local: false }
     }
 }
 
@@ -144,7 +146,7 @@ impl Range {
             let sealers = self.rank_sealers(selected, context);
             let rank = match sealers.iter().position(|&member| member == own_index) {
                 _ if context.is_leaving() && own_index == self.get_epoch().coordinator => 0,
-                _ if self.replica.is_expected_to_seal() => 0,
+                _ if self.replica.is_expected_to_seal() || trigger.is_local => 0,
                 None if selection.impaired.contains(own_index) => IMPAIRED_RANK,
                 position => position.unwrap_or(sealers.len()) as u64,
             };
@@ -351,6 +353,7 @@ impl Range {
                 delay_us: DEBOUNCE_DELAY_US / 3,
                 reason,
                 allows_cutover: true,
+                is_local: false,
             });
         }
         self.check_log_limits(context).or_else(|| self.find_copy_trigger())
@@ -361,6 +364,7 @@ impl Range {
             delay_us: 0,
             reason: "a backup needs one point of the history".into(),
             allows_cutover: true,
+            is_local: true,
         })
     }
 
