@@ -31,6 +31,11 @@ a closing that is already accepted. Making every abandonment a switch needs no n
 
 All three fail without the fix.
 
+The simulator had missed this (FD4), because it never removed a node. It now fails any run in which a removed node is a member of a current epoch. The
+family `abandoned-moves` refuses and interrupts moves, abandons them late, and removes their targets. Of its first 300 seeds, 45 fail with the mutant
+`stale-move-runs-onto-a-removed-node`, which removes the fix, and 14 with `abandoned-move-is-forgotten`, which removes only the log's part. The script
+`target_is_not_removed_while_the_closing_of_an_abandoned_move_can_be_chosen` fails with both.
+
 ## Cost
 
 A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority. A new

@@ -27,6 +27,14 @@ Rejected: no balancing while any member is unnamed. One distant member, or a reg
 
 `abandoned_moves::balancing_waits_while_a_range_has_a_bare_majority` in the simulator's regressions fails without the fix.
 
+The reproduction on real processes waits for the target's copy, which no longer starts, so it ends with a timeout of its own step.
+`range_with_a_bare_majority_survives_the_loss_of_a_target` replaces it: it empties the target at every 50 ms of that move, and stalls with the mutant
+`balancing-leaves-a-bare-majority`.
+
+The simulator's fault model had been narrowed instead, in `428460a`. It now empties a target in addition to a full minority, once the ranges have left
+that minority out, in runs without a drain. The opposite order still counts the target: two members that are lost before anybody notices the target's loss are
+a majority of the successor together with it, and no rule can foresee that.
+
 ## Cost
 
 `cluster add` does not finish while a range that should move has only 3 of 5, or 2 of 3, members.

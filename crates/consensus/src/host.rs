@@ -72,6 +72,10 @@ pub trait Effects {
     );
     /// Returns whether [`Message::ProposeEarly`] may be sent. While it may not, no promise overtakes a message in timestamp order.
     fn may_propose_early(&self) -> bool;
+    /// Returns whether [`crate::SwitchMessage::Collected`] may be sent.
+    fn may_report_collected(&self) -> bool {
+        true
+    }
     /// Sends the own [`Message::ProposeEarly`], whose record is appended, to the other named members in a stream, and returns
     /// true. The host then collects every vote on it, this replica's too, for [`crate::Replica::record_stream_votes`].
     ///
@@ -93,6 +97,11 @@ pub trait Application {
     fn finish_read(&mut self, request_number: u64, release: Release);
     /// Returns the successors for a new closing of `epoch`. `reporters` have shown that they hold it.
     fn plan_successors(&mut self, epoch: &Epoch, reporters: MemberSet) -> Vec<Epoch>;
+    /// Returns false if the epoch is known to have other `successors`. The replica then neither proposes nor answers a
+    /// closing with them, which to the other members is a lost message.
+    fn permits_successors(&self, _successors: &[Epoch]) -> bool {
+        true
+    }
     /// Observes reads that `member` has started.
     fn observe_reads(&mut self, _member: MemberIndex, _read_count: u32) {}
 }

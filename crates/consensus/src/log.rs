@@ -202,7 +202,20 @@ impl EpochLog {
         Some(records)
     }
 
-    /// Iterates over the answers to a [`SwitchMessage::Fetch`].
+    /// Iterates over the answers to a [`SwitchMessage::Fetch`]. See [`Effects::may_report_collected`] for the flag.
+    pub fn iter_fetch_answers(
+        &self,
+        start: Frontier,
+        end: Frontier,
+        may_report_collected: bool,
+    ) -> impl Iterator<Item = SwitchMessage> {
+        let collected = self.header.collected;
+        let has_gap = may_report_collected && !start.covers_all(&collected);
+        let notice = has_gap.then_some(SwitchMessage::Collected(collected));
+        notice.into_iter().chain(self.iter_supplies(start, end))
+    }
+
+    /// Iterates over the held instances above `start`, up to `end`.
     pub fn iter_supplies(
         &self,
         start: Frontier,

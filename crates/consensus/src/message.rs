@@ -132,12 +132,22 @@ pub enum SwitchMessage {
     },
     /// Answers `Fetch`, once per instance.
     Supply(InstanceId, Instance),
+    /// Answers a `Fetch` that starts below this collected prefix of the sender. Only a copy can give the receiver the rest.
+    Collected(Frontier),
 }
 
 impl SwitchMessage {
     /// Returns whether this reports on the acceptance of a cutover's closing.
     pub(crate) fn is_cutover_result(&self) -> bool {
         matches!(self, Self::Accepted { ballot, .. } | Self::Chosen(ballot) if ballot.is_cutover())
+    }
+
+    /// Returns the closing of a `Close`.
+    pub fn find_proposed_closing(&self) -> Option<&Closing> {
+        match self {
+            Self::Close { closing, .. } => Some(closing),
+            _ => None,
+        }
     }
 
     /// Returns the answer of a member with an unusable disk.

@@ -28,6 +28,8 @@ pub enum Family {
     Streams,
     /// Operators' commands that arrive twice and late, under wrong clocks.
     LateCommands,
+    /// Moves that are refused, interrupted or abandoned late, and the removal of their targets.
+    AbandonedMoves,
 }
 
 impl Scenario {
@@ -43,6 +45,7 @@ impl Scenario {
             Family::FrozenHost => Self::draw_replicated(seed).with_frozen_hosts(random),
             Family::Streams => Self::draw_replicated(seed).with_shared_streams(random),
             Family::LateCommands => Self::draw_replicated(seed).with_late_commands(random),
+            Family::AbandonedMoves => Self::draw_replicated(seed).with_abandoned_moves(random),
         }
     }
 
@@ -96,6 +99,27 @@ impl Scenario {
         // A horizon that advances rarely is as old as that of an idle range.
         self.settings.horizon_interval_ms = random.choose_item(&[500, 20_000]);
         self.settings.clock_settling_ms = random.choose_item(&[2_000, 600_000]);
+        self
+    }
+
+    fn with_abandoned_moves(mut self, random: &mut Random) -> Self {
+        self.faults = vec![FaultKind::AbandonedMove; 4];
+        self.faults.extend([
+            FaultKind::Node(NodeFault::Handover),
+            FaultKind::Node(NodeFault::Kill),
+            FaultKind::Node(NodeFault::Isolation),
+            FaultKind::Operator(OperatorCommand::Pin),
+        ]);
+        // Each sequence takes a spare node, and several ranges make the placement balance them.
+        self.machine_regions = self.machine_regions[..5].iter().cycle().take(8).copied().collect();
+        (self.initial_node_count, self.key_count) = (5, 12);
+        self.initial_split_count = random.draw_index(2..6);
+        // The configuration log keeps abandoned moves from cluster version 4 on.
+        self.is_upgrade = false;
+        self.max_value_size = self.max_value_size.min(2_000);
+        self.fault_interval_us = random.draw_uniform(500_000..=1_500_000);
+        self.max_fault_us = 4_000_000;
+        self.duration_us = random.draw_uniform(16_000_000..=24_000_000);
         self
     }
 

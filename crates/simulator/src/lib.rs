@@ -35,6 +35,7 @@ mod network;
 mod operator;
 mod process;
 mod random;
+mod removals;
 mod report;
 mod salvage;
 mod scenario;

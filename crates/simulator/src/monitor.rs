@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_consensus::{Cause, Epoch, EpochNumber, NodeId, RangeId};
+use epochkv_control::NodeState;
 use epochkv_node::{ReplicaStatus, StateDigest};
 
 use crate::simulation::Simulation;
@@ -19,6 +20,8 @@ pub(crate) struct Monitor {
     pub latest_epochs: Vec<Epoch>,
     /// The ranges and route numbers in which a majority has been seen voting.
     pub established_routes: BTreeSet<(RangeId, EpochNumber)>,
+    /// Whether a directory has ever listed a draining node.
+    pub has_seen_drain: bool,
     digests: BTreeMap<(RangeId, EpochNumber), u128>,
 }
 
@@ -32,6 +35,10 @@ impl Monitor {
     /// Returns any observed epoch of `range`.
     pub fn find_epoch(&self, range: RangeId) -> Option<&Epoch> {
         self.epochs.values().flatten().find(|epoch| epoch.range == range)
+    }
+
+    pub fn has_observed_epoch(&self, epoch: &Epoch) -> bool {
+        self.epochs.get(&epoch.number).is_some_and(|epochs| epochs.contains(epoch))
     }
 
     pub fn has_common_epoch(&self, first: NodeId, second: NodeId) -> bool {
@@ -77,6 +84,9 @@ impl Simulation {
                 self.monitor.established_routes.insert((epoch.range, epoch.route_number));
             }
         }
+        self.monitor.has_seen_drain |= self.find_latest_directory().is_some_and(|directory| {
+            directory.iter_nodes().any(|entry| entry.state == NodeState::Draining)
+        });
         self.forget_repaired_damage();
         Ok(())
     }

@@ -110,7 +110,7 @@ impl Simulation {
         self.send_command(ConfigCommand::Pin { interval, pin });
     }
 
-    fn send_command(&mut self, command: ConfigCommand) {
+    pub(crate) fn send_command(&mut self, command: ConfigCommand) {
         self.send_to_any_node(Request::Configure(command));
     }
 
@@ -149,6 +149,11 @@ impl Simulation {
             Some(NodeState::Draining) => NodeState::Active,
             _ => return,
         };
+        self.request_state(index, state);
+    }
+
+    /// Sends one command that gives the node at `index` the `state`.
+    pub(crate) fn request_state(&mut self, index: usize, state: NodeState) {
         self.machines[index].state = Some(state);
         self.send_command(ConfigCommand::SetNodeState { node: get_node_id(index), state });
     }

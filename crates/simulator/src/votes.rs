@@ -43,6 +43,23 @@ impl VoteLedger {
         Ok(batch)
     }
 
+    /// Checks that every named member has synced its votes on what `replica` has collected, also if that is a copy. A member
+    /// whose log ends below that prefix concludes that its disk was rolled back. The `holder` sends it only after its own sync.
+    fn check_collected_prefix(&self, holder: NodeId, replica: &Replica) -> Result<(), String> {
+        let (key, header) = (get_epoch_key(replica), replica.get_log().get_header());
+        let named = header.epoch.members.iter().filter(|member| member.boot.is_some());
+        for member in named.filter(|member| member.node != holder) {
+            let durable = self.durable.get(&(key, member.node)).copied().unwrap_or_default();
+            if !durable.covers_all(&header.collected) {
+                return Err(format!(
+                    "has collected {:?} in {key:?}, and node {} has synced {durable:?}",
+                    header.collected, member.node
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Checks that each vote that `replica` has counted is durable, and that a majority's are for what it has executed.
     fn check_replica(&self, replica: &Replica) -> Result<(), String> {
         let (key, epoch) = (get_epoch_key(replica), replica.get_log().get_epoch());
@@ -76,9 +93,14 @@ impl VoteLedger {
 impl Simulation {
     /// Runs after each step of the process at `index`.
     pub fn check_counted_votes(&self, index: usize) -> Result<(), Failure> {
-        let mut voters =
-            self.machines[index].process.iter().flat_map(|process| process.node.iter_voters());
-        voters.try_for_each(|replica| self.votes.check_replica(replica)).map_err(|message| {
+        let Some(Process { node, .. }) = &self.machines[index].process else { return Ok(()) };
+        let result = (node.iter_voters().try_for_each(|replica| self.votes.check_replica(replica)))
+            .and_then(|()| {
+                node.iter_replicas().try_for_each(|replica| {
+                    self.votes.check_collected_prefix(get_node_id(index), replica)
+                })
+            });
+        result.map_err(|message| {
             self.create_failure(FailureKind::Vote, format!("node {} {message}", get_node_id(index)))
         })
     }

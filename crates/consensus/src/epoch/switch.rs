@@ -50,6 +50,14 @@ impl SwitchContext<'_> {
     fn is_quorum(&self, answers: &Answers) -> bool {
         answers.is_quorum(self.log.get_epoch(), self.host.get_lost_members())
     }
+
+    fn permits_closing(&mut self, closing: &Closing) -> bool {
+        let is_permitted = self.host.permits_successors(&closing.successors);
+        if !is_permitted {
+            self.host.count_event("closing_of_closed_epoch_refused");
+        }
+        is_permitted
+    }
 }
 
 /// This member's attempt to close the epoch.
@@ -82,7 +90,7 @@ pub(crate) struct Switch {
     fetched: [Frontier; MAX_MEMBERS],
     /// Messages to this member itself.
     loopback: Vec<SwitchMessage>,
-    /// The base of a closing that this member lacks the executions for.
+    /// The base of a closing, or a supplier's collected prefix, that this member lacks the executions for.
     missing_base: Option<Frontier>,
 }
 
@@ -148,6 +156,9 @@ impl Switch {
         let reply_to = MemberSet::from_member(sender);
         if let Some(answer) =
             message.answer_as_unusable().filter(|_| context.trust == DiskTrust::Unusable)
+            && message
+                .find_proposed_closing()
+                .is_none_or(|closing| context.permits_closing(closing))
         {
             context.host.count_event("answered_as_unusable");
             self.send_message(reply_to, answer, context);
@@ -175,8 +186,17 @@ impl Switch {
                 self.chosen = Some(closing);
             }
             SwitchMessage::Fetch { start, end } => {
-                for supply in context.log.iter_supplies(start, end) {
-                    context.host.send_message(reply_to, &Message::Switch(supply));
+                let may_report_collected = context.host.may_report_collected();
+                for answer in context.log.iter_fetch_answers(start, end, may_report_collected) {
+                    context.host.send_message(reply_to, &Message::Switch(answer));
+                }
+            }
+            // The members can collect beyond the base of a cutover's closing. Like a base, that prefix was executed and
+            // synced by every named member.
+            SwitchMessage::Collected(prefix) => {
+                if !context.log.get_end().covers_all(&prefix) {
+                    context.host.count_event("fetch_below_collected");
+                    self.missing_base = Some(prefix);
                 }
             }
             SwitchMessage::Supply(id, instance) => {
@@ -292,6 +312,9 @@ impl Switch {
                 })
             }
         };
+        if !context.permits_closing(&closing) {
+            return;
+        }
         sealer.closing = Some(closing.clone());
         for (reporter, report) in std::mem::take(&mut sealer.reports) {
             self.fetch_missing(reporter, closing.base, report.end.meet(closing.end), context);
@@ -316,7 +339,11 @@ impl Switch {
         let (ballot, header) = (*ballot, context.log.get_header());
         let is_accepted = header.accepted.as_ref().is_some_and(|(accepted, _)| *accepted == ballot);
         let is_permitted = context.trust != DiskTrust::Unusable && header.promised <= Some(ballot);
-        if !is_accepted && is_permitted && context.log.holds_closing(closing) {
+        if !is_accepted
+            && is_permitted
+            && context.log.holds_closing(closing)
+            && context.permits_closing(closing)
+        {
             context.log.write(Record::Accept(ballot, closing.clone()), context.host);
             let accepted = SwitchMessage::Accepted { ballot, trust: context.trust };
             self.send_message(context.log.get_epoch().get_all_members(), accepted, context);

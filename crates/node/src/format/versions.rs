@@ -160,6 +160,7 @@ impl VersionedContent for Message {
             Self::Switch(SwitchMessage::Close { closing, .. } | SwitchMessage::Closed(closing)) => {
                 closing.get_min_version()
             }
+            Self::Switch(SwitchMessage::Collected(_)) => ClusterVersion::V4,
             Self::ProposeEarly { .. } | Self::Cutover(_) | Self::SubmitEarly { .. } => V2,
             Self::Opened
             | Self::Submit(_)

@@ -10,11 +10,11 @@ use epochkv_consensus::{
 };
 
 use super::tick::MIN_TICK_US;
-use crate::Node;
 use crate::durability::TrustAssessor;
 use crate::execution::answer_read;
 use crate::format::{LogRecord, PeerMessage, StreamItem, Transition};
-use crate::range::{EpochInput, Role};
+use crate::range::{EpochInput, Role, agrees_with_later_epochs};
+use crate::{ClusterVersion, Node};
 
 impl Node {
     pub(super) fn handle_epoch_input(
@@ -88,7 +88,14 @@ impl Node {
         // A quarantined replica gives nobody its later epoch. If it is the only holder, the others close theirs again.
         if let Message::Switch(message) = message
             && let Some(answer) = message.answer_as_unusable()
-            && self.ranges.find(id).is_some_and(|range| range.data.is_quarantined)
+            && let Some(range) = self.ranges.find(id).filter(|range| range.data.is_quarantined)
+            && message.find_proposed_closing().is_none_or(|closing| {
+                agrees_with_later_epochs(
+                    &closing.successors,
+                    Some(range.get_epoch()),
+                    &self.context,
+                )
+            })
         {
             self.context.count_event("answered_from_quarantine");
             self.send_switch_message(sender, id, epoch_number, answer);
@@ -101,12 +108,13 @@ impl Node {
             &Message::Switch(SwitchMessage::Fetch { start, end }) => {
                 let log =
                     self.adjacent_epochs.find_closed((id, epoch_number)).map(|closed| &closed.1);
-                for supply in log
+                let may_report_collected = self.context.get_cluster_version() >= ClusterVersion::V4;
+                for answer in log
                     .into_iter()
-                    .flat_map(|log| log.iter_supplies(start, end))
+                    .flat_map(|log| log.iter_fetch_answers(start, end, may_report_collected))
                     .collect::<Vec<_>>()
                 {
-                    self.send_switch_message(sender, id, epoch_number, supply);
+                    self.send_switch_message(sender, id, epoch_number, answer);
                 }
             }
             _ => {}
@@ -160,6 +168,7 @@ impl Node {
     }
 
     pub(super) fn handle_holding(&mut self, sender: NodeId, epoch: &Epoch, is_ready: bool) {
+        self.ranges.record_later_epoch(epoch);
         match self.ranges.schedule(epoch.range) {
             Some(range) if range.data.epoch_number == epoch.number => {
                 let supervision = &mut range.data.supervision;

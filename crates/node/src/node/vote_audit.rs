@@ -7,9 +7,14 @@ use crate::format::LogRecord;
 use crate::{Batch, Node};
 
 impl Node {
+    /// Iterates over the replicas in every role.
+    pub fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.ranges.iter().map(|range| &range.replica)
+    }
+
     /// Iterates over the replicas that propose and vote.
     pub fn iter_voters(&self) -> impl Iterator<Item = &Replica> {
-        self.ranges.iter().map(|range| &range.replica).filter(|replica| replica.is_voting())
+        self.iter_replicas().filter(|replica| replica.is_voting())
     }
 
     /// Returns the instances that the records of `batch` append as votes. A copy is no vote.

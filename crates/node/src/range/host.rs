@@ -153,6 +153,10 @@ impl Effects for RangeHost<'_> {
         );
     }
 
+    fn may_report_collected(&self) -> bool {
+        self.context.get_cluster_version() >= crate::ClusterVersion::V4
+    }
+
     fn may_propose_early(&self) -> bool {
         // A command of the configuration log can report an epoch whose closing this node has not synced.
         self.context.links.is_pipelined() && self.data.id != RangeId::CONFIGURATION
@@ -197,6 +201,11 @@ impl Application for RangeHost<'_> {
 
     fn plan_successors(&mut self, epoch: &Epoch, reporters: MemberSet) -> Vec<Epoch> {
         self.data.plan_successors(epoch, reporters, self.context)
+    }
+
+    fn permits_successors(&self, successors: &[Epoch]) -> bool {
+        let later_epoch = self.data.supervision.later_epoch.as_deref();
+        super::agrees_with_later_epochs(successors, later_epoch, self.context)
     }
 
     fn observe_reads(&mut self, member: MemberIndex, read_count: u32) {

@@ -3,7 +3,7 @@
 //! Any member may do either, and safety never depends on which one does. To avoid competing ballots, the members wait
 //! in the order of their rank, and none acts unless a majority that all reach each other would answer: the pre-vote.
 
-use epochkv_consensus::{Cause, MemberIndex, MemberSet};
+use epochkv_consensus::{Cause, Epoch, MemberIndex, MemberSet};
 use epochkv_control::Change;
 
 use super::Range;
@@ -51,6 +51,8 @@ pub(crate) struct Supervision {
     pub is_cut_off: bool,
     /// Some node holds a later epoch, so this one is closed.
     pub is_superseded: bool,
+    /// The earliest known epoch after this one, of this range or of a part of its split.
+    pub later_epoch: Option<Box<Epoch>>,
     pub stall_timer: StallTimer,
     pub last_switch_message_us: u64,
     pub intent: Option<Intent>,

@@ -2,7 +2,8 @@
 //!
 //! Only a minority of a range's replicas may have lost data, and only one of them in a way that can go undetected. A
 //! node counts until the latest epoch of each of its ranges names a boot that started after the damage. It counts
-//! again if a move that was already under way then makes it a member.
+//! again if a move that was already under way then makes it a member. The target of a move may be emptied in addition to
+//! a minority that the ranges have already left out.
 
 use std::collections::BTreeMap;
 
@@ -53,11 +54,41 @@ impl Simulation {
         let mut damaged = self.faults.damaged.clone();
         damaged.insert(index, damage);
         let rollback_count = damaged.values().filter(|&&damage| damage == Damage::Rollback).count();
-        let is_permitted = damaged.len() <= self.get_minority_size() && rollback_count <= 1;
+        let is_within_minority = damaged.len() <= self.get_minority_size() && rollback_count <= 1;
+        let is_permitted =
+            is_within_minority || (rollback_count == 0 && self.may_lose_target(index));
+        self.counters.add_count(
+            "sim_target_lost_beyond_minority",
+            u64::from(is_permitted && !is_within_minority),
+        );
         if is_permitted {
             self.record_damage(index, damage);
         }
         Ok(is_permitted)
+    }
+
+    /// Returns whether the machine at `index` is at most the target of moves, and every range has noticed the other damage.
+    /// No move but a drain may then depend on its copy.
+    fn may_lose_target(&mut self, index: usize) -> bool {
+        // The monitor skips a process with an unsynced batch, which may have opened a further epoch.
+        let is_observed = (self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()))
+            .flat_map(|process| process.node.get_replica_statuses())
+            .all(|status| self.monitor.has_observed_epoch(&status.epoch));
+        let is_left_out = |other: usize, epoch: &Epoch| {
+            let member = epoch.find_member(get_node_id(other)).map(|index| epoch.get_member(index));
+            let record = self.machines[other].last_damage.as_ref();
+            member.is_none_or(|member| member.boot.is_none())
+                && record.is_some_and(|record| self.get_time_us() >= record.detection_deadline_us)
+        };
+        (1..=self.get_minority_size()).contains(&self.faults.damaged.len())
+            && self.faults.snapshot_damages.is_empty()
+            && !self.monitor.has_seen_drain
+            && is_observed
+            && self.monitor.latest_epochs.iter().all(|epoch| {
+                epoch.find_member(get_node_id(index)).is_none()
+                    && self.has_voting_majority(epoch)
+                    && self.faults.damaged.keys().all(|&other| is_left_out(other, epoch))
+            })
     }
 
     pub(super) fn record_damage(&mut self, index: usize, damage: Damage) {

@@ -3,6 +3,7 @@
 //! Most faults coincide with a burst of conflicting operations. A fault of one node may also wait for a [`Trigger`], so
 //! that it hits the short intervals in which a protocol is most exposed.
 
+mod abandoned_moves;
 mod clocks;
 mod compound;
 mod damage;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochkv_consensus::RangeId;
 use epochkv_node::ReplicaState;
 
+use self::abandoned_moves::MoveStep;
 pub(crate) use self::clocks::REMOVAL_KEY;
 use self::damage::DamagedNodes;
 pub(crate) use self::damage::{Damage, DamageRecord};
@@ -70,6 +72,8 @@ pub enum FaultKind {
     RequestIdRemoval,
     /// From now on an operator drains a node and removes request IDs, and every command arrives again later.
     LateCommands,
+    /// The moves to an added node are refused or interrupted, and an operator then removes it.
+    AbandonedMove,
 }
 
 impl FaultKind {
@@ -124,6 +128,7 @@ pub(crate) enum FaultEvent {
     Inject(FaultKind),
     DamageStep(DamageStep),
     LateCommandStep,
+    MoveStep(MoveStep),
     FinishQuorumShift {
         pivot: usize,
         minority: Vec<usize>,
@@ -205,6 +210,7 @@ impl Simulation {
             FaultEvent::Arrival => self.draw_fault(),
             FaultEvent::Inject(kind) => self.inject_fault(kind)?,
             FaultEvent::LateCommandStep => self.advance_late_commands()?,
+            FaultEvent::MoveStep(step) => self.take_move_step(step)?,
             FaultEvent::DamageStep(step) => self.take_damage_step(step)?,
             FaultEvent::FinishQuorumShift { pivot, minority } => {
                 self.finish_quorum_shift(pivot, &minority)?
@@ -304,9 +310,11 @@ impl Simulation {
             | FaultKind::DamageAfterCatchUp
             | FaultKind::DamageAfterSplit
             | FaultKind::SlowOpening
+            | FaultKind::AbandonedMove
                 if self.get_time_us() < self.faults.next_compound_us => {}
             FaultKind::DamageAfterCatchUp => self.start_damage_after_catch_up()?,
             FaultKind::DamageAfterSplit => self.start_damage_after_split()?,
+            FaultKind::AbandonedMove => self.start_abandoned_move()?,
             FaultKind::SlowOpening => self.start_slow_opening()?,
             FaultKind::TornFlush => self.arm_torn_links(),
             FaultKind::QuorumShift => self.start_quorum_shift(),

@@ -1,6 +1,6 @@
 //! Moves that are abandoned, and the plans and reports that remain of them.
 
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{NodeId, RangeId};
 use epochkv_control::{ConfigCommand, NodeState};
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
@@ -39,6 +39,38 @@ fn next_coordinator_does_not_run_an_abandoned_move_to_a_removed_node() {
     assert_ne!(report.counters.get_count("change_abandoned"), 0);
     assert_eq!(report.recorded_epochs[0].find_member(NodeId(6)), None);
     assert_eq!(report.counters.get_count("sim_cause_move"), 0);
+}
+
+/// The keys are on nodes 4 to 6, which accept a move to node 7 and stop. An earlier coordinator's abandonment then reaches
+/// the configuration log, and the operator reverts the drains.
+#[test]
+fn target_is_not_removed_while_the_closing_of_an_abandoned_move_can_be_chosen() {
+    let mut adoption_count = 0;
+    for kill_ms in (3_200..4_800).step_by(100) {
+        let abandon = |change_id| {
+            let command = ConfigCommand::AbandonChange { range: RangeId(1), change_id };
+            send_command(5_000, 1, command)
+        };
+        let script = [
+            create_script(START_MS, Action::AddNode),
+            drain_node(3_000, 2),
+            drain_node(3_000, 5),
+            inject_fault(kill_ms, &[4, 5, 6], NodeFault::Kill, 12_000),
+            (1..5).flat_map(abandon).collect(),
+            set_node_state(6_000, 2, NodeState::Active),
+            set_node_state(6_000, 5, NodeState::Active),
+            remove_node(6_000..14_000, 7),
+        ];
+        let counters = assert_passes(Scenario {
+            replica_count: 3,
+            machine_regions: vec![0, 1, 2, 0, 1, 2, 1],
+            initial_node_count: 6,
+            delays_us: [[100_000; 5]; 5],
+            ..create_idle_scenario(LEADER, &script)
+        });
+        adoption_count += counters.get_count("closing_adopted");
+    }
+    assert_ne!(adoption_count, 0);
 }
 
 #[test]
@@ -82,4 +114,26 @@ fn balancing_waits_while_a_range_has_a_bare_majority() {
     assert_eq!(report.load_counters.get_count("sim_cause_move"), 0);
     assert_ne!(report.load_counters.get_count("move_awaits_repair"), 0);
     assert_ne!(report.counters.get_count("sim_cause_move"), 0);
+}
+
+/// Nodes 1, 2 and 3 run throughout. The target is lost at every step of a move that would replace node 3.
+#[test]
+fn range_with_a_bare_majority_survives_the_loss_of_a_target() {
+    let mut loss_count = 0;
+    for lost_at_ms in (7_200..8_600).step_by(50) {
+        let script = [
+            inject_fault(START_MS, &[4, 5], NodeFault::Wipe, 10_000),
+            create_script(7_000, Action::AddNode),
+            inject_fault(lost_at_ms, &[6], NodeFault::Wipe, 3_000),
+        ];
+        let counters = assert_passes(Scenario {
+            machine_regions: vec![0, 1, 2, 3, 4, 2],
+            delays_us: [[60_000; 5]; 5],
+            key_count: 6,
+            initial_split_count: 3,
+            ..create_idle_scenario(LEADER, &script)
+        });
+        loss_count += counters.get_count("sim_target_lost_beyond_minority");
+    }
+    assert_ne!(loss_count, 0);
 }

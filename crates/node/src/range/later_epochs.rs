@@ -1,0 +1,62 @@
+//! Keeps the members of a closed epoch from choosing a second closing.
+//!
+//! A bare majority with an unverified disk may close an epoch once its other members are lost or unusable. If that disk was
+//! rolled back, no member may remember the chosen closing. After a move, the range is still intact on other nodes then. So
+//! a node that knows of a later epoch supports only a closing that leads to it.
+
+use epochkv_consensus::{Epoch, RangeId};
+use epochkv_control::Route;
+
+use super::table::RangeTable;
+use crate::context::NodeContext;
+
+/// Returns whether `route`, which is of an epoch after the closed one, proves that `successors` are those of its closing.
+///
+/// Any other closing needs no second choice, since a majority has held its successor. But a majority can have copied one
+/// part of a split, while the other parts still depend on the closing.
+fn is_part_of_split(route: &Route, successors: &[Epoch]) -> bool {
+    successors.len() > 1 && successors.iter().any(|part| Route::from_epoch(part) == *route)
+}
+
+/// Returns whether a closing with `successors` agrees with the directory, and with a `later_epoch` that some node holds.
+pub(crate) fn agrees_with_later_epochs(
+    successors: &[Epoch],
+    later_epoch: Option<&Epoch>,
+    context: &NodeContext,
+) -> bool {
+    let directory = context.get_directory();
+    let agrees_with_routes = |successor: &Epoch| {
+        let agrees =
+            |route: &Route| route.number < successor.number || is_part_of_split(route, successors);
+        match successor.range {
+            RangeId::CONFIGURATION => directory.get_configuration_route().is_none_or(agrees),
+            _ => directory.iter_overlapping_routes(&successor.interval).all(agrees),
+        }
+    };
+    let agrees_with_epoch = |epoch: &Epoch| match epoch.number == successors[0].number {
+        true => successors.contains(epoch),
+        false => is_part_of_split(&Route::from_epoch(epoch), successors),
+    };
+    successors.iter().all(agrees_with_routes) && later_epoch.is_none_or(agrees_with_epoch)
+}
+
+impl RangeTable {
+    /// Notes that some node holds `epoch`, at the local replica of an earlier epoch of its keys. The earliest one is kept,
+    /// because a direct successor identifies the chosen closing.
+    pub fn record_later_epoch(&mut self, epoch: &Epoch) {
+        let id = match self.find(epoch.range) {
+            None if epoch.range != RangeId::CONFIGURATION => {
+                self.find_id_by_key(&epoch.interval.start)
+            }
+            _ => Some(epoch.range),
+        };
+        if let Some(range) = id.and_then(|id| self.find_mut(id))
+            && range.data.epoch_number < epoch.number
+        {
+            let later_epoch = &mut range.data.supervision.later_epoch;
+            if later_epoch.as_ref().is_none_or(|known| epoch.number < known.number) {
+                *later_epoch = Some(Box::new(epoch.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! A rolled-back and a stale member, which could close the epoch from before a move a second time.
+
+use epochkv_consensus::NodeId;
+use epochkv_simulator::{Action, FileChange, NodeFault, Scenario};
+
+use crate::scripts::*;
+
+/// Stops `stale_node` until 18 s, and drains `drained_node` to an added node. The write after that move is not in the
+/// backup with which `restored_node` starts at 18 s.
+fn create_move_script(restored_node: u32, stale_node: u32, drained_node: u32) -> Script {
+    [
+        send_puts(START_MS, &[1], 8),
+        create_script(3_000, Action::Backup(NodeId(restored_node))),
+        inject_fault(3_000, &[stale_node], NodeFault::Kill, 15_000),
+        create_script(3_500, Action::AddNode),
+        drain_node(4_000, drained_node),
+        send_puts(12_000, &[restored_node], 9),
+        inject_fault(15_000, &[restored_node], NodeFault::PowerLoss, 3_000),
+        inject_fault(15_100, &[restored_node], NodeFault::Rollback, 2_900),
+        send_reads(30_000..30_020, stale_node),
+    ]
+    .concat()
+}
+
+/// The keys are on nodes 4 to 6, and the configuration log on nodes 1 to 3. Node 2 or 7 replaces node 5.
+#[test]
+fn lost_former_member_does_not_complete_a_ballot_of_an_epoch_that_the_directory_shows_as_closed() {
+    let script = [
+        create_move_script(4, 6, 5),
+        create_script(11_000, Action::DeclareLost(NodeId(5))),
+        // The restarts erase the log position of node 4 that its peers have seen.
+        inject_fault(15_000, &[1, 3], NodeFault::Kill, 100),
+        inject_fault(15_000, &[2, 7], NodeFault::Kill, 20_000),
+        // Nodes 4 and 6 have the directory before they reach each other.
+        cut_links(15_000, &[4, 6], &[4, 6], 10_000),
+    ];
+    let counters = assert_passes(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0, 1, 2, 1],
+        initial_node_count: 6,
+        ..create_idle_scenario(LEADER, &script)
+    });
+    assert_ne!(counters.get_count("closing_of_closed_epoch_refused"), 0);
+}
+
+/// The range moves from nodes 1, 2 and 3 to nodes 4, 2 and 3. Nodes 1 and 3 cannot fetch a directory from node 2, whose
+/// log is damaged, before their ballots.
+#[test]
+fn quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_its_move() {
+    let script = [
+        create_move_script(1, 3, 1),
+        // This start logs the metadata that is damaged.
+        inject_fault(15_000, &[2], NodeFault::Kill, 100),
+        inject_fault(15_000, &[4], NodeFault::Kill, 20_000),
+        inject_fault(17_000, &[2], NodeFault::Kill, 4_000),
+        create_script(17_100, Action::DamageFile(NodeId(2), FileChange::CorruptLastMetadata)),
+    ];
+    let mut scenario = Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0],
+        initial_node_count: 3,
+        ..create_idle_scenario(LEADER, &script)
+    };
+    scenario.settings.max_log_bytes = 1_000;
+    assert_ne!(assert_passes(scenario).get_count("closing_of_closed_epoch_refused"), 0);
+}
+
+/// An open bug. Node 2 is emptied instead, so no running node knows of the move or of node 4. See "Outside the model" in
+/// `docs/guarantees.md`.
+#[test]
+#[should_panic(expected = "two epochs have the same number")]
+fn emptied_member_does_not_complete_a_ballot_of_an_epoch_before_its_move() {
+    let script = [
+        create_move_script(1, 3, 1),
+        inject_fault(15_000, &[4], NodeFault::Kill, 20_000),
+        inject_fault(17_000, &[2], NodeFault::Wipe, 4_000),
+    ];
+    assert_passes(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0],
+        initial_node_count: 3,
+        ..create_idle_scenario(LEADER, &script)
+    });
+}
