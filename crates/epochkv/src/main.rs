@@ -5,6 +5,7 @@ mod byte_arguments;
 mod commands;
 mod connection;
 mod exit_status;
+mod log_output;
 mod output;
 mod progress;
 mod signals;

@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-/// Returns the lowest limit of the process's group and its ancestors. `root` is `/`, except in tests.
+/// Returns the lowest limit of the process's group and its ancestors, including the one above which the kernel throttles it.
+/// `root` is `/`, except in tests.
 pub fn read_memory_limit(root: &Path) -> Option<u64> {
     let groups = fs::read_to_string(root.join("proc/self/cgroup")).ok()?;
     let mounts = fs::read_to_string(root.join("proc/self/mountinfo")).ok()?;
@@ -13,13 +14,14 @@ pub fn read_memory_limit(root: &Path) -> Option<u64> {
 /// Returns the lowest limit in the hierarchy of one line of `mountinfo`, if it has the memory controller.
 fn read_mount_limit(root: &Path, mount: &str, groups: &str) -> Option<u64> {
     let (mount_fields, file_system_fields) = mount.split_once(" - ")?;
-    let (controller, file_name) = match file_system_fields.split(' ').collect::<Vec<_>>()[..] {
-        ["cgroup2", ..] => ("", "memory.max"),
-        ["cgroup", _, options] if options.split(',').any(|option| option == "memory") => {
-            ("memory", "memory.limit_in_bytes")
-        }
-        _ => return None,
-    };
+    let (controller, file_names): (_, &[_]) =
+        match file_system_fields.split(' ').collect::<Vec<_>>()[..] {
+            ["cgroup2", ..] => ("", &["memory.max", "memory.high"]),
+            ["cgroup", _, options] if options.split(',').any(|option| option == "memory") => {
+                ("memory", &["memory.limit_in_bytes"])
+            }
+            _ => return None,
+        };
     let group = groups.lines().find_map(|line| {
         let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
         controllers.split(',').any(|name| name == controller).then_some(group)
@@ -29,7 +31,9 @@ fn read_mount_limit(root: &Path, mount: &str, groups: &str) -> Option<u64> {
     let (mounted_group, mount_point) = (paths.next()?, paths.next()?);
     let group = Path::new(group).strip_prefix(mounted_group).unwrap_or(Path::new(""));
     let directory = root.join(mount_point.trim_start_matches('/'));
-    let limit_files = group.ancestors().map(|path| directory.join(path).join(file_name));
+    let directories = group.ancestors().map(|path| directory.join(path));
+    let limit_files =
+        directories.flat_map(|path| file_names.iter().map(move |name| path.join(name)));
     limit_files.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).min()
 }
 
@@ -68,5 +72,9 @@ mod tests {
         let limits = [("v2/a/memory.max", "700"), ("v2/a/b/memory.max", "max")];
         assert_eq!(read_limit("0::/a/b", mount, &limits), Some(700));
         assert_eq!(read_limit("0::/c", mount, &limits), None);
+        assert_eq!(
+            read_limit("0::/a/b", mount, &[limits[0], ("v2/a/b/memory.high", "600")]),
+            Some(600)
+        );
     }
 }

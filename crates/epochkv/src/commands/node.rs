@@ -2,6 +2,7 @@
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use epochkv_server::Signals;
@@ -12,6 +13,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::exit_status::ExitStatus;
+use crate::log_output::LogOutput;
 
 /// The arguments of `epochkv node`.
 #[derive(Debug, clap::Args)]
@@ -50,7 +52,8 @@ pub async fn run_node(arguments: Arguments) -> Result<ExitStatus> {
         })?;
         return Ok(ExitStatus::Success);
     }
-    start_logging(config.log);
+    let log_output = LogOutput::start_thread().context("cannot start a thread")?;
+    start_logging(config.log, log_output.clone());
     if is_insecure {
         tracing::warn!("--insecure: anyone who can reach this node can read and change all data");
     }
@@ -63,16 +66,18 @@ pub async fn run_node(arguments: Arguments) -> Result<ExitStatus> {
         };
         thread.spawn(exit_with_supervisor).context("cannot start a thread")?;
     }
-    match epochkv_server::run_server(config, signals).await {
-        Ok(()) => Ok(ExitStatus::Success),
+    let status = match epochkv_server::run_server(config, signals).await {
+        Ok(()) => ExitStatus::Success,
         Err(error) => {
             tracing::error!(%error, "the node failed");
-            Ok(ExitStatus::Failure)
+            ExitStatus::Failure
         }
-    }
+    };
+    log_output.flush_lines();
+    Ok(status)
 }
 
-fn start_logging(settings: LogSettings) {
+fn start_logging(settings: LogSettings, output: Arc<LogOutput>) {
     let level = match settings.level {
         LogLevel::Error => Level::ERROR,
         LogLevel::Warn => Level::WARN,
@@ -81,9 +86,7 @@ fn start_logging(settings: LogSettings) {
     };
     // The debug output of libraries can hold request headers, and therefore tokens.
     let filter = Targets::new().with_target("epochkv", level).with_default(level.min(Level::WARN));
-    // A log on a full disk must not panic the thread that writes to it.
-    let layer =
-        tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
+    let layer = tracing_subscriber::fmt::layer().with_writer(output).log_internal_errors(false);
     let layer = match settings.format {
         LogFormat::Text => {
             layer.with_target(false).with_ansi(std::io::stderr().is_terminal()).boxed()

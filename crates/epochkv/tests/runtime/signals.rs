@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 
 use epochkv_local_cluster::PortBlock;
 use tonic::transport::Channel;
@@ -51,4 +53,24 @@ async fn health_checks_answer_new_connections_during_the_handover() {
     let mut health = HealthClient::new(channel.connect().await.unwrap());
     let response = health.check(HealthCheckRequest::default()).await.unwrap();
     assert_eq!(response.get_ref().status(), ServingStatus::NotServing);
+}
+
+#[tokio::test]
+async fn node_with_a_blocked_standard_error_answers_and_ends_at_sigterm() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let (mut log, _reader) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"x").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let mut command = create_node_command(directory.path(), ports.get_base_port(), "");
+    let mut node = Process::spawn(command.stderr(OwnedFd::from(log)));
+    let request_health = || {
+        let mut socket = TcpStream::connect(("127.0.0.1", ports.get_base_port() + 2))?;
+        socket.set_read_timeout(Some(common::TIMEOUT))?;
+        write!(socket, "GET /healthz HTTP/1.0\r\n\r\n")?;
+        std::io::read_to_string(socket)
+    };
+    let is_healthy = async || request_health().is_ok_and(|response| response.contains(" 200 "));
+    common::wait_until("the node answers", is_healthy).await;
+    assert_eq!(node.stop(Signal::TERM).await.code(), Some(0));
 }
