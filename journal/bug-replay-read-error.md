@@ -14,6 +14,7 @@ differ, the start fails with `ReadingsDiffer` before it has changed a file, and 
 reading that passes all checksums decides. All these readings bypass the page cache, which would repeat a wrong read.
 
 **Tests.** `one_faulty_read_stops_the_start_or_has_no_effect` (`crates/node/tests/durability/read_faults.rs`) fails or corrupts each read of a
-start in turn. It fails without the comparison.
+start in turn. It fails without the comparison. The simulator now gives half of the starts during its faults one such read (FD4). It catches the mutants
+`damage-in-the-replay-alone-is-ignored` and `log-continues-before-its-replayed-end`, which restore this bug and [the next](bug-log-open-drops-frame.md).
 
 **Cost.** A start reads the log from the device twice, and exits after a transient fault in it.

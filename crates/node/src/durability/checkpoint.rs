@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{EpochNumber, LogPosition, RangeId};
+use epochkv_consensus::{BootId, EpochNumber, LogPosition, RangeId};
 use epochkv_kv::MemoryUse;
 use epochkv_storage::{SnapshotHeader, SpareSpace, StorageError};
 
-use super::checkpoint_trigger::CheckpointTrigger;
+use super::checkpoint_trigger::{CheckpointTrigger, MIN_LIMIT_BYTES};
 use super::verification::VerificationCursor;
-use crate::Job;
 use crate::context::NodeContext;
 use crate::format::LogRecord;
 use crate::job::{FileContent, JobKind, VerifiedFiles};
-use crate::range::RangeTable;
+use crate::range::{Range, RangeTable};
+use crate::{ClusterVersion, Job};
 
 /// The slowest that snapshots are written, and the longest that one job may take, since other jobs wait behind it.
 const MIN_SNAPSHOT_BYTES_PER_S: u64 = 4 << 20;
@@ -21,7 +21,7 @@ const MAX_JOB_DURATION_S: f64 = 4.0;
 const BURST_LOG_BYTES_PER_S: f64 = (128 << 20) as f64;
 /// Small files share a job and its syncs, up to this count and until they reach this size.
 pub(super) const MAX_JOB_FILE_COUNT: usize = 256;
-const JOB_TARGET_BYTES: u64 = 1 << 20;
+pub(super) const JOB_TARGET_BYTES: u64 = 1 << 20;
 const RETRY_INTERVAL_US: u64 = 5_000_000;
 /// The interval between two searches for files to write, each of which visits every range.
 const SEARCH_INTERVAL_US: u64 = 100_000;
@@ -83,9 +83,7 @@ impl Checkpoint {
             PendingFile::Replica(id) => {
                 let range = ranges.find_mut(id)?;
                 range.data.dirty_since.take_if(|position| *position < self.target)?;
-                let byte_count = range.data.durable.state.get_memory_use().stored_bytes
-                    + range.replica.get_log().get_payload_bytes() as u64;
-                Some((FileContent::from_replica(range), byte_count))
+                Some((FileContent::from_replica(range), estimate_file_bytes(range)))
             }
             PendingFile::RemovedRange { id, epoch_number } => {
                 // With another number, the replica has returned and was split since the search.
@@ -107,7 +105,6 @@ pub(crate) struct Checkpointer {
     /// The last truncation takes effect only with another batch, which a node with a full disk must not wait for.
     needs_batch: bool,
     has_job: bool,
-    next_attempt_us: u64,
     /// The rate at which a checkpoint ends before the log has grown by its limit again.
     snapshot_bytes_per_s: u64,
     /// The time and the log's total size when that rate was last computed.
@@ -124,6 +121,12 @@ pub(super) fn create_header(position: LogPosition, context: &NodeContext) -> Sna
         cluster_id: context.get_metadata().cluster_id.unwrap_or(0),
         cluster_version: context.get_cluster_version().0,
     }
+}
+
+/// Returns the approximate size of the snapshot file of `range`.
+pub(super) fn estimate_file_bytes(range: &Range) -> u64 {
+    range.data.durable.state.get_memory_use().stored_bytes
+        + range.replica.get_log().get_payload_bytes() as u64
 }
 
 impl Checkpointer {
@@ -152,7 +155,6 @@ impl Checkpointer {
             self.rate_sample = (now_us, total_bytes);
         }
         if self.checkpoint.is_none()
-            && now_us >= self.next_attempt_us
             && self
                 .trigger
                 .take_due_checkpoint(context.log.get_retained_bytes(), context.get_own_id())
@@ -205,6 +207,10 @@ impl Checkpointer {
         let positions =
             self.files.iter().map(|(&id, header)| (id, LogPosition(header.position))).collect();
         context.log.append_record(&LogRecord::Checkpoint(positions));
+        if context.get_cluster_version() >= ClusterVersion::V4 {
+            let boots = self.files.iter().map(|(&id, header)| (id, BootId(header.boot))).collect();
+            context.log.append_record(&LogRecord::CheckpointBoots(boots));
+        }
     }
 
     /// Starts the checkpoint's next files. It must run between batches, so that they match a log position.
@@ -261,15 +267,28 @@ impl Checkpointer {
                 context.count_event("snapshot_failed");
                 // Each of the files is now the previous or the new one, so neither header can be verified.
                 self.files.retain(|id, _| !ids.contains(id));
-                self.checkpoint = None;
-                self.trigger.request_checkpoint();
-                self.next_attempt_us = context.get_time_us() + RETRY_INTERVAL_US;
-                // A range may have been split since the job started, so any replica may depend on a missing file.
-                ranges.iter_mut().for_each(|range| range.data.dirty_since = Some(LogPosition(0)));
-                ranges
-                    .removed
-                    .values_mut()
-                    .for_each(|removed| removed.dirty_since = Some(LogPosition(0)));
+                // The checkpoint keeps its target and its other files, so that it ends although errors recur.
+                if let Some(checkpoint) = &mut self.checkpoint {
+                    checkpoint.pending_files.clear();
+                    checkpoint.next_search_us = context.get_time_us() + RETRY_INTERVAL_US;
+                }
+                // A range may have been split since the job started. Its parts have no file, and depend on its own.
+                let lacks_file = |id: &RangeId| !self.files.contains_key(id);
+                for range in ranges.iter_mut().filter(|range| lacks_file(&range.data.id)) {
+                    range.data.dirty_since = Some(LogPosition(0));
+                }
+                for (_, removed) in ranges.removed.iter_mut().filter(|(id, _)| lacks_file(id)) {
+                    removed.dirty_since = Some(LogPosition(0));
+                }
+                if error.is_disk_full() {
+                    // The log's unused files may hold the space that the snapshot needs.
+                    let size =
+                        self.trigger.get_limit_bytes(context.get_own_id()).min(MIN_LIMIT_BYTES);
+                    context.log_metadata();
+                    context
+                        .outbox
+                        .truncate_log(LogPosition(0), SpareSpace { size, is_urgent: true });
+                }
             }
         }
     }

@@ -4,7 +4,7 @@ use epochkv_consensus::NodeId;
 use epochkv_kv::MemoryUse;
 
 /// A smaller log is not worth a checkpoint, however little data the node holds.
-const MIN_LIMIT_BYTES: u64 = 32 << 20;
+pub(super) const MIN_LIMIT_BYTES: u64 = 32 << 20;
 
 /// Compares what a checkpoint would free with a limit that follows the data.
 #[derive(Debug, Default)]
@@ -28,11 +28,6 @@ impl CheckpointTrigger {
         // The log may have unused files, and the snapshots may hold keys that were deleted before the start.
         self.is_requested |= is_disk_full && !self.is_disk_full;
         self.is_disk_full = is_disk_full;
-    }
-
-    /// Makes a checkpoint due, whatever it would free.
-    pub fn request_checkpoint(&mut self) {
-        self.is_requested = true;
     }
 
     /// Returns the size that the log of `node` reaches before a checkpoint.

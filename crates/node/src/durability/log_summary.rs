@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{LogPosition, NodeId, RangeId};
+use epochkv_consensus::{BootId, LogPosition, NodeId, RangeId};
 use epochkv_control::ClusterVersion;
 use epochkv_storage::{FileSystem, LogOutline, SnapshotHeader};
 
@@ -25,6 +25,8 @@ pub(super) struct LogSummary {
     checkpoint_position: LogPosition,
     /// The position of each file at that checkpoint.
     pub required_files: BTreeMap<RangeId, LogPosition>,
+    /// The boot that wrote each of those files. It is empty before cluster version 4.
+    required_boots: BTreeMap<RangeId, BootId>,
     /// The checkpoint that truncated the log may be lost. Nothing then shows that a file from before the first batch is
     /// the base of the records that follow.
     pub may_lack_checkpoint: bool,
@@ -40,7 +42,10 @@ impl LogSummary {
     ) -> Result<Self, OpenError> {
         let mut summary = Self::default();
         let is_selected = |record: &LogRecord| {
-            matches!(record, LogRecord::Metadata(_) | LogRecord::Checkpoint(_))
+            matches!(
+                record,
+                LogRecord::Metadata(_) | LogRecord::Checkpoint(_) | LogRecord::CheckpointBoots(_)
+            )
         };
         let mut windows = LogWindows::open(data, is_selected)?;
         for batch in windows.by_ref().flatten() {
@@ -81,7 +86,9 @@ impl LogSummary {
                 LogRecord::Checkpoint(files) => {
                     self.checkpoint_position = position;
                     self.required_files = files.into_iter().collect();
+                    self.required_boots.clear();
                 }
+                LogRecord::CheckpointBoots(boots) => self.required_boots.extend(boots),
                 _ => {}
             }
         }
@@ -111,11 +118,20 @@ impl LogSummary {
             ));
         }
         if self.required_files.get(&range) == Some(&position) {
-            return None;
+            let expected = self.required_boots.get(&range).filter(|other| other.0 != boot)?.0;
+            return Some(format!(
+                "the snapshot was written by boot {boot:x}, and the checkpoint's by boot {expected:x}"
+            ));
         }
         // The checkpoint has truncated the records that follow an older file.
         (position < self.checkpoint_position)
             .then(|| format!("the snapshot has the outdated log position {position}"))
+    }
+
+    /// Returns whether nothing shows that this node wrote the file of `range` that has `header`: it is of the first
+    /// release, which names no writer, and the checkpoint does not list it. It may be from an interrupted checkpoint.
+    pub fn has_unknown_writer(&self, range: RangeId, header: SnapshotHeader) -> bool {
+        header.boot == 0 && self.required_files.get(&range) != Some(&LogPosition(header.position))
     }
 
     /// Returns the boot that wrote the batch at `position`, if the log shows it.

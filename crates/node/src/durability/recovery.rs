@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{BootId, DiskTrust, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, LogOutline, SnapshotHeader, Snapshots, StorageError};
 
-use super::checkpoint::{MAX_JOB_FILE_COUNT, create_header};
+use super::checkpoint::{JOB_TARGET_BYTES, MAX_JOB_FILE_COUNT, create_header, estimate_file_bytes};
 use super::log_summary::LogSummary;
 use super::replay::{RecoveredNode, Replayed, replay_directory};
 use super::salvage::{SalvagedRange, find_snapshot_writer};
 use super::trust::assess_boot;
-use super::{Checkpointer, SetAsideFiles, SnapshotWorker, Storage};
+use super::{Checkpointer, SetAsideFiles, SnapshotWorker, Storage, TrustAssessor};
 use crate::job::FileContent;
 use crate::range::SnapshotError;
 use crate::{ClusterVersion, NodeConfig, Time};
@@ -64,6 +64,9 @@ pub(crate) fn recover_node<F: FileSystem>(
     let Replayed { mut node, mut files, rejected_files, lost, remnants, log_damage } =
         replay_directory(config, boot, &data, &summary, now)?;
 
+    let unknown_file = files.iter().find(|&(&id, &header)| summary.has_unknown_writer(id, header));
+    let unknown_range = unknown_file.map(|(id, _)| id.0);
+
     Snapshots::new(data.clone()).remove_temporary_files()?;
     // A crash before the first batch is synced leaves these files missing, which the next start treats alike.
     if !lost.is_empty() || !rejected_files.is_empty() {
@@ -87,6 +90,11 @@ pub(crate) fn recover_node<F: FileSystem>(
     node.context.links.set_clock_source(&host, marker.2);
     let marker =
         assess_boot(&mut node, marker, log_damage.is_some(), outline.has_invalid_last_frame())?;
+    if let Some(range) = unknown_range {
+        // A peer's file would hide this node's votes, as a rollback does.
+        tracing::warn!(range, "the log does not show that this node wrote the version 1 snapshot");
+        TrustAssessor::new(&mut node.ranges, &mut node.context).distrust_marker();
+    }
     raise_old_version(&mut node);
     // The trust level is durable, so the quarantine also outlasts a restart that finds sound files.
     for range in node.ranges.iter_mut() {
@@ -156,19 +164,30 @@ fn save_replicas<F: FileSystem>(
     for range in node.ranges.iter_mut() {
         if range.data.dirty_since.take().is_some() {
             range.replica.lower_trust(DiskTrust::Unusable);
-            replicas.push((range.data.id, FileContent::from_replica(range)));
+            replicas.push((
+                range.data.id,
+                FileContent::from_replica(range),
+                estimate_file_bytes(range),
+            ));
         }
     }
     let removed = node.ranges.removed.iter_mut().filter_map(|(&id, removed)| {
         removed.dirty_since.take()?;
-        Some((id, FileContent::from_removed(removed)))
+        Some((id, FileContent::from_removed(removed), 0))
     });
     // The parts of a split have their files before the parent loses its own.
     for mut contents in [replicas, removed.collect()] {
-        files.extend(contents.iter().map(|&(id, _)| (id, header)));
+        files.extend(contents.iter().map(|&(id, ..)| (id, header)));
         while !contents.is_empty() {
-            let group = contents.drain(contents.len().saturating_sub(MAX_JOB_FILE_COUNT)..);
-            let group = group.map(|(id, content)| (id.0, content.into_chunks()));
+            // The disk holds the old and the new files of a group at once.
+            let (mut group, mut total_bytes) = (Vec::new(), 0);
+            while group.len() < MAX_JOB_FILE_COUNT
+                && total_bytes < JOB_TARGET_BYTES
+                && let Some((id, content, byte_count)) = contents.pop()
+            {
+                group.push((id.0, content.into_chunks()));
+                total_bytes += byte_count;
+            }
             Snapshots::new(data.clone()).write(header, group)?;
         }
     }

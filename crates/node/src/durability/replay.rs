@@ -276,7 +276,7 @@ impl Replay {
                 self.replay_losses(position, discarded, boots);
                 return Ok(());
             }
-            LogRecord::Checkpoint(_) => return Ok(()),
+            LogRecord::Checkpoint(_) | LogRecord::CheckpointBoots(_) => return Ok(()),
             LogRecord::Consensus { range, .. }
             | LogRecord::Close { range, .. }
             | LogRecord::SnapshotPart { range, .. }

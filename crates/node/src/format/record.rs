@@ -140,6 +140,9 @@ pub(crate) enum LogRecord<R = Record> {
         discarded: Vec<RangeId>,
         boots: Vec<(RangeId, BootId)>,
     },
+    /// Follows a checkpoint record, and has the boot that wrote each of its files. A position alone does not identify a
+    /// file, because positions repeat after a rollback.
+    CheckpointBoots(Vec<(RangeId, BootId)>),
 }
 
 /// One chunk of a snapshot file.

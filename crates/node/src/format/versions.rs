@@ -137,6 +137,7 @@ impl<R: VersionedContent> VersionedContent for LogRecord<R> {
             | Self::Checkpoint(_) => V1,
             // Only damage causes it, after which the first release would erase the directory. It refuses this record.
             Self::LostReplicas { .. } => V1,
+            Self::CheckpointBoots(_) => ClusterVersion::V4,
         }
     }
 }

@@ -224,6 +224,106 @@ fn snapshot_from_another_continuation_of_the_log_is_not_used() {
     Fixture { data, marker, process }.check_losses(1, &[0, 2]);
 }
 
+fn replace_header(data: &MemoryFileSystem, id: u64, header: SnapshotHeader) {
+    let mut snapshots = Snapshots::new(data.clone());
+    let chunks: Vec<_> = snapshots.read(id).unwrap().1.map(Result::unwrap).collect();
+    snapshots.write(header, [(id, chunks)]).unwrap();
+}
+
+/// The log no longer has the batch at the file's position, so only the checkpoint can name its boot.
+#[test]
+fn snapshot_of_another_boot_at_the_position_of_the_checkpoint_is_not_used() {
+    let mut fixture = Fixture::new();
+    fixture.write_until(|fixture| fixture.process.get_counter("checkpoint") == 2);
+    (1..=2).for_each(|number| fixture.run_step([create_large_put(number)]));
+    replace_header(&fixture.data, 2, SnapshotHeader { boot: 99, ..read_header(&fixture.data, 2) });
+    fixture.check_losses(1, &[0, 3]);
+}
+
+#[test]
+fn version_1_snapshot_that_the_checkpoint_does_not_list_is_not_trusted() {
+    let fixture = Fixture::new();
+    let position = fixture.process.node.get_synced_position().0;
+    replace_header(&fixture.data, 2, SnapshotHeader { position, ..Default::default() });
+    let statuses = Process::start(2, &fixture.data, &fixture.marker).node.get_replica_statuses();
+    assert_eq!(statuses.len(), 3);
+    assert!(statuses.iter().all(|status| status.trust == DiskTrust::Unverified), "{statuses:?}");
+}
+
+impl Fixture {
+    /// Splits off four ranges, each of which gets a value of 1 MiB.
+    fn with_large_ranges() -> Self {
+        let mut fixture = Self::new();
+        ["b", "c", "d"].into_iter().for_each(|key| fixture.split_range(key));
+        for key in ["a", "b", "c", "d"] {
+            fixture.run_step([create_sized_put(key, 1, 1 << 20)]);
+        }
+        (0..200).for_each(|_| fixture.run_step([]));
+        fixture
+    }
+}
+
+fn create_sized_put(key: &str, number: u64, value_size: usize) -> Request {
+    let (value, condition) = (vec![7; value_size].into(), Condition::Always);
+    let operation = Operation::Put { value, condition, returns_previous: false };
+    let (key, request_id) = (key.to_owned().into(), number.to_string().into());
+    Request::Write(Command { key, request_id, operation })
+}
+
+#[test]
+fn start_with_a_damaged_log_needs_no_room_for_a_second_copy_of_all_snapshots() {
+    let mut fixture = Fixture::with_large_ranges();
+    assert_eq!(fixture.process.get_counter("checkpoint"), 2);
+    for (number, key) in (0..).zip(["a0", "b0", "c0", "d0"]) {
+        fixture.process.run_step([create_sized_put(key, number, 1)]);
+    }
+    // This marker of the first release makes the log damaged after its last batch.
+    fixture.data.create_file("erasure-in-progress", Caching::Buffered).unwrap();
+    fixture.data.set_capacity(fixture.data.get_used_size() + (3 << 20));
+    let process = Process::start(2, &fixture.data, &fixture.marker);
+    assert_eq!(process.get_counter("damaged_log_found"), 1);
+}
+
+/// The checkpoint needs four jobs, and every third job fails.
+#[test]
+fn checkpoint_ends_although_snapshot_errors_recur() {
+    let mut fixture = Fixture::with_large_ranges();
+    let (checkpoint_count, mut job_count) = (fixture.process.get_counter("checkpoint"), 0);
+    for step in 0..6_000 {
+        let put = (step < 4).then(|| create_sized_put(["a", "b", "c", "d"][step], 0, 1 << 20));
+        for job in fixture.process.run_step(put).jobs {
+            job_count += 1;
+            fixture.data.fail_after((job_count % 3 == 0).then_some(0));
+            fixture.process.node.handle_job_result(fixture.process.worker.run(job, drop));
+            fixture.data.fail_after(None);
+        }
+    }
+    assert_ne!(fixture.process.get_counter("snapshot_failed"), 0);
+    assert!(fixture.process.get_counter("checkpoint") > checkpoint_count);
+    fixture.check_losses(0, &[0, 3, 4, 6, 8, 9]);
+}
+
+#[test]
+fn unused_segments_give_their_space_to_a_snapshot_on_a_full_disk() {
+    let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let process = Process::try_start_with_log_limit(1, &data, &marker, 512 << 20).unwrap();
+    let mut fixture = Fixture { data, marker, process: process.apply_genesis() };
+    let mut number = 0;
+    // The log keeps twice the 45 MB of data as spare space.
+    while fixture.process.get_counter("checkpoint") == 0 {
+        number += 1;
+        fixture.run_step([create_sized_put(&(number % 450).to_string(), number, 100_000)]);
+        fixture.run_step([]);
+        assert!(number < 2_000, "no checkpoint after {number} writes");
+    }
+    fixture.run_step([create_put(0)]);
+    fixture.data.set_capacity(fixture.data.get_used_size() + (1 << 20));
+    fixture.process.node.set_disk_full(true);
+    (0..1_000).for_each(|_| fixture.run_step([]));
+    assert_ne!(fixture.process.get_counter("snapshot_failed"), 0);
+    assert_eq!(fixture.process.get_counter("checkpoint"), 2);
+}
+
 /// Returns the value of the only key, and whether the salvage calls it complete.
 fn salvage_value(data: &MemoryFileSystem) -> (Option<bytes::Bytes>, bool) {
     let ranges = salvage_directories(std::slice::from_ref(data)).unwrap();
