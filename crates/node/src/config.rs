@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 /// A node's identity and settings.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
+    /// The configured name of the cluster, which distinguishes the markers of a cluster from those of its copy.
+    pub cluster_name: String,
     /// Location and addresses.
     pub info: NodeInfo,
     /// The nodes to ask for the node list while this node has none.

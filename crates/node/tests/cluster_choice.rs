@@ -15,6 +15,7 @@ fn create_info(id: u32) -> NodeInfo {
 
 fn start_node(id: u32, boot: u64, seeds: &[u32]) -> Node {
     let config = NodeConfig {
+        cluster_name: String::new(),
         info: create_info(id),
         seeds: seeds.iter().copied().map(NodeId).collect(),
         settings: Settings::default(),

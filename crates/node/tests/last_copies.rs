@@ -76,6 +76,7 @@ impl Cluster {
 
     fn start_node(&mut self, index: usize) -> BootId {
         let config = NodeConfig {
+            cluster_name: String::new(),
             supported_version: ClusterVersion::LATEST,
             info: create_info(index),
             seeds: (0..self.machines.len())

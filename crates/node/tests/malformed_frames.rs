@@ -50,6 +50,7 @@ impl Cluster {
         };
         let start_node = |(info, boot): &(NodeInfo, BootId)| {
             let config = NodeConfig {
+                cluster_name: String::new(),
                 supported_version: epochkv_control::ClusterVersion::LATEST,
                 info: info.clone(),
                 seeds: Vec::new(),

@@ -31,8 +31,13 @@ impl Process {
         let (region, host, peer_address, grpc_address) =
             ("virginia".into(), "host".into(), "host:1".into(), "host:2".into());
         let info = NodeInfo { id: NodeId(1), region, host, peer_address, grpc_address };
-        let config =
-            NodeConfig { info, seeds: Vec::new(), settings: Default::default(), supported_version };
+        let config = NodeConfig {
+            cluster_name: String::new(),
+            info,
+            seeds: Vec::new(),
+            settings: Default::default(),
+            supported_version,
+        };
         let data = OsFileSystem::open(directory)?;
         let markers = OsFileSystem::open_unlocked(directory.join("markers"))?;
         let now = Time { monotonic_us: 1, wall_ms: WALL_MS };
@@ -122,6 +127,6 @@ fn check_data_directory(version: ClusterVersion, other_version: u64) {
 fn marker_keeps_its_format() {
     let markers =
         OsFileSystem::open_unlocked(Path::new(RECORDED_DIRECTORY).join("format-1")).unwrap();
-    let expected = MarkedPosition { log_id: 300, position: 7 };
+    let expected = MarkedPosition { log_id: 300, position: 7, ..Default::default() };
     assert_eq!(Marker::read(&markers, "marker.bin", "kernel"), Some(expected));
 }

@@ -275,6 +275,7 @@ impl ServerConfig {
             advertised.clone().unwrap_or_else(|| bound.to_string())
         };
         NodeConfig {
+            cluster_name: self.cluster_name.clone(),
             supported_version: epochkv_control::ClusterVersion::LATEST,
             info: NodeInfo {
                 id: self.id,

@@ -93,6 +93,7 @@ impl Machine {
         let mut machine = Self {
             has_run_latest_release: !is_old,
             config: NodeConfig {
+                cluster_name: "simulation".into(),
                 supported_version: if is_old {
                     scenario.old_version
                 } else {

@@ -139,7 +139,7 @@ fn a_marker_counts_only_in_its_kernel_boot() {
     let disk = MemoryFileSystem::new();
     let mut marker = Marker::create(&disk, "node-1", "boot-a").unwrap();
     assert_eq!(Marker::read(&disk, "node-1", "boot-a"), None);
-    let expected = MarkedPosition { log_id: 7, position: 42 };
+    let expected = MarkedPosition { log_id: 7, position: 42, fork_position: 5, writer_hashes: 9 };
     marker.write(MarkedPosition { position: 41, ..expected }).unwrap();
     marker.write(expected).unwrap();
     let read_position = |name, boot_id| Marker::read(&disk, name, boot_id);

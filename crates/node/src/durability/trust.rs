@@ -12,8 +12,10 @@ use std::collections::BTreeSet;
 
 use epochkv_consensus::{BootId, DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, MarkedPosition, Marker, StorageError};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::replay::RecoveredNode;
+use crate::NodeConfig;
 use crate::context::NodeContext;
 use crate::format::Metadata;
 use crate::range::{Range, RangeTable};
@@ -27,13 +29,14 @@ const MAX_END_POSITION_COUNT: usize = 64;
 /// The marker of the running log.
 pub(super) struct LogMarker<F: FileSystem> {
     marker: Marker<F>,
-    log_id: u64,
+    /// The content, except for its position.
+    marked: MarkedPosition,
 }
 
 impl<F: FileSystem> LogMarker<F> {
     /// Records that the log is synced up to `position`.
     pub fn write_position(&mut self, position: LogPosition) -> Result<(), StorageError> {
-        self.marker.write(MarkedPosition { log_id: self.log_id, position: position.0 })
+        self.marker.write(MarkedPosition { position: position.0, ..self.marked })
     }
 }
 
@@ -46,6 +49,29 @@ fn format_marker_name(node: NodeId, log_id: u64) -> String {
     format!("node-{node}-log-{:08x}", get_lineage(log_id))
 }
 
+/// Returns 16 bits each of the hashes of the cluster's name, the peer address, and the `previous_name` of the marker, which
+/// depends on the path of the data directory.
+fn compute_writer_hashes(config: &NodeConfig, previous_name: &str) -> u64 {
+    let parts = [&config.cluster_name, &config.info.peer_address, previous_name];
+    parts.iter().fold(0, |hashes, part| hashes << 16 | xxh3_64(part.as_bytes()) >> 48)
+}
+
+/// Returns whether a node of a copy of the cluster wrote `marked`, which then says nothing about the `recovered` log.
+///
+/// A new path or a new address alone is no such sign, because a restored directory can have either.
+fn is_marker_of_copy(marked: MarkedPosition, recovered: MarkedPosition) -> bool {
+    let difference = marked.writer_hashes ^ recovered.writer_hashes;
+    let [has_other_name, has_other_address, has_other_path] =
+        [32, 16, 0].map(|shift| (difference >> shift) as u16 != 0);
+    marked.writer_hashes != 0 && (has_other_name || has_other_address && has_other_path)
+}
+
+/// Returns whether the `recovered` log has batches that the `marked` one lacks, although it may be shorter. The marked
+/// one has then continued an older copy.
+fn has_diverged(marked: MarkedPosition, recovered: MarkedPosition) -> bool {
+    marked.log_id != recovered.log_id && (1..recovered.position).contains(&marked.fork_position)
+}
+
 /// Judges the `recovered` end of a log by the `marked` one of its lineage. Returns the trust level and the event to count.
 fn judge_log(
     recovered: MarkedPosition,
@@ -53,7 +79,9 @@ fn judge_log(
 ) -> (DiskTrust, &'static str) {
     match marked {
         _ if recovered.position == 0 => (DiskTrust::Unusable, "boot_empty"),
-        Some(marked) if marked.position > recovered.position => {
+        Some(marked)
+            if marked.position > recovered.position && !has_diverged(marked, recovered) =>
+        {
             (DiskTrust::Unusable, "boot_rolled_back")
         }
         // A crash leaves at most one batch beyond the marker. A longer log has run without this marker, or is another copy.
@@ -79,10 +107,13 @@ pub(super) fn assess_boot<F: FileSystem>(
     let recovered = MarkedPosition {
         log_id: node.context.get_metadata().log_id,
         position: node.context.log.get_last_position().0,
+        fork_position: 0,
+        writer_hashes: compute_writer_hashes(node.context.get_config(), previous_name),
     };
     let read_marker = |name: &str| {
         Marker::read(&directory, name, kernel_boot_id)
             .filter(|marked| get_lineage(marked.log_id) == get_lineage(recovered.log_id))
+            .filter(|&marked| !is_marker_of_copy(marked, recovered))
     };
     let previous = read_marker(previous_name);
     let current = read_marker(&format_marker_name(own_id, recovered.log_id));
@@ -104,7 +135,10 @@ pub(super) fn assess_boot<F: FileSystem>(
         DiskTrust::Unusable => boot.0,
     };
     let marker = Marker::create(&directory, &format_marker_name(own_id, log_id), kernel_boot_id)?;
-    let mut marker = LogMarker { marker, log_id };
+    let continued = marked.filter(|_| trust == DiskTrust::Trusted);
+    let fork_position = continued.map_or(recovered.position, |marked| marked.fork_position);
+    let mut marker =
+        LogMarker { marker, marked: MarkedPosition { log_id, fork_position, ..recovered } };
     if trust == DiskTrust::Trusted {
         marker.write_position(LogPosition(recovered.position))?;
     }

@@ -3,6 +3,7 @@
 mod damaged_files;
 mod disk_space;
 mod last_frame;
+mod markers;
 mod parallel_recovery;
 mod read_faults;
 
@@ -48,6 +49,7 @@ impl<F: FileSystem> Process<F> {
         max_log_bytes: u64,
     ) -> Result<Self, OpenError> {
         let config = NodeConfig {
+            cluster_name: "cluster".into(),
             supported_version: epochkv_control::ClusterVersion::LATEST,
             info: create_node_info(),
             seeds: Vec::new(),

@@ -32,7 +32,8 @@ impl Simulation {
         self.stop_machine(index, duration_us, false)?;
         self.faults.has_untrusted_disks = true;
         let position = self.random.draw_log_uniform(1..=100_000);
-        let foreign = MarkedPosition { log_id: self.random.draw_bits(), position };
+        let foreign =
+            MarkedPosition { log_id: self.random.draw_bits(), position, ..Default::default() };
         let machine = &self.machines[index];
         let (directory, kernel_boot_id) = (&machine.disk.marker, machine.get_kernel_boot_id());
         let names = directory.list_files().expect("the marker directory works");

@@ -91,6 +91,7 @@ pub(super) fn replay_view<F: FileSystem>(
     };
     let (region, host, peer_address, grpc_address) = Default::default();
     let config = NodeConfig {
+        cluster_name: String::new(),
         info: NodeInfo { id, region, host, peer_address, grpc_address },
         seeds: Vec::new(),
         settings: Default::default(),
