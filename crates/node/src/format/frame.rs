@@ -392,4 +392,6 @@ pub(crate) enum PeerMessage<M = Message> {
         request_number: u64,
         stamp_floor_s: u32,
     },
+    /// An operator has declared these members of an epoch that the receiver seals as lost.
+    LostNodes(Vec<NodeId>),
 }

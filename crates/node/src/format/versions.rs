@@ -86,7 +86,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::ForwardWithFirstUse { request, .. } => {
                 request.get_min_version().max(ClusterVersion::V4)
             }
-            Self::RejectFirstUse { .. } => ClusterVersion::V4,
+            Self::RejectFirstUse { .. } | Self::LostNodes(_) => ClusterVersion::V4,
         }
     }
 }

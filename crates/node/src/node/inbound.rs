@@ -1,6 +1,6 @@
 //! Hands each request, each message of a peer and each result of a job to the part that handles it.
 
-use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId};
+use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId, SwitchMessage};
 
 use super::streams::ReceivedProposal;
 use crate::durability::TrustAssessor;
@@ -169,6 +169,9 @@ impl Node {
             }
             match message {
                 PeerMessage::Consensus { range, epoch_number, message } => {
+                    if let Message::Switch(SwitchMessage::Seal(_)) = message {
+                        self.announce_lost_members(sender, range);
+                    }
                     let input = EpochInput::Message(message);
                     self.handle_epoch_input(
                         sender,
@@ -201,6 +204,16 @@ impl Node {
         }
         self.handle_proposals((sender, boot), &mut proposals);
         Ok(())
+    }
+
+    /// Tells `sealer` which members of range `id` are lost. If it has missed their declaration, it would wait for their
+    /// answers forever, and its ballots would preempt those of the other members.
+    fn announce_lost_members(&mut self, sealer: NodeId, id: RangeId) {
+        let members = self.ranges.find(id).into_iter().flat_map(|range| &range.data.nodes);
+        let lost: Vec<_> = members.copied().filter(|&node| self.context.is_lost(node)).collect();
+        if !lost.is_empty() && self.context.get_cluster_version() >= ClusterVersion::V4 {
+            self.context.links.send_message(sealer, &PeerMessage::LostNodes(lost));
+        }
     }
 
     /// Handles the loss of messages from and to `node`.
@@ -236,6 +249,9 @@ impl Node {
                 self.context.streams.receive_vote(sender, stream, offsets)
             }
             PeerMessage::Holds { epoch, is_ready } => self.handle_holding(sender, &epoch, is_ready),
+            PeerMessage::LostNodes(nodes) => {
+                nodes.into_iter().for_each(|node| self.declare_lost(node))
+            }
             PeerMessage::QueryHolding(id) => {
                 if let Some(range) = self.ranges.find(id) {
                     self.context.links.send_message(sender, &range.describe_holding());
