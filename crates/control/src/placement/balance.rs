@@ -6,13 +6,20 @@ use std::collections::BTreeMap;
 
 use epochkv_consensus::{NodeId, RangeId};
 
+use super::membership::swap_node;
 use super::{Copyset, Placement, count_differences};
+use crate::ClusterVersion;
 
 /// A replica moves only to a node whose range count is lower by this share of the mean, in percent.
 const SINGLE_MOVE_TOLERANCE_PERCENT: usize = 8;
 
 /// The same for a move of several replicas, which may also take replicas from nodes that are not overloaded.
 const MULTIPLE_MOVE_TOLERANCE_PERCENT: usize = 16;
+
+/// A node is offloaded through a further copyset if it exceeds the mean of its region by this share, in percent, and by
+/// [`MIN_EXCESS_RANGE_COUNT`]. Each copyset adds links.
+const MIN_EXCESS_PERCENT: usize = 20;
+const MIN_EXCESS_RANGE_COUNT: usize = 4;
 
 /// Balancing pauses until the next log entry after comparing this many pairs of copysets.
 const MAX_COMPARISONS_PER_ENTRY: usize = 200_000;
@@ -86,7 +93,7 @@ impl Placement {
     }
 
     /// Reassigns ranges from busy to idle copysets, with bounded work. Reassignments that move one replica come first.
-    pub fn balance_ranges(&mut self) {
+    pub fn balance_ranges(&mut self, version: ClusterVersion) {
         let mut comparison_count = 0;
         while !self.is_balanced && comparison_count < MAX_COMPARISONS_PER_ENTRY {
             self.is_balanced =
@@ -96,7 +103,44 @@ impl Placement {
                         MULTIPLE_MOVE_TOLERANCE_PERCENT,
                         &mut comparison_count,
                     );
+            if self.is_balanced && version >= ClusterVersion::V4 {
+                comparison_count += 10 * self.nodes.len();
+                if let Some(copyset) = self.find_offloading_copyset() {
+                    self.insert_copyset(&copyset);
+                }
+            }
         }
+    }
+
+    /// Returns a new copyset in which the least loaded node of a region replaces an overloaded one.
+    ///
+    /// The rounds compare the sums of whole copysets, so they cannot offload a node that is in all similar copysets.
+    fn find_offloading_copyset(&self) -> Option<Copyset> {
+        let min_difference = self.compute_tolerance(SINGLE_MOVE_TOLERANCE_PERCENT);
+        let mut regions = vec![Vec::new(); self.regions.len()];
+        for (&id, node) in self.nodes.iter().filter(|(_, node)| node.is_active) {
+            regions[node.region].push((node.range_count, id));
+        }
+        regions.into_iter().find_map(|loads| {
+            let (&(min_load, idle), &(max_load, busy)) = (loads.iter().min()?, loads.iter().max()?);
+            let mean_load = loads.iter().map(|(load, _)| load).sum::<usize>() / loads.len();
+            let excess = (mean_load * MIN_EXCESS_PERCENT / 100).max(MIN_EXCESS_RANGE_COUNT);
+            if max_load < mean_load + excess || max_load <= min_load + min_difference {
+                return None;
+            }
+            let sources = (self.copysets.iter())
+                .filter(|(copyset, _)| copyset.contains(&busy) && !copyset.contains(&idle));
+            let (source, _) = sources.max_by_key(|(_, ranges)| ranges.len())?;
+            Some(swap_node(source, busy, idle)).filter(|result| !self.copysets.contains_key(result))
+        })
+    }
+
+    /// Returns `percent` of the mean range count of a node. It is at least 1, so that every reassignment lowers the sum of
+    /// squares and the rounds terminate.
+    fn compute_tolerance(&self, percent: usize) -> usize {
+        let active_count = self.nodes.values().filter(|node| node.is_active).count().max(1);
+        let mean_load = self.assignments.len() * self.replica_count / active_count;
+        (mean_load * percent / 100).max(1)
     }
 
     /// Reassigns at most one range of each copyset. Returns whether it reassigned any.
@@ -106,10 +150,7 @@ impl Placement {
         tolerance_percent: usize,
         comparison_count: &mut usize,
     ) -> bool {
-        let active_count = self.nodes.values().filter(|node| node.is_active).count().max(1);
-        let mean_load = self.assignments.len() * self.replica_count / active_count;
-        // At least 1, so that every reassignment lowers the sum of squares and the rounds terminate.
-        let tolerance = (mean_load * tolerance_percent / 100).max(1);
+        let tolerance = self.compute_tolerance(tolerance_percent);
         let mut by_load: Vec<_> =
             self.copysets.keys().map(|copyset| (self.get_load(copyset), copyset.clone())).collect();
         by_load.sort_unstable();

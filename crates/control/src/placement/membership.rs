@@ -245,7 +245,7 @@ impl Placement {
     }
 }
 
-fn swap_node(copyset: &Copyset, leaving: NodeId, joining: NodeId) -> Copyset {
+pub(super) fn swap_node(copyset: &Copyset, leaving: NodeId, joining: NodeId) -> Copyset {
     let mut result: Copyset =
         copyset.iter().map(|&node| if node == leaving { joining } else { node }).collect();
     result.sort_unstable();

@@ -110,7 +110,7 @@ impl ConfigState {
         // Balancing would undo the division of the copysets among wide splits. Their records cause further entries.
         let may_balance = !self.placement.is_balanced() && self.count_wide_splits() <= 1;
         if may_balance {
-            self.placement.balance_ranges();
+            self.placement.balance_ranges(self.get_cluster_version());
         }
         for range in self.placement.take_changed_ranges() {
             self.update_move_target(range);

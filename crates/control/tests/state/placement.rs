@@ -137,6 +137,21 @@ fn added_node_is_the_only_one_that_receives_replicas() {
 }
 
 #[test]
+fn one_added_node_per_region_takes_replicas_from_every_overloaded_node() {
+    for region_size in [2, 3, 4, 5] {
+        let mut cluster = Cluster::new(&[region_size; 5], 5, 100 * region_size);
+        for region in 0..5 {
+            let info = make_node(100 + region as u32, region);
+            cluster.execute_command(ConfigCommand::AddNode(info)).unwrap();
+        }
+        cluster.finish_changes();
+        print_figures(&format!("five nodes added to {region_size} per region"), &cluster);
+        cluster.assert_valid_placement();
+        assert!(cluster.get_imbalance() < 1.2, "region_size {region_size}");
+    }
+}
+
+#[test]
 fn cluster_grows_and_shrinks_one_node_at_a_time() {
     let mut cluster = Cluster::new(&[1; 5], 5, 900);
     for id in 6..=100 {
