@@ -50,14 +50,11 @@ impl Client {
         Ok(Self { inputs, in_flight_count, max_in_flight, clock })
     }
 
-    /// Returns a new request ID, which the cluster remembers for `lifetime_s` seconds. It has the cluster's time, so it is
+    /// Returns a new request ID, which the cluster remembers for at least `lifetime_s` seconds. It has the cluster's time, so it is
     /// accepted whatever this machine's clock says.
     pub fn create_request_id(&self, lifetime_s: u32) -> Bytes {
-        epochkv_kv::format_request_id_with_lifetime(
-            self.clock.get_time_ms(),
-            rand::random(),
-            lifetime_s,
-        )
+        let (time_ms, lifetime_s) = self.clock.plan_request_id(lifetime_s);
+        epochkv_kv::format_request_id_with_lifetime(time_ms, rand::random(), lifetime_s)
     }
 
     /// Reads `key`.

@@ -10,6 +10,7 @@ use epochkv_kv::{BackupItem, ExpiredIdSet, RemovedIdSet, SelectionQuery, Selecti
 use tokio::{sync::OnceCell, time::Duration};
 use tonic::{Status, Streaming};
 
+use crate::request_clock::LocalTime;
 use crate::{
     ClientOptions, Error, FaultRules, ProcessUsage, RecentLatency, Refusal,
     cluster_identity::AnyCluster,
@@ -106,9 +107,10 @@ impl NodeClient {
         &self,
         since_version: u64,
     ) -> Result<proto::GetDirectoryResponse, Error> {
-        let request = proto::GetDirectoryRequest { since_version };
+        let (request, sent_at) =
+            (proto::GetDirectoryRequest { since_version }, LocalTime::read_clocks());
         let answer = self.read(|mut stub| async move { stub.get_directory(request).await }).await?;
-        self.connector.clock.record_reading(answer.request_id_time_ms);
+        self.connector.clock.record_reading(&answer, sent_at);
         Ok(answer)
     }
 

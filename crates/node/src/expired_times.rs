@@ -20,6 +20,10 @@ pub(crate) struct ExpiredTimes {
 }
 
 impl ExpiredTimes {
+    pub fn get_intervals(&self) -> &[Range<u32>] {
+        &self.intervals
+    }
+
     pub fn insert_interval(&mut self, mut interval: Range<u32>) {
         if interval.is_empty() {
             return;

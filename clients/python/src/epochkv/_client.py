@@ -15,7 +15,7 @@ from epochkv._outcomes import (
     WriteResult,
     WriteStatus,
 )
-from epochkv._request_id import RequestClock, format_request_id
+from epochkv._request_id import RequestClock
 from epochkv._scan import iterate_pages
 from epochkv._transport import Transport
 from epochkv.v1 import epochkv_pb2 as proto
@@ -92,7 +92,7 @@ class Client:
 
     def create_request_id(self, lifetime_s: int = 60) -> str:
         """Returns a new request ID with the cluster's time, which is remembered for that long."""
-        return format_request_id(self._clock.get_time_s(), lifetime_s)
+        return self._clock.create_request_id(lifetime_s)
 
     def get(self, key: bytes | str) -> ReadResult:
         """Reads `key`."""

@@ -35,6 +35,7 @@ class _Reading(NamedTuple):
     cluster_s: float
     wall_s: float
     monotonic_s: float
+    expired_times: list[range]
 
     def get_time_s(self) -> float:
         return self.cluster_s + time.monotonic() - self.monotonic_s
@@ -64,11 +65,22 @@ class RequestClock:
             self._reading = reading
         return time.time() if self._reading is None else self._reading.get_time_s()
 
+    def create_request_id(self, lifetime_s: int) -> str:
+        """Returns a new ID whose expiry skips the times that wrong clocks have left expired."""
+        time_s = self.get_time_s()
+        added_s = 0
+        for times in self._reading.expired_times if self._reading and lifetime_s > 0 else []:
+            if times.start <= int(time_s) + added_s + lifetime_s < times.stop:
+                added_s = times.stop - int(time_s)
+        return format_request_id(time_s, lifetime_s + added_s)
+
     def _read_time(self) -> _Reading | None:
         """Asks the nodes until one knows the cluster's time."""
         wall_s, monotonic_s = time.time(), time.monotonic()
         for encoded in self._read_directories():
             response = proto.GetDirectoryResponse.FromString(encoded)
             if response.HasField("request_id_time_ms"):
-                return _Reading(response.request_id_time_ms / 1000, wall_s, monotonic_s)
+                time_s = response.request_id_time_ms / 1000
+                expired_times = [range(t.start_s, t.end_s) for t in response.expired_times]
+                return _Reading(time_s, wall_s, monotonic_s, expired_times)
         return None

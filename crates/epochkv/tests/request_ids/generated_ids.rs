@@ -114,3 +114,19 @@ async fn temporary_pin_lasts_with_a_slow_command_line_and_a_fast_coordinator() {
     let ranges = cluster.run_successfully("range list");
     assert!(ranges.to_string().contains("expires_at\":\""), "{ranges}");
 }
+
+/// The command line's IDs live for an hour, so they expire at the times that the fast clocks showed.
+#[tokio::test]
+async fn command_line_writes_after_clocks_that_were_an_hour_ahead() {
+    const LEAD_S: i64 = 4_200;
+    let cluster = TestCluster::start(1, &["clock_settling_ms=500"]).await;
+    // Steps this small count as the passing of time.
+    for offset_s in (LEAD_S - 12..=LEAD_S + AGE_S).step_by(12) {
+        cluster.set_all_offsets(offset_s);
+        cluster.run_line("add a 1");
+        tokio::time::sleep(Duration::from_millis(1_200)).await;
+    }
+    cluster.set_all_offsets(LEAD_S + AGE_S / 2 - 3_600);
+    wait_for_clock_readings().await;
+    cluster.run_successfully("add a 1");
+}

@@ -199,6 +199,13 @@ impl Node {
         self.context.get_wall_clock().get_request_id_time_ms(self.context.get_time_us())
     }
 
+    /// Returns the Unix seconds after [`Self::get_request_id_time_ms`] at which some range treats request IDs as expired.
+    pub fn list_future_expired_times(&self) -> Vec<std::ops::Range<u32>> {
+        let now_s = self.get_request_id_time_ms().map_or(0, |time_ms| time_ms / 1000);
+        let intervals = self.context.get_wall_clock().expired_times.get_intervals().iter();
+        intervals.filter(|times| u64::from(times.end) > now_s).cloned().collect()
+    }
+
     /// Returns [`Self::get_request_id_time_ms`] minus the monotonic time.
     pub fn get_request_id_offset_ms(&self) -> Option<i64> {
         let now_ms = self.context.get_time_us() / 1000;

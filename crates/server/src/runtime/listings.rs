@@ -25,6 +25,11 @@ impl NodeHandle {
         statuses
     }
 
+    /// Returns the future Unix seconds at which no new request ID may expire.
+    pub async fn list_future_expired_times(&self) -> Vec<std::ops::Range<u32>> {
+        self.call(|node| node.list_future_expired_times()).await
+    }
+
     /// Returns the changes to the node's directory after `since_version`.
     pub async fn get_directory_delta(&self, since_version: u64) -> DirectoryDelta {
         let get_page = |since_version| {

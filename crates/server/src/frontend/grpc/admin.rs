@@ -86,6 +86,9 @@ impl Admin for AdminService {
         };
         let delta = self.get_node().get_directory_delta(since_version).await;
         let delta = encode_listing(delta.iter_routes().count(), delta, permit, call).await.text;
+        let expired_times = (self.get_node().list_future_expired_times().await.into_iter())
+            .map(|times| proto::ExpiredTimes { start_s: times.start, end_s: times.end })
+            .collect();
         Ok(Response::new(proto::GetDirectoryResponse {
             node_id: self.gate.context.info.id.0,
             region: self.gate.context.info.region.clone(),
@@ -93,6 +96,7 @@ impl Admin for AdminService {
             delta,
             unix_ms,
             request_id_time_ms: self.get_node().find_request_id_time_ms(),
+            expired_times,
             max_batch_requests: self.gate.context.limits.max_batch_requests as u64,
             max_message_bytes: self.gate.context.limits.max_message_bytes as u64,
             max_requests_per_connection: self.gate.context.limits.max_requests_per_connection
