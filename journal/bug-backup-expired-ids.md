@@ -14,6 +14,9 @@ end and its own time. It adopts the later part of the sets by `RemovalStep::Adop
 record, and its own backups pass them on. For a range without a set, as in every existing backup, it adopts all IDs with a lifetime that were
 created before the floor. A node refuses a client that does not declare that it keeps both sets, if a range has removals or future expiries.
 
+The floor and the sets go to the ranges that the replicas confirm before and after the writes, so that a part of an unrecorded split cannot miss them. That was
+found by reading, and no test shows it.
+
 **Not recoverable.** An existing backup by `9e211bb` does not show that permanent IDs were removed. One without sets does not show IDs that were
 created and expired under clocks that were ahead of the target's.
 

@@ -22,7 +22,7 @@ between two such nodes, so `--accept-dropped-frames` lets the operator take the 
 bit by the checksum misjudges about one torn frame of 64 KiB in 8,000.
 
 **Still open.** With one replica, a damaged last frame above 512 bytes is dropped after a reboot with only the warning, because such a range
-must also recover from a torn one, and `salvage` does not report it either. A last frame whose header is destroyed completely leaves no trace, and is an undetected
+must also recover from a torn one, and `salvage` reports it only [if another directory could tell](bug-salvage-truncated-segment.md). A last frame whose header is destroyed completely leaves no trace, and is an undetected
 rollback. Both need a checksum per sector or a second sync per batch.
 
 **Tests.** `every_wrong_bit_in_the_last_frame_is_reported` in the storage tests, and

@@ -325,3 +325,18 @@ fn slow_disk_has_no_byte_of_a_batch_until_its_delay_has_passed() {
     assert!(started_at.elapsed() >= DELAY, "the batch is there after {:?}", started_at.elapsed());
     writer.join().unwrap();
 }
+
+#[test]
+fn only_a_cut_lets_the_newest_segment_end_at_its_frames() {
+    let is_truncated =
+        |disk: &MemoryFileSystem| read_log(disk).unwrap().get_outline().is_truncated();
+    for seed in 0..1000 {
+        let (disk, mut rng) = (MemoryFileSystem::new(), Rng::with_seed(seed));
+        disk.set_capacity(rng.u64(4096..200_000));
+        disk.fail_after(Some(rng.u64(..300)));
+        Model::default().run_boot(&disk, &mut rng).unwrap_err();
+        assert!(!is_truncated(&disk), "seed {seed}");
+        disk.lose_power(seed);
+        assert!(!is_truncated(&disk), "seed {seed}");
+    }
+}

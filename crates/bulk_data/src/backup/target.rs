@@ -121,7 +121,8 @@ impl<'a> Target<'a> {
                 let cause = format!("a range has not reached version floor {floor}");
                 return Err(create_target_error(cause));
             }
-            write_every_range(self.admin, &self.client, &operation, "restore".into()).await?;
+            let keys = list_lowest_keys(self.admin).await?;
+            write_keys(&self.client, keys, &operation, "restore".into()).await?;
             self.admin.configure(&OperatorCommand::Verify).await?;
             self.admin.wait_until_settled(TIMEOUT).await?;
             let TargetContents { version_floor, deleted_keys, .. } =
@@ -237,8 +238,12 @@ async fn apply_to_every_range(
 ) -> Result<()> {
     let started_at = Instant::now();
     while started_at.elapsed() < TIMEOUT {
-        let results = write_every_range(admin, client, operation, "restore".into()).await?;
-        if results.iter().all(|result| result.status == WriteStatus::Applied) {
+        let keys = list_lowest_keys(admin).await?;
+        let results = write_keys(client, keys.clone(), operation, "restore".into()).await?;
+        // A part that was split off before the write has not received it.
+        if results.iter().all(|result| result.status == WriteStatus::Applied)
+            && list_lowest_keys(admin).await? == keys
+        {
             return Ok(());
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -246,16 +251,20 @@ async fn apply_to_every_range(
     Err(create_target_error(format!("a range has not adopted {description}")))
 }
 
-/// Executes `operation` on the lowest key of every range.
-async fn write_every_range(
-    admin: &AdminClient,
-    client: &Client,
-    operation: &Operation,
-    request_id: Bytes,
-) -> Result<Vec<WriteResult>> {
-    let ranges = admin.list_ranges().await?.into_iter();
-    let keys = ranges.map(|epoch| epoch.interval.start.max(LOWEST_KEY));
-    write_keys(client, keys, operation, request_id).await
+/// Returns the lowest key of every range, in order. It asks the replicas, because a split may not be recorded yet.
+async fn list_lowest_keys(admin: &AdminClient) -> Result<Vec<Bytes>> {
+    read_range_copies(admin, &NoProgress, async |stream, _| {
+        Ok(stream.epoch.interval.start.max(LOWEST_KEY))
+    })
+    .await
+}
+
+struct NoProgress;
+
+impl ProgressReporter for NoProgress {
+    fn report_progress(&self, _: &'static str, _: u64, _: u64) {}
+
+    fn report_notice(&self, _: &str) {}
 }
 
 async fn write_keys(

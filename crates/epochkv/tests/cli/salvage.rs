@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use epochkv_consensus::NodeId;
 use epochkv_local_cluster::ClusterOptions;
+use epochkv_storage::{Log, OsFileSystem};
 use serde_json::json;
 
 use crate::common;
@@ -217,6 +218,42 @@ async fn salvage_reads_a_segment_whose_header_is_damaged() {
     let report = source.run_json(format!("salvage {} -o backup", directory.display()), 1);
     assert_eq!(report["damages"].as_array().unwrap().len(), 1, "{report}");
     assert_eq!(restore_backup(&source, "backup").await.run_line("get a", 0).get_text(), "1");
+}
+
+/// As after an interrupted copy of the directory.
+#[tokio::test]
+async fn salvage_reports_a_segment_that_was_cut_short() {
+    let source = Runner::start(1).await;
+    source.run_line("put a last-value", 0);
+    source.run_line("fault kill 1", 0);
+    let directory = source.cluster.get_layout().get_data_directory(NodeId(1));
+    let content = fs::read(directory.join("0.segment")).unwrap();
+    let offset = content.windows(10).position(|bytes| bytes == b"last-value").unwrap();
+    for size in [offset, offset - offset % 4096] {
+        fs::write(directory.join("0.segment"), &content[..size]).unwrap();
+        let report = source.run_json(format!("salvage {} -o {size}", directory.display()), 1);
+        assert_eq!(report["damages"].as_array().unwrap().len(), 1, "{report}");
+    }
+}
+
+#[tokio::test]
+async fn salvage_needs_one_more_directory_beside_an_invalid_last_frame() {
+    let source = Runner::start(3).await;
+    source.run_line("put a 1", 0);
+    source.run_line("cluster verify", 0);
+    source.run_line("fault kill 1 2 3", 0);
+    let paths = [1, 2, 3].map(|id| source.cluster.get_layout().get_data_directory(NodeId(id)));
+    let data = OsFileSystem::open(&paths[0]).unwrap();
+    let (mut log, recovered) = Log::open(data).unwrap();
+    log.append(recovered.last_position + 1, &[0xee; 2000]).unwrap();
+    log.sync().unwrap();
+    drop((log, recovered));
+    let content = fs::read(paths[0].join("0.segment")).unwrap();
+    damage_log(&source, 1, content.windows(64).rposition(|bytes| bytes == [0xee; 64]).unwrap());
+    let [first, second, third] = paths.each_ref().map(|path| path.display());
+    let output = source.run_line(format!("salvage {first} {second} -o majority"), 1);
+    assert!(output.get_text().contains("node 1 may have lost its end"), "{}", output.get_text());
+    source.run_line(format!("salvage {first} {second} {third} -o all"), 0);
 }
 
 /// A new cluster would answer "not found", and its node would remove the files that it has set aside.

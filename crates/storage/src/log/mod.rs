@@ -22,7 +22,7 @@ use format::{FRAME_HEADER_SIZE, SegmentHeader, encode_batch, format_name};
 use outline::Layout;
 pub use outline::LogOutline;
 pub use pool::SpareSpace;
-use pool::{FilePool, SegmentFile};
+use pool::{FilePool, SegmentFile, extend_file};
 use recovery::{Inventory, Tail, create_log_if_absent, read_inventory};
 pub use recovery::{RecoveredBatches, RecoveredLog, read_log};
 
@@ -182,6 +182,9 @@ impl<F: FileSystem> Log<F> {
             self.rotate_segment()?;
         }
         let Tail { offset, first_sequence, .. } = self.tail;
+        if extend_file::<F>(&mut self.current_file, offset + size as u64)? {
+            self.current_file.sync_data()?;
+        }
         let header = self.current.header;
         header.write_frame::<F>(&mut self.current_file, offset, first_sequence, &mut self.frame)?;
         self.tail.offset += size as u64;
@@ -202,6 +205,9 @@ impl<F: FileSystem> Log<F> {
             previous_end: self.tail.offset,
             previous_position: self.tail.last_position,
         };
+        // The zeros of a new file are not synced yet.
+        extend_file::<F>(&mut handle, F::SECTOR_SIZE as u64)?;
+        handle.sync_data()?;
         header.write_and_sync::<F>(&mut handle)?;
         self.current.header.write_end_frame::<F>(&mut self.current_file, self.tail.offset)?;
         self.full_segments

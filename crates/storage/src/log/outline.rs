@@ -50,16 +50,24 @@ pub struct LogOutline {
     /// For each error, the count of batches before it.
     error_indexes: Vec<u64>,
     first_error: Option<String>,
+    is_truncated: bool,
 }
 
 impl LogOutline {
     pub(super) fn new(inventory: &Inventory) -> Self {
-        Self { layout: Layout::from_inventory(inventory), ..Self::default() }
+        let is_truncated = inventory.is_truncated;
+        Self { layout: Layout::from_inventory(inventory), is_truncated, ..Self::default() }
     }
 
     /// Returns whether the log ends in a frame that was either torn before its sync or damaged after it.
     pub fn has_invalid_last_frame(&self) -> bool {
         self.layout.has_invalid_last_frame
+    }
+
+    /// Returns whether the newest segment's file ends at or within its last frame. Only releases before cluster version 4
+    /// leave such a file, so otherwise frames may have been cut off.
+    pub fn is_truncated(&self) -> bool {
+        self.is_truncated
     }
 
     pub(super) fn record_batch(&mut self) {

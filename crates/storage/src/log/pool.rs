@@ -57,6 +57,22 @@ pub(super) fn create_zeroed_file<F: FileSystem>(file_system: &F, name: &str) -> 
     Ok(file)
 }
 
+/// Extends `file` to a sector beyond `end` if it is shorter, and returns whether it was. The caller must sync that before
+/// it writes up to `end`, so that only damage lets a segment's file end at or within its last frame.
+pub(super) fn extend_file<F: FileSystem>(file: &mut F::File, end: u64) -> Result<bool> {
+    let min_size = end + convert_sectors::<F>(1);
+    if file.get_size()? >= min_size {
+        return Ok(false);
+    }
+    let zeros = vec![0; F::SECTOR_SIZE];
+    let size = min_size.next_multiple_of(convert_sectors::<F>(FILL_SECTOR_COUNT));
+    match file.write_at(size - convert_sectors::<F>(1), &zeros) {
+        Err(error) if error.is_disk_full() => file.write_at(end, &zeros),
+        result => result,
+    }?;
+    Ok(true)
+}
+
 impl<F: FileSystem> FilePool<F> {
     pub fn new(file_system: F, unused_files: Vec<SegmentFile>, next_number: u64) -> Self {
         let spare_space = SpareSpace { size: u64::MAX, is_urgent: false };

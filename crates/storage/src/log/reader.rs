@@ -85,6 +85,15 @@ impl<F: FileSystem> SegmentReader<F> {
         })
     }
 
+    /// Returns whether the file lacks the sector that follows the frames, also an invalid one at `self.offset`.
+    pub fn is_truncated(&self) -> Result<bool> {
+        let bytes = self.read_bytes(self.offset, FRAME_HEADER_SIZE as u64)?;
+        let header = self.header.decode_frame_header(self.offset, &bytes);
+        let size = header.map_or(0, |header| FRAME_HEADER_SIZE as u64 + header.payload_size);
+        let sector_size = F::SECTOR_SIZE as u64;
+        Ok(self.file_size < self.offset + size.next_multiple_of(sector_size) + sector_size)
+    }
+
     /// Returns the offset of the first frame header after `self.offset`. A frame is written only after the
     /// one before it was synced, so then the frame at `self.offset` is not a torn tail.
     pub fn find_later_frame(&self) -> Result<Option<u64>> {

@@ -33,6 +33,8 @@ pub(super) struct Inventory {
     pub tail: Tail,
     /// A frame at `tail` is torn or damaged.
     pub has_invalid_last_frame: bool,
+    /// The newest segment's file ends at or within its last frame.
+    pub is_truncated: bool,
     /// Why batches after `tail` may be lost.
     tail_damage: Option<StorageError>,
     /// The newest segment has an invalid frame before `tail`.
@@ -75,6 +77,7 @@ impl Inventory {
                 (reader.offset, self.tail.offset) = (offset, offset);
             } else {
                 let content = reader.inspect_tail()?;
+                self.is_truncated = reader.is_truncated()?;
                 self.has_invalid_last_frame = content == TailContent::TornOrDamagedFrame;
                 return match content {
                     TailContent::DamagedFrame => Err(reader.describe_damage("corrupt")),

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{Closing, DiskTrust, Epoch, EpochLog, Frontier, MemberIndex, Report};
+use epochkv_consensus::{
+    Closing, DiskTrust, Epoch, EpochLog, Frontier, MemberIndex, NodeId, Report,
+};
 
 use super::survey::{DirectorySurvey, SurveyedReplica};
 
@@ -71,6 +73,7 @@ fn select_closing(
     let epoch = replicas[0].1.log.get_epoch();
     let reports = collect_reports(epoch, replicas, surveys);
     check_quorum(epoch, reports.keys().copied().collect())?;
+    check_log_ends(epoch, &reports, surveys)?;
     Closing::from_stopped_members(epoch, &Vec::from_iter(reports)).ok_or_else(|| {
         "the directories do not show which of two conflicting writes committed".into()
     })
@@ -98,6 +101,32 @@ fn collect_reports(
             Some((epoch.find_member(survey.find_node()?)?, Report::from_log(log, trust)))
         })
         .collect()
+}
+
+/// Checks that the `reports` still intersect every majority if the last frame of one log was damaged and not torn. If all
+/// members report, no further directory could tell.
+fn check_log_ends(
+    epoch: &Epoch,
+    reports: &BTreeMap<MemberIndex, Report>,
+    surveys: &[DirectorySurvey],
+) -> Result<(), String> {
+    if reports.len() > epoch.get_quorum_size() || reports.len() == epoch.members.len() {
+        return Ok(());
+    }
+    let mut nodes = surveys
+        .iter()
+        .filter(|survey| survey.has_uncertain_end)
+        .filter_map(DirectorySurvey::find_node);
+    let is_reporter = |&node: &NodeId| {
+        epoch.find_member(node).is_some_and(|member| reports.contains_key(&member))
+    };
+    match nodes.find(is_reporter) {
+        Some(node) => Err(format!(
+            "the log of node {node} may have lost its end, so epoch {} of range {} needs the directory of one more member",
+            epoch.number, epoch.range
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Checks that the `reporters` of `epoch` intersect every majority. The error names the other members.

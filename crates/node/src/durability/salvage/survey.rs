@@ -21,6 +21,7 @@ pub(super) struct DirectoryContent {
     pub damages: Vec<String>,
     /// `None` if no file has it.
     pub cluster_id: Option<u64>,
+    has_uncertain_end: bool,
 }
 
 /// Replays `data`, and adds the result of each file operation to `digest`.
@@ -32,13 +33,22 @@ pub(super) fn read_directory<F: FileSystem>(
     let summary = LogSummary::read(&view, ClusterVersion::LATEST)?;
     let (mut own_view, mut cluster_id) = (view.clone(), summary.cluster_id);
     let foreign_files = reject_foreign_snapshots(&mut own_view, &mut cluster_id)?;
-    let replayed = replay_view(&own_view, &summary)?;
+    let mut replayed = replay_view(&own_view, &summary)?;
+    let has_uncertain_end =
+        summary.outline.has_invalid_last_frame() || summary.outline.is_truncated();
+    if summary.outline.is_truncated()
+        && replayed.node.context.get_metadata().format_version >= ClusterVersion::V4
+    {
+        let reason =
+            format!("the newest segment is cut off after log position {}", summary.last_position);
+        replayed.log_damage.get_or_insert(reason);
+    }
     let mut damages: Vec<_> = replayed.log_damage.iter().cloned().collect();
     let unused_files =
         foreign_files.iter().filter(|(id, _)| !replayed.lost.contains_key(&RangeId(*id)));
     damages.extend(unused_files.map(|(id, reason)| format!("range {id}: {reason}")));
     damages.extend(replayed.lost.iter().map(|(id, reason)| format!("range {id}: {reason}")));
-    let mut content = DirectoryContent { replayed, damages, cluster_id };
+    let mut content = DirectoryContent { replayed, damages, cluster_id, has_uncertain_end };
     // A start that has set aside another cluster's snapshot may have saved the records of that file.
     let foreign_ids = content.add_earlier_states(&view)?;
     let files = Snapshots::for_salvaged(view);
@@ -127,6 +137,8 @@ pub struct DirectorySurvey {
     /// `None` for a directory that is left out.
     metadata: Option<Metadata>,
     cluster_id: Option<u64>,
+    /// Whether the log may end as it does because of a power loss, or because of damage.
+    pub(super) has_uncertain_end: bool,
     has_damaged_log: bool,
     /// The number and the trust level of the latest replica of each key.
     latest_epochs: IntervalMap<(EpochNumber, DiskTrust)>,
@@ -143,7 +155,7 @@ impl DirectorySurvey {
     }
 
     pub(super) fn from_content(content: DirectoryContent) -> Self {
-        let DirectoryContent { replayed, damages, cluster_id } = content;
+        let DirectoryContent { replayed, damages, cluster_id, has_uncertain_end } = content;
         let Replayed { node, lost, remnants, log_damage, .. } = replayed;
         let (mut replicas, mut latest_epochs) = (Vec::new(), IntervalMap::default());
         for range in node.ranges.iter().filter(|range| range.data.id != RangeId::CONFIGURATION) {
@@ -160,6 +172,7 @@ impl DirectorySurvey {
             remnants: remnants.into_iter().map(|remnant| remnant.description).collect(),
             metadata: Some(node.context.get_metadata().clone()),
             cluster_id,
+            has_uncertain_end,
             has_damaged_log: log_damage.is_some(),
             latest_epochs,
             removed_ranges: removed.map(|(&id, removed)| (id, removed.epoch_number)).collect(),
