@@ -53,3 +53,13 @@ fn confirmation_does_not_trust_a_log_that_has_dropped_a_frame_even_after_a_resta
     process.node.confirm_directory(BootId(3), false).unwrap();
     assert_trust(&mut process, DiskTrust::Trusted);
 }
+
+/// Expected to fail: a range with one replica must recover from a torn frame, which looks the same.
+#[test]
+#[should_panic(expected = "the range serves without the synced write")]
+fn only_replica_does_not_serve_without_a_damaged_frame_of_several_sectors() {
+    let mut process = Process::start(2, &create_directory(true), &MemoryFileSystem::new());
+    (0..500).for_each(|_| drop(process.run_step([])));
+    let voting_count = process.node.get_status().voting_replica_count;
+    assert_eq!(voting_count, 0, "the range serves without the synced write");
+}
