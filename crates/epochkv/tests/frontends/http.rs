@@ -82,3 +82,14 @@ fn cluster_view_has_nodes_ranges_and_switches() {
     assert_eq!(view["ranges"][1]["start"], r"<b>\n");
     assert!(view["switches"].as_array().unwrap().iter().any(|entry| entry["cause"] == "split"));
 }
+
+#[test]
+fn queries_of_the_dashboard_are_no_failed_requests() {
+    let node = TestNode::start_uninitialized("");
+    assert!(node.get_http("/api/cluster", None).body.contains("configuration-unavailable"));
+    let metrics = node.get_http("/metrics", None).body;
+    let counts =
+        metrics.lines().filter_map(|line| line.strip_prefix("epochkv_request_failures_total"));
+    let counts: Vec<_> = counts.filter_map(|line| line.rsplit(' ').next()).collect();
+    assert_eq!(counts, ["0"; 6]);
+}

@@ -95,6 +95,10 @@ impl Deployment {
     }
 
     fn read_metrics(&self, token: &str) -> String {
+        self.read_page("/metrics", token)
+    }
+
+    fn read_page(&self, path: &str, token: &str) -> String {
         let address = &self.cluster.load_cluster_file().unwrap().nodes[0].http;
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_file(self.get_path("clients/ca.pem")).unwrap()).unwrap();
@@ -104,7 +108,7 @@ impl Deployment {
         let session =
             ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap()).unwrap();
         let mut stream = StreamOwned::new(session, std::net::TcpStream::connect(address).unwrap());
-        write!(stream, "GET /metrics HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n").unwrap();
+        write!(stream, "GET {path} HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n").unwrap();
         std::io::read_to_string(stream).unwrap()
     }
 }
@@ -205,4 +209,32 @@ async fn bad_certificate_is_refused_and_counted() {
             get_value(&format!("certificate_expiry_timestamp_seconds{{certificate=\"{name}\"}}"));
         assert_eq!(((expiry_s - now_s) / day.as_secs_f64()).round(), expected_days);
     }
+}
+
+#[tokio::test]
+async fn dashboard_reaches_its_peers_after_a_rotation_of_the_authority() {
+    let deployment = Deployment::start(3).await;
+    let token = fs::read_to_string(deployment.get_path("clients/read.token")).unwrap();
+    let read_view = || deployment.read_page("/api/cluster", token.trim());
+    assert!(read_view().contains(" 200 "));
+    deployment.run_procedure("The authority").await;
+    inject_fault(&deployment.cluster, "kill 3");
+    let has_node_down = async || read_view().contains("node-down");
+    common::wait_until("the dashboard shows the killed node", has_node_down).await;
+    inject_fault(&deployment.cluster, "start 3");
+    common::wait_until("the dashboard reaches it again", async || !has_node_down().await).await;
+}
+
+#[tokio::test]
+async fn node_that_refuses_the_token_of_a_viewer_is_not_shown_as_down() {
+    let deployment = Deployment::start(3).await;
+    let (token, path) =
+        ("0123456789abcdef-only-on-node-1", deployment.get_node_directory().join("tokens"));
+    writeln!(fs::OpenOptions::new().append(true).open(path).unwrap(), "read {token}").unwrap();
+    let pid = deployment.cluster.load_cluster_file().unwrap().nodes[0].pid.unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::HUP).unwrap();
+    let read_view = || deployment.read_page("/api/cluster", token);
+    common::wait_until("node 1 accepts the token", async || read_view().contains(" 200 ")).await;
+    let view = read_view();
+    assert!(view.contains("refuses this token") && !view.contains("node-down"), "{view}");
 }

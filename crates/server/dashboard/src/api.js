@@ -4,6 +4,8 @@ import { getElement, getInput } from "./elements.js";
 
 const REQUEST_TIMEOUT_MS = 10_000;
 const TOKEN_KEY = "epochkv-token";
+/** The node answers a larger header with 431, or closes the connection, instead of asking for a token. */
+const MAX_TOKEN_LENGTH = 8_000;
 
 /**
  * Fetches `path`. If the node refuses the token, it asks the viewer for one and tries again.
@@ -14,7 +16,7 @@ export async function fetchJson(path) {
   // `fetch` rejects a relative URL when the page's own URL holds credentials.
   const url = new URL(path, location.origin + location.pathname);
   for (;;) {
-    const token = sessionStorage.getItem(TOKEN_KEY);
+    const token = sessionStorage.getItem(TOKEN_KEY)?.slice(0, MAX_TOKEN_LENGTH) ?? null;
     const headers = new Headers({ "x-requested-with": "dashboard" });
     // A header cannot hold every character, and no valid token has the ones that this replaces.
     if (token !== null) headers.set("authorization", `Bearer ${token.replace(/[^!-~]/g, "?")}`);

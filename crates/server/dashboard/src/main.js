@@ -95,6 +95,11 @@ async function refreshPage() {
 }
 
 for (;;) {
+  if (document.hidden) document.body.classList.add("stale");
   const delayMs = document.hidden ? RETRY_INTERVAL_MS : await refreshPage();
-  await new Promise((resolve) => setTimeout(resolve, delayMs));
+  // A browser delays the timers of a hidden tab, so its return ends the wait.
+  await new Promise((resolve) => {
+    setTimeout(resolve, delayMs);
+    document.onvisibilitychange = resolve;
+  });
 }

@@ -29,9 +29,10 @@ let shownRanges = [];
 /**
  * The range under the pointer, and the one that a click or a key has selected. Without either,
  * the details show the least healthy range, or else the busiest.
- * @type {{hovered: number | null, selected: number | null}}
+ * A cell can stand for another range at the next refresh, so each is kept as it was last seen.
+ * @type {{hovered: RangeView | null, selected: RangeView | null}}
  */
-const rangeIds = { hovered: null, selected: null };
+const chosenRanges = { hovered: null, selected: null };
 
 map.addEventListener("pointerover", ({ target, pointerType }) => {
   if (pointerType === "mouse" && target !== map) setRange("hovered", target);
@@ -121,10 +122,19 @@ function createCell(range, maxRate, labels) {
  * @returns {void}
  */
 function setRange(role, cell) {
-  rangeIds.hovered = null;
-  rangeIds[role] =
-    shownRanges[[...map.children].findIndex((child) => child === cell)]?.range_id ?? null;
+  chosenRanges.hovered = null;
+  chosenRanges[role] = shownRanges[[...map.children].findIndex((child) => child === cell)] ?? null;
+  if (role === "selected") deselectDetails();
   renderSelection();
+}
+
+/**
+ * Selected text stops the updates of the details, which the choice of another range must replace.
+ * @returns {void}
+ */
+function deselectDetails() {
+  const selection = getSelection();
+  if (selection?.containsNode(getElement("range-details"), true)) selection.removeAllRanges();
 }
 
 /**
@@ -144,21 +154,23 @@ function moveFocus(event) {
 
 /** @returns {void} */
 function renderSelection() {
-  const chosen = shownRanges.find(
-    ({ range_id }) => range_id === (rangeIds.hovered ?? rangeIds.selected),
-  );
+  const role = chosenRanges.hovered === null ? "selected" : "hovered";
+  const shown = shownRanges.find(({ range_id }) => range_id === chosenRanges[role]?.range_id);
+  const chosen = (chosenRanges[role] = shown ?? chosenRanges[role]);
   /** @type {(first: RangeView, second: RangeView) => number} */
   const compareRanges = (first, second) =>
     HEALTH_ORDER.indexOf(second.health) - HEALTH_ORDER.indexOf(first.health) ||
     getRequestRate(second) - getRequestRate(first);
   const range = chosen ?? shownRanges.toSorted(compareRanges)[0];
   if (range === undefined) return;
+  const tabStopIndex = Math.max(0, shownRanges.indexOf(range));
   // Only one cell is a tab stop, since there may be a thousand.
   map.querySelectorAll("button").forEach((cell, index) => {
     cell.classList.toggle("selected", shownRanges[index] === range);
-    cell.tabIndex = shownRanges[index] === range ? 0 : -1;
+    cell.tabIndex = index === tabStopIndex ? 0 : -1;
   });
-  const note = chosen === undefined && range.health === "healthy" ? " (busiest)" : "";
+  let note = chosen === null && range.health === "healthy" ? " (busiest)" : "";
+  if (chosen !== null && shown === undefined) note = " (not on the map; as last seen)";
   patchUnselectedChildren(getElement("range-details"), describeRange(range, note));
 }
 
@@ -204,7 +216,8 @@ async function lookUpKey(event) {
     const range = await fetchJson(`api/range?key=${encodeURIComponent(getInput("key").value)}`);
     if (range === null) throw new Error("no reachable node knows the range of this key");
     result.replaceChildren(...describeRange(range, ` held this key at ${time}`));
-    rangeIds.selected = range.range_id;
+    chosenRanges.selected = range;
+    deselectDetails();
     renderSelection();
   } catch (error) {
     result.replaceChildren(createElement("span", { class: "error" }, `${error}`));

@@ -192,3 +192,40 @@ test("labels regions with similar names differently", async (context) => {
     assert.deepEqual(await page.locator(".region abbr").allTextContents(), expected);
   }
 });
+
+test("asks again after a very long token, also after a reload", async (context) => {
+  const page = await openPage(context, {}, "t".repeat(70_000));
+  await page.locator("#token-error", { hasText: "refused this token" }).waitFor();
+  await page.reload();
+  await signIn(page, READ_TOKEN);
+  await page.locator("main").waitFor();
+});
+
+test("keeps the chosen range when it leaves the map, and replaces selected details", async (context) => {
+  const page = await openPage(context);
+  let rangeIds = [901, 902];
+  await modifyAnswers(page, (cluster) => {
+    const range = cluster.ranges[0];
+    assert.ok(range);
+    cluster.ranges = rangeIds.map((range_id) => ({ ...range, range_id }));
+  });
+  const details = page.locator("#range-details");
+  await details.getByText("Range 901").selectText();
+  await page.locator("#range-map button").last().dispatchEvent("click");
+  await details.getByText("Range 902").waitFor();
+  rangeIds = [901, 903];
+  await page.getByLabel("Range 903").waitFor();
+  assert.match((await details.textContent()) ?? "", /^Range 902 \(not on the map/);
+});
+
+test("refreshes at once when its tab is shown again", async (context) => {
+  const page = await openPage(context);
+  await modifyAnswers(page, (cluster) => {
+    [cluster.refresh_interval_ms, cluster.switch_count] = [3_600_000, 987];
+  });
+  await page.locator("#totals", { hasText: "987" }).waitFor();
+  await Promise.all([
+    page.waitForResponse("**/api/cluster"),
+    page.evaluate(() => document.dispatchEvent(new Event("visibilitychange"))),
+  ]);
+});

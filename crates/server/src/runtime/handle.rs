@@ -181,7 +181,8 @@ impl NodeHandle {
         self.update_queue(|queue| {
             let is_light = queue.is_light_submission(requests.len(), sink);
             for (tag, request) in requests {
-                let caller = Caller { sink: sink.clone(), tag, submitted_at };
+                let is_query = matches!(request, Request::Query(_));
+                let caller = Caller { sink: sink.clone(), tag, submitted_at, is_query };
                 match queue.admit_request(&request, is_light) {
                     true => queue.push_request(request, is_light, caller),
                     false => self.refuse_request(caller, Refusal::Saturated, submitted_at),
@@ -192,7 +193,7 @@ impl NodeHandle {
 
     fn refuse_request(&self, caller: Caller, refusal: Refusal, now: Instant) {
         let response = Response::Refused(refusal);
-        self.0.metrics.record(now, [(&response, caller.submitted_at)]);
+        self.0.metrics.record(now, (!caller.is_query).then_some((&response, caller.submitted_at)));
         caller.sink.send(caller.tag, response);
     }
 
@@ -211,7 +212,7 @@ impl NodeHandle {
                 queue.push_request(
                     request,
                     is_light,
-                    Caller { sink: sink.clone(), tag, submitted_at },
+                    Caller { sink: sink.clone(), tag, submitted_at, is_query: false },
                 );
             }
         });
@@ -380,7 +381,7 @@ mod tests {
             queue.push_request(
                 request.clone(),
                 false,
-                Caller { sink: sink.clone(), tag, submitted_at },
+                Caller { sink: sink.clone(), tag, submitted_at, is_query: false },
             );
         }
         (request, queue)
@@ -392,7 +393,11 @@ mod tests {
         let (request, mut queue) = create_backlog(&sink, start);
         assert!(!queue.admit_request(&request, false));
         assert!(queue.admit_request(&request, true));
-        queue.push_request(request, true, Caller { sink, tag: u64::MAX, submitted_at: start });
+        queue.push_request(
+            request,
+            true,
+            Caller { sink, tag: u64::MAX, submitted_at: start, is_query: false },
+        );
         let mut requests = Vec::new();
         queue.take_requests(&mut requests, CYCLE_REQUEST_COUNT);
         assert_eq!((requests[0].1.tag, requests.len()), (u64::MAX, CYCLE_REQUEST_COUNT));

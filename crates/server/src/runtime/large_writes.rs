@@ -100,7 +100,7 @@ mod tests {
             for _ in 0..write_count {
                 writes.push_write(
                     request.clone(),
-                    Caller { sink: sink.clone(), tag, submitted_at: now },
+                    Caller { sink: sink.clone(), tag, submitted_at: now, is_query: false },
                 );
             }
             receiver

@@ -121,6 +121,8 @@ pub struct Caller {
     pub(super) sink: ResponseSink,
     pub(super) tag: u64,
     pub(super) submitted_at: Instant,
+    /// Whether the request only asks for the configuration. Its failure is none of a client's request.
+    pub(super) is_query: bool,
 }
 
 /// Maps the call IDs that the node sees to the callers' sinks and tags.
@@ -151,9 +153,10 @@ impl PendingRequests {
         responses
             .iter()
             .for_each(|(call_id, _)| prefetch_value(&self.callers[*call_id as u32 as usize]));
-        let get_submission_time = |call_id: u64| self.callers[call_id as u32 as usize].submitted_at;
-        let samples =
-            responses.iter().map(|(call_id, response)| (response, get_submission_time(*call_id)));
+        let samples = responses.iter().filter_map(|(call_id, response)| {
+            let caller = &self.callers[*call_id as u32 as usize];
+            (!caller.is_query).then_some((response, caller.submitted_at))
+        });
         metrics.record(Instant::now(), samples);
         for (call_id, response) in responses {
             let Caller { sink, tag, .. } = self.callers.remove(call_id as u32 as usize);

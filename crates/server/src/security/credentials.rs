@@ -10,11 +10,17 @@ use crate::config::ServerConfig;
 /// The outcomes of the reloads since the start.
 #[derive(Debug, Default)]
 pub struct ReloadHistory {
+    reload_count: AtomicU64,
     failure_count: AtomicU64,
     has_last_failed: AtomicBool,
 }
 
 impl ReloadHistory {
+    /// Returns the count of all reloads.
+    pub fn get_reload_count(&self) -> u64 {
+        self.reload_count.load(Ordering::Relaxed)
+    }
+
     /// Returns the count of reloads that refused a file.
     pub fn get_failure_count(&self) -> u64 {
         self.failure_count.load(Ordering::Relaxed)
@@ -53,6 +59,7 @@ impl Credentials {
         let certificates = self.tls.as_ref().map(Tls::reload);
         let tokens = self.token_file.as_ref().map(|path| self.authenticator.load_file(path));
         let has_failed = [&certificates, &tokens].into_iter().flatten().any(Result::is_err);
+        self.reloads.reload_count.fetch_add(1, Ordering::Relaxed);
         self.reloads.failure_count.fetch_add(has_failed.into(), Ordering::Relaxed);
         self.reloads.has_last_failed.store(has_failed, Ordering::Relaxed);
         for (name, result) in [("certificates", certificates), ("tokens", tokens)] {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use epochkv_client::{AdminClient, ClientOptions, NodeClient, TlsOptions};
+use epochkv_client::{AdminClient, ClientOptions, NodeClient, RefusalReason, TlsOptions};
 use epochkv_consensus::{Epoch, NodeId, RangeId};
 use epochkv_control::{ConfigAnswer, ConfigQuery, HistoryEntry, NodeEntry, NodeState, Route};
 use epochkv_node::Response;
@@ -45,8 +45,8 @@ struct Cache {
     state: ClusterState,
     /// The serialized view, and the time at which it expires.
     view: Option<(Bytes, Instant)>,
-    /// The client for other nodes, and the token that it sends.
-    admin: Option<(AdminClient, BearerToken)>,
+    /// The client for other nodes, and the count of reloads before it read the authority and took a viewer's token.
+    admin: Option<(AdminClient, u64)>,
 }
 
 /// The latest answers. Those of the configuration log are kept while it is unavailable.
@@ -66,7 +66,7 @@ pub struct ClusterState {
 /// A node of the cluster, with its latest answer.
 pub struct PolledNode {
     pub entry: NodeEntry,
-    /// `None` until the node is polled.
+    /// `None` until the node is polled, and while it refuses the viewer's token.
     pub report: Option<Result<NodeReport, String>>,
     /// The `host:port` of its dashboard, kept while it does not answer.
     pub http_address: Option<String>,
@@ -115,6 +115,10 @@ impl ClusterPoller {
         state.configuration_route = directory.get_configuration_route().cloned();
         let (answers, epochs) = tokio::join!(self.query_configuration(), state.poll_nodes(&admin));
         state.set_configuration(answers);
+        // A token that is being revoked is still valid on some nodes. The next viewer may have its successor.
+        if state.nodes.values().any(|node| node.polled_at.is_some() && node.report.is_none()) {
+            cache.admin = None;
+        }
         if state.configuration_error.is_some() {
             let delta = timeout(POLL_TIMEOUT, self.context.node.get_directory_delta(0))
                 .await
@@ -134,19 +138,20 @@ impl ClusterPoller {
         Ok(json)
     }
 
-    /// Returns the cached client while its token is valid, and else one that sends `token`.
+    /// Returns the cached client until the credentials are reloaded, and else one that sends `token`.
     fn get_admin_client(
         &self,
         cache: &mut Cache,
         token: BearerToken,
     ) -> Result<AdminClient, epochkv_client::Error> {
-        if let Some((admin, cached_token)) = &cache.admin
-            && cached_token.authorize_read(&self.context.authenticator).is_ok()
+        let reload_count = self.context.reloads.get_reload_count();
+        if let Some((admin, cached_count)) = &cache.admin
+            && *cached_count == reload_count
         {
             return Ok(admin.clone());
         }
         let admin = AdminClient::new(ClientOptions {
-            token: token.0.clone().map(Into::into),
+            token: token.0.map(Into::into),
             tls: self.context.tls.as_ref().map(|tls| TlsOptions {
                 ca_file: tls.get_ca_file().to_owned(),
                 server_name: Some(PEER_SERVER_NAME.to_owned()),
@@ -154,7 +159,7 @@ impl ClusterPoller {
             ..ClientOptions::default()
         })?;
         cache.state.nodes.values_mut().for_each(|node| node.client = None);
-        cache.admin = Some((admin.clone(), token));
+        cache.admin = Some((admin.clone(), reload_count));
         Ok(admin)
     }
 
@@ -204,11 +209,16 @@ impl ClusterState {
                     let host_and_port = address.rsplit_once(':').zip(report.status.http_port);
                     node.http_address =
                         host_and_port.map(|((host, _), port)| format!("{host}:{port}"));
-                    (Ok(report), epochs)
+                    (Some(Ok(report)), epochs)
                 }
-                Err(error) => (Err(error.to_string()), Vec::new()),
+                Err(error)
+                    if error.get_refusal_reason() == Some(RefusalReason::Unauthenticated) =>
+                {
+                    (None, Vec::new())
+                }
+                Err(error) => (Some(Err(error.to_string())), Vec::new()),
             };
-            node.report = Some(report);
+            node.report = report;
             epochs
         });
         join_all(polls.collect::<Vec<_>>()).await

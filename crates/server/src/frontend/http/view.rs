@@ -235,7 +235,7 @@ impl NodeView {
     fn new(node: &PolledNode) -> Self {
         let (health, details) = match (&node.report, node.entry.state) {
             (_, NodeState::Lost) => ("lost", "declared lost".to_owned()),
-            (None, _) => ("unknown", "not polled yet".to_owned()),
+            (None, _) => ("unknown", "not polled yet, or it refuses this token".to_owned()),
             (Some(Err(error)), _) => ("unreachable", error.clone()),
             (Some(Ok(NodeReport { status, .. })), state) => {
                 let health = match (status.is_ready, state) {
