@@ -1,16 +1,16 @@
 //! Writes keys and values in key order. Ranges are scanned at the same time, each into its own
 //! buffer, which moves to a temporary file when it is large.
 
-use std::io::{self, Seek, Write};
+use std::io::Write;
 
 use bytes::Bytes;
 use epochkv_api::{Directory, KeyInterval};
 use epochkv_client::{AdminClient, Client, Scan};
 use futures::{StreamExt, TryStreamExt, stream};
-use tempfile::SpooledTempFile;
 
 use crate::format::Format;
 use crate::load::connect_bulk_client;
+use crate::temporary_copy::PageBuffer;
 use crate::{Error, ProgressReporter, Result};
 
 const MAX_CONCURRENT_SCAN_COUNT: usize = 128;
@@ -32,8 +32,8 @@ pub async fn export_records(
     let mut buffers = scans.buffered(MAX_CONCURRENT_SCAN_COUNT);
     output.write_all(format.get_header()).map_err(Error::Output)?;
     let (mut record_count, mut finished_count) = (0, 0);
-    while let Some((mut buffer, count)) = buffers.try_next().await? {
-        buffer.rewind().and_then(|()| io::copy(&mut buffer, output)).map_err(Error::Output)?;
+    while let Some((buffer, count)) = buffers.try_next().await? {
+        buffer.copy_pages(output).map_err(Error::Output)?;
         (record_count, finished_count) = (record_count + count, finished_count + 1);
         progress.report_progress("exporting ranges", finished_count, part_count);
     }
@@ -66,14 +66,18 @@ async fn scan_interval(
     client: &Client,
     KeyInterval { start, end }: KeyInterval,
     format: Format,
-) -> Result<(SpooledTempFile, u64)> {
-    let (mut buffer, mut record_count) = (SpooledTempFile::new(MAX_BUFFER_BYTES), 0);
+) -> Result<(PageBuffer, u64)> {
+    let (mut buffer, mut record_count) = (PageBuffer::new(MAX_BUFFER_BYTES), 0);
     let mut next_start = Some(start);
     while let Some(start) = next_start {
         let scan = Scan { start, end: end.clone(), limit: u32::MAX, omits_values: false };
         let page = client.scan(scan).await?;
         let records = page.entries.iter().map(|entry| (&entry.key[..], &entry.value[..]));
-        format.write_records(records, &mut buffer).map_err(Error::Output)?;
+        let mut text = Vec::new();
+        format
+            .write_records(records, &mut text)
+            .and_then(|()| buffer.append_page(&text))
+            .map_err(Error::Output)?;
         record_count += page.entries.len() as u64;
         next_start = page.next_start;
     }

@@ -10,6 +10,7 @@ mod export;
 pub mod format;
 mod import;
 mod load;
+mod temporary_copy;
 
 pub use backup::{
     BackupSummary, IdRemovalOptions, IdRemovalPlan, RestoreSummary, SalvageReport,
@@ -17,7 +18,10 @@ pub use backup::{
 };
 pub use error::{Error, Result};
 pub use export::export_records;
-pub use import::{ImportOptions, ImportSource, ImportSummary, check_import, import_records};
+pub use import::{
+    ImportOptions, ImportSource, ImportSummary, UncertainRecordAction, check_import, import_records,
+};
+pub use temporary_copy::copy_with_checksum;
 
 /// Receives the progress of a long operation.
 pub trait ProgressReporter: Sync {

@@ -175,3 +175,34 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn utf8_byte_order_mark_overrides_the_charset() {
+    let input = Cursor::new("\u{feff}key,value\nSão,1\n");
+    let mut records = Format::Csv.read_records(input, Charset::for_label(b"latin1")).unwrap();
+    assert_eq!(records.next().unwrap().unwrap().key, "São");
+}
+
+#[test]
+fn record_above_the_header_is_an_error() {
+    let error = read_records(Format::Csv, b"Title,\na,1\nb,2\nkey,value\nv,3\n").unwrap_err();
+    let expected = "line 2: the row has a key and a value, but precedes the header on line 4";
+    assert!(error.to_string().starts_with(expected), "{error}");
+}
+
+#[test]
+fn truncated_export_gives_only_whole_records_or_an_error() {
+    let pairs = create_pairs(&[("a", "5000"), ("b", "=1+1"), ("c", "x,y")]);
+    for format in [Format::Csv, Format::JsonLines] {
+        let content = write_pairs(format, &pairs);
+        for size in 0..content.len() {
+            if read_records(format, &content[..size]).is_ok() {
+                assert!(pairs.starts_with(&read_pairs(format, &content[..size])), "size {size}");
+            }
+        }
+    }
+    for line_end in ["\n", "\r\n", "\r"] {
+        let content = format!("key,value,encoding{line_end}a,5000{line_end}");
+        assert_eq!(read_pairs(Format::Csv, content.as_bytes()), pairs[..1]);
+    }
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use anyhow::Result;
+use clap::parser::ValueSource;
 use epochkv_client::{
     AdminClient, Client, ClientOptions, ClusterFile, Error, Refusal, RefusalReason, TlsOptions,
     Token,
@@ -49,6 +50,15 @@ pub struct ConnectionOptions {
 }
 
 impl ConnectionOptions {
+    /// Ignores `EPOCHKV_ENDPOINTS` if the command line has `--cluster`.
+    pub fn prefer_explicit_cluster(&mut self, matches: &clap::ArgMatches) {
+        if matches.value_source("cluster") == Some(ValueSource::CommandLine)
+            && matches.value_source("endpoints") == Some(ValueSource::EnvVariable)
+        {
+            self.endpoints.clear();
+        }
+    }
+
     /// Returns the location of the local cluster's `cluster.json`.
     pub fn get_cluster_path(&self) -> PathBuf {
         self.cluster.clone().unwrap_or_else(ClusterFile::get_default_path)

@@ -7,12 +7,13 @@ mod connection;
 mod exit_status;
 mod log_output;
 mod output;
+mod output_file;
 mod progress;
 mod signals;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::commands::Command;
 use crate::connection::ConnectionOptions;
@@ -30,7 +31,9 @@ struct Arguments {
 
 fn main() -> ExitCode {
     allocator::extend_purge_delay();
-    let arguments = Arguments::parse();
+    let matches = Arguments::command().get_matches();
+    let mut arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    arguments.connection.prefer_explicit_cluster(&matches);
     let status = commands::run_command(arguments.command, &arguments.connection)
         .unwrap_or_else(|error| ExitStatus::report_error(&error));
     ExitCode::from(status as u8)

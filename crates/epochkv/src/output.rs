@@ -60,6 +60,18 @@ pub fn print_line(line: impl Display) -> io::Result<()> {
     writeln!(io::stdout(), "{}", escape_line(&line.to_string()))
 }
 
+/// Prints `message` to standard error. Unlike `eprintln!`, it ignores a failure.
+pub fn print_diagnostic(message: impl Display) {
+    _ = writeln!(io::stderr(), "{}", escape_control_characters(&message.to_string()));
+}
+
+/// Notes a failure to print the outcome of a change. The exit status must still be that outcome's.
+pub fn note_output_error(printed: io::Result<()>) {
+    if let Err(error) = printed {
+        print_diagnostic(format!("note: cannot print the outcome: {error}"));
+    }
+}
+
 /// Prints `rows` in aligned columns below `header`.
 pub fn print_table<const N: usize>(
     header: [&str; N],

@@ -121,7 +121,7 @@ impl LoadObserver for RestoreObserver<'_> {
         Ok(())
     }
 
-    fn record_progress(&mut self, written_count: u64, _is_prefix: bool) {
+    fn record_progress(&mut self, written_count: u64) {
         self.progress.report_progress("restoring records", written_count, self.total_count);
     }
 }

@@ -1,6 +1,6 @@
 //! Reads CSV as programs write it and as spreadsheets save it.
 //!
-//! The header row decides the delimiter and the columns. Rows above it and empty rows are skipped.
+//! The header row decides the delimiter and the columns. Title rows above it and empty rows are skipped.
 
 use std::io::{self, BufRead, Cursor, Read};
 
@@ -50,8 +50,19 @@ impl<R: BufRead> CsvReader<R> {
         let parser = create_parser(header.delimiter, input);
         let mut reader = Self { parser, header, row: ByteRecord::new() };
         let mut line_number = 1;
-        for _ in 0..reader.header.row_count {
+        let mut first_record_line = None;
+        for row_number in 1..=reader.header.row_count {
             line_number = reader.read_row()?.unwrap_or(line_number);
+            if row_number < reader.header.row_count && reader.has_key_and_value() {
+                first_record_line.get_or_insert(line_number);
+            }
+        }
+        if let Some(record_line) = first_record_line {
+            let message = format!(
+                "the row has a key and a value, but precedes the header on line {line_number}; \
+                 move the header above it, or remove the row if it is a title"
+            );
+            return Err(FormatError::InvalidRecord { line_number: record_line, message });
         }
         check_column_names(&reader.header.names)
             .map_err(|message| FormatError::InvalidRecord { line_number, message })?;
@@ -63,6 +74,22 @@ impl<R: BufRead> CsvReader<R> {
         let offset = self.parser.position().byte();
         let has_row = self.parser.read_byte_record(&mut self.row)?;
         Ok(has_row.then(|| self.parser.get_mut().find_line_number(offset)))
+    }
+
+    fn has_key_and_value(&self) -> bool {
+        let indexes = [self.header.key_index, self.header.value_index];
+        indexes.iter().all(|&index| self.row.get(index).is_some_and(|field| !is_blank(field)))
+    }
+
+    /// Returns whether the file ends inside the row, before a column or before the name of the
+    /// row's encoding.
+    fn is_row_truncated(&self) -> bool {
+        let Self { header, row, parser } = self;
+        let lacks_encoding = header.encoding_index.is_some_and(|index| {
+            index + 1 == row.len() && row[index].is_empty() && row.as_slice().contains(&b'%')
+        });
+        (row.len() < header.column_count || lacks_encoding)
+            && parser.get_ref().get_text_from(parser.position().byte()) == &END_MARKER[1..]
     }
 
     fn decode_row(&self) -> Result<(Bytes, Bytes), String> {
@@ -87,6 +114,11 @@ impl<R: BufRead> CsvReader<R> {
                 header.column_count,
                 char::from(header.delimiter)
             ));
+        }
+        if self.is_row_truncated() {
+            return Err(
+                "the file ends inside the row; if the row is complete, add a line end".to_owned()
+            );
         }
         let encoding_name = header.encoding_index.and_then(|index| row.get(index));
         let encoding: FieldEncoding = decode_utf8(encoding_name.unwrap_or_default())?.parse()?;
@@ -201,6 +233,11 @@ impl<R> LineCounter<R> {
     /// Returns the bytes from the line that was last found up to the offset `end`.
     fn get_row_text(&self, end: u64) -> &[u8] {
         &self.uncounted[self.counted_size..][..(end - self.offset) as usize]
+    }
+
+    /// Returns the bytes from the offset `start` on that the parser has read.
+    fn get_text_from(&self, start: u64) -> &[u8] {
+        &self.uncounted[self.counted_size..][(start - self.offset) as usize..]
     }
 
     /// Returns the number of the first non-empty line at or after `offset`, which never decreases.

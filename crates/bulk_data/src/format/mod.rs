@@ -88,7 +88,7 @@ impl Format {
         let source = marked.or(charset).filter(|&charset| charset != encoding_rs::UTF_8);
         // UTF-8 passes through undecoded, so that an invalid byte is an error and not U+FFFD.
         let text = DecodeReaderBytesBuilder::new()
-            .encoding(charset.filter(|&charset| charset != encoding_rs::UTF_8))
+            .encoding(source)
             .bom_override(true)
             .utf8_passthru(true)
             .strip_bom(true)

@@ -1,20 +1,23 @@
 //! Loads a CSV or JSON Lines file: one pass checks all of it, and a second writes it.
 
+mod blocks;
 mod checkpoint;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use bytes::Bytes;
-use epochkv_client::{AdminClient, Command, Condition, Operation, WriteResult, WriteStatus};
+use epochkv_client::AdminClient;
 use rayon::slice::ParallelSliceMut;
 use serde::Serialize;
-use xxhash_rust::xxh3::{Xxh3, xxh3_128};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed, xxh3_128};
 
+use self::blocks::BlockWriter;
+pub use self::blocks::UncertainRecordAction;
 use self::checkpoint::{Checkpoint, ImportIdentity};
 use crate::format::{Charset, Format, FormatError, Record, Records};
-use crate::load::{KeySample, LoadObserver, split_ranges, write_commands};
+use crate::load::{KeySample, connect_bulk_client, split_ranges};
+use crate::temporary_copy::ChecksumReader;
 use crate::{Error, ProgressReporter, Result};
 
 /// The count of records between two progress reports of the check.
@@ -29,6 +32,8 @@ pub struct ImportSource {
     pub format: Format,
     /// Its character set; `None` for UTF-8.
     pub charset: Option<&'static Charset>,
+    /// For a temporary copy, the result of [`crate::copy_with_checksum`].
+    pub checksum: Option<u128>,
 }
 
 /// How to write the records.
@@ -40,6 +45,8 @@ pub struct ImportOptions {
     pub max_rate: Option<NonZeroU64>,
     /// The file that lets an interrupted import skip the records that it has written.
     pub checkpoint_path: Option<PathBuf>,
+    /// `None` stops the import at such a record.
+    pub uncertain_record_action: Option<UncertainRecordAction>,
 }
 
 /// What an import did with the file's records.
@@ -47,7 +54,7 @@ pub struct ImportOptions {
 pub struct ImportSummary {
     /// The records in the file.
     pub record_count: u64,
-    /// The records that this run stored.
+    /// The records that this run stored, or repeated with an interrupted run's request ID.
     pub written_count: u64,
     /// The records whose key already had a value, which was kept.
     pub existing_count: u64,
@@ -57,8 +64,15 @@ pub struct ImportSummary {
     pub write_duration_s: f64,
 }
 
+impl ImportSummary {
+    fn get_finished_count(&self) -> u64 {
+        self.resumed_count + self.written_count + self.existing_count
+    }
+}
+
 struct CheckedFile {
-    record_count: u64,
+    /// The result of [`hash_record`] for each record, in file order.
+    record_hashes: Vec<u64>,
     content_hash: u128,
     sample: KeySample,
 }
@@ -66,12 +80,29 @@ struct CheckedFile {
 impl ImportSource {
     fn read_records(&self) -> Result<Records> {
         let file = fs_err::File::open(&self.path)?.into_file();
-        Ok(self.format.read_records(file, self.charset)?)
+        Ok(self.format.read_records(ChecksumReader::new(file, self.checksum), self.charset)?)
+    }
+
+    /// Reads the file again, and gives an error in place of a record that differs from `record_hashes`.
+    fn read_checked_records(
+        &self,
+        record_hashes: Vec<u64>,
+    ) -> Result<impl Iterator<Item = Result<Record>>> {
+        let (mut records, mut hashes) = (self.read_records()?, record_hashes.into_iter());
+        Ok(std::iter::from_fn(move || match (records.next(), hashes.next()) {
+            (None, None) => None,
+            (Some(Ok(record)), Some(hash)) if hash_record(&record.key, &record.value) == hash => {
+                Some(Ok(record))
+            }
+            (Some(Err(FormatError::Io(error))), _) => Some(Err(error.into())),
+            _ => Some(Err(create_changed_error())),
+        }))
     }
 
     fn check_records(&self, progress: &dyn ProgressReporter) -> Result<CheckedFile> {
         let (mut key_hashes, mut hasher, mut sample) =
             (Vec::new(), Xxh3::new(), KeySample::default());
+        let mut record_hashes = Vec::new();
         for record in self.read_records()? {
             let Record { key, value, .. } = record?;
             let key_hash = xxh3_128(&key);
@@ -79,6 +110,7 @@ impl ImportSource {
             hasher.update(&value);
             sample.add_record(&key, value.len());
             key_hashes.push(key_hash);
+            record_hashes.push(hash_record(&key, &value));
             if key_hashes.len() % PROGRESS_INTERVAL == 0 {
                 let record_count = key_hashes.len() as u64;
                 progress.report_progress("checking records", record_count, record_count);
@@ -89,11 +121,7 @@ impl ImportSource {
         if let Some(pair) = key_hashes.windows(2).find(|pair| pair[0] == pair[1]) {
             self.report_duplicate(pair[0])?;
         }
-        Ok(CheckedFile {
-            record_count: key_hashes.len() as u64,
-            content_hash: hasher.digest128(),
-            sample,
-        })
+        Ok(CheckedFile { record_hashes, content_hash: hasher.digest128(), sample })
     }
 
     /// Returns an error that names the first two records whose key has `key_hash`.
@@ -111,7 +139,7 @@ impl ImportSource {
 
 /// Checks every record of `source` without a cluster, and returns their count.
 pub fn check_import(source: &ImportSource, progress: &dyn ProgressReporter) -> Result<u64> {
-    Ok(source.check_records(progress)?.record_count)
+    Ok(source.check_records(progress)?.record_hashes.len() as u64)
 }
 
 /// Writes the records of `source`, unless one of them is invalid.
@@ -121,74 +149,76 @@ pub async fn import_records(
     options: &ImportOptions,
     progress: &dyn ProgressReporter,
 ) -> Result<ImportSummary> {
-    let CheckedFile { record_count, content_hash, sample } = source.check_records(progress)?;
+    let CheckedFile { record_hashes, content_hash, sample } = source.check_records(progress)?;
     let identity = ImportIdentity {
         cluster_id: admin.get_cluster_id().await?,
         content_hash: format!("{content_hash:032x}"),
         overwrites: options.overwrites,
     };
     let checkpoint = options.checkpoint_path.clone().map(|path| Checkpoint::new(path, identity));
-    let resumed_count = checkpoint.as_ref().map_or(0, Checkpoint::load_finished_count);
-    if resumed_count > 0 {
+    let position = checkpoint.as_ref().map_or(Ok(None), Checkpoint::load_position)?;
+    let is_resumed = position.is_some();
+    let position = position.unwrap_or_default();
+    let (record_count, resumed_count) = (record_hashes.len() as u64, position.finished_count);
+    if is_resumed {
         progress.report_notice(&format!("resuming after {resumed_count} finished records"));
     }
     split_ranges(admin, sample, progress).await;
-    let condition = if options.overwrites { Condition::Always } else { Condition::Absent };
-    let records = source.read_records()?.skip(resumed_count as usize);
-    let commands = records.map(move |record| Ok(create_command(record?, condition.clone())));
-    let summary = ImportSummary { record_count, resumed_count, ..Default::default() };
-    let mut observer = ImportObserver { summary, checkpoint, progress };
+    let mut records = source.read_checked_records(record_hashes)?;
+    records.by_ref().take(resumed_count as usize).try_for_each(|record| record.map(drop))?;
+    let mut writer = BlockWriter {
+        admin,
+        client: connect_bulk_client(admin).await?,
+        options,
+        progress,
+        checkpoint,
+        summary: ImportSummary { record_count, resumed_count, ..Default::default() },
+        may_have_effect: is_resumed,
+    };
     let started_at = Instant::now();
-    write_commands(admin, commands, options.max_rate, &mut observer).await?;
-    let ImportObserver { summary, checkpoint, .. } = observer;
-    checkpoint.as_ref().map(Checkpoint::remove_file).transpose()?;
-    if resumed_count + summary.written_count + summary.existing_count != record_count {
-        return Err(Error::Incomplete(Box::new(create_changed_error())));
+    let outcome = match writer.write_blocks(records, position.started_block).await {
+        Err(error @ Error::Incomplete(_)) => return Err(error),
+        Err(error) if writer.may_have_effect => return Err(Error::Incomplete(Box::new(error))),
+        outcome => outcome,
+    };
+    if let Some(Err(error)) = writer.checkpoint.as_ref().map(Checkpoint::remove_file) {
+        progress.report_notice(&format!("{error}; delete it before importing the file again"));
     }
-    Ok(ImportSummary { write_duration_s: started_at.elapsed().as_secs_f64(), ..summary })
+    outcome?;
+    Ok(ImportSummary { write_duration_s: started_at.elapsed().as_secs_f64(), ..writer.summary })
 }
 
-fn create_command(Record { key, value, .. }: Record, condition: Condition) -> Command {
-    let operation = Operation::Put { value, condition, returns_previous: false };
-    Command { key, request_id: Bytes::new(), operation }
+fn hash_record(key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64_with_seed(key, 0))
 }
 
 fn create_changed_error() -> Error {
     Error::Precondition("the file changed during the import".into())
 }
 
-struct ImportObserver<'a> {
-    summary: ImportSummary,
-    checkpoint: Option<Checkpoint>,
-    progress: &'a dyn ProgressReporter,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl LoadObserver for ImportObserver<'_> {
-    fn record_result(&mut self, result: WriteResult) -> Result<()> {
-        match result.status {
-            WriteStatus::Applied => self.summary.written_count += 1,
-            WriteStatus::ConditionFailed => self.summary.existing_count += 1,
-            status => {
-                let message = format!("a put had status {status:?}; check this machine's clock");
-                return Err(Error::Precondition(message));
-            }
-        }
-        Ok(())
+    struct NoProgress;
+
+    impl ProgressReporter for NoProgress {
+        fn report_progress(&self, _: &'static str, _: u64, _: u64) {}
+        fn report_notice(&self, _: &str) {}
     }
 
-    fn record_progress(&mut self, written_count: u64, is_prefix: bool) {
-        let finished_count = self.summary.resumed_count + written_count;
-        self.progress.report_progress(
-            "importing records",
-            finished_count,
-            self.summary.record_count,
-        );
-        if is_prefix
-            && finished_count < self.summary.record_count
-            && let Some(Err(error)) = self.checkpoint.as_ref().map(|c| c.save(finished_count))
-        {
-            self.progress.report_notice(&format!("{error}; a rerun starts at the first record"));
-            self.checkpoint = None;
+    #[test]
+    fn second_reading_fails_at_the_first_record_that_was_not_checked() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let path = file.path().to_owned();
+        let source = ImportSource { path, format: Format::Csv, charset: None, checksum: None };
+        for changed_rows in ["b,9\n", "c,2\n", "", "b\n"] {
+            fs_err::write(file.path(), "key,value\na,1\nb,2\n").unwrap();
+            let hashes = source.check_records(&NoProgress).unwrap().record_hashes;
+            fs_err::write(file.path(), format!("key,value\na,1\n{changed_rows}")).unwrap();
+            let mut records = source.read_checked_records(hashes).unwrap();
+            assert_eq!(records.next().unwrap().unwrap().key, "a");
+            assert!(matches!(records.next(), Some(Err(Error::Precondition(_)))));
         }
     }
 }

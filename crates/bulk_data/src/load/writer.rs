@@ -33,6 +33,8 @@ const RUN_LENGTH: usize = 16;
 
 const MAX_BATCH_COMMAND_COUNT: usize = 512;
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// Under a rate limit, a batch has at most this fraction of one second's commands.
+const MIN_BATCHES_PER_SECOND: u64 = 50;
 
 const MIN_WINDOW: usize = 2 * MAX_BATCH_COMMAND_COUNT;
 const INITIAL_WINDOW: usize = 16_384;
@@ -47,16 +49,14 @@ pub(crate) trait LoadObserver {
     /// Takes the result of one command. An error stops the load.
     fn record_result(&mut self, result: WriteResult) -> Result<()>;
 
-    /// Learns that `written_count` commands have results. If `is_prefix`, they include the first
-    /// `written_count` of the input.
-    fn record_progress(&mut self, written_count: u64, is_prefix: bool);
+    /// Learns that `written_count` commands have results.
+    fn record_progress(&mut self, written_count: u64);
 }
 
 /// Commands that are submitted together.
 struct Batch {
     commands: Vec<Command>,
     byte_count: usize,
-    is_last_of_block: bool,
 }
 
 struct SentBatch {
@@ -64,7 +64,6 @@ struct SentBatch {
     command_count: usize,
     unfinished_count: usize,
     byte_count: usize,
-    is_last_of_block: bool,
 }
 
 /// The batches from the oldest unfinished one on. A submission's tag is its batch's number.
@@ -87,7 +86,11 @@ pub(crate) async fn write_commands(
     observer: &mut impl LoadObserver,
 ) -> Result<()> {
     let (block_sender, mut blocks) = mpsc::channel(1);
-    let reader = tokio::task::spawn_blocking(move || read_blocks(commands, block_sender));
+    let batch_size = max_rate
+        .map_or(u64::MAX, |rate| rate.get() / MIN_BATCHES_PER_SECOND)
+        .clamp(1, MAX_BATCH_COMMAND_COUNT as u64) as usize;
+    let reader =
+        tokio::task::spawn_blocking(move || read_blocks(commands, batch_size, block_sender));
     let clients = try_join_all((0..CLIENT_COUNT).map(|_| connect_bulk_client(admin))).await?;
     let (sink, mut receiver) = create_completion_channel();
     let (mut window, mut unsent, mut completions) = (Window::new(), VecDeque::new(), Vec::new());
@@ -119,7 +122,6 @@ pub(crate) async fn write_commands(
                 for completion in completions.drain(..) {
                     outcome.record_result(window.finish_command(completion), observer);
                 }
-                // The progress must not include a failed command, or a rerun would skip it.
                 if !outcome.has_failed() {
                     window.remove_finished_batches(observer);
                 }
@@ -135,6 +137,8 @@ pub(crate) async fn write_commands(
         }
     }
     outcome.into_result()?;
+    // The rate also holds across consecutive calls.
+    tokio::time::sleep_until(next_send_at.into()).await;
     reader.await.expect("the reader thread does not panic");
     Ok(())
 }
@@ -157,7 +161,7 @@ impl Window {
     }
 
     fn add_batch(&mut self, batch: Batch) -> Vec<Submission> {
-        let Batch { commands, byte_count, is_last_of_block } = batch;
+        let Batch { commands, byte_count } = batch;
         let (number, command_count) =
             (self.first_number + self.batches.len() as u64, commands.len());
         self.in_flight_count += command_count;
@@ -167,7 +171,6 @@ impl Window {
             command_count,
             unfinished_count: command_count,
             byte_count,
-            is_last_of_block,
         });
         commands
             .into_iter()
@@ -200,7 +203,7 @@ impl Window {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.unfinished_count == 0) {
             self.first_number += 1;
             self.written_count += batch.command_count as u64;
-            observer.record_progress(self.written_count, batch.is_last_of_block);
+            observer.record_progress(self.written_count);
         }
     }
 }
@@ -208,13 +211,14 @@ impl Window {
 /// Sends blocks until the input ends, has an error, or the receiver is gone.
 fn read_blocks(
     mut commands: impl Iterator<Item = Result<Command>>,
+    batch_size: usize,
     sender: mpsc::Sender<Result<VecDeque<Batch>>>,
 ) {
     let mut max_count = FIRST_BLOCK_COMMAND_COUNT;
     loop {
         let block = match read_block(&mut commands, max_count) {
             Ok(block) if block.is_empty() => return,
-            block => block.map(|block| create_batches(interleave_segments(block))),
+            block => block.map(|block| create_batches(interleave_segments(block), batch_size)),
         };
         let is_error = block.is_err();
         if sender.blocking_send(block).is_err() || is_error {
@@ -250,20 +254,19 @@ fn interleave_segments<T>(items: Vec<T>) -> impl Iterator<Item = T> {
     indexes.filter_map(move |index| items.get_mut(index)?.take())
 }
 
-fn create_batches(commands: impl Iterator<Item = Command>) -> VecDeque<Batch> {
+fn create_batches(commands: impl Iterator<Item = Command>, batch_size: usize) -> VecDeque<Batch> {
     let mut commands = commands.peekable();
     let mut batches = VecDeque::new();
     while commands.peek().is_some() {
-        let (mut batch, mut byte_count) = (Vec::with_capacity(MAX_BATCH_COMMAND_COUNT), 0);
-        while batch.len() < MAX_BATCH_COMMAND_COUNT
+        let (mut batch, mut byte_count) = (Vec::with_capacity(batch_size), 0);
+        while batch.len() < batch_size
             && byte_count < MAX_BATCH_BYTES
             && let Some(command) = commands.next()
         {
             byte_count += command.get_size();
             batch.push(command);
         }
-        let is_last_of_block = commands.peek().is_none();
-        batches.push_back(Batch { commands: batch, byte_count, is_last_of_block });
+        batches.push_back(Batch { commands: batch, byte_count });
     }
     batches
 }

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use epochkv_bulk_data::format::{Charset, Format};
-use epochkv_bulk_data::{self as bulk_data, BackupSummary, Error, ImportOptions, ImportSource};
+use epochkv_bulk_data::{
+    self as bulk_data, BackupSummary, Error, ImportOptions, ImportSource, UncertainRecordAction,
+};
 use indicatif::BinaryBytes;
 use serde_json::{json, to_value};
 use tempfile::NamedTempFile;
@@ -15,7 +17,8 @@ use tempfile::NamedTempFile;
 use crate::byte_arguments::IntervalArguments;
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
-use crate::output::{escape_control_characters, format_count, print_outcome};
+use crate::output::{escape_control_characters, format_count, note_output_error, print_outcome};
+use crate::output_file::{is_redirected_stdout, resolve_links};
 use crate::progress::Progress;
 
 /// The threads for the clients and their connections. One thread limits an import to about 500,000 records/s.
@@ -67,6 +70,9 @@ pub struct ImportArguments {
     /// Write at most this many records per second, to leave capacity for other clients
     #[arg(long, value_name = "COUNT")]
     max_rate: Option<NonZeroU64>,
+    /// write or skip the records that an interrupted run may have written, if that can no longer be determined [default: stop]
+    #[arg(long, value_name = "ACTION")]
+    uncertain_records: Option<UncertainRecordAction>,
 }
 
 /// The arguments of `export`.
@@ -115,7 +121,7 @@ async fn execute_command(
             let outcome = bulk_data::create_backup(&admin, &directory, &Progress::start()).await;
             let summary = outcome.map_err(convert_error)?;
             let text = format!("backed up {}", describe_backup(&summary));
-            print_outcome(connection.json, to_value(summary)?, text)?;
+            note_output_error(print_outcome(connection.json, to_value(summary)?, text));
         }
         BulkCommand::Restore { directory, dry_run: true } => {
             let summary =
@@ -129,19 +135,21 @@ async fn execute_command(
             let summary = outcome.map_err(convert_error)?;
             let (content, floor) = (describe_backup(&summary.backup), summary.version_floor);
             let text = format!("restored {content}; versions continue above {floor}");
-            print_outcome(connection.json, to_value(summary)?, text)?;
+            note_output_error(print_outcome(connection.json, to_value(summary)?, text));
         }
     }
     Ok(ExitStatus::Success)
 }
 
 async fn run_import(arguments: ImportArguments, connection: &ConnectionOptions) -> Result<()> {
-    let ImportArguments { file, format, charset, overwrite, dry_run, max_rate } = arguments;
+    let ImportArguments { file, format, charset, overwrite, dry_run, max_rate, uncertain_records } =
+        arguments;
     let name = || format!("import of {}", file.display());
     let copy =
         copy_stream(&file).map_err(|e| ExitStatus::Usage.into_error(e)).with_context(name)?;
     let source = ImportSource {
-        path: copy.as_ref().map_or(file.clone(), |copy| copy.path().to_owned()),
+        path: copy.as_ref().map_or(file.clone(), |(copy, _)| copy.path().to_owned()),
+        checksum: copy.as_ref().map(|&(_, checksum)| checksum),
         format: format.or(Format::from_extension(&file)).unwrap_or(Format::Csv),
         charset,
     };
@@ -152,7 +160,12 @@ async fn run_import(arguments: ImportArguments, connection: &ConnectionOptions) 
         return Ok(print_outcome(connection.json, json!({"record_count": record_count}), text)?);
     }
     let checkpoint_path = copy.is_none().then(|| file.with_added_extension("progress"));
-    let options = ImportOptions { overwrites: overwrite, max_rate, checkpoint_path };
+    let options = ImportOptions {
+        overwrites: overwrite,
+        max_rate,
+        checkpoint_path,
+        uncertain_record_action: uncertain_records,
+    };
     let admin = connection.connect_admin().await?;
     let outcome = bulk_data::import_records(&admin, &source, &options, &Progress::start()).await;
     let summary = outcome.map_err(convert_error).with_context(name)?;
@@ -161,19 +174,21 @@ async fn run_import(arguments: ImportArguments, connection: &ConnectionOptions) 
         let keys = format_count(summary.existing_count, "existing key");
         text += &format!("; kept the values of {keys} (--overwrite replaces them)");
     }
-    Ok(print_outcome(connection.json, to_value(summary)?, text)?)
+    note_output_error(print_outcome(connection.json, to_value(summary)?, text));
+    Ok(())
 }
 
 /// Copies standard input or a pipe to a temporary file, because an import reads its input twice.
-fn copy_stream(path: &Path) -> io::Result<Option<NamedTempFile>> {
-    let mut input: Box<dyn io::Read> = match path {
+/// Returns the file with its checksum.
+fn copy_stream(path: &Path) -> io::Result<Option<(NamedTempFile, u128)>> {
+    let input: Box<dyn io::Read> = match path {
         path if path == "-" => Box::new(io::stdin()),
         path if path.metadata()?.is_file() => return Ok(None),
         path => Box::new(File::open(path)?),
     };
     let mut copy = NamedTempFile::new()?;
-    io::copy(&mut input, &mut copy)?;
-    Ok(Some(copy))
+    let checksum = bulk_data::copy_with_checksum(input, &mut copy)?;
+    Ok(Some((copy, checksum)))
 }
 
 async fn run_export(arguments: ExportArguments, connection: &ConnectionOptions) -> Result<()> {
@@ -187,7 +202,7 @@ async fn run_export(arguments: ExportArguments, connection: &ConnectionOptions) 
         let export = bulk_data::export_records(&admin, &interval, format, &mut output, &progress);
         export.await.map_err(convert_error)
     };
-    let Some(path) = path else {
+    let Some(path) = path.filter(|path| !is_redirected_stdout(path)) else {
         return match io::stdout().is_terminal() {
             true => export_records(&mut EscapingStdout::default()).await.map(drop),
             false => export_records(&mut io::stdout()).await.map(drop),
@@ -197,15 +212,22 @@ async fn run_export(arguments: ExportArguments, connection: &ConnectionOptions) 
     let record_count = if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         export_records(&mut File::create(&path).with_context(describe_failure)?).await?
     } else {
-        let directory = path.parent().unwrap_or(Path::new("."));
+        let target = resolve_links(&path).with_context(describe_failure)?;
+        let directory = target.parent().unwrap_or(Path::new("/"));
+        let directory_file = File::open(directory).with_context(describe_failure)?;
         let mut file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
         let record_count = export_records(&mut file).await?;
         file.as_file().sync_all().with_context(describe_failure)?;
-        file.persist(&path).with_context(describe_failure)?;
+        file.persist(&target).with_context(describe_failure)?;
+        directory_file.sync_all().map_err(|error| {
+            let path = path.display();
+            ExitStatus::Unknown.into_error(format!("{path} has the export, but a power loss may undo that: cannot sync its directory: {error}"))
+        })?;
         record_count
     };
     let text = format!("exported {} to {}", format_count(record_count, "record"), path.display());
-    Ok(print_outcome(connection.json, json!({"record_count": record_count}), text)?)
+    note_output_error(print_outcome(connection.json, json!({"record_count": record_count}), text));
+    Ok(())
 }
 
 /// Writes whole lines to standard output, with their unprintable characters escaped.

@@ -1,8 +1,12 @@
 //! `import` and `export`. The `epochkv-bulk-data` crate tests the formats themselves.
 
 use std::fs::{self, File};
+use std::os::unix::fs::symlink;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
 
-use serde_json::json;
+use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::common;
 use crate::runner::{Runner, create_counter_csv, run_command};
@@ -36,8 +40,8 @@ async fn interrupted_import_resumes_without_overwriting_again() {
     let checkpoint = runner.get_path("a.csv.progress");
     let mut import =
         runner.create_command("import a.csv --overwrite --max-rate 8000").spawn().unwrap();
-    let is_saved = async || fs::metadata(&checkpoint).is_ok_and(|metadata| metadata.len() > 0);
-    common::wait_until("the checkpoint exists", is_saved).await;
+    let is_saved = async || read_checkpoint(&runner)["finished_count"].as_u64() > Some(0);
+    common::wait_until("the checkpoint has finished records", is_saved).await;
     import.kill().unwrap();
     import.wait().unwrap();
 
@@ -90,4 +94,97 @@ async fn invalid_file_writes_nothing() {
     runner.run_line("import b.csv", 2).assert_error_contains("line 4: key \"a\" is also on line 2");
     runner.run_line("import absent.csv", 2).assert_error_contains("absent.csv");
     assert_eq!(runner.run_json("scan", 0), json!([]));
+}
+
+/// Returns the checkpoint of `a.csv`, or null.
+fn read_checkpoint(runner: &Runner) -> Value {
+    let text = fs::read(runner.get_path("a.csv.progress"));
+    text.map_or(Value::Null, |text| serde_json::from_slice(&text).unwrap())
+}
+
+/// Starts an import of `a.csv`, and returns once it has written the first record.
+async fn start_import(runner: &Runner, options: &str) -> Child {
+    let import = runner.create_command(format!("import a.csv {options}")).spawn().unwrap();
+    let is_written =
+        async || runner.create_command("get cap/000000").output().unwrap().status.success();
+    common::wait_until("the first record is written", is_written).await;
+    import
+}
+
+/// Kills an import of 1,000 records within its first block.
+async fn interrupt_import(options: &str) -> Runner {
+    let runner = Runner::start(1).await;
+    runner.write_file("a.csv", create_counter_csv(1_000));
+    let mut import = start_import(&runner, &format!("--max-rate 10 {options}")).await;
+    import.kill().unwrap();
+    import.wait().unwrap();
+    runner
+}
+
+#[tokio::test]
+async fn resumed_import_does_not_undo_a_delete() {
+    for options in ["", "--overwrite"] {
+        let runner = interrupt_import(options).await;
+        runner.run_line("del cap/000000", 0);
+        runner.run_line(format!("import a.csv {options}"), 0);
+        runner.run_line("get cap/000000", 1);
+        assert_eq!(runner.run_line("scan", 0).get_text().lines().count(), 999);
+    }
+}
+
+#[tokio::test]
+async fn import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_record() {
+    const EXPIRED_ID: &str = "01700000-0000-7000-8000-000000000000/600";
+    for (action, key_count) in [("skip", 999), ("write", 1_000)] {
+        let runner = interrupt_import("").await;
+        runner.run_line("del cap/000000", 0);
+        let mut checkpoint = read_checkpoint(&runner);
+        checkpoint["finished_count"] = 0.into();
+        checkpoint["started_block"] = json!({"record_count": 1_000, "request_id": EXPIRED_ID});
+        runner.write_file("a.csv.progress", checkpoint.to_string());
+        runner.run_line("import a.csv", 1).assert_error_contains("a.csv.progress is damaged");
+
+        let position = json!({"finished_count": 0, "started_block": checkpoint["started_block"]});
+        let fields = json!([checkpoint["identity"], position]).to_string();
+        checkpoint["checksum"] = xxh3_64(fields.as_bytes()).into();
+        runner.write_file("a.csv.progress", checkpoint.to_string());
+        runner.run_line("import a.csv", 4).assert_error_contains("key \"cap/000000\" on line 2");
+        runner.run_line("get cap/000000", 1);
+        runner.run_line(format!("import a.csv --uncertain-records {action}"), 0);
+        assert_eq!(runner.run_line("scan", 0).get_text().lines().count(), key_count);
+    }
+}
+
+#[tokio::test]
+async fn max_rate_limits_a_small_import() {
+    let runner = Runner::start(1).await;
+    runner.write_file("a.csv", create_counter_csv(40));
+    runner.run_line("import a.csv", 0);
+    let started_at = Instant::now();
+    let mut import =
+        runner.create_command("import a.csv --overwrite --max-rate 20").spawn().unwrap();
+    let is_rewritten = async || runner.run_json("get cap/000039", 0)["version"] == 2;
+    common::wait_until("the last record is written", is_rewritten).await;
+    assert!(started_at.elapsed() >= Duration::from_millis(1_500));
+    assert!(import.wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn export_follows_a_symbolic_link_and_syncs_the_directory() {
+    let runner = Runner::start(1).await;
+    symlink("target.csv", runner.get_path("link.csv")).unwrap();
+    for value in ["1", "2"] {
+        runner.run_line(format!("put a {value}"), 0);
+        runner.run_line("export --output link.csv", 0);
+        let content = fs::read_to_string(runner.get_path("target.csv")).unwrap();
+        assert_eq!(content, format!("key,value,encoding\na,{value},\n"));
+    }
+    let library = runner.get_path("failing_directory_sync.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/failing_directory_sync.c");
+    run_command(
+        Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library),
+        0,
+    );
+    run_command(runner.create_command("export --output all.csv").env("LD_PRELOAD", &library), 4)
+        .assert_error_contains("cannot sync its directory");
 }

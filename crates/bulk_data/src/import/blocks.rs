@@ -1,0 +1,238 @@
+//! Writes an import block by block, so that each record takes effect once across interruptions.
+//!
+//! The checkpoint names a block and its request ID before the block's first put. A resumed import
+//! repeats the block with that ID, and gets the original results. Once the ID has expired, only the
+//! keys' states can tell which records were written.
+
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use epochkv_client::{
+    AdminClient, Client, Command, Condition, Operation, WriteResult, WriteStatus,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::checkpoint::{Checkpoint, ImportPosition, StartedBlock};
+use super::{ImportOptions, ImportSummary};
+use crate::format::Record;
+use crate::load::{LoadObserver, write_commands};
+use crate::{Error, ProgressReporter, Result};
+
+/// Each record's result takes memory on its replicas for this long.
+const REQUEST_ID_LIFETIME_S: u32 = 600;
+/// The next block is twice as large after a faster block, and half as large after a slower one.
+const TARGET_BLOCK_DURATION: Duration = Duration::from_secs(10);
+const FIRST_BLOCK_RECORD_COUNT: usize = 1 << 14;
+const MAX_BLOCK_RECORD_COUNT: usize = 1 << 20;
+/// A block's size in bytes is at most this multiple of its limit in records, plus one record.
+const MAX_MEAN_RECORD_SIZE: usize = 256;
+const MAX_CONCURRENT_READ_COUNT: usize = 512;
+
+/// What a resumed import does with a record that the interrupted run may or may not have written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UncertainRecordAction {
+    /// Writes it, which can undo a later write to its key.
+    Write,
+    /// Leaves its key unchanged.
+    Skip,
+}
+
+impl FromStr for UncertainRecordAction {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name {
+            "write" => Ok(Self::Write),
+            "skip" => Ok(Self::Skip),
+            _ => Err(format!("expected write or skip, found {name:?}")),
+        }
+    }
+}
+
+pub(super) struct BlockWriter<'a> {
+    pub admin: &'a AdminClient,
+    pub client: Client,
+    pub options: &'a ImportOptions,
+    pub progress: &'a dyn ProgressReporter,
+    pub checkpoint: Option<Checkpoint>,
+    pub summary: ImportSummary,
+    /// Whether this run, or the one that it resumes, may have written a record.
+    pub may_have_effect: bool,
+}
+
+impl BlockWriter<'_> {
+    /// Writes `records`, which start with those of `started_block`.
+    pub async fn write_blocks(
+        &mut self,
+        mut records: impl Iterator<Item = Result<Record>>,
+        started_block: Option<StartedBlock>,
+    ) -> Result<()> {
+        if let Some(StartedBlock { record_count, request_id }) = started_block {
+            let block: Vec<_> = records.by_ref().take(record_count).collect::<Result<_>>()?;
+            self.write_block(&block, request_id.into()).await?;
+        }
+        let rate = self.options.max_rate.map_or(u64::MAX, u64::from);
+        let rate_limited_count = rate.saturating_mul(TARGET_BLOCK_DURATION.as_secs());
+        let mut max_count = rate_limited_count.min(FIRST_BLOCK_RECORD_COUNT as u64) as usize;
+        loop {
+            let block = read_block(&mut records, max_count)?;
+            if block.is_empty() {
+                return Ok(());
+            }
+            let started_at = Instant::now();
+            let request_id = self.start_block(block.len())?;
+            self.write_block(&block, request_id).await?;
+            max_count = match started_at.elapsed() < TARGET_BLOCK_DURATION {
+                true => MAX_BLOCK_RECORD_COUNT.min(2 * max_count),
+                false => max_count.div_ceil(2),
+            };
+        }
+    }
+
+    /// Saves the checkpoint, and returns the block's request ID. Without a checkpoint that is
+    /// empty, so that each put gets a generated ID.
+    fn start_block(&mut self, record_count: usize) -> Result<Bytes> {
+        let Some(checkpoint) = &self.checkpoint else { return Ok(Bytes::new()) };
+        let request_id = self.client.create_request_id(REQUEST_ID_LIFETIME_S);
+        let block =
+            StartedBlock { record_count, request_id: String::from_utf8_lossy(&request_id).into() };
+        let finished_count = self.summary.get_finished_count();
+        match checkpoint.save(ImportPosition { finished_count, started_block: Some(block) }) {
+            Ok(()) => Ok(request_id),
+            // A rerun would trust the outdated file.
+            Err(error) if self.may_have_effect => Err(error),
+            Err(error) => {
+                // The file exists if only the sync of its directory has failed.
+                _ = checkpoint.remove_file();
+                self.progress
+                    .report_notice(&format!("{error}; a rerun starts at the first record"));
+                self.checkpoint = None;
+                Ok(Bytes::new())
+            }
+        }
+    }
+
+    async fn write_block(&mut self, block: &[Record], request_id: Bytes) -> Result<()> {
+        let commands =
+            block.iter().map(|record| create_put(record, self.get_condition(), &request_id));
+        let initial_summary = self.summary;
+        let mut has_expired_id = self.write_puts(commands.collect()).await?;
+        if has_expired_id && !request_id.is_empty() {
+            self.summary = initial_summary;
+            let commands = self.select_unwritten_records(block).await?;
+            has_expired_id = self.write_puts(commands).await?;
+        }
+        match has_expired_id {
+            true => Err(create_status_error(WriteStatus::IdExpired)),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns whether the request ID of any of `commands` has expired.
+    async fn write_puts(&mut self, commands: Vec<Command>) -> Result<bool> {
+        let mut observer = PutObserver {
+            initial_count: self.summary.get_finished_count(),
+            summary: &mut self.summary,
+            has_expired_id: false,
+            progress: self.progress,
+        };
+        let commands = commands.into_iter().map(Ok);
+        write_commands(self.admin, commands, self.options.max_rate, &mut observer).await?;
+        self.may_have_effect = true;
+        Ok(observer.has_expired_id)
+    }
+
+    /// Returns the puts that `block` still needs according to its keys' states, and counts its
+    /// other records.
+    async fn select_unwritten_records(&mut self, block: &[Record]) -> Result<Vec<Command>> {
+        let reads = stream::iter(block).map(async |record| {
+            self.client.get(record.key.clone()).await.map(|state| (record, state))
+        });
+        let mut states = reads.buffered(MAX_CONCURRENT_READ_COUNT);
+        let (mut commands, mut uncertain_records) = (Vec::new(), Vec::new());
+        while let Some((record, state)) = states.try_next().await? {
+            match state.value {
+                Some(value) if value == record.value => self.summary.resumed_count += 1,
+                Some(_) if !self.options.overwrites => self.summary.existing_count += 1,
+                None if state.version == 0 => {
+                    commands.push(create_put(record, self.get_condition(), &Bytes::new()));
+                }
+                _ => uncertain_records.push(record),
+            }
+        }
+        match (self.options.uncertain_record_action, uncertain_records.first()) {
+            (None, Some(first)) => {
+                return Err(Error::Precondition(format!(
+                    "the interrupted run's request ID has expired, and {} of its records may have \
+                     been written and then changed by a client; the first is key {:?} on line {}; \
+                     pass --uncertain-records write or --uncertain-records skip",
+                    uncertain_records.len(),
+                    String::from_utf8_lossy(&first.key),
+                    first.line_number
+                )));
+            }
+            (Some(UncertainRecordAction::Write), _) => commands.extend(
+                (uncertain_records.iter())
+                    .map(|record| create_put(record, self.get_condition(), &Bytes::new())),
+            ),
+            _ => self.summary.resumed_count += uncertain_records.len() as u64,
+        }
+        Ok(commands)
+    }
+
+    fn get_condition(&self) -> Condition {
+        if self.options.overwrites { Condition::Always } else { Condition::Absent }
+    }
+}
+
+fn read_block(
+    records: &mut impl Iterator<Item = Result<Record>>,
+    max_count: usize,
+) -> Result<Vec<Record>> {
+    let (mut block, mut byte_count) = (Vec::new(), 0);
+    while block.len() < max_count
+        && byte_count < max_count * MAX_MEAN_RECORD_SIZE
+        && let Some(record) = records.next().transpose()?
+    {
+        byte_count += record.key.len() + record.value.len();
+        block.push(record);
+    }
+    Ok(block)
+}
+
+fn create_put(record: &Record, condition: Condition, request_id: &Bytes) -> Command {
+    let value = record.value.clone();
+    let operation = Operation::Put { value, condition, returns_previous: false };
+    Command { key: record.key.clone(), request_id: request_id.clone(), operation }
+}
+
+fn create_status_error(status: WriteStatus) -> Error {
+    Error::Precondition(format!("a put had status {status:?}; check the nodes' clocks"))
+}
+
+struct PutObserver<'a> {
+    summary: &'a mut ImportSummary,
+    /// The count of finished records before the first put.
+    initial_count: u64,
+    has_expired_id: bool,
+    progress: &'a dyn ProgressReporter,
+}
+
+impl LoadObserver for PutObserver<'_> {
+    fn record_result(&mut self, result: WriteResult) -> Result<()> {
+        match result.status {
+            WriteStatus::Applied => self.summary.written_count += 1,
+            WriteStatus::ConditionFailed => self.summary.existing_count += 1,
+            WriteStatus::IdExpired => self.has_expired_id = true,
+            status => return Err(create_status_error(status)),
+        }
+        Ok(())
+    }
+
+    fn record_progress(&mut self, written_count: u64) {
+        let finished_count = self.initial_count + written_count;
+        let total_count = self.summary.record_count;
+        self.progress.report_progress("importing records", finished_count, total_count);
+    }
+}

@@ -1,0 +1,30 @@
+//! Finds the file that an output path stands for.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// The limit of Linux.
+const MAX_LINK_COUNT: usize = 40;
+
+/// Returns the absolute path of the file that opening `path` would write, which need not exist.
+pub fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAX_LINK_COUNT {
+        match path.symlink_metadata() {
+            Ok(metadata) if metadata.is_symlink() => path.set_file_name(path.read_link()?),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => return Ok(path),
+        }
+    }
+    Err(io::Error::other("too many levels of symbolic links"))
+}
+
+/// Returns whether `path` is the regular file to which standard output is redirected, as `/dev/stdout` can be.
+pub fn is_redirected_stdout(path: &Path) -> bool {
+    let stdout = io::stdout().as_fd().try_clone_to_owned().and_then(|fd| File::from(fd).metadata());
+    let (Ok(stdout), Ok(file)) = (stdout, path.metadata()) else { return false };
+    file.is_file() && (file.dev(), file.ino()) == (stdout.dev(), stdout.ino())
+}
