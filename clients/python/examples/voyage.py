@@ -24,11 +24,26 @@ import sys
 from collections.abc import Sequence
 from typing import Literal
 
-from epochkv import Absent, Client, ValueEquals, WriteStatus
+from epochkv import Absent, Client, EpochKvError, IdMismatchError, ValueEquals, WriteStatus
 
 RECORD_PREFIX = "booking/"
 REQUEST_ID_LIFETIME_S = 24 * 3600
+MAX_KEY_SIZE = 4096
+UNFINISHED_STATUS = 4
 State = Literal["pending", "confirmed", "cancelling", "cancelled"]
+
+
+class RecoveryError(Exception):
+    """Some bookings are still unfinished. All others have been recovered."""
+
+    def __init__(self, recovered: list["Booking"], failures: list[str]) -> None:
+        """`failures` has one message for each unfinished booking."""
+        super().__init__("\n".join(failures))
+        self.recovered = recovered
+
+
+# A record that is not a booking gives one of the last four.
+BOOKING_ERRORS = (EpochKvError, RuntimeError, LookupError, ValueError, TypeError, AttributeError)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -62,6 +77,11 @@ class Booking:
         return json.dumps(fields).encode()
 
 
+def is_valid_key(key: str) -> bool:
+    """Returns whether the cluster accepts `key`."""
+    return 0 < len(key.encode()) <= MAX_KEY_SIZE
+
+
 def read_booking(client: Client, reference: str) -> Booking:
     """Returns the current record."""
     value = client.get(RECORD_PREFIX + reference).value
@@ -83,10 +103,17 @@ def change_state(client: Client, booking: Booking, state: State) -> Booking:
     return read_booking(client, booking.reference)
 
 
+def check_booking(legs: Sequence[str], units: int) -> None:
+    """Raises `ValueError` for a booking that can never be reserved."""
+    if not 0 < units < 2**63 or len(set(legs)) < len(legs):
+        raise ValueError(f"units {units} is not in 1..2**63 - 1, or legs {legs} has a duplicate")
+    if not all(map(is_valid_key, legs)):
+        raise ValueError(f"legs {legs} has a key that is empty or above {MAX_KEY_SIZE} bytes")
+
+
 def book_voyage(client: Client, reference: str, legs: Sequence[str], units: int) -> State:
     """Reserves `units` on every leg, or on none. Repeating the call continues the booking."""
-    if units <= 0 or len(set(legs)) < len(legs):
-        raise ValueError(f"units {units} is not positive, or legs {legs} has a duplicate")
+    check_booking(legs, units)
     reserve_id = client.create_request_id(REQUEST_ID_LIFETIME_S)
     value = Booking(reference, list(legs), units, "pending", reserve_id).encode()
     booking = Booking.decode(value)
@@ -112,33 +139,51 @@ def cancel_voyage(client: Client, reference: str) -> State:
 
 def is_leg_reserved(client: Client, booking: Booking, leg: str) -> bool:
     """Returns whether `booking` has reserved `leg`. If it has not, it never will."""
-    result = client.resolve(leg, booking.reserve_id)
-    if result.status is WriteStatus.ID_EXPIRED:
-        raise RuntimeError(f"request ID {booking.reserve_id!r} has expired; audit leg {leg!r}")
-    return result.is_applied
+    return is_valid_key(leg) and client.resolve(leg, booking.reserve_id).is_applied
+
+
+def release_leg(client: Client, booking: Booking, leg: str) -> None:
+    """Returns the units to `leg` if it is reserved. A leg that has been deleted stays absent."""
+    if not (booking.was_confirmed or is_leg_reserved(client, booking, leg)):
+        return
+    try:
+        release = client.add(leg, booking.units, if_present=True, request_id=booking.release_id)
+    except IdMismatchError:
+        # An earlier release of this example has released the leg without `if_present`.
+        release = client.resolve(leg, booking.release_id)
+    if release.status not in (WriteStatus.APPLIED, WriteStatus.NOT_FOUND):
+        raise RuntimeError(f"the release has status {release.status.name}")
 
 
 def finish_cancellation(client: Client, booking: Booking) -> Booking:
     """If the booking is being cancelled, releases exactly the legs that were reserved."""
     if booking.state != "cancelling":
         return booking
+    failures = []
     for leg in booking.legs:
-        if booking.was_confirmed or is_leg_reserved(client, booking, leg):
-            release = client.add(leg, booking.units, request_id=booking.release_id)
-            if release.status is not WriteStatus.APPLIED:
-                raise RuntimeError(f"the release of leg {leg!r} has status {release.status.name}")
+        try:
+            release_leg(client, booking, leg)
+        except BOOKING_ERRORS as error:
+            failures.append(f"leg {leg!r}: {error}")
+    if failures:
+        raise RuntimeError("; ".join(failures))
     return change_state(client, booking, "cancelled")
 
 
 def recover_bookings(client: Client) -> list[Booking]:
     """Cancels every unfinished booking, and returns them. Safe beside running bookings."""
-    recovered = []
+    recovered, failures = [], []
     for entry in client.scan(RECORD_PREFIX):
-        booking = Booking.decode(entry.value)
-        if booking.state == "pending":
-            booking = change_state(client, booking, "cancelling")
-        if booking.state == "cancelling":
-            recovered.append(finish_cancellation(client, booking))
+        try:
+            booking = Booking.decode(entry.value)
+            if booking.state == "pending":
+                booking = change_state(client, booking, "cancelling")
+            if booking.state == "cancelling":
+                recovered.append(finish_cancellation(client, booking))
+        except BOOKING_ERRORS as error:
+            failures.append(f"record {entry.key!r}: {error}")
+    if failures:
+        raise RecoveryError(recovered, failures)
     return recovered
 
 
@@ -153,22 +198,43 @@ def parse_arguments() -> argparse.Namespace:
     book.add_argument("legs", nargs="+")
     commands.add_parser("cancel").add_argument("reference")
     commands.add_parser("recover")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.command == "book":
+        try:
+            check_booking(arguments.legs, arguments.units)
+        except ValueError as error:
+            parser.error(str(error))
+    return arguments
+
+
+def print_bookings(bookings: Sequence[Booking]) -> None:
+    """Prints one line for each booking."""
+    for booking in bookings:
+        print(booking.reference, booking.state)
 
 
 def main() -> int:
-    """Runs one command. The exit status is 1 if a booking is not confirmed."""
+    """Runs one command.
+
+    The exit status is 1 if a new booking is cancelled, and 4 if the command did not finish. A
+    booking may then be in any state, so repeat the command.
+    """
     arguments = parse_arguments()
-    with Client(Client.load_endpoints(arguments.cluster)) as client:
-        if arguments.command == "book":
-            state = book_voyage(client, arguments.reference, arguments.legs, arguments.units)
-            print(state)
-            return int(state != "confirmed")
-        if arguments.command == "cancel":
-            print(cancel_voyage(client, arguments.reference))
-        else:
-            for booking in recover_bookings(client):
-                print(booking.reference, booking.state)
+    try:
+        with Client(Client.load_endpoints(arguments.cluster)) as client:
+            if arguments.command == "book":
+                state = book_voyage(client, arguments.reference, arguments.legs, arguments.units)
+                print(state)
+                return int(state != "confirmed")
+            if arguments.command == "cancel":
+                print(cancel_voyage(client, arguments.reference))
+            else:
+                print_bookings(recover_bookings(client))
+    except Exception as error:  # Python's own status would be 1, that of a cancelled booking.
+        if isinstance(error, RecoveryError):
+            print_bookings(error.recovered)
+        print(f"unfinished: {error}", file=sys.stderr)
+        return UNFINISHED_STATUS
     return 0
 
 

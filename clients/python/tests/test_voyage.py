@@ -13,7 +13,7 @@ import pytest
 import voyage
 from conftest import Cluster
 
-from epochkv import Client, WriteStatus
+from epochkv import Client, UnknownOutcomeError, WriteStatus
 
 UNITS = 2
 
@@ -138,3 +138,49 @@ def test_record_without_request_ids_is_cancelled_once(
     voyage.recover_bookings(client)
     assert voyage.cancel_voyage(client, prefix) == "cancelled"
     assert read_capacities(client, legs) == [5, 5, 5]
+
+
+def test_bad_records_do_not_block_the_recovery_of_others(client: Client, prefix: str) -> None:
+    legs = create_legs(client, prefix, [5, 5])
+    with pytest.raises(ValueError, match="empty"):
+        voyage.book_voyage(client, prefix, [legs[0], ""], UNITS)
+    text_leg, key = f"{prefix}text", voyage.RECORD_PREFIX + prefix
+    client.put(key + "0", "not JSON")
+    for name, booked_legs in [("1", ["", legs[0]]), ("2", [text_leg, legs[1]]), ("3", legs)]:
+        booking = voyage.Booking(prefix + name, booked_legs, 1, "pending", prefix + name)
+        client.put(key + name, booking.encode())
+        client.put(text_leg, "5")
+        for leg in filter(None, booked_legs):
+            assert client.reserve(leg, 1, request_id=booking.reserve_id).is_applied
+    client.put(text_leg, "closed")
+    try:
+        with pytest.raises(Exception, match=r"(?s)/0'.*/2'.*NOT_AN_INTEGER"):
+            voyage.recover_bookings(client)
+        assert read_capacities(client, legs) == [5, 5]
+    finally:
+        for name in "0123":
+            client.delete(key + name)
+
+
+def test_cancellation_leaves_a_deleted_leg_absent(client: Client, prefix: str) -> None:
+    legs = create_legs(client, prefix, [5, 5])
+    assert voyage.book_voyage(client, prefix, legs, UNITS) == "confirmed"
+    client.delete(legs[0])
+    assert voyage.cancel_voyage(client, prefix) == "cancelled"
+    assert [client.get(leg).value for leg in legs] == [None, b"5"]
+
+
+def test_unknown_confirmation_has_its_own_exit_status(
+    cluster: Cluster, client: Client, prefix: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    change_state = voyage.change_state
+
+    def lose_result(*arguments: object) -> None:
+        change_state(*arguments)
+        raise UnknownOutcomeError(b"id", "the result was lost")
+
+    legs = create_legs(client, prefix, [5])
+    monkeypatch.setattr(voyage, "change_state", lose_result)
+    arguments = ["voyage.py", "--cluster", str(cluster.path), "book", prefix, "1", *legs]
+    monkeypatch.setattr(sys, "argv", arguments)
+    assert voyage.main() == 4
