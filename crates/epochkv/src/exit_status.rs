@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::output::escape_control_characters;
+use crate::output::print_diagnostic;
 
 /// The summary at the end of `--help`.
 pub const HELP: &str = "Exit status: 0 success, 1 not found, condition failed or check failed, \
@@ -51,7 +51,7 @@ impl ExitStatus {
             .downcast_ref::<io::Error>()
             .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
         if !is_broken_pipe {
-            eprintln!("error: {}", escape_control_characters(&format!("{error:#}")));
+            print_diagnostic(format!("error: {error:#}"));
         }
         match error.chain().find_map(|cause| cause.downcast_ref()) {
             Some(epochkv_client::Error::Refused(_)) => Self::Refused,

@@ -7,7 +7,7 @@ use epochkv_bulk_data::ProgressReporter;
 use epochkv_client::WaitOptions;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use crate::output::escape_control_characters;
+use crate::output::print_diagnostic;
 
 /// The time between two lines when standard error is not a terminal.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -35,7 +35,7 @@ impl Progress {
         let mut logged_at = self.logged_at.lock().expect("no holder of the lock panics");
         if self.bar.is_hidden() && logged_at.elapsed() >= LOG_INTERVAL {
             *logged_at = Instant::now();
-            eprintln!("{}: {done_count}/{total_count}", self.bar.message());
+            print_diagnostic(format!("{}: {done_count}/{total_count}", self.bar.message()));
         }
     }
 
@@ -53,7 +53,7 @@ impl ProgressReporter for Progress {
     }
 
     fn report_notice(&self, message: &str) {
-        self.bar.suspend(|| eprintln!("note: {}", escape_control_characters(message)));
+        self.bar.suspend(|| print_diagnostic(format!("note: {message}")));
     }
 }
 

@@ -131,8 +131,14 @@ class _Endpoint:
     def _send(
         self, method: str, request: bytes, metadata: tuple[tuple[str, str], ...], timeout_s: float
     ) -> bytes:
-        stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
-        return stub(request, timeout=timeout_s, metadata=metadata)
+        try:
+            stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
+            return stub(request, timeout=timeout_s, metadata=metadata)
+        except ValueError:
+            # A closed channel raises this before it sends, and cancels the calls that it has sent.
+            if not self._is_closed:
+                raise
+            raise RefusedError(RefusalReason.INVALID, "the client is closed") from None
 
 
 class Transport:
@@ -197,7 +203,7 @@ class Transport:
         try:
             metadata = (*self._metadata, self._identity.get_metadata(self._attempt_timeout_s))
             return self._endpoints[index].call(method, request, metadata, self._attempt_timeout_s)
-        except (RefusedError, grpc.RpcError, ValueError):  # A closed channel raises ValueError.
+        except (RefusedError, grpc.RpcError, ValueError):
             return None
 
     def _start_probe(self) -> None:

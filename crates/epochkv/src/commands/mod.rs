@@ -15,6 +15,7 @@ mod request_id;
 mod salvage;
 
 use anyhow::{Context, Result};
+use tokio::runtime::Builder;
 
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
@@ -59,7 +60,9 @@ pub fn run_command(command: Command, connection: &ConnectionOptions) -> Result<E
         Command::Dev(arguments) => run_future(dev::run_dev(arguments)),
         Command::Node(arguments) => run_future(node::run_node(arguments)),
         Command::Certs(arguments) => certs::run_certs(arguments),
-        Command::Data(command) => run_future(data::run_data_command(command, connection)),
+        Command::Data(command) => {
+            run_future_with_worker(data::run_data_command(command, connection))
+        }
         Command::RequestId(command) => {
             run_future(request_id::run_request_id_command(command, connection))
         }
@@ -74,10 +77,40 @@ pub fn run_command(command: Command, connection: &ConnectionOptions) -> Result<E
 
 /// Runs `future` on a single-threaded runtime. A command that needs more threads starts its own.
 fn run_future(future: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    run_on_runtime(&mut Builder::new_current_thread(), future)
+}
+
+/// Runs the tasks that `future` spawns on another thread, so that a blocked output cannot make their requests time out.
+fn run_future_with_worker(future: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
+    run_on_runtime(Builder::new_multi_thread().worker_threads(1), future)
+}
+
+fn run_on_runtime(
+    builder: &mut Builder,
+    future: impl Future<Output = Result<ExitStatus>>,
+) -> Result<ExitStatus> {
+    let runtime = builder.enable_all().build();
     let runtime = runtime.context("cannot start the asynchronous runtime")?;
     let status = runtime.block_on(future);
     // Dropping the runtime would wait for the blocking tasks of an interrupted command, such as the history check.
     runtime.shutdown_background();
     status
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn tasks_of_a_data_command_run_while_its_output_blocks() {
+        let status = run_future_with_worker(async {
+            let (sender, receiver) = mpsc::channel();
+            tokio::spawn(async move { sender.send(ExitStatus::Success) });
+            Ok(receiver.recv_timeout(Duration::from_secs(60))?)
+        });
+        assert_eq!(status.unwrap(), ExitStatus::Success);
+    }
 }

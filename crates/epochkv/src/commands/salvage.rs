@@ -9,7 +9,9 @@ use serde_json::{Value, json, to_value};
 
 use super::bulk::{convert_error, describe_backup};
 use crate::exit_status::ExitStatus;
-use crate::output::{escape_bytes, format_time, insert_bytes, print_json, print_line};
+use crate::output::{
+    escape_bytes, format_time, insert_bytes, note_output_error, print_json, print_line,
+};
 use crate::progress::Progress;
 
 const COMPLETE_NOTICE: &str = "The backup has every acknowledged write, provided that the directories are the nodes' latest ones.";
@@ -31,10 +33,10 @@ pub struct SalvageArguments {
 pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitStatus> {
     let report = salvage_backup(&arguments.data_directories, &arguments.output, &Progress::start())
         .map_err(convert_error)?;
-    match is_json {
-        true => print_json(&create_json(&report)?)?,
-        false => format_report(&report).into_iter().try_for_each(print_line)?,
-    }
+    note_output_error(match is_json {
+        true => print_json(&create_json(&report)?),
+        false => format_report(&report).into_iter().try_for_each(print_line),
+    });
     Ok(ExitStatus::from_check(report.is_complete()))
 }
 

@@ -1,5 +1,7 @@
 //! `get`, `put`, `del`, `scan`, `add`, `reserve` and `resolve`.
 
+use std::fs::File;
+
 use serde_json::json;
 
 use crate::common;
@@ -112,4 +114,47 @@ fn invalid_arguments_are_usage_errors() {
         command.current_dir(&directory).args(line.split(' '));
         run_command(&mut command, 2).assert_error_contains(expected);
     }
+}
+
+#[tokio::test]
+async fn output_error_does_not_change_the_status_of_a_write() {
+    let runner = Runner::start(1).await;
+    runner.run_line("put seats 3", 0);
+    runner.write_file("a.csv", "key,value\na,1\n");
+    let open_full_device = || File::options().write(true).open("/dev/full").unwrap();
+    for (line, status) in [
+        ("reserve seats 1", 0),
+        ("reserve seats 1 --json", 0),
+        ("reserve seats 2", 1),
+        ("reserve seats 1 --json --request-id 01700000-0000-7000-8000-000000000000", 5),
+        ("import a.csv", 0),
+        ("export --output b.csv", 0),
+        ("range split m", 0),
+    ] {
+        let mut command = runner.create_command(line);
+        run_command(command.stdout(open_full_device()).stderr(open_full_device()), status);
+    }
+    assert_eq!(runner.run_line("get seats", 0).get_text(), "1");
+}
+
+#[tokio::test]
+async fn printed_request_id_resolves_its_write() {
+    let runner = Runner::start(1).await;
+    runner.run_line("put seats 9", 0);
+    for (id, counter) in [(r"A\B", "8"), ("AP8= --request-id-encoding base64", "7")] {
+        runner.run_line(format!("reserve seats 1 --request-id {id}"), 0);
+        let message = runner.run_line(format!("del seats --request-id {id}"), 2).stderr;
+        let (_, rest) = message.split_once("request ID ").unwrap();
+        let (printed_id, _) = rest.split_once(" was used").unwrap();
+        assert_eq!(runner.run_line(format!("resolve seats {printed_id}"), 0).get_text(), counter);
+    }
+    let line = "resolve c2VhdHM= AP8= --encoding base64";
+    runner.run_line(line, 2).assert_error_contains("pass --request-id-encoding");
+}
+
+#[test]
+fn explicit_cluster_overrides_the_endpoints_variable() {
+    let mut command = common::create_command();
+    command.env("EPOCHKV_ENDPOINTS", "127.0.0.1:0").args(["get", "a", "--cluster", "absent.json"]);
+    run_command(&mut command, 2).assert_error_contains("absent.json");
 }

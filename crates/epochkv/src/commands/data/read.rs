@@ -12,7 +12,9 @@ use serde_json::json;
 use crate::byte_arguments::{IntervalArguments, KeyArguments};
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
-use crate::output::{escape_bytes, format_json, insert_bytes, print_json, print_line};
+use crate::output::{
+    escape_bytes, format_json, insert_bytes, print_diagnostic, print_json, print_line,
+};
 
 /// The arguments of `get`.
 #[derive(Debug, clap::Args)]
@@ -51,7 +53,7 @@ pub(super) async fn run_get(
             insert_bytes(&mut object, "value", value.as_deref());
             print_json(&object)?;
         }
-        None => eprintln!("not found: {} (version {version})", escape_bytes(&key)),
+        None => print_diagnostic(format!("not found: {} (version {version})", escape_bytes(&key))),
         Some(value) if arguments.raw => stdout.write_all(value)?,
         Some(value) if stdout.is_terminal() => print_line(escape_bytes(value))?,
         Some(value) => stdout.write_all(&[value, &b"\n"[..]].concat())?,

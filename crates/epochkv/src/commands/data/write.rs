@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bytes::Bytes;
+use epochkv_bulk_data::format::FieldEncoding;
 use epochkv_client::{
     Command, Condition, Error, Operation, Reply, Request, WriteResult, WriteStatus,
 };
@@ -16,7 +17,10 @@ use serde_json::json;
 use crate::byte_arguments::{EncodingArguments, KeyArguments};
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
-use crate::output::{escape_bytes, insert_bytes, print_json, print_line};
+use crate::output::{
+    escape_bytes, escape_control_characters, insert_bytes, note_output_error, print_diagnostic,
+    print_json, print_line,
+};
 
 #[derive(Debug, clap::Args)]
 struct WriteArguments {
@@ -25,6 +29,15 @@ struct WriteArguments {
     /// Take effect at most once for this ID and key [default: a new UUIDv7, remembered for 1 hour]
     #[arg(long, value_name = "ID")]
     request_id: Option<OsString>,
+    #[command(flatten)]
+    id_encoding: IdEncodingArguments,
+}
+
+#[derive(Debug, clap::Args)]
+struct IdEncodingArguments {
+    /// How the request ID is written: text, percent or base64; --encoding does not apply to it [default: text]
+    #[arg(long, value_name = "NAME")]
+    request_id_encoding: Option<FieldEncoding>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -46,7 +59,7 @@ pub struct PutArguments {
     /// The value
     #[arg(required_unless_present = "value_file", allow_negative_numbers = true)]
     value: Option<OsString>,
-    /// Read the value from this file, or from standard input if it is -
+    /// Read the value's exact bytes from this file, or from standard input if it is -; --encoding does not apply
     #[arg(long, value_name = "FILE", conflicts_with = "value")]
     value_file: Option<PathBuf>,
     #[command(flatten)]
@@ -105,13 +118,24 @@ pub struct ResolveArguments {
     key: KeyArguments,
     /// The request ID of the earlier write
     request_id: OsString,
+    #[command(flatten)]
+    id_encoding: IdEncodingArguments,
 }
 
 impl WriteArguments {
     fn into_command(self, operation: Operation) -> Result<Command> {
         let is_generated = self.request_id.is_none();
-        let request_id =
-            self.request_id.map_or(b"placeholder".into(), OsString::into_encoded_bytes).into();
+        let request_id = match &self.request_id {
+            None => Bytes::from("placeholder"),
+            Some(id) => (self
+                .id_encoding
+                .request_id_encoding
+                .unwrap_or_default()
+                .decode_field(id.as_encoded_bytes()))
+            .map_err(|message| {
+                ExitStatus::Usage.into_error(format!("request ID {id:?}: {message}"))
+            })?,
+        };
         let mut command = Command { key: self.key.decode_key()?, request_id, operation };
         command.validate_arguments().map_err(|error| ExitStatus::Usage.into_error(error))?;
         // `run_write` generates the ID, once it has the cluster's time.
@@ -174,7 +198,22 @@ impl ReserveArguments {
 
 impl ResolveArguments {
     pub(super) fn into_command(self) -> Result<Command> {
-        let write = WriteArguments { key: self.key, request_id: Some(self.request_id) };
+        // `--json` prints a binary ID in an encoding. Resolving that text would cancel another ID.
+        if self.id_encoding.request_id_encoding.is_none()
+            && let Ok(decoded) = self.key.encoding.decode_argument(&self.request_id)
+            && decoded != self.request_id.as_encoded_bytes()
+            && str::from_utf8(&decoded).is_err()
+        {
+            return Err(ExitStatus::Usage.into_error(format!(
+                "request ID {:?} may be text or encoded like the key; pass --request-id-encoding",
+                self.request_id
+            )));
+        }
+        let write = WriteArguments {
+            key: self.key,
+            request_id: Some(self.request_id),
+            id_encoding: self.id_encoding,
+        };
         write.into_command(Operation::Resolve)
     }
 }
@@ -207,11 +246,11 @@ pub(super) async fn run_write(
         _ => unreachable!("the client checks the reply's variant"),
     });
     if connection.json {
-        print_json_outcome(&command, &outcome)?;
+        note_output_error(print_json_outcome(&command, &outcome));
     }
     let result = match outcome {
         Err(error @ Error::Unknown { .. }) => {
-            let request_id = escape_bytes(&command.request_id);
+            let request_id = format_request_id(&command.request_id);
             let message = format!("{error}; retry or resolve request ID {request_id}");
             return Err(ExitStatus::Unknown.into_error(message));
         }
@@ -225,11 +264,22 @@ pub(super) async fn run_write(
     if !connection.json {
         let message = describe_result(&command, &result);
         match status {
-            ExitStatus::Success => print_line(message)?,
-            _ => eprintln!("{message}"),
+            ExitStatus::Success => note_output_error(print_line(message)),
+            _ => print_diagnostic(message),
         }
     }
     Ok(status)
+}
+
+/// Returns `request_id` as the command line reads it: verbatim if it is printable, and otherwise with its option.
+fn format_request_id(request_id: &[u8]) -> String {
+    match str::from_utf8(request_id) {
+        Ok(text) if !text.contains('\n') && escape_control_characters(text) == text => text.into(),
+        _ => {
+            let text: String = request_id.iter().map(|byte| format!("%{byte:02X}")).collect();
+            format!("{text} --request-id-encoding percent")
+        }
+    }
 }
 
 fn print_json_outcome(command: &Command, outcome: &Result<WriteResult, Error>) -> io::Result<()> {
@@ -264,7 +314,7 @@ fn get_status_name(status: WriteStatus) -> &'static str {
 }
 
 fn describe_result(command: &Command, result: &WriteResult) -> String {
-    let (key, id) = (escape_bytes(&command.key), escape_bytes(&command.request_id));
+    let (key, id) = (escape_bytes(&command.key), format_request_id(&command.request_id));
     let (version, counter) = (result.version, result.counter.unwrap_or_default());
     match result.status {
         WriteStatus::Applied if result.counter.is_some() => counter.to_string(),

@@ -14,6 +14,7 @@ pub(super) use self::epochs::EpochPrinter;
 use crate::byte_arguments::{EncodingArguments, IntervalArguments, KeyArguments};
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
+use crate::output::note_output_error;
 use crate::progress::WaitArguments;
 
 /// A subcommand of `range`.
@@ -82,11 +83,20 @@ async fn run_split(arguments: SplitArguments, admin: &AdminClient, is_json: bool
             admin.split_and_wait(&keys, reason, wait).await
         })
         .await?;
-    let mut ranges = admin.list_ranges().await?;
+    let mut ranges = admin.list_ranges().await.map_err(convert_listing_error)?;
     ranges.retain(|epoch| {
         let is_bound =
             |key| epoch.interval.start == key || epoch.interval.end.as_ref() == Some(key);
         keys.iter().any(is_bound)
     });
-    Ok(EpochPrinter::load(admin, is_json).await?.print_ranges(&ranges)?)
+    let printer = EpochPrinter::load(admin, is_json).await.map_err(convert_listing_error)?;
+    note_output_error(printer.print_ranges(&ranges));
+    Ok(())
+}
+
+/// Converts the error of a read that follows a change, which must not look like a refusal of the change.
+fn convert_listing_error(error: impl std::fmt::Display) -> anyhow::Error {
+    ExitStatus::Unknown.into_error(format!(
+        "the ranges have switched, but could not be listed; its last request: {error}"
+    ))
 }

@@ -11,7 +11,7 @@ use super::EpochPrinter;
 use crate::byte_arguments::EncodingArguments;
 use crate::connection::check_region;
 use crate::exit_status::ExitStatus;
-use crate::output::{format_count, print_line};
+use crate::output::{format_count, note_output_error, print_line};
 use crate::progress::WaitArguments;
 
 /// The ranges to pin or unpin.
@@ -103,9 +103,11 @@ pub(super) async fn set_pin(
         .run_with_progress("switching", async |wait| admin.pin_and_wait(interval, pin, wait).await)
         .await?;
     if is_json {
-        EpochPrinter::load(admin, is_json).await?.print_ranges(&ranges)?;
+        let printer =
+            EpochPrinter::load(admin, is_json).await.map_err(super::convert_listing_error)?;
+        note_output_error(printer.print_ranges(&ranges));
     } else {
-        print_line(format!("{action} {}", format_count(ranges.len(), "range")))?;
+        note_output_error(print_line(format!("{action} {}", format_count(ranges.len(), "range"))));
     }
     Ok(())
 }
