@@ -15,7 +15,7 @@ use super::bulk::convert_error;
 use crate::byte_arguments::EncodingArguments;
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
-use crate::output::{format_count, format_time, print_json, print_line};
+use crate::output::{format_count, format_time, note_output_error, print_json, print_line};
 use crate::progress::Progress;
 
 const CLUSTER_TIME_TIMEOUT: Duration = Duration::from_secs(2);
@@ -137,7 +137,7 @@ async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) 
     })?;
     let ((count, bytes), data_bytes) = (sum_permanent_ids(&survey), sum_data_bytes(&survey));
     let cutoff = format_time(u64::from(plan.get_cutoff_s()) * 1000);
-    if connection.json {
+    let printed = if connection.json {
         print_json(&json!({
             "is_dry_run": arguments.dry_run,
             "cutoff": cutoff,
@@ -148,7 +148,7 @@ async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) 
             "permanent_id_bytes": bytes,
             "initial_data_bytes": sum_data_bytes(&initial),
             "data_bytes": data_bytes,
-        }))?;
+        }))
     } else {
         print_line(format!(
             "{} {} ({} bytes) from before {cutoff}; the cluster has {} in {data_bytes} bytes of data",
@@ -156,8 +156,12 @@ async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) 
             format_count(plan.get_id_count(), "request ID"),
             plan.get_id_bytes(),
             format_count(count, "permanent request ID"),
-        ))?;
+        ))
+    };
+    if arguments.dry_run {
+        return Ok(printed?);
     }
+    note_output_error(printed);
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use epochkv_client::{AdminClient, Error, Survey, find_unverified_disks};
 use serde_json::json;
 
 use crate::exit_status::ExitStatus;
-use crate::output::{format_count, print_outcome};
+use crate::output::{format_count, note_output_error, print_outcome};
 
 /// The arguments of `cluster confirm-disks`.
 #[derive(Debug, clap::Args)]
@@ -82,7 +82,7 @@ pub(super) async fn run_confirm_disks(
         "restored": restored,
         "unconfirmed": list_ids(&unconfirmed),
     });
-    print_outcome(is_json, document, text)?;
+    note_output_error(print_outcome(is_json, document, text));
     Ok(ExitStatus::from_check(unconfirmed.is_empty()))
 }
 
