@@ -107,7 +107,7 @@ impl CertificateAuthority {
     }
 
     /// Returns the certificate and its key, as PEM.
-    fn sign_certificate(
+    pub(super) fn sign_certificate(
         &self,
         name: &str,
         hosts: Vec<String>,

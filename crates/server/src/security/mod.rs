@@ -3,6 +3,7 @@
 mod authority_rotation;
 mod certificates;
 mod credentials;
+mod peer_verifier;
 mod tls;
 mod token_files;
 mod tokens;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 
 use super::CredentialError;
+use super::peer_verifier::PeerVerifier;
 use super::validity::{Expiry, verify_chain};
 use crate::Interface;
 
@@ -142,11 +143,11 @@ fn build_configs(
     // `ring` has no assembly for P-384, which the provider prefers.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     let provider = Arc::new(CryptoProvider { kx_groups, ..Arc::unwrap_or_clone(provider) });
-    let verifier =
+    let chain_verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
     let mut incoming_peers = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(verifier)
+        .with_client_cert_verifier(Arc::new(PeerVerifier { chain_verifier }))
         .with_single_cert(chain.clone(), key.clone_key())?;
     incoming_peers.send_tls13_tickets = 0;
     let outgoing_peers = ClientConfig::builder_with_provider(provider)
@@ -173,4 +174,49 @@ fn read_certificates(
         return Err(CredentialError::new(field, path, "the file has no PEM certificate"));
     }
     Ok(certificates)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::security::CertificateAuthority;
+
+    /// Returns the result of a node's side of a handshake with a client certificate of its authority for `name`.
+    fn accept_certificate(name: &str) -> Result<(), rustls::Error> {
+        let directory = tempfile::tempdir().unwrap();
+        let authority = CertificateAuthority::open_or_create(directory.path()).unwrap();
+        let files = authority.issue_certificate("node-1", &[]).unwrap();
+        let (certificate, key) = authority.sign_certificate(name, vec![name.into()]).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(read_certificates("ca_file", &files.ca_file).unwrap());
+        let tls = Tls::load(&files).unwrap();
+        let provider = tls.configs.read().outgoing_peers.crypto_provider().clone();
+        let config = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(
+                vec![CertificateDer::from_pem_slice(certificate.as_bytes()).unwrap()],
+                PrivateKeyDer::from_pem_slice(key.as_bytes()).unwrap(),
+            )?;
+        let mut client = ClientConnection::new(config.into(), get_peer_server_name())?.into();
+        let mut server = tls.accept_peer()?;
+        let transfer_records = |sender: &mut Connection, receiver: &mut Connection| {
+            let mut bytes = Vec::new();
+            sender.write_tls(&mut bytes).unwrap();
+            receiver.read_tls(&mut bytes.as_slice()).unwrap();
+            receiver.process_new_packets().map(drop)
+        };
+        transfer_records(&mut client, &mut server)?;
+        transfer_records(&mut server, &mut client).unwrap();
+        transfer_records(&mut client, &mut server)?;
+        assert!(!server.is_handshaking());
+        Ok(())
+    }
+
+    #[test]
+    fn peer_needs_a_certificate_with_the_name_of_a_node() {
+        accept_certificate(PEER_SERVER_NAME).unwrap();
+        let error = accept_certificate("billing.example.com").unwrap_err();
+        assert!(error.to_string().contains("not valid for name"), "{error}");
+    }
 }
