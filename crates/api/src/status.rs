@@ -20,6 +20,9 @@ pub struct NodeStatus {
     /// Whether it has files of a cluster whose ID was lost with its log.
     #[serde(default)]
     pub has_orphaned_data: bool,
+    /// For a node without a cluster, the one that its machine has recorded for its ID and data directory.
+    #[serde(default)]
+    pub previous_cluster_id: Option<u64>,
     /// The other nodes that its configuration names as seeds.
     #[serde(default)]
     pub seeds: Vec<NodeId>,
@@ -31,6 +34,9 @@ pub struct NodeStatus {
     pub supported_version: ClusterVersion,
     /// Whether the node votes in every range that the node list and the routes assign to it.
     pub is_ready: bool,
+    /// Whether the node is shutting down. Earlier releases do not report it.
+    #[serde(default)]
+    pub is_leaving: Option<bool>,
     /// The count of replicas.
     pub replica_count: u32,
     /// The count of replicas that propose and vote.
@@ -69,7 +75,7 @@ pub struct NodeStatus {
     pub log_bytes: u64,
     /// The count of requests in flight.
     pub pending_request_count: u64,
-    /// The nodes that share a range with this one.
+    /// The nodes that share a range with this one. For a node without replicas that reaches none, those that it has tried.
     pub peers: Vec<PeerStatus>,
     /// The processes that this node rejects, because a running one has their ID.
     #[serde(default)]

@@ -61,10 +61,23 @@ impl Diagnosis {
         nodes: impl Iterator<Item = (&'a NodeEntry, Result<&'a NodeStatus, String>)>,
     ) -> Self {
         let (mut diagnosis, mut statuses) = (Self::default(), BTreeMap::new());
-        for (entry, status) in nodes.filter(|(entry, _)| entry.state != NodeState::Lost) {
+        let nodes: Vec<_> = nodes.filter(|(entry, _)| entry.state != NodeState::Lost).collect();
+        let joined = nodes.iter().flat_map(|(_, status)| status).filter(|s| s.cluster_id.is_some());
+        let cluster_version = joined.map(|status| status.cluster_version).max().unwrap_or_default();
+        for (entry, status) in nodes {
             let id = entry.info.id;
             let (kind, symptom) = match status {
                 Err(error) => (ProblemKind::NodeDown, format!("is unreachable: {error}")),
+                Ok(NodeStatus { supported_version, .. })
+                    if *supported_version < cluster_version =>
+                {
+                    (
+                        ProblemKind::NotJoined,
+                        format!(
+                            "supports cluster version {supported_version}, and the cluster has version {cluster_version}; upgrade it"
+                        ),
+                    )
+                }
                 Ok(NodeStatus { cluster_id: None, .. }) => {
                     (ProblemKind::NotJoined, "has not joined".to_owned())
                 }
@@ -76,6 +89,10 @@ impl Diagnosis {
             diagnosis.node_problems.push(Problem::new(kind, [id], format!("node {id} {symptom}")));
         }
         for (&id, status) in &statuses {
+            if status.is_leaving == Some(true) {
+                let message = format!("node {id} is shutting down");
+                diagnosis.node_problems.push(Problem::new(ProblemKind::NodeDown, [id], message));
+            }
             use ProblemKind::{NoMajority, OneWayPartition, Partition, UnverifiedDisks};
             let problems = status.health.problems.iter();
             let own = problems.filter(|p| {

@@ -23,8 +23,17 @@ const REPLICA_COUNTS: [u8; 3] = [5, 3, 1];
 ///
 /// `replica_count` is 1, 3 or 5, or `None` for the highest that the node count allows.
 /// Each call is retried for the client's timeout. It fails if a node already belongs to a cluster,
-/// or has a seed that is no endpoint.
+/// has belonged to one with the same data directory, or has a seed that is no endpoint.
 pub async fn initialize_cluster(admin: &AdminClient, replica_count: Option<u8>) -> Result<Genesis> {
+    initialize_cluster_with(admin, replica_count, false).await
+}
+
+/// Like [`initialize_cluster`]. If `is_forced`, it accepts empty nodes that have belonged to a cluster.
+pub async fn initialize_cluster_with(
+    admin: &AdminClient,
+    replica_count: Option<u8>,
+    is_forced: bool,
+) -> Result<Genesis> {
     let timeout = admin.get_options().timeout;
     let replica_count = choose_replica_count(replica_count, admin.get_endpoints().len())?;
     let statuses = call_each(admin, timeout, |node| async move { node.get_status().await }).await;
@@ -52,6 +61,13 @@ pub async fn initialize_cluster(admin: &AdminClient, replica_count: Option<u8>) 
     // Each node checks this too, but the others would then already have accepted the genesis.
     for status in &statuses {
         check_genesis_seeds(&genesis, status.info.id, &status.seeds).map_err(Error::Refused)?;
+    }
+    let previous = statuses.iter().find_map(|s| Some((s.info.id, s.previous_cluster_id?)));
+    if let Some((node, cluster_id)) = previous.filter(|_| !is_forced) {
+        return Err(Error::Refused(format!(
+            "node {node} belonged to cluster {cluster_id}, and its data directory is now empty. Check that its volume \
+             is mounted. To start a new cluster without that data, use --force"
+        )));
     }
     send_genesis(admin, &genesis).await?;
     Ok(genesis)

@@ -21,7 +21,7 @@ pub use cluster::{ClusterOptions, LocalCluster};
 pub use controller::ClusterController;
 pub use cpu_quota::CpuQuota;
 pub use error::{Error, Result};
-pub use initialize::{initialize_cluster, retry_call, wait_until_ready};
+pub use initialize::{initialize_cluster, initialize_cluster_with, retry_call, wait_until_ready};
 pub use layout::Layout;
 pub use ports::PortBlock;
 pub use process::{ProcessState, wait_for_supervisor_exit};

@@ -1,35 +1,45 @@
 //! Which cluster a node with an empty data directory becomes part of.
 //!
-//! Such a node may have lost the disk of a cluster that still exists. Its seeds are all that it knows of that cluster.
+//! Such a node may have lost the disk of a cluster that still exists. It knows that cluster only from its seeds, and from the
+//! record that its machine may have kept.
 
 use epochkv_consensus::NodeId;
 use epochkv_control::Genesis;
 
-/// The time that the seeds have to answer after another node's first frame.
-const SEED_TIMEOUT_US: u64 = 3_000_000;
+/// The time between two warnings about a cluster that is not joined.
+const WARNING_INTERVAL_US: u64 = 10_000_000;
 
 /// Decides whose cluster ID an empty node adopts.
 #[derive(Debug, Default)]
 pub(crate) struct ClusterChoice {
-    first_offer_at_us: Option<u64>,
+    /// The cluster of the last process that ran with this node's ID and data directory on this machine.
+    pub previous_cluster_id: Option<u64>,
+    next_warning_us: Option<u64>,
 }
 
 impl ClusterChoice {
-    /// Returns whether to adopt the cluster of a frame from `sender`. `is_answer` if the frame names the running boot.
+    /// Returns whether to adopt the `cluster_id` of a frame. `is_seed_answer` if a seed has sent it to the running boot.
     ///
     /// A survivor of an earlier cluster may still send to this address, even with a seed's ID. Only a node that this one
-    /// has called knows the running boot. Seeds that stay silent or are empty too must not keep the node out permanently.
-    pub fn accepts_offer(
-        &mut self,
-        seeds: &[NodeId],
-        sender: NodeId,
-        is_answer: bool,
-        now_us: u64,
-    ) -> bool {
-        let first_offer_at_us = *self.first_offer_at_us.get_or_insert(now_us);
-        seeds.is_empty()
-            || (is_answer && seeds.contains(&sender))
-            || now_us >= first_offer_at_us + SEED_TIMEOUT_US
+    /// has called knows the running boot. The silence of the seeds says nothing about such a survivor.
+    pub fn accepts_offer(&mut self, cluster_id: u64, is_seed_answer: bool, now_us: u64) -> bool {
+        let previous_cluster_id = self.previous_cluster_id;
+        if previous_cluster_id.map_or(is_seed_answer, |previous| previous == cluster_id) {
+            return true;
+        }
+        if now_us >= *self.next_warning_us.get_or_insert(now_us + WARNING_INTERVAL_US) {
+            self.next_warning_us = None;
+            let reason = match previous_cluster_id {
+                Some(_) => "this node belonged to another one, which marker_directory records",
+                None => "no seed has confirmed it; start a seed, or add a running node to `seeds`",
+            };
+            tracing::warn!(
+                cluster_id,
+                previous_cluster_id,
+                "not joining a peer's cluster: {reason}"
+            );
+        }
+        false
     }
 }
 

@@ -43,8 +43,11 @@ fn start_member(id: u32, cluster_id: u64) -> Node {
 }
 
 /// Returns the cluster that node 1 joins. `seed` is the node at the address of its seed 2, and `other` sends first.
-fn join_cluster(mut seed: Option<Node>, mut other: Node) -> Option<u64> {
-    let mut node = start_node(1, 1, &[2]);
+fn join_cluster(seed: Option<Node>, other: Node) -> Option<u64> {
+    exchange_frames(start_node(1, 1, &[2]), seed, other)
+}
+
+fn exchange_frames(mut node: Node, mut seed: Option<Node>, mut other: Node) -> Option<u64> {
     let deliver_frames = |sender: &mut Node, id, mut receiver: Option<&mut Node>, now| {
         sender.set_time(now);
         for frame in sender.flush().frames.iter().filter(|frame| frame.node == NodeId(id)) {
@@ -72,9 +75,22 @@ fn empty_node_joins_the_cluster_of_its_seed() {
 }
 
 #[test]
-fn empty_node_joins_through_another_node_if_its_seed_is_down_or_empty() {
-    assert_eq!(join_cluster(None, start_member(3, 100)), Some(100));
-    assert_eq!(join_cluster(Some(start_node(2, 2, &[1])), start_member(3, 100)), Some(100));
+fn empty_node_joins_no_cluster_that_no_seed_confirms() {
+    assert_eq!(join_cluster(None, start_member(3, 100)), None);
+    assert_eq!(join_cluster(Some(start_node(2, 2, &[1])), start_member(3, 100)), None);
+    assert_eq!(exchange_frames(start_node(1, 1, &[]), None, start_member(3, 100)), None);
+}
+
+#[test]
+fn emptied_node_joins_only_its_previous_cluster_even_if_its_seed_is_down_or_empty() {
+    let rejoin_cluster = |seed, other_cluster_id| {
+        let mut node = start_node(1, 1, &[2]);
+        node.set_previous_cluster_id(Some(100));
+        exchange_frames(node, seed, start_member(3, other_cluster_id))
+    };
+    assert_eq!(rejoin_cluster(None, 100), Some(100));
+    assert_eq!(rejoin_cluster(Some(start_node(2, 2, &[1])), 100), Some(100));
+    assert_eq!(rejoin_cluster(Some(start_member(2, 200)), 200), None);
 }
 
 #[test]

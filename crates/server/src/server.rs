@@ -42,6 +42,16 @@ pub enum ServerError {
     /// The marker would be rolled back together with the data.
     #[error("marker_directory {0:?} must be outside data_directory")]
     MarkerInsideData(PathBuf),
+    /// The configuration log would reject the node's start reports, and placement relies on the listed region.
+    #[error(
+        "region {actual:?} differs from region {expected:?} of this node's id in the node list; correct it, or use a new id and an empty data_directory"
+    )]
+    ChangedRegion {
+        /// The region in the node list.
+        expected: String,
+        /// The configured region.
+        actual: String,
+    },
     /// A peer's frame shows that this process must not continue.
     #[error(transparent)]
     Frame(epochkv_node::FrameError),

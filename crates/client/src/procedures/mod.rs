@@ -91,7 +91,7 @@ impl AdminClient {
             };
             Ok(keys.iter().filter(is_missing).count() as u64)
         };
-        wait_for_zero(wait.into(), count_missing).await
+        wait_for_zero(wait.into(), count_missing).await.map_err(convert_error_after_command)
     }
 
     /// Sets or removes the pin of the ranges that overlap `interval`, and waits until they have
@@ -118,9 +118,14 @@ impl AdminClient {
         };
         self.configure(&OperatorCommand::Pin { interval: interval.clone(), pin: pin.clone() })
             .await?;
-        wait_for_zero(wait.into(), count_unswitched).await?;
-        list_ranges().await
+        wait_for_zero(wait.into(), count_unswitched).await.map_err(convert_error_after_command)?;
+        list_ranges().await.map_err(convert_error_after_command)
     }
+}
+
+/// Converts the failure of a query that follows an executed command. A refusal would claim that the call had no effect.
+fn convert_error_after_command(error: Error) -> Error {
+    error.into_unknown(Bytes::new())
 }
 
 /// Polls `count_remaining` until it returns 0. A retryable error counts as no progress.

@@ -54,14 +54,20 @@ impl Survey {
     }
 
     /// Returns whether a majority of `range` votes without `stopped_nodes`, and all of it reaches each other. A
-    /// replica that is cut off still reports that it votes.
+    /// replica that is cut off still reports that it votes, and so does one whose node is shutting down.
     pub fn has_connected_majority(&self, range: &RangeReport, stopped_nodes: &[NodeId]) -> bool {
         let mut voters = range.list_voters();
-        voters.retain(|voter| !stopped_nodes.contains(voter));
+        let find_status = |id: NodeId| {
+            let index = self.nodes.binary_search_by_key(&id, |node| node.entry.info.id).ok()?;
+            self.nodes[index].status.as_ref().ok()
+        };
+        // An earlier release shows its shutdown only by not being ready.
+        let may_be_leaving = |status: &NodeStatus| status.is_leaving.unwrap_or(!status.is_ready);
+        voters.retain(|&voter| {
+            !stopped_nodes.contains(&voter) && !find_status(voter).is_some_and(may_be_leaving)
+        });
         let reaches = |source: NodeId, target: NodeId| {
-            let index = self.nodes.binary_search_by_key(&source, |node| node.entry.info.id);
-            let status = index.ok().and_then(|index| self.nodes[index].status.as_ref().ok());
-            let mut peers = status.into_iter().flat_map(|status| &status.peers);
+            let mut peers = find_status(source).into_iter().flat_map(|status| &status.peers);
             peers.any(|peer| peer.node == target && peer.is_reachable)
         };
         let is_connected = |first, second| reaches(first, second) && reaches(second, first);

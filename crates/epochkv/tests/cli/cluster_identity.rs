@@ -65,3 +65,14 @@ async fn redis_user_name_pins_the_cluster() {
     }
     assert_eq!(send_commands(format!("AUTH cluster-{cluster_id}")), "+OK\r\n".repeat(3));
 }
+
+#[tokio::test]
+async fn init_of_nodes_that_started_without_their_volumes_needs_force() {
+    let runner = Runner::start(1).await;
+    runner.run_line("put a 1", 0);
+    runner.run_line("fault wipe 1", 0);
+    runner.run_line("fault start 1", 0);
+    let init = format!("cluster init --timeout 1m --endpoints {}", list_addresses(&runner)[0]);
+    runner.run_line(&init, 3).assert_error_contains("volume is mounted");
+    runner.run_line(format!("{init} --force"), 0);
+}

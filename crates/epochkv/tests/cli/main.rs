@@ -8,6 +8,7 @@ mod cluster_identity;
 mod common;
 mod data;
 mod import_export;
+mod membership_guards;
 mod range;
 mod runner;
 mod salvage;

@@ -1,5 +1,7 @@
 //! The node's use of the configuration log. None of it is on the path of a request to a key.
 
+mod address_change;
+mod address_hints;
 mod assignments;
 mod directory;
 mod leader;
@@ -10,6 +12,8 @@ mod version_survey;
 use epochkv_consensus::{NodeId, RangeId};
 use epochkv_control::{ConfigCommand, ConfigState, Directory, DirectoryDelta};
 
+use self::address_change::{AddressProbe, AddressState};
+use self::address_hints::{AddressHints, apply_hints};
 use self::directory::{DirectorySync, send_directory_page};
 use self::leader::ConfigurationLeader;
 use self::recording::Recorder;
@@ -24,6 +28,8 @@ use crate::range::{Range, RangeTable};
 pub(crate) struct ConfigurationClient {
     directory_sync: DirectorySync,
     recorder: Recorder,
+    address_probe: AddressProbe,
+    address_hints: AddressHints,
     leader: ConfigurationLeader,
 }
 
@@ -101,6 +107,10 @@ impl ConfigurationClient {
             RelayedMessage::Version(message) => {
                 self.handle_version_message(source, message, context)
             }
+            RelayedMessage::AnnounceAddress(address) => {
+                self.address_hints.handle_announcement(source, address, context)
+            }
+            RelayedMessage::AddressHints(hints) => apply_hints(hints, context),
         }
     }
 
@@ -126,7 +136,16 @@ impl ConfigurationClient {
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) -> Vec<ConfigCommand> {
-        self.recorder.take_commands(finished, ranges, context)
+        let address_state = self.address_probe.handle_tick(context);
+        if address_state == AddressState::Moved {
+            self.address_hints.announce_address(context);
+        }
+        self.recorder.take_commands(finished, address_state, ranges, context)
+    }
+
+    /// Sets whether another process with this node's ID has recently answered at the listed address.
+    pub fn set_duplicate(&mut self, is_duplicate: bool) {
+        self.address_probe.is_rejected = is_duplicate;
     }
 
     /// Runs at each tick: does the leader's work, if this node leads the configuration log.

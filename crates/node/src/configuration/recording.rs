@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use epochkv_consensus::{EpochNumber, RangeId};
 use epochkv_control::{ConfigCommand, NodeState};
 
+use super::address_change::AddressState;
 use crate::context::NodeContext;
 use crate::format::PeerMessage;
 use crate::range::{Range, RangeTable};
@@ -55,6 +56,7 @@ impl Recorder {
     pub fn take_commands(
         &mut self,
         finished: Vec<(ConfigCommand, bool)>,
+        address_state: AddressState,
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) -> Vec<ConfigCommand> {
@@ -70,7 +72,10 @@ impl Recorder {
         let mut commands = context.events.take_commands();
         commands.extend(self.start_recording(ranges));
         self.schedule_start_report(ranges, context);
+        // The report follows the probe, also in a running node whose entry another process has replaced.
+        self.must_report_start |= address_state == AddressState::Contested;
         if self.must_report_start
+            && address_state != AddressState::Contested
             && context.get_directory().get_node(context.get_own_id()).is_some()
         {
             self.must_report_start = false;

@@ -53,6 +53,9 @@ fn send_directly(node: NodeId, message: RelayedMessage, context: &mut NodeContex
             let frame = context.links.build_version_frame(cluster_id, node, &message);
             return context.outbox.push_frame(frame);
         }
+        RelayedMessage::AnnounceAddress(_) | RelayedMessage::AddressHints(_) => {
+            unreachable!("{message:?} is sent only in an envelope")
+        }
     };
     context.links.send_message(node, &message);
 }

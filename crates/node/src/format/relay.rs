@@ -28,7 +28,13 @@ pub(crate) struct Envelope {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RelayedMessage {
     Plan(Box<PlannedChange>),
-    FetchDirectory { since_version: u64 },
+    FetchDirectory {
+        since_version: u64,
+    },
     Directory(Box<DirectoryDelta>),
     Version(VersionMessage),
+    /// To a seed: the source has moved to this peer address, which the node list lacks.
+    AnnounceAddress(String),
+    /// The seed's answer: the addresses that nodes have recently announced to it.
+    AddressHints(Vec<(NodeId, String)>),
 }

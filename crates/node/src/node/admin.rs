@@ -169,8 +169,13 @@ impl Node {
                 .any(|range| range.get_role().find_named_index().is_some() && can_leave(range))
     }
 
-    /// Sets the processes that the transport rejects for their node ID. Only the status uses them.
+    /// Sets the processes that the transport rejects for their node ID. This process may be one of them.
     pub fn set_duplicate_processes(&mut self, processes: Vec<crate::DuplicateProcess>) {
+        let own = &self.context.get_config().info;
+        let is_own = |process: &crate::DuplicateProcess| {
+            process.node == own.id && process.peer_address == own.peer_address
+        };
+        self.configuration.set_duplicate(processes.iter().any(is_own));
         self.duplicate_processes = processes;
     }
 
@@ -240,7 +245,11 @@ impl Node {
     /// Returns the state of the node.
     pub fn get_status(&self) -> NodeStatus {
         let context = &self.context;
-        let (peers, now_us) = (context.links.iter_range_peers(), context.get_time_us());
+        let (is_isolated, now_us) = (self.is_isolated_without_replicas(), context.get_time_us());
+        let peers = context
+            .links
+            .iter_clock_peers()
+            .filter(|&(node, _)| is_isolated || context.links.shares_range(node));
         let own_offset_ms = (context.get_wall_ms() as i64).wrapping_sub((now_us / 1000) as i64);
         let mut peers: Vec<_> = peers
             .map(|(node, peer)| PeerStatus {
@@ -260,10 +269,15 @@ impl Node {
             boot: context.get_boot(),
             cluster_id: context.get_metadata().cluster_id,
             has_orphaned_data: self.has_orphaned_data(),
+            previous_cluster_id: self
+                .cluster_choice
+                .previous_cluster_id
+                .filter(|_| self.get_cluster_id().is_none()),
             seeds: context.get_config().seeds.clone(),
             cluster_version: context.get_cluster_version(),
             supported_version: context.get_config().supported_version,
             is_ready: self.is_ready(),
+            is_leaving: Some(context.is_leaving()),
             replica_count: totals.replica_count as u32,
             voting_replica_count: totals.voting_count as u32,
             stalled_replica_count: totals.stalled_count as u32,
@@ -296,6 +310,7 @@ impl Node {
         // A route that is not yet recorded does not make a node unready.
         self.context.get_directory().get_version() > 0
             && !self.context.is_leaving()
+            && !self.is_isolated_without_replicas()
             && self.get_cluster_time_ms().is_some()
             && self.ranges.get_totals().unready_count == 0
             && self.ranges.get_totals().stalled_count == 0

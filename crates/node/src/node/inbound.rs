@@ -96,11 +96,12 @@ impl Node {
             (Some(expected), Some(actual)) if actual != expected => {
                 return Err(FrameError::ForeignCluster { sender, actual, expected });
             }
-            (None, Some(_)) => {
+            (None, Some(offered_id)) => {
                 let context = &mut self.context;
                 let is_answer = matches!(kind, FrameKind::Link(header) if header.destination.is_some_and(|end| end.boot == context.get_boot()));
                 let (seeds, now_us) = (context.get_config().seeds.clone(), context.get_time_us());
-                if !self.cluster_choice.accepts_offer(&seeds, sender, is_answer, now_us) {
+                let is_seed_answer = is_answer && seeds.contains(&sender);
+                if !self.cluster_choice.accepts_offer(offered_id, is_seed_answer, now_us) {
                     seeds.iter().for_each(|&seed| context.links.monitor_peer(seed, now_us));
                     return Ok(false);
                 }

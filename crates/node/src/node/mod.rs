@@ -7,10 +7,12 @@
 //! | `streams` | The proposals of streams, and the work that their votes make due |
 //! | `epochs` | Consensus messages and closings |
 //! | `admin` | Operators and the runtime |
+//! | `identity` | The runtime's checks of the cluster and the region |
 //! | `vote_audit` | The simulator's check of the votes |
 
 mod admin;
 mod epochs;
+mod identity;
 mod inbound;
 mod streams;
 mod tick;

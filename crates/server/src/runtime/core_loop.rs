@@ -43,6 +43,7 @@ pub struct Cycle {
 /// The parts that the loop owns.
 pub struct CoreLoop {
     pub node: Node,
+    pub cluster_record: super::cluster_record::ClusterRecord,
     pub log_writer: LogWriter,
     pub sockets: PeerSockets,
     pub executors: Executors,
@@ -172,6 +173,7 @@ impl CoreLoop {
             self.node.flush()
         };
         self.handle.set_request_id_offset(self.node.get_request_id_offset_ms());
+        self.check_identity(&outputs)?;
         self.release_outputs(outputs);
         let starts_sync = self.log_writer.is_syncing() && !was_syncing;
         if !starts_sync || self.node.must_wait_for_sync() {
@@ -270,6 +272,17 @@ impl CoreLoop {
             }
         }
         Ok(())
+    }
+
+    /// Records the node's cluster, and compares its region with a node list that `outputs` show to be new.
+    fn check_identity(&mut self, outputs: &Outputs) -> Result<(), ServerError> {
+        if !outputs.addresses.is_empty()
+            && let Some((expected, actual)) = self.node.find_changed_region()
+        {
+            return Err(ServerError::ChangedRegion { expected, actual });
+        }
+        (self.cluster_record.update_file(self.node.get_cluster_id()))
+            .map_err(|cause| ServerError::System { action: "record the cluster ID", cause })
     }
 
     fn finish_sync(&mut self, batch: SyncedBatch) {

@@ -14,6 +14,7 @@
 
 mod client_memory;
 mod clock;
+mod cluster_record;
 mod core_driver;
 mod core_loop;
 mod disk_monitor;

@@ -13,6 +13,7 @@ use mio::net::TcpListener;
 use mio::{Poll, Registry, Waker};
 use tokio::sync::oneshot;
 
+use super::cluster_record::ClusterRecord;
 use super::core_driver::CoreDriver;
 use super::core_loop::CoreLoop;
 use super::disk_monitor::DiskMonitor;
@@ -32,7 +33,7 @@ use crate::{ServerError, machine};
 /// The interval between two checks that `data_directory` still names the locked directory.
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-type OpenedNode = (Node, Storage<OsFileSystem>, SnapshotWorker<OsFileSystem>);
+type OpenedNode = (Node, Storage<OsFileSystem>, SnapshotWorker<OsFileSystem>, ClusterRecord);
 
 /// Returns the running node's handle, and a future that ends when one of its threads fails.
 pub fn start_runtime(
@@ -43,7 +44,7 @@ pub fn start_runtime(
     let faults = config.fault_injection.clone().map(FaultInjector::new);
     let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
     let data = OsFileSystem::open(&config.data_directory)?.with_sync_delay(sync_delay);
-    let (node, storage, mut worker) = recover_node(config, data.clone())?;
+    let (node, storage, mut worker, cluster_record) = recover_node(config, data.clone())?;
     let (sockets, handle, peer_poll) = create_transport(config, listener, tls, faults)
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
     let (jobs, job_receiver) = mpsc::channel();
@@ -51,6 +52,7 @@ pub fn start_runtime(
     let (log_writer, sync_batches) = LogWriter::new(storage, handle.clone());
     let core = CoreLoop {
         node,
+        cluster_record,
         log_writer,
         sockets,
         executors: Executors::default(),
@@ -113,7 +115,11 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
     let kernel_boot_id = machine::get_kernel_boot_id().map_err(convert_error)?;
     let boot = BootId(rand::random_range(1..=u64::MAX));
     let marker = (markers, name.as_str(), kernel_boot_id.as_str());
-    Ok(epochkv_node::open_node(config.get_node_config(), boot, data, marker, clock::get_time())?)
+    let record = ClusterRecord::read(&marker_directory, config.id, &name).map_err(convert_error)?;
+    let (mut node, storage, worker) =
+        epochkv_node::open_node(config.get_node_config(), boot, data, marker, clock::get_time())?;
+    node.set_previous_cluster_id(record.get_cluster_id());
+    Ok((node, storage, worker, record))
 }
 
 fn create_transport(

@@ -1,18 +1,26 @@
 //! `cluster init`, and the membership changes, which can be interrupted and run again.
 
-use std::time::Instant;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use epochkv_api::{ClusterSummary, ClusterVersion, NodeId, NodeInfo, NodeState, OperatorCommand};
-use epochkv_client::{AdminClient, NodeClient, NodeReport};
-use epochkv_local_cluster::{initialize_cluster, retry_call, wait_until_ready};
+use epochkv_api::{
+    ClusterSummary, DiskTrust, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus, OperatorCommand,
+    ReplicaState,
+};
+use epochkv_client::{AdminClient, Error, NodeClient, Survey};
+use epochkv_local_cluster::{initialize_cluster_with, retry_call, wait_until_ready};
 use futures::future::{join_all, select_ok};
 use serde_json::json;
 
+use super::executed_changes::ExecutedChanges;
 use crate::connection::parse_endpoint;
 use crate::exit_status::{ExitStatus, convert_cluster_error};
 use crate::output::{format_count, join_items, print_outcome};
 use crate::progress::WaitArguments;
+
+/// The time between two surveys while peers still reach a node that is to be declared lost.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The arguments of `cluster init`.
 #[derive(Debug, clap::Args)]
@@ -20,6 +28,9 @@ pub struct InitArguments {
     /// The replicas per range: 1, 3 or 5 [default: the highest that the node count allows]
     #[arg(long, value_name = "COUNT")]
     replicas: Option<u8>,
+    /// Accept nodes whose data directories belonged to a cluster and are now empty
+    #[arg(long)]
+    force: bool,
 }
 
 /// The arguments of `cluster add`, `drain` and `remove`.
@@ -60,10 +71,14 @@ pub(super) async fn run_init(
     admin: &AdminClient,
     is_json: bool,
 ) -> Result<ExitStatus> {
-    let genesis =
-        initialize_cluster(admin, arguments.replicas).await.map_err(convert_cluster_error)?;
+    let genesis = initialize_cluster_with(admin, arguments.replicas, arguments.force)
+        .await
+        .map_err(convert_cluster_error)?;
     let readiness = wait_until_ready(admin, admin.get_options().timeout).await;
-    readiness.context("the cluster is initialized, but does not serve yet")?;
+    readiness.map_err(|error| {
+        let message = format!("the cluster is initialized, but does not serve yet: {error}");
+        ExitStatus::Unknown.into_error(message)
+    })?;
     let (cluster_id, node_count) = (genesis.cluster_id, genesis.nodes.len());
     let text = format!(
         "initialized cluster {cluster_id}: {}, {} per range",
@@ -85,52 +100,57 @@ pub(super) async fn run_add(
     is_json: bool,
 ) -> Result<ExitStatus> {
     let summary = admin.get_summary().await?;
-    let infos = find_nodes(&arguments.nodes, admin).await?;
-    let version = find_cluster_version(&summary, admin).await?;
-    for info in &infos {
+    let mut statuses = Vec::new();
+    for info in find_nodes(&arguments.nodes, &summary, admin).await? {
         let address = &info.grpc_address;
         let status = admin.get_node(address).get_status().await;
         let status = status.with_context(|| format!("node {} at {address}", info.id))?;
-        let entry = summary.nodes.iter().find(|(entry, _)| entry.info.id == info.id);
         if status.cluster_id.is_some_and(|id| id != summary.cluster_id) {
             return Err(ExitStatus::Refused.into_error(format!("{address} is in another cluster")));
         }
-        if status.supported_version < version {
+        if let Some(id) = status.previous_cluster_id.filter(|&id| id != summary.cluster_id) {
             return Err(ExitStatus::Refused.into_error(format!(
-                "{address} supports cluster version {}, and the cluster has version {version}; upgrade it",
-                status.supported_version
+                "{address} belonged to cluster {id}, and its data directory is now empty. If that is intended, stop it, \
+                 delete the file node-{}-cluster-* with that ID from its marker_directory, and start it again",
+                info.id
             )));
         }
-        if let Some((entry, _)) = entry.filter(|(entry, _)| entry.info.grpc_address != *address) {
-            let message = format!("node ID {} belongs to {}", info.id, entry.info.grpc_address);
-            return Err(ExitStatus::Refused.into_error(message));
+        statuses.push(NodeStatus { info, ..status });
+    }
+    let nodes = statuses.iter().map(|status| status.info.id).collect();
+    // A listed node keeps the cluster version from rising above its own, so the oldest release comes first.
+    statuses.sort_by_key(|status| status.supported_version);
+    check_version(&statuses[0], admin).await?;
+    let add_nodes = async |changes: &mut ExecutedChanges| {
+        for NodeStatus { info, .. } in &statuses {
+            changes.add_node(info).await?;
+            changes.set_state(info.id, NodeState::Active).await?;
         }
-    }
-    for info in &infos {
-        admin.configure(&OperatorCommand::AddNode(info.clone())).await?;
-        set_state(info.id, NodeState::Active, admin).await?;
-    }
-    (arguments.wait)
-        .run_with_progress("moving replicas", async |wait| admin.wait_until_settled(wait).await)
-        .await?;
-    print_change("added", infos.iter().map(|info| info.id).collect(), is_json)
+        // The version may have risen between the first check and the addition.
+        check_version(&statuses[0], admin).await?;
+        (arguments.wait)
+            .run_with_progress("moving replicas", async |wait| admin.wait_until_settled(wait).await)
+            .await?;
+        Ok(())
+    };
+    ExecutedChanges::run_steps(admin, add_nodes).await?;
+    print_change("added", nodes, is_json)
 }
 
-/// Returns the cluster version of the first member of the configuration log that answers and has joined.
-async fn find_cluster_version(
-    summary: &ClusterSummary,
-    admin: &AdminClient,
-) -> Result<ClusterVersion> {
-    let infos = summary.nodes.iter().map(|(entry, _)| &entry.info);
-    let members = infos.filter(|info| summary.configuration_epoch.find_member(info.id).is_some());
-    let calls = members.map(|info| {
-        Box::pin(async move {
-            let status = admin.get_node(&info.grpc_address).get_status().await?;
-            anyhow::ensure!(status.cluster_id.is_some(), "node {} has not joined", info.id);
-            Ok(status.cluster_version)
-        })
-    });
-    Ok(select_ok(calls).await.context("cannot read the cluster version")?.0)
+/// Refuses the node of `status` if any node has reached a cluster version that it does not support.
+async fn check_version(status: &NodeStatus, admin: &AdminClient) -> Result<()> {
+    let survey = admin.survey_cluster().await?;
+    let joined =
+        survey.nodes.iter().flat_map(|node| &node.status).filter(|s| s.cluster_id.is_some());
+    let message = match joined.map(|status| status.cluster_version).max() {
+        Some(version) if version <= status.supported_version => return Ok(()),
+        Some(version) => format!(
+            "{} supports cluster version {}, and the cluster has version {version}; upgrade it",
+            status.info.grpc_address, status.supported_version
+        ),
+        None => "cannot read the cluster version: no node answers at its listed address".to_owned(),
+    };
+    Err(ExitStatus::Refused.into_error(message))
 }
 
 pub(super) async fn run_drain(
@@ -138,7 +158,8 @@ pub(super) async fn run_drain(
     admin: &AdminClient,
     is_json: bool,
 ) -> Result<ExitStatus> {
-    print_change("drained", drain_nodes(arguments, admin).await?, is_json)
+    let drain = async |changes: &mut ExecutedChanges| drain_nodes(arguments, admin, changes).await;
+    print_change("drained", ExecutedChanges::run_steps(admin, drain).await?, is_json)
 }
 
 pub(super) async fn run_remove(
@@ -146,21 +167,48 @@ pub(super) async fn run_remove(
     admin: &AdminClient,
     is_json: bool,
 ) -> Result<ExitStatus> {
-    let nodes = drain_nodes(arguments, admin).await?;
-    for &node in &nodes {
-        set_state(node, NodeState::Removed, admin).await?;
-    }
-    print_change("removed", nodes, is_json)
+    let remove_nodes = async |changes: &mut ExecutedChanges| {
+        let nodes = drain_nodes(arguments, admin, changes).await?;
+        for &node in &nodes {
+            changes.set_state(node, NodeState::Removed).await?;
+        }
+        Ok(nodes)
+    };
+    print_change("removed", ExecutedChanges::run_steps(admin, remove_nodes).await?, is_json)
 }
 
-async fn drain_nodes(arguments: ChangeArguments, admin: &AdminClient) -> Result<Vec<NodeId>> {
-    let entries = admin.get_summary().await?.nodes;
-    let infos = find_nodes(&arguments.nodes, admin).await?;
+/// Refuses the whole list of `nodes` for the reasons for which the configuration log would refuse a later one of them.
+fn check_drain(nodes: &[NodeId], summary: &ClusterSummary) -> Result<()> {
+    if let Some(node) = nodes.iter().find(|&&node| find_entry(node, summary).is_none()) {
+        return Err(ExitStatus::Refused.into_error(format!("node {node} is not in the cluster")));
+    }
+    let active = summary.nodes.iter().filter(|(entry, _)| entry.state == NodeState::Active);
+    let (leaving, remaining): (BTreeSet<_>, BTreeSet<_>) =
+        active.map(|(entry, _)| entry.info.id).partition(|node| nodes.contains(node));
+    let (active_count, replica_count) =
+        (remaining.len(), summary.configuration_epoch.members.len());
+    if !leaving.is_empty() && active_count < replica_count {
+        return Err(ExitStatus::Refused.into_error(format!(
+            "without node {}, active node count {active_count} is below replica_count {replica_count}",
+            join_items(&leaving, ", ")
+        )));
+    }
+    Ok(())
+}
+
+async fn drain_nodes(
+    arguments: ChangeArguments,
+    admin: &AdminClient,
+    changes: &mut ExecutedChanges,
+) -> Result<Vec<NodeId>> {
+    let summary = admin.get_summary().await?;
+    let infos = find_nodes(&arguments.nodes, &summary, admin).await?;
     let nodes: Vec<_> = infos.iter().map(|info| info.id).collect();
+    check_drain(&nodes, &summary)?;
     for &node in &nodes {
-        let state = entries.iter().find(|(entry, _)| entry.info.id == node).map(|(e, _)| e.state);
+        let state = find_entry(node, &summary).map(|entry| entry.state);
         if !matches!(state, Some(NodeState::Removed | NodeState::Lost)) {
-            set_state(node, NodeState::Draining, admin).await?;
+            changes.set_state(node, NodeState::Draining).await?;
         }
     }
     for &node in &nodes {
@@ -178,45 +226,82 @@ pub(super) async fn run_declare_lost(
     is_json: bool,
 ) -> Result<ExitStatus> {
     let lost = NodeId(arguments.node);
-    let (matching, others): (Vec<_>, Vec<_>) =
-        admin.survey_cluster().await?.nodes.into_iter().partition(|n| n.entry.info.id == lost);
-    let Some(NodeReport { status, .. }) = matching.first() else {
-        return Err(ExitStatus::Usage.into_error(format!("node {lost} is not in the cluster")));
-    };
-    if !arguments.force && status.as_ref().is_ok_and(|status| status.voting_replica_count > 0) {
-        let message = format!("node {lost} is running and votes; use `cluster remove` or --force");
+    let deadline = Instant::now() + admin.get_options().timeout;
+    let survey = loop {
+        let survey = admin.survey_cluster().await?;
+        let Some(report) = survey.nodes.iter().find(|node| node.entry.info.id == lost) else {
+            return Err(ExitStatus::Usage.into_error(format!("node {lost} is not in the cluster")));
+        };
+        let peers = list_reaching_nodes(lost, &survey);
+        let reason = match &report.status {
+            _ if arguments.force || report.entry.state == NodeState::Lost => break survey,
+            Ok(status) if is_voter(status, &survey) => "is running and votes".to_owned(),
+            Ok(_) => break survey,
+            Err(_) if peers.is_empty() => break survey,
+            // Peers notice a stop only after their failure timeout.
+            Err(_) if Instant::now() < deadline => {
+                tokio::time::sleep(SURVEY_INTERVAL).await;
+                continue;
+            }
+            Err(error) => format!(
+                "is running: node {} reaches it, and only this command does not ({error})",
+                join_items(&peers, ", ")
+            ),
+        };
+        let message = format!("node {lost} {reason}; use `cluster remove` or --force");
         return Err(ExitStatus::Refused.into_error(message));
-    }
+    };
+    let others: Vec<_> = survey.nodes.iter().filter(|node| node.entry.info.id != lost).collect();
     // The nodes come first: the configuration log itself may be waiting for this answer.
     let calls = others.iter().filter(|node| node.status.is_ok()).map(|node| async {
         admin.get_node(&node.entry.info.grpc_address).declare_lost(lost).await
     });
     let node_outcomes = join_all(calls).await;
     let informed_count = node_outcomes.iter().flatten().count();
-    let Err(error) = set_state(lost, NodeState::Lost, admin).await else {
+    let command = OperatorCommand::SetNodeState { node: lost, state: NodeState::Lost };
+    let Err(error) = admin.configure(&command).await else {
         return print_change("fenced", vec![lost], is_json);
     };
-    if informed_count == 0 {
-        return Err(error);
+    if node_outcomes.iter().all(|outcome| matches!(outcome, Err(Error::Refused(_)))) {
+        return Err(error.into());
     }
     Err(ExitStatus::Unknown.into_error(format!(
-        "{informed_count} of {} nodes have fenced node {lost}, but the configuration log has not \
+        "at least {informed_count} of {} nodes have fenced node {lost}, but the configuration log has not \
          recorded it ({error}); run the command again when `cluster status` shows that it serves",
         others.len()
     )))
 }
 
-async fn set_state(node: NodeId, state: NodeState, admin: &AdminClient) -> Result<()> {
-    Ok(admin.configure(&OperatorCommand::SetNodeState { node, state }).await?)
+/// Returns whether the node of `status` votes, or would with an intact disk once a switch or a stall has ended.
+fn is_voter(status: &NodeStatus, survey: &Survey) -> bool {
+    let mut replicas = survey.ranges.iter().filter_map(|range| range.replicas.get(&status.info.id));
+    status.voting_replica_count > 0
+        || replicas.any(|r| r.state == ReplicaState::Sealed && r.trust == DiskTrust::Trusted)
+}
+
+/// Returns the nodes that have recently completed a round trip to `node`.
+fn list_reaching_nodes(node: NodeId, survey: &Survey) -> Vec<NodeId> {
+    let statuses = survey.nodes.iter().flat_map(|report| &report.status);
+    statuses
+        .filter(|status| status.peers.iter().any(|peer| peer.node == node && peer.is_reachable))
+        .map(|status| status.info.id)
+        .collect()
+}
+
+fn find_entry(node: NodeId, summary: &ClusterSummary) -> Option<&NodeEntry> {
+    summary.nodes.iter().map(|(entry, _)| entry).find(|entry| entry.info.id == node)
 }
 
 /// Finds each node in the node list, among the endpoints, or at the address that names it.
-async fn find_nodes(names: &[NodeName], admin: &AdminClient) -> Result<Vec<NodeInfo>> {
-    let directory = admin.get_directory().await?;
-    let mut infos = Vec::new();
+async fn find_nodes(
+    names: &[NodeName],
+    summary: &ClusterSummary,
+    admin: &AdminClient,
+) -> Result<Vec<NodeInfo>> {
+    let mut infos: Vec<NodeInfo> = Vec::new();
     for name in names {
-        infos.push(match name {
-            &NodeName::Id(id) => match directory.get_node(id) {
+        let info = match name {
+            &NodeName::Id(id) => match find_entry(id, summary) {
                 Some(entry) => entry.info.clone(),
                 None => find_endpoint(id, admin.get_endpoints()).await?,
             },
@@ -225,11 +310,44 @@ async fn find_nodes(names: &[NodeName], admin: &AdminClient) -> Result<Vec<NodeI
                 let deadline = Instant::now() + admin.get_options().timeout;
                 let get_status = |node: NodeClient| async move { node.get_status().await };
                 let status = retry_call(&admin.get_node(address), deadline, get_status).await;
-                status.map_err(|error| ExitStatus::Refused.into_error(error))?.info
+                let status = status.map_err(|error| ExitStatus::Refused.into_error(error))?;
+                check_listed_process(address, &status, summary, admin).await?;
+                status.info
             }
-        });
+        };
+        if let Some(other) = infos.iter().find(|other| other.id == info.id && **other != info) {
+            return Err(ExitStatus::Refused.into_error(format!(
+                "{} and {} both have node ID {}",
+                other.grpc_address, info.grpc_address, info.id
+            )));
+        }
+        infos.push(info);
     }
     Ok(infos)
+}
+
+/// Refuses the process at `address` if the ID in its `status` is that of another process in the node list.
+async fn check_listed_process(
+    address: &str,
+    status: &NodeStatus,
+    summary: &ClusterSummary,
+    admin: &AdminClient,
+) -> Result<()> {
+    let Some(NodeEntry { info, .. }) = find_entry(status.info.id, summary) else { return Ok(()) };
+    let listed_address = &info.grpc_address;
+    // A copied configuration file may also repeat `advertise.grpc`.
+    let is_listed = *listed_address == status.info.grpc_address
+        && (listed_address == address
+            || admin
+                .get_node(listed_address)
+                .get_status()
+                .await
+                .is_ok_and(|s| s.boot == status.boot));
+    if is_listed {
+        return Ok(());
+    }
+    let message = format!("node ID {} belongs to {listed_address}, not to {address}", info.id);
+    Err(ExitStatus::Refused.into_error(message))
 }
 
 async fn find_endpoint(id: NodeId, endpoints: &[NodeClient]) -> Result<NodeInfo> {

@@ -1,6 +1,7 @@
 //! `cluster`: inspects the cluster and changes its membership.
 
 mod confirm_disks;
+mod executed_changes;
 mod health;
 mod membership;
 mod status;

@@ -152,6 +152,8 @@ fn find_unready_reason(status: &NodeStatus, context: &FrontendContext) -> Option
         return None;
     } else if let Some(problem) = find_lost_majority(status) {
         problem.message
+    } else if *replica_count == 0 && status.peers.iter().any(|peer| !peer.is_reachable) {
+        "the node reaches no other node".to_owned()
     } else if voting_replica_count < replica_count {
         format!("{voting_replica_count} of {replica_count} replicas vote")
     } else {

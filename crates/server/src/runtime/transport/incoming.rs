@@ -359,6 +359,11 @@ impl Connection {
                         }
                         None => {
                             let hello = check_hello(&frame.payload, endpoint)?;
+                            if hello.sender == endpoint.info.id {
+                                let address = &endpoint.info.peer_address;
+                                let conflict = senders.reject_probe(&hello, address, now_us);
+                                return Err(ConnectionError::Conflict(conflict));
+                            }
                             senders
                                 .admit_sender(&hello, &self.last_frame_us, now_us)
                                 .map_err(ConnectionError::Conflict)?;

@@ -237,6 +237,10 @@ impl Transport {
                 self.outgoing.set_address(node, address.clone());
             }
         }
+        if self.outgoing.take_probe_rejection() {
+            let NodeInfo { id, peer_address, .. } = &self.endpoint.info;
+            self.incoming.get_senders_mut().record_duplicate(*id, peer_address, now_us);
+        }
         self.outgoing.handle_resolutions(now_us);
         self.handle_arrivals(now_us);
         if let Some(socket) = &self.socket {

@@ -32,6 +32,7 @@ pub struct OutgoingConnections {
     session_indexes: FxHashMap<SessionId, usize>,
     outbox: Outbox,
     has_logged_conflict: bool,
+    is_probe_rejected: bool,
 }
 
 impl OutgoingConnections {
@@ -48,6 +49,7 @@ impl OutgoingConnections {
             session_indexes,
             outbox,
             has_logged_conflict: false,
+            is_probe_rejected: false,
         }
     }
 
@@ -254,7 +256,14 @@ impl OutgoingConnections {
             let (id, peer) = (self.endpoint.info.id.0, connection.node.0);
             tracing::error!(id, peer, "rejected: another process runs with this node's id");
         }
+        self.is_probe_rejected |= matches!(error, ConnectionError::Conflict(_))
+            && connection.node == self.endpoint.info.id;
         connection.handle_failure(error, now_us);
+    }
+
+    /// Returns whether a process with this node's ID has rejected a connection to that ID since the last call.
+    pub fn take_probe_rejection(&mut self) -> bool {
+        std::mem::take(&mut self.is_probe_rejected)
     }
 
     /// Forgets the idle connections, and does the periodic work of the others.

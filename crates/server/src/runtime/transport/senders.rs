@@ -79,7 +79,7 @@ impl SenderTable {
             let first_conflict_us = *incumbent.first_conflict_us.get_or_insert(now_us);
             let is_confirmed = now_us >= first_conflict_us + CONFIRMATION_DURATION_US;
             if is_confirmed {
-                self.record_duplicate(hello, now_us);
+                self.record_duplicate(hello.sender, &hello.address, now_us);
             }
             return Err(Conflict { is_confirmed });
         }
@@ -95,8 +95,19 @@ impl SenderTable {
         Ok(())
     }
 
-    fn record_duplicate(&mut self, Hello { sender, address, .. }: &Hello, now_us: u64) {
-        if self.duplicates.insert(*sender, (address.clone(), now_us)).is_none() {
+    /// Rejects a `hello` under this node's own ID, with which a process asks whether that ID's listed address is in use.
+    /// One with `own_address` is this process, under another name.
+    pub fn reject_probe(&mut self, hello: &Hello, own_address: &str, now_us: u64) -> Conflict {
+        let is_confirmed = hello.address != own_address;
+        if is_confirmed {
+            self.record_duplicate(hello.sender, &hello.address, now_us);
+        }
+        Conflict { is_confirmed }
+    }
+
+    /// Records that the process that advertises `address` is a second one with the ID `sender`.
+    pub fn record_duplicate(&mut self, sender: NodeId, address: &str, now_us: u64) {
+        if self.duplicates.insert(sender, (address.to_owned(), now_us)).is_none() {
             tracing::warn!(peer = sender.0, address, "rejecting a second process with a node's ID");
             self.has_changed = true;
         }

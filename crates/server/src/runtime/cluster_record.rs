@@ -1,0 +1,41 @@
+//! Remembers a node's cluster outside its data directory, so that a start without the volume is not taken for a new node.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use epochkv_consensus::NodeId;
+
+/// A file in the marker directory with the ID of the cluster that a node last belonged to.
+pub struct ClusterRecord {
+    path: PathBuf,
+    cluster_id: Option<u64>,
+}
+
+impl ClusterRecord {
+    /// Reads the record of `node`. `directory_hash` stands for its `cluster_name` and `data_directory`.
+    pub fn read(marker_directory: &Path, node: NodeId, directory_hash: &str) -> io::Result<Self> {
+        let path = marker_directory.join(format!("node-{node}-cluster-{directory_hash}"));
+        let cluster_id = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => {
+                result.and_then(|text| text.trim().parse().map(Some).map_err(io::Error::other))
+            }
+        };
+        let cluster_id =
+            cluster_id.map_err(|error| io::Error::other(format!("{path:?}: {error}")))?;
+        Ok(Self { path, cluster_id })
+    }
+
+    pub fn get_cluster_id(&self) -> Option<u64> {
+        self.cluster_id
+    }
+
+    /// Writes the running node's `cluster_id`, if it has one and the record differs.
+    pub fn update_file(&mut self, cluster_id: Option<u64>) -> io::Result<()> {
+        if let Some(id) = cluster_id.filter(|_| cluster_id != self.cluster_id) {
+            epochkv_storage::replace_file(&self.path, format!("{id}\n").as_bytes())?;
+            self.cluster_id = cluster_id;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,31 @@
+# An empty data directory passed for a new node
+
+FA30, known as K18. Found by an independent test of the known limits, by a model, which wrote its scripts.
+
+## How it showed
+
+An emptied node whose seeds were down joined another cluster of its name, and answered with that cluster's data. `cluster init`
+succeeded on nodes that had all started without their volumes, and reads then answered "not found".
+
+## Cause
+
+After 3 s without a seed, or at once without any seeds, a node took the cluster of any sender. Nothing outside the data directory
+said that the node had belonged to a cluster.
+
+## Fix
+
+A node records its cluster's ID in `marker_directory`. An empty node with a record joins only that cluster, through any of its nodes. One
+without a record joins only the cluster of a seed that answers it. `cluster init` refuses an empty node with a record unless forced, and
+`cluster add` refuses one with the record of another cluster.
+
+The default `marker_directory` is in memory. After a reboot of every machine without its volume, nothing is left that distinguishes the
+nodes from new ones, and `cluster init` succeeds. The command line makes the check, so one of an earlier release does not.
+
+## Test
+
+`crates/node/tests/cluster_choice.rs`, where two tests replace the one that required the fallback, and
+`init_of_nodes_that_started_without_their_volumes_needs_force` in `crates/epochkv/tests/cli/cluster_identity.rs`.
+
+## Cost
+
+An empty node without a record waits until a seed with data runs. A new cluster with the old name, IDs and paths needs `--force`.
