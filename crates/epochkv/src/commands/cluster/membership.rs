@@ -16,7 +16,7 @@ use serde_json::json;
 use super::executed_changes::ExecutedChanges;
 use crate::connection::parse_endpoint;
 use crate::exit_status::{ExitStatus, convert_cluster_error};
-use crate::output::{format_count, join_items, print_outcome};
+use crate::output::{format_count, join_items, note_output_error, print_outcome};
 use crate::progress::WaitArguments;
 
 /// The time between two surveys while peers still reach a node that is to be declared lost.
@@ -90,7 +90,7 @@ pub(super) async fn run_init(
         "node_count": node_count,
         "replica_count": genesis.replica_count,
     });
-    print_outcome(is_json, json, text)?;
+    note_output_error(print_outcome(is_json, json, text));
     Ok(ExitStatus::Success)
 }
 
@@ -365,6 +365,6 @@ async fn find_endpoint(id: NodeId, endpoints: &[NodeClient]) -> Result<NodeInfo>
 
 fn print_change(action: &str, nodes: Vec<NodeId>, is_json: bool) -> Result<ExitStatus> {
     let text = format!("{action} node {}", join_items(&nodes, ", "));
-    print_outcome(is_json, json!({"action": action, "nodes": nodes}), text)?;
+    note_output_error(print_outcome(is_json, json!({"action": action, "nodes": nodes}), text));
     Ok(ExitStatus::Success)
 }
