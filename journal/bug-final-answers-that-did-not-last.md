@@ -13,6 +13,9 @@ that record like any other. The read ignored the time, and the removal measured 
 step `RemoveUnlessExempt` of cluster version 4 keeps the permanent IDs that were answered as cancelled or expired, and those that expire within an
 hour of the command's time. `--include-cancelled` removes the former, so that they cannot fill a cluster permanently.
 
+An independent test of the core, by a model, then found the same for an ID with a short lifetime that had been answered as expired: after its removal, a node with a
+slow clock executed it. Those records now stay too (`short_lived_id_that_was_answered_as_expired_never_executes_after_a_removal`).
+
 **Not changed.** A client's plain retry of a removed permanent ID executes again. It cannot be told from a new ID without the record, whose removal is
 the command's purpose, and no answer has promised otherwise. The first step of the reproduction of FA24 expects the opposite.
 

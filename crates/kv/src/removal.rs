@@ -25,7 +25,7 @@ pub struct IdSelection {
 /// The records of an [`IdSelection`] that stay, since cluster version 4. The default exempts none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct IdExemptions {
-    /// Whether the permanent IDs that were answered as cancelled or expired stay. Only their records keep them from executing.
+    /// Whether the IDs that were answered as cancelled or expired stay, if only their records keep them from executing.
     pub keeps_cancellations: bool,
     /// A permanent ID with this stamp or a later one stays.
     pub permanent_from_s: Option<u32>,

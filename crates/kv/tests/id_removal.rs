@@ -195,3 +195,13 @@ fn read_gives_no_result_after_the_lifetime() {
     let statuses = [60, 61].map(|age_s| find_status(&store, &id, INCREMENT, NOW_S + age_s));
     assert_eq!(statuses, [Some(Applied), Some(IdExpired)]);
 }
+
+/// The expiry precedes the first expired interval, and the retry has the time of a slow clock.
+#[test]
+fn short_lived_id_that_was_answered_as_expired_never_executes_after_a_removal() {
+    let exemptions = IdExemptions { keeps_cancellations: true, ..IdExemptions::default() };
+    let (mut store, id) = (Store::create_first(NOW_S), create_id(NOW_S - 10, 1));
+    assert_eq!(increment_counter(&mut store, &id, NOW_S, Some(NOW_S)).status, IdExpired);
+    store = remove_unless_exempt(store, NOW_S + 1, exemptions);
+    assert_eq!(increment_counter(&mut store, &id, NOW_S, Some(NOW_S - 70)).status, IdExpired);
+}

@@ -50,7 +50,7 @@ pub struct RemoveArguments {
     /// Every ID that exists when its range is counted, also if wrong clocks have dated it in the future; stop the writers first
     #[arg(long, group = "age")]
     any_age: bool,
-    /// Also the permanent IDs that were answered as cancelled or expired; their writes can then execute
+    /// Also the IDs that were answered as cancelled or expired; their writes can then execute
     #[arg(long)]
     include_cancelled: bool,
     /// Count the selected IDs, and remove nothing

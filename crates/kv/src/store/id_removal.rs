@@ -62,6 +62,10 @@ impl IdSelection {
 impl IdExemptions {
     fn contains_record(&self, id: EncodedId, record: &[u8]) -> bool {
         if id.expiry_s != NO_EXPIRY {
+            // Such an ID is selected only if it was answered as expired, and its removal leaves no trace.
+            if self.keeps_cancellations && !id.has_long_lifetime() {
+                return true;
+            }
             let remaining_s = self.time_s.and_then(|time_s| id.expiry_s.checked_sub(time_s));
             return remaining_s.is_some_and(|remaining_s| remaining_s <= DEFAULT_LIFETIME_S);
         }
