@@ -2,6 +2,8 @@
 //!
 //! A node without replicas exchanges it with the members of the configuration log instead, to learn their clocks.
 
+use std::collections::BTreeMap;
+
 use epochkv_consensus::NodeId;
 
 use super::{Links, Peer};
@@ -10,6 +12,12 @@ use crate::format::{Gossip, NodeCondition, PeerMessage};
 const GOSSIP_INTERVAL_US: u64 = 1_000_000;
 /// A peer's older reading of its wall clock does not count.
 const MAX_READING_AGE_MS: i64 = 4_000;
+/// After a longer silence, a peer's gossip may have waited in the link or in this node's socket.
+const MAX_GOSSIP_GAP_MS: i64 = 2_000;
+/// A reading that puts a peer's clock further back than this looks like one that has waited.
+const MAX_READING_DELAY_MS: i64 = 1_000;
+/// The time within which new gossip follows the gossip that has waited.
+const BACKLOG_DURATION_US: u64 = 2_500_000;
 
 #[derive(Debug, Default)]
 pub(super) struct GossipSchedule {
@@ -19,6 +27,8 @@ pub(super) struct GossipSchedule {
     clock_sources: Vec<NodeId>,
     /// The peers that get gossip at the next tick, because some writes wait for the clocks.
     early_receivers: Vec<NodeId>,
+    /// When the first of the readings arrived that are ignored because they may have waited, by peer.
+    backlog_starts_us: BTreeMap<NodeId, u64>,
 }
 
 impl Peer {
@@ -90,9 +100,33 @@ impl Links {
         receivers
     }
 
+    /// Returns the time and the offset of the previous reading of `sender`, if a new one with `offset_ms` may have waited
+    /// during a partition or a pause. It would make the peer's clock look slow by that time.
+    fn find_reading_before_backlog(
+        &mut self,
+        sender: NodeId,
+        offset_ms: i64,
+        now_us: u64,
+    ) -> Option<(u64, i64)> {
+        let start_us = self.gossip.backlog_starts_us.remove(&sender).unwrap_or(now_us);
+        let peer = self.find_peer(sender)?;
+        let (wall_ms, previous_ms) = (peer.gossip.wall_ms, peer.wall_offset_ms?);
+        let received_at_ms = (wall_ms as i64).wrapping_sub(previous_ms);
+        let may_have_waited = (now_us / 1000) as i64 - received_at_ms > MAX_GOSSIP_GAP_MS
+            && offset_ms < previous_ms.saturating_sub(MAX_READING_DELAY_MS)
+            && now_us < start_us + BACKLOG_DURATION_US;
+        may_have_waited.then(|| {
+            self.gossip.backlog_starts_us.insert(sender, start_us);
+            (wall_ms, previous_ms)
+        })
+    }
+
     /// Stores the `gossip` of `sender`. Returns whether it may change the members that an epoch should name.
-    pub fn handle_gossip(&mut self, sender: NodeId, gossip: Gossip, now_us: u64) -> bool {
-        let wall_offset_ms = (gossip.wall_ms as i64).wrapping_sub((now_us / 1000) as i64);
+    pub fn handle_gossip(&mut self, sender: NodeId, mut gossip: Gossip, now_us: u64) -> bool {
+        let mut wall_offset_ms = (gossip.wall_ms as i64).wrapping_sub((now_us / 1000) as i64);
+        if let Some(previous) = self.find_reading_before_backlog(sender, wall_offset_ms, now_us) {
+            (gossip.wall_ms, wall_offset_ms) = previous;
+        }
         let peer = self.get_peer_mut(sender);
         let (old, new) = (&peer.gossip.condition, &gossip.condition);
         let has_changed = old.suspected != new.suspected || old.is_leaving != new.is_leaving;
@@ -102,5 +136,38 @@ impl Links {
             self.gossip.early_receivers.push(sender);
         }
         has_changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::BootId;
+
+    use super::*;
+
+    const OFFSET_MS: i64 = 1_800_000_000_000;
+
+    /// Delivers gossip that was sent at `sent_ms` at `now_ms`, and returns the error of the peer's offset.
+    fn deliver_gossip(links: &mut Links, sent_ms: u64, now_ms: u64) -> Option<i64> {
+        let wall_ms = sent_ms.saturating_add_signed(OFFSET_MS);
+        links.handle_gossip(NodeId(2), Gossip { wall_ms, ..Gossip::default() }, now_ms * 1000);
+        Some(links.find_peer(NodeId(2))?.find_wall_offset_ms(now_ms * 1000)? - OFFSET_MS)
+    }
+
+    #[test]
+    fn reading_that_waited_does_not_count_and_a_clock_that_stays_behind_does() {
+        let mut links = Links::new(NodeId(1), BootId(1), &Default::default());
+        links.monitor_peer(NodeId(2), 0);
+        let deliveries = [
+            ((1_000, 1_000), Some(0)),
+            ((2_000, 70_000), None),
+            ((3_000, 70_010), None),
+            ((70_500, 70_500), Some(0)),
+            ((50_000, 80_000), None),
+            ((53_000, 83_000), Some(-30_000)),
+        ];
+        for ((sent_ms, now_ms), expected) in deliveries {
+            assert_eq!(deliver_gossip(&mut links, sent_ms, now_ms), expected, "now_ms {now_ms}");
+        }
     }
 }

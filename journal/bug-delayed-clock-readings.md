@@ -1,0 +1,15 @@
+# Gossip that had waited made right clocks look slow
+
+Found by an independent test of the core, by a model.
+
+**Symptom.** Just after a partition, IDs executed seconds after their lifetime. After a pause of 70 s, a node answered plain writes with `IDEXPIRED`.
+
+**Cause.** A peer's clock reading was dated by its arrival, so one that had waited in a link or a socket made the peer look slow by that time.
+
+**Fix.** After a silence of over 2 s, readings that put the peer's clock back by over 1 s are ignored for 2.5 s, within which new gossip arrives.
+
+**Limit.** This bounds no delay. A link that stays slow for longer still makes its peer look slow; an exact bound needs the sender's monotonic time in the gossip.
+
+**Test.** `reading_that_waited_does_not_count_and_a_clock_that_stays_behind_does` in `crates/node/src/network/gossip.rs`.
+
+**Cost.** A peer that returns with a slower clock counts up to 3.5 s later.
