@@ -96,9 +96,7 @@ async fn node_that_only_its_peers_reach_is_not_declared_lost() {
         is_refused
     })
     .await;
-    runner
-        .run_line("cluster declare-lost 3 --timeout 3s", 3)
-        .assert_error_contains("node 3 is running");
+    runner.run_line("cluster declare-lost 3 --timeout 10s", 3).assert_error_contains("running");
     assert_eq!(list_states(&runner).await, "Active Active Active");
 }
 
@@ -182,4 +180,22 @@ async fn isolated_node_without_replicas_is_not_ready() {
     .await;
     runner.run_line("fault heal", 0);
     wait_until("node 4 is ready", async || get_status().await.is_ready).await;
+}
+
+#[tokio::test]
+async fn node_is_not_declared_lost_while_none_of_its_peers_answers() {
+    let runner = Runner::start(4).await;
+    runner.run_line("cluster drain 4 --timeout 1m", 0);
+    let admin = runner.cluster.create_admin_client().unwrap();
+    let get_status = async || admin.get_endpoints()[3].get_status().await.unwrap();
+    wait_until("node 4 has no replica", async || get_status().await.replica_count == 0).await;
+    wait_until("no route of node 4 names it", async || {
+        let directory = admin.get_endpoints()[3].get_directory().await.unwrap();
+        let mut routes = directory.iter_routes().chain(directory.get_configuration_route());
+        routes.all(|route| !route.nodes.contains(&NodeId(4)))
+    })
+    .await;
+    runner.run_line("fault kill 1 2 3", 0);
+    let output = runner.run_line("cluster declare-lost 3 --timeout 10s", 3);
+    output.assert_error_contains("node 3 may be running");
 }

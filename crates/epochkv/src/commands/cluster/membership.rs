@@ -237,12 +237,13 @@ pub(super) async fn run_declare_lost(
             _ if arguments.force || report.entry.state == NodeState::Lost => break survey,
             Ok(status) if is_voter(status, &survey) => "is running and votes".to_owned(),
             Ok(_) => break survey,
-            Err(_) if peers.is_empty() => break survey,
+            Err(_) if peers.is_empty() && !are_range_peers_silent(lost, &survey) => break survey,
             // Peers notice a stop only after their failure timeout.
             Err(_) if Instant::now() < deadline => {
                 tokio::time::sleep(SURVEY_INTERVAL).await;
                 continue;
             }
+            Err(_) if peers.is_empty() => "may be running: none of its peers answers".to_owned(),
             Err(error) => format!(
                 "is running: node {} reaches it, and only this command does not ({error})",
                 join_items(&peers, ", ")
@@ -286,6 +287,17 @@ fn list_reaching_nodes(node: NodeId, survey: &Survey) -> Vec<NodeId> {
         .filter(|status| status.peers.iter().any(|peer| peer.node == node && peer.is_reachable))
         .map(|status| status.info.id)
         .collect()
+}
+
+/// Returns whether `node` shares ranges with nodes that are not lost, and none of them has answered.
+fn are_range_peers_silent(node: NodeId, survey: &Survey) -> bool {
+    let routes = survey.ranges.iter().map(|range| &range.route.nodes);
+    let members: BTreeSet<_> = routes.filter(|nodes| nodes.contains(&node)).flatten().collect();
+    let mut peers = (survey.nodes.iter())
+        .filter(|peer| peer.entry.info.id != node && members.contains(&peer.entry.info.id))
+        .filter(|peer| peer.entry.state != NodeState::Lost)
+        .peekable();
+    peers.peek().is_some() && peers.all(|peer| peer.status.is_err())
 }
 
 fn find_entry(node: NodeId, summary: &ClusterSummary) -> Option<&NodeEntry> {
