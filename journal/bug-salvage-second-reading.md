@@ -15,7 +15,8 @@ plan. After seven differences the directory is left out, with a `damage` line. C
 the differences that somebody has thought of, and the digest covers all.
 
 **Tests.** `no_single_faulty_read_changes_a_salvage` fails or corrupts each read of a salvage in turn, and
-`directory_whose_readings_never_agree_is_left_out` corrupts all. Half of the simulator's salvages are repeated with one faulty read;
-the mutant `salvage-assumes-equal-readings` removes the comparison.
+`directory_whose_readings_never_agree_is_left_out` corrupts all. Half of the simulator's salvages are repeated with one faulty read,
+and with a sector that stays unreadable from some read on. The mutant `salvage-assumes-equal-readings` removes the comparison. Only the second fault
+finds it, since the replay itself compares the readings within one pass.
 
 **Cost.** Directories that are no source are read twice instead of once. Each difference repeats the second pass.

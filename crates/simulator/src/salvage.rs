@@ -1,7 +1,8 @@
 //! Salvages copies of the data directories during the faults, as if all nodes had stopped at that moment.
 //!
 //! Every range that the salvage calls complete must have the writes that were acknowledged until then. Without a lost
-//! disk, all directories together must give only complete ranges. Both also hold if one read fails or returns a wrong bit.
+//! disk, all directories together must give only complete ranges. Both also hold if one read fails or returns a wrong bit, and the
+//! first if a sector becomes unreadable during the salvage.
 
 use epochkv_node::{SalvagedRange, salvage_directories};
 use epochkv_storage::{MemoryFileSystem, ReadFault};
@@ -34,7 +35,9 @@ impl Simulation {
     pub(crate) fn check_salvage(&mut self, indexes: &[usize]) -> Result<(), Failure> {
         let copy_directory = |&index: &usize| self.machines[index].disk.data.create_deep_copy();
         let directories = Vec::from_iter(indexes.iter().map(copy_directory));
-        for SalvagedRange { description, .. } in self.salvage_copies(indexes, &directories)? {
+        for SalvagedRange { description, .. } in
+            self.salvage_copies(indexes, &directories, false)?
+        {
             let is_complete = description.defect.is_none();
             let name = if is_complete { "sim_salvage_complete" } else { "sim_salvage_incomplete" };
             self.counters.add_count(name, 1);
@@ -48,7 +51,9 @@ impl Simulation {
             let wrong_bit = ReadFault::WrongBit(random.draw_bits());
             let fault = random.choose_item(&[ReadFault::Error, wrong_bit]);
             data.inject_read_fault(random.draw_uniform(0..=read_count - 1), fault);
-            self.salvage_copies(indexes, &directories)?;
+            self.salvage_copies(indexes, &directories, false)?;
+            data.inject_read_fault(random.draw_uniform(0..=read_count - 1), ReadFault::BadSector);
+            self.salvage_copies(indexes, &directories, true)?;
             self.counters.add_count("sim_salvage_read_fault", 1);
         }
         Ok(())
@@ -59,12 +64,13 @@ impl Simulation {
         &self,
         indexes: &[usize],
         directories: &[MemoryFileSystem],
+        has_bad_sector: bool,
     ) -> Result<Vec<SalvagedRange>, Failure> {
         let ranges = salvage_directories(directories).map_err(|error| {
             self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
         })?;
         let has_lost_data = self.machines.iter().any(|machine| machine.last_damage.is_some());
-        let is_whole = indexes.len() == self.machines.len() && !has_lost_data;
+        let is_whole = indexes.len() == self.machines.len() && !has_lost_data && !has_bad_sector;
         self.check_salvaged_ranges(&ranges, is_whole).map_err(|message| {
             let message = format!("the salvage of the machines {indexes:?}: {message}");
             self.create_failure(FailureKind::History, message)

@@ -37,6 +37,8 @@ pub enum ReadFault {
     Error,
     /// One bit of the result is wrong: the one at this index, modulo the bit count of the read.
     WrongBit(u64),
+    /// The read fails with `EIO`, and so does every later one at the same offset of that file.
+    BadSector,
 }
 
 #[derive(Debug, Default)]
@@ -53,6 +55,8 @@ struct Disk {
     read_count: u64,
     /// By the value of `read_count` at the start of their read.
     read_faults: BTreeMap<u64, ReadFault>,
+    /// The file name and the offset of each [`ReadFault::BadSector`] that has occurred.
+    bad_sectors: Vec<(String, u64)>,
     /// The file whose opening fails.
     damaged_inode_name: Option<String>,
 }
@@ -294,7 +298,11 @@ impl FileHandle for MemoryFile {
         let disk = &mut *lock(&self.disk);
         let fault = disk.read_faults.remove(&disk.read_count);
         disk.read_count += 1;
-        if fault == Some(ReadFault::Error) {
+        if fault == Some(ReadFault::BadSector) {
+            disk.bad_sectors.push((self.name.clone(), offset));
+        }
+        let is_bad = |sector: &(String, u64)| sector.1 == offset && sector.0 == self.name;
+        if fault == Some(ReadFault::Error) || disk.bad_sectors.iter().any(is_bad) {
             return Err(StorageError::from_io("read", &self.name, rustix::io::Errno::IO));
         }
         let inode = lock(&self.inode);
