@@ -75,7 +75,7 @@ fn read_file(directory: &MemoryFileSystem, name: &str) -> Option<Vec<u8>> {
 #[derive(Debug, Default)]
 pub(crate) struct Disk {
     pub data: MemoryFileSystem,
-    /// The boots that have run on `data`, or on the directory that it is a copy of.
+    /// The boots that have run on `data`, or on a directory from which it or one of its segments was copied.
     pub boots: Vec<BootId>,
     pub marker: MemoryFileSystem,
     /// The marker directory of another machine on which the node has run since its last damage.
@@ -154,20 +154,17 @@ impl Disk {
     pub fn damage_file(&mut self, name: &str, random: &mut Random) -> FileDamage {
         use FileDamage::{FlippedBit, OlderCopy, Removal, Truncation};
         let mut content = read_file(&self.data, name).unwrap_or_default();
-        let older_copy =
-            random.find_item(&self.backups).and_then(|backup| read_file(&backup.data, name));
+        let backup = random.find_item(&self.backups);
         // The end of a file is padding or unused space.
         let used_size = content.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
-        let (kind, content) = match (
-            random.choose_item(&[FlippedBit, Truncation, Removal, OlderCopy, OlderCopy]),
-            older_copy,
-        ) {
-            (OlderCopy, Some(older_copy)) => (OlderCopy, Some(older_copy)),
-            (Truncation, _) if used_size > 0 => {
+        let kind = random.choose_item(&[FlippedBit, Truncation, Removal, OlderCopy, OlderCopy]);
+        let (kind, content) = match kind {
+            OlderCopy if self.restore_file(name, backup).is_some() => return OlderCopy,
+            Truncation if used_size > 0 => {
                 content.truncate(random.draw_index(0..used_size));
                 (Truncation, Some(content))
             }
-            (FlippedBit | OlderCopy, _) if used_size > 0 => {
+            FlippedBit | OlderCopy if used_size > 0 => {
                 content[random.draw_index(0..used_size)] ^= 1 << random.draw_index(0..8);
                 (FlippedBit, Some(content))
             }
@@ -179,11 +176,18 @@ impl Disk {
 
     /// Replaces the file `name` by its copy in any backup, if that has one.
     pub fn restore_older_copy(&mut self, name: &str, random: &mut Random) {
-        let content =
-            random.find_item(&self.backups).and_then(|backup| read_file(&backup.data, name));
-        if content.is_some() {
-            self.replace_file(name, content);
+        self.restore_file(name, random.find_item(&self.backups));
+    }
+
+    /// Replaces the file `name` by its copy in `backup`. Returns `None` if there is no such copy.
+    fn restore_file(&mut self, name: &str, backup: Option<DirectoryCopy>) -> Option<()> {
+        let DirectoryCopy { data, boots } = backup?;
+        self.replace_file(name, Some(read_file(&data, name)?));
+        // A segment from before an erasure or a rollback continues the log that the backup's boots wrote.
+        if name.ends_with(".segment") {
+            self.boots.extend(boots);
         }
+        Some(())
     }
 
     /// Durably applies `change`. Returns `None` if there is nothing to apply it to.
@@ -192,8 +196,7 @@ impl Disk {
             FileChange::Remove(name) => {
                 read_file(&self.data, name).map(|_| self.replace_file(name, None))
             }
-            FileChange::Restore(name) => read_file(&self.backups.last()?.data, name)
-                .map(|content| self.replace_file(name, Some(content))),
+            FileChange::Restore(name) => self.restore_file(name, self.backups.last().cloned()),
             FileChange::CorruptFirstBatch => {
                 self.corrupt_batch(read_log(&self.data).ok()?.flatten().next()?)
             }

@@ -116,6 +116,7 @@ impl Simulation {
     /// Checks that a copy of the directory at `index` can be exported and started, whatever has happened to its files.
     fn check_multiple_damages(&mut self, index: usize) -> Result<(), Failure> {
         let original = self.machines[index].disk.data.clone();
+        let original_boots = self.machines[index].disk.boots.clone();
         let names = original.list_files().expect("listing cannot fail");
         for _ in 0..self.random.draw_uniform(2..=5) {
             if let Some(name) = self.random.find_item(&names) {
@@ -124,6 +125,7 @@ impl Simulation {
         }
         self.recover_copy(index)?;
         let damaged = std::mem::replace(&mut self.machines[index].disk.data, original);
+        self.machines[index].disk.boots = original_boots;
         salvage_directories(&[damaged]).map(drop).map_err(|error| {
             self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
         })
