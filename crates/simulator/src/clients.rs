@@ -17,8 +17,7 @@ use crate::{Failure, FailureKind, Scenario};
 
 /// The outcome of an expired write stays unknown, and the checker's search is exponential in the count of those.
 const MAX_UNCERTAIN_ID_COUNT: usize = 16;
-/// The checker's step limits. An undecided history is searched again with the next one. The first is so low that a few
-/// thousand seeds exercise that.
+/// The checker's step limits. An undecided history is searched again with the next one.
 const STEP_LIMITS: [usize; 3] = [0, 20_000_000, 2_000_000_000];
 
 #[derive(Debug)]
@@ -417,20 +416,27 @@ impl Simulation {
         for attempt in std::mem::take(&mut self.clients.attempts).values() {
             self.clients.record_attempt(attempt, Outcome::Unknown, now_us);
         }
-        let mut report = checker::CheckReport::default();
-        for step_limit in STEP_LIMITS {
-            let options = CheckOptions { step_limit: Some(step_limit), ..CheckOptions::default() };
-            report = checker::check_history(&self.clients.history, &options);
-            if !report.is_undecided() {
-                break;
-            }
-            self.counters.add_count("sim_history_undecided", 1);
-        }
+        let (report, undecided_count) = search_history(&self.clients.history);
+        self.counters.add_count("sim_history_undecided", undecided_count);
         report
             .is_ok()
             .then_some(())
             .ok_or_else(|| self.create_failure(FailureKind::History, report.to_string()))
     }
+}
+
+/// Checks `history` with each of the [`STEP_LIMITS`] until it is decided. Also returns the count of undecided searches.
+fn search_history(history: &History) -> (checker::CheckReport, u64) {
+    let (mut report, mut undecided_count) = (checker::CheckReport::default(), 0);
+    for step_limit in STEP_LIMITS {
+        let options = CheckOptions { step_limit: Some(step_limit), ..CheckOptions::default() };
+        report = checker::check_history(history, &options);
+        if !report.is_undecided() {
+            break;
+        }
+        undecided_count += 1;
+    }
+    (report, undecided_count)
 }
 
 fn get_counter_name(request: &Request, response: &Response) -> &'static str {
@@ -453,5 +459,34 @@ fn get_counter_name(request: &Request, response: &Response) -> &'static str {
         Response::Refused(Refusal::Full(_)) => "sim_response_full",
         Response::Refused(_) => "sim_response_refused",
         Response::Unknown => "sim_response_unknown",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_kv::ReadResult;
+
+    use super::*;
+
+    /// Five of ten unknown adds of even numbers explain a counter of 30, and none an odd one.
+    #[test]
+    fn undecided_search_is_repeated_until_it_has_the_right_verdict() {
+        for (counter, is_linearizable) in [("30", true), ("31", false)] {
+            let mut history = History::new();
+            for index in 1..=10 {
+                let operation =
+                    Operation::Add { delta: 2 * index, min: None, max: None, if_present: false };
+                let command =
+                    Command { key: "key".into(), request_id: index.to_string().into(), operation };
+                history.record(
+                    b"key",
+                    &checker::Event::from_command(&command, Outcome::Unknown, 1, 2),
+                );
+            }
+            let result = ReadResult { value: Some(counter.into()), version: 5 };
+            history.record(b"key", &checker::Event::from_get((&result).into(), 3, 4));
+            let (report, undecided_count) = search_history(&history);
+            assert_eq!((report.is_ok(), undecided_count), (is_linearizable, 1), "{report}");
+        }
     }
 }
