@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, EpochNumber, LogPosition, RangeId};
+use epochkv_consensus::{BootId, LogPosition, RangeId};
 use epochkv_kv::MemoryUse;
 use epochkv_storage::{SnapshotHeader, SpareSpace, StorageError};
 
 use super::checkpoint_trigger::{CheckpointTrigger, MIN_LIMIT_BYTES};
+use super::file_queue::{FileGroup, FileQueue};
 use super::verification::VerificationCursor;
 use crate::context::NodeContext;
 use crate::format::LogRecord;
-use crate::job::{FileContent, JobKind, VerifiedFiles};
-use crate::range::{Range, RangeTable};
+use crate::job::{JobKind, VerifiedFiles};
+use crate::range::RangeTable;
 use crate::{ClusterVersion, Job};
 
 /// The slowest that snapshots are written, and the longest that one job may take, since other jobs wait behind it.
@@ -19,80 +20,27 @@ const MIN_SNAPSHOT_BYTES_PER_S: u64 = 4 << 20;
 const MAX_JOB_DURATION_S: f64 = 4.0;
 /// A job's rate is fixed at its start, so it must end before a burst at this rate adds `max_log_bytes` to the log.
 const BURST_LOG_BYTES_PER_S: f64 = (128 << 20) as f64;
-/// Small files share a job and its syncs, up to this count and until they reach this size.
-pub(super) const MAX_JOB_FILE_COUNT: usize = 256;
-pub(super) const JOB_TARGET_BYTES: u64 = 1 << 20;
 const RETRY_INTERVAL_US: u64 = 5_000_000;
 /// The interval between two searches for files to write, each of which visits every range.
 const SEARCH_INTERVAL_US: u64 = 100_000;
-
-/// A file that a checkpoint has yet to write.
-#[derive(Clone, Copy, Debug)]
-enum PendingFile {
-    Replica(RangeId),
-    /// It is queued only once every replica has its file.
-    RemovedRange {
-        id: RangeId,
-        epoch_number: EpochNumber,
-    },
-}
 
 /// A running checkpoint.
 #[derive(Debug)]
 struct Checkpoint {
     /// The batches below this position become unnecessary.
     target: LogPosition,
-    pending_files: Vec<PendingFile>,
+    pending_files: FileQueue,
     next_search_us: u64,
 }
 
 impl Checkpoint {
     fn new(context: &NodeContext) -> Self {
         let target = context.log.get_next_position();
-        Self { target, pending_files: Vec::new(), next_search_us: 0 }
+        Self { target, pending_files: FileQueue::default(), next_search_us: 0 }
     }
 
     fn is_needed(&self, dirty_since: Option<LogPosition>) -> bool {
         dirty_since.is_some_and(|position| position < self.target)
-    }
-
-    /// Queues the files that need the batches below the target. A split or a snapshot can add some at any time.
-    fn search_files(&mut self, ranges: &RangeTable) {
-        let replicas = ranges.iter().filter(|range| self.is_needed(range.data.dirty_since));
-        self.pending_files = replicas.map(|range| PendingFile::Replica(range.data.id)).collect();
-        // Until the parts of a split have files of their own, replay rebuilds them from the parent's file.
-        if self.pending_files.is_empty() {
-            let removed = ranges.removed.iter();
-            self.pending_files = removed
-                .filter(|(_, removed)| self.is_needed(removed.dirty_since))
-                .map(|(&id, removed)| PendingFile::RemovedRange {
-                    id,
-                    epoch_number: removed.epoch_number,
-                })
-                .collect();
-        }
-    }
-
-    /// Returns the content of `file` and its approximate size, if the checkpoint still needs it.
-    fn take_content(
-        &self,
-        file: PendingFile,
-        ranges: &mut RangeTable,
-    ) -> Option<(FileContent, u64)> {
-        match file {
-            PendingFile::Replica(id) => {
-                let range = ranges.find_mut(id)?;
-                range.data.dirty_since.take_if(|position| *position < self.target)?;
-                Some((FileContent::from_replica(range), estimate_file_bytes(range)))
-            }
-            PendingFile::RemovedRange { id, epoch_number } => {
-                // With another number, the replica has returned and was split since the search.
-                let removed = ranges.removed.get_mut(&id);
-                let removed = removed.filter(|removed| removed.epoch_number == epoch_number)?;
-                removed.dirty_since.take()?;
-                Some((FileContent::from_removed(removed), 0))
-            }
-        }
     }
 }
 
@@ -121,12 +69,6 @@ pub(super) fn create_header(position: LogPosition, context: &NodeContext) -> Sna
         cluster_id: context.get_metadata().cluster_id.unwrap_or(0),
         cluster_version: context.get_cluster_version().0,
     }
-}
-
-/// Returns the approximate size of the snapshot file of `range`.
-pub(super) fn estimate_file_bytes(range: &Range) -> u64 {
-    range.data.durable.state.get_memory_use().stored_bytes
-        + range.replica.get_log().get_payload_bytes() as u64
 }
 
 impl Checkpointer {
@@ -186,7 +128,7 @@ impl Checkpointer {
         };
         checkpoint.next_search_us = context.get_time_us() + SEARCH_INTERVAL_US;
         ranges.forget_recorded_splits(context);
-        checkpoint.search_files(ranges);
+        checkpoint.pending_files = FileQueue::search_files(ranges, checkpoint.target);
         if !checkpoint.pending_files.is_empty() || checkpoint.is_needed(find_incoming_position()) {
             return;
         }
@@ -221,21 +163,11 @@ impl Checkpointer {
         context: &mut NodeContext,
     ) {
         let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.has_job) else { return };
-        let (mut files, mut total_bytes) = (Vec::new(), 0);
-        while files.len() < MAX_JOB_FILE_COUNT && total_bytes < JOB_TARGET_BYTES {
-            let Some(file) = checkpoint.pending_files.pop() else { break };
-            let (PendingFile::Replica(id) | PendingFile::RemovedRange { id, .. }) = file;
-            // A file written in the middle of a snapshot would make replay skip the snapshot's first parts.
-            if !is_installing(id)
-                && let Some((content, byte_count)) = checkpoint.take_content(file, ranges)
-            {
-                files.push((id, content));
-                total_bytes += byte_count;
-            }
-        }
-        if files.is_empty() {
+        let Some(FileGroup { files, total_bytes }) =
+            checkpoint.pending_files.take_group(ranges, is_installing)
+        else {
             return;
-        }
+        };
         checkpoint.next_search_us = 0;
         let max_duration_s = (context.get_settings().max_log_bytes as f64 / BURST_LOG_BYTES_PER_S)
             .min(MAX_JOB_DURATION_S);
@@ -269,7 +201,7 @@ impl Checkpointer {
                 self.files.retain(|id, _| !ids.contains(id));
                 // The checkpoint keeps its target and its other files, so that it ends although errors recur.
                 if let Some(checkpoint) = &mut self.checkpoint {
-                    checkpoint.pending_files.clear();
+                    checkpoint.pending_files = FileQueue::default();
                     checkpoint.next_search_us = context.get_time_us() + RETRY_INTERVAL_US;
                 }
                 // A range may have been split since the job started. Its parts have no file, and depend on its own.

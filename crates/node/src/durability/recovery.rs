@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{BootId, DiskTrust, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, LogOutline, SnapshotHeader, Snapshots, StorageError};
 
-use super::checkpoint::{JOB_TARGET_BYTES, MAX_JOB_FILE_COUNT, create_header, estimate_file_bytes};
+use super::checkpoint::create_header;
+use super::file_queue::FileQueue;
 use super::log_summary::LogSummary;
 use super::replay::{RecoveredNode, Replayed, replay_directory};
 use super::salvage::{SalvagedRange, find_snapshot_writer};
 use super::trust::assess_boot;
 use super::{Checkpointer, SetAsideFiles, SnapshotWorker, Storage, TrustAssessor};
-use crate::job::FileContent;
 use crate::range::SnapshotError;
 use crate::{ClusterVersion, NodeConfig, Time};
 
@@ -160,36 +160,14 @@ fn save_replicas<F: FileSystem>(
     let positions = files.values().map(|header| LogPosition(header.position));
     let position = positions.fold(node.context.log.get_last_position(), Ord::max) + 1;
     let header = create_header(position, &node.context);
-    let mut replicas = Vec::new();
-    for range in node.ranges.iter_mut() {
-        if range.data.dirty_since.take().is_some() {
-            range.replica.lower_trust(DiskTrust::Unusable);
-            replicas.push((
-                range.data.id,
-                FileContent::from_replica(range),
-                estimate_file_bytes(range),
-            ));
-        }
+    for range in node.ranges.iter_mut().filter(|range| range.data.dirty_since.is_some()) {
+        range.replica.lower_trust(DiskTrust::Unusable);
     }
-    let removed = node.ranges.removed.iter_mut().filter_map(|(&id, removed)| {
-        removed.dirty_since.take()?;
-        Some((id, FileContent::from_removed(removed), 0))
-    });
-    // The parts of a split have their files before the parent loses its own.
-    for mut contents in [replicas, removed.collect()] {
-        files.extend(contents.iter().map(|&(id, ..)| (id, header)));
-        while !contents.is_empty() {
-            // The disk holds the old and the new files of a group at once.
-            let (mut group, mut total_bytes) = (Vec::new(), 0);
-            while group.len() < MAX_JOB_FILE_COUNT
-                && total_bytes < JOB_TARGET_BYTES
-                && let Some((id, content, byte_count)) = contents.pop()
-            {
-                group.push((id.0, content.into_chunks()));
-                total_bytes += byte_count;
-            }
-            Snapshots::new(data.clone()).write(header, group)?;
-        }
+    let mut queue = FileQueue::search_files(&node.ranges, LogPosition(u64::MAX));
+    while let Some(group) = queue.take_group(&mut node.ranges, |_| false) {
+        files.extend(group.files.iter().map(|&(id, _)| (id, header)));
+        let contents = group.files.into_iter().map(|(id, content)| (id.0, content.into_chunks()));
+        Snapshots::new(data.clone()).write(header, contents)?;
     }
     Ok(position.0)
 }

@@ -342,6 +342,7 @@ impl Replay {
                             epoch_number,
                             dirty_since: Some(position),
                             split: Some(closing),
+                            interval: None,
                         };
                         self.node.ranges.insert_removed(id, removed);
                     }

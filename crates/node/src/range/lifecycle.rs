@@ -71,6 +71,7 @@ impl RangeTable {
                     epoch_number: data.epoch_number,
                     dirty_since: data.dirty_since,
                     split: Some(closing.clone()),
+                    interval: Some(data.interval.clone()),
                 },
             );
         }
@@ -145,7 +146,8 @@ impl RangeTable {
         position: LogPosition,
     ) {
         let dirty_since = self.find(id).and_then(|range| range.data.dirty_since).or(Some(position));
-        self.insert_removed(id, RemovedRange { epoch_number, dirty_since, split: None });
+        let interval = self.find(id).map(|range| range.data.interval.clone());
+        self.insert_removed(id, RemovedRange { epoch_number, dirty_since, split: None, interval });
     }
 
     /// Drops the closings of the splits whose parts are all recorded, and so held by a majority.

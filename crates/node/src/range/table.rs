@@ -26,6 +26,8 @@ pub(crate) struct RemovedRange {
     /// The closing that split the range, until the parts are recorded. If this node is the only one that has executed it,
     /// and loses a part, the other members get it from here: they may lack the quorum to choose it again.
     pub split: Option<Arc<Closing>>,
+    /// The replica's keys, if this boot has held it. Only replicas within them can depend on its file.
+    pub interval: Option<KeyInterval>,
 }
 
 /// What the table stores in each replica.

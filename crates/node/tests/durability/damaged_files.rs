@@ -284,6 +284,96 @@ fn start_with_a_damaged_log_needs_no_room_for_a_second_copy_of_all_snapshots() {
     assert_eq!(process.get_counter("damaged_log_found"), 1);
 }
 
+/// Returns a node with 12 ranges of 2 MiB that have split since their snapshots. Its disk has room for one such range
+/// beside the `log_bytes` that the log may gain, and so far less than a second copy.
+fn split_all_ranges(log_bytes: u64) -> Fixture {
+    let mut fixture = Fixture::new();
+    // docs/storage.md: data_bytes + 3 × max_log_bytes + 2 × the largest range.
+    fixture.data.set_capacity((24 + 3 * 4 + 2 * 2) << 20);
+    let list_keys = |suffix| (0..12).map(move |index| format!("a{index:02}{suffix}"));
+    let split_ranges = |fixture: &mut Fixture, suffix| {
+        let expected_count = fixture.process.node.get_status().replica_count + 12;
+        let keys = list_keys(suffix).map(Into::into).collect();
+        fixture
+            .run_step([Request::Configure(ConfigCommand::Split { keys, reason: "test".into() })]);
+        (0..300).for_each(|_| fixture.run_step([]));
+        assert_eq!(fixture.process.node.get_status().replica_count, expected_count);
+    };
+    split_ranges(&mut fixture, "");
+    for key in list_keys("/a").chain(list_keys("/z")) {
+        fixture.run_step([create_sized_put(&key, 1, 1 << 20)]);
+        (0..30).for_each(|_| fixture.run_step([]));
+    }
+    for _ in 0..2 {
+        let checkpoint_count = fixture.process.get_counter("checkpoint");
+        fixture.write_until(|fixture| fixture.process.get_counter("checkpoint") > checkpoint_count);
+    }
+    let checkpoint_count = fixture.process.get_counter("checkpoint");
+    split_ranges(&mut fixture, "/m");
+    assert_eq!(fixture.process.get_counter("checkpoint"), checkpoint_count);
+    assert_eq!(fixture.process.get_counter("snapshot_failed"), 0);
+    let capacity = fixture.data.get_used_size() + (2 << 20) + 100_000 + log_bytes;
+    assert!(capacity <= 40 << 20, "capacity {capacity} exceeds the documented size");
+    fixture.data.set_capacity(capacity);
+    fixture
+}
+
+fn count_keys(data: &MemoryFileSystem) -> usize {
+    let ranges = salvage_directories(std::slice::from_ref(data)).unwrap();
+    let keys = (0..12).flat_map(|index| ["a", "z"].map(|name| format!("a{index:02}/{name}")));
+    keys.filter(|key| ranges.iter().any(|range| range.store.get(key.as_bytes()).value.is_some()))
+        .count()
+}
+
+#[test]
+fn checkpoint_after_splits_and_a_damaged_log_need_room_for_only_one_range() {
+    let mut fixture = split_all_ranges(4 << 20);
+    let checkpoint_count = fixture.process.get_counter("checkpoint");
+    fixture.write_until(|fixture| {
+        assert_eq!(fixture.process.get_counter("snapshot_failed"), 0);
+        fixture.process.get_counter("checkpoint") > checkpoint_count
+    });
+    fixture.data.create_file("erasure-in-progress", Caching::Buffered).unwrap();
+    let process = Process::start(2, &fixture.data, &fixture.marker);
+    assert_eq!(process.get_counter("damaged_log_found"), 1);
+    assert_eq!(count_keys(&fixture.data), 24);
+}
+
+#[test]
+fn start_with_a_damaged_log_after_splits_needs_room_for_only_one_range() {
+    let fixture = split_all_ranges(0);
+    fixture.data.create_file("erasure-in-progress", Caching::Buffered).unwrap();
+    let process = Process::start(2, &fixture.data, &fixture.marker);
+    assert_eq!(process.get_counter("damaged_log_found"), 1);
+    assert_eq!(count_keys(&fixture.data), 24);
+}
+
+/// A parent must keep its file until all of its parts have theirs, also if a part splits during the checkpoint.
+#[test]
+fn crash_after_any_job_of_a_checkpoint_with_splits_loses_no_replica() {
+    let mut fixture = Fixture::new();
+    ["b", "c", "x"].into_iter().for_each(|key| fixture.split_range(key));
+    let mut has_split = false;
+    while fixture.process.get_counter("checkpoint") == 1 {
+        let key = if has_split { "y" } else { "a" };
+        let put = create_sized_put(key, fixture.process.now.monotonic_us, 1 << 20);
+        let needs_write = fixture.process.node.get_status().data_bytes < 2 << 20 || !has_split;
+        for job in fixture.process.run_step(needs_write.then_some(put)).jobs {
+            let file_count = fixture.data.list_files().unwrap().len();
+            let result = fixture.process.worker.run(job, drop);
+            if !has_split && fixture.data.list_files().unwrap().len() > file_count {
+                fixture.split_range("d");
+                has_split = true;
+            }
+            fixture.process.node.handle_job_result(result);
+            let (data, marker) =
+                (fixture.data.create_deep_copy(), fixture.marker.create_deep_copy());
+            assert_eq!(Process::start(2, &data, &marker).get_counter("replica_lost"), 0);
+        }
+    }
+    assert!(has_split);
+}
+
 /// The checkpoint needs four jobs, and every third job fails.
 #[test]
 fn checkpoint_ends_although_snapshot_errors_recur() {
