@@ -142,12 +142,13 @@ impl Command {
     /// Returns whether a node at its memory or disk limit must refuse this command.
     ///
     /// Deletes and resolves stay available there, and so does an add on an existing counter with
-    /// an ID that expires.
-    pub fn may_grow_data(&self) -> bool {
+    /// an ID that expires. `has_value` tells whether the key exists.
+    pub fn may_grow_data(&self, has_value: impl FnOnce() -> bool) -> bool {
         match self.operation {
             Operation::Put { .. } | Operation::Restore(_) => true,
             Operation::Add { if_present, .. } => {
-                !if_present || crate::get_request_expiry_s(&self.request_id).is_none()
+                crate::get_request_expiry_s(&self.request_id).is_none()
+                    || !(if_present || has_value())
             }
             Operation::Delete { .. }
             | Operation::Resolve

@@ -374,11 +374,10 @@ impl NodeContext {
     /// Takes the total of this node's replicas. Returns whether that has changed the fullness.
     pub fn record_memory_use(&mut self, memory: MemoryUse) -> bool {
         let has_changed = self.capacity.record_memory_use(memory, &self.config.settings);
-        // Only the start and the end of an exemption are logged: a restart shrinks it again.
-        let exempt_bytes = self.capacity.get_exempt_record_bytes();
-        if (exempt_bytes == 0) != (self.metadata.extension.exempt_record_bytes == 0)
-            && self.get_cluster_version() >= ClusterVersion::V3
-        {
+        // A shrinking exemption is not logged: a restart shrinks it again.
+        let exempt_bytes = self.capacity.get_restart_exemption_bytes();
+        let get_phase = |byte_count| (byte_count == 0, byte_count == u64::MAX);
+        if get_phase(exempt_bytes) != get_phase(self.metadata.extension.exempt_record_bytes) {
             self.update_metadata(|metadata| metadata.extension.exempt_record_bytes = exempt_bytes);
         }
         has_changed
@@ -389,8 +388,23 @@ impl NodeContext {
         self.capacity.exempt_records(record_bytes);
     }
 
+    pub fn set_receiving_exempt_records(&mut self, is_receiving: bool) {
+        self.capacity.set_receiving_exempt_records(is_receiving);
+    }
+
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.capacity.set_disk_full(is_full);
+    }
+
+    /// See [`Capacity::record_disk_headroom`].
+    pub fn record_disk_headroom(&mut self, headroom_bytes: u64) {
+        self.capacity.record_disk_headroom(headroom_bytes);
+    }
+
+    /// Returns whether the disk is too full for a new replica of range `id`. The configuration log is small, and
+    /// freeing a disk may need it.
+    pub fn lacks_disk_space(&self, id: RangeId) -> bool {
+        self.capacity.is_disk_full() && id != RangeId::CONFIGURATION
     }
 
     pub fn record_exhausted_peer(&mut self, node: NodeId) {

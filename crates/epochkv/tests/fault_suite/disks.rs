@@ -5,6 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use epochkv_api::{NodeState, OperatorCommand};
 use epochkv_client::RefusalReason;
 use epochkv_consensus::NodeId;
 use epochkv_local_cluster::{ClusterOptions, ProcessState};
@@ -100,4 +101,37 @@ async fn nearly_full_disk_refuses_growth_but_not_reads_or_deletes() {
             .await;
     }
     cluster.verify_replicas().await;
+}
+
+/// Nodes 1 and 6 share a region, so each holds half of the ranges.
+#[tokio::test]
+async fn node_with_a_full_disk_refuses_the_replicas_of_a_failed_node() {
+    const VALUE_SIZE: usize = 100_000;
+    let (ClusterOptions { binary, .. }, _directory) = create_options();
+    let cluster = TestCluster::start(ClusterOptions { binary, ..common::create_options(10) }).await;
+    let keys = Vec::from_iter((0..40).map(|index| format!("key/{index:02}").into()));
+    let split = OperatorCommand::Split { keys: keys.clone(), reason: "a test".into() };
+    cluster.admin.configure(&split).await.unwrap();
+    cluster.admin.wait_until_settled(common::TIMEOUT).await.unwrap();
+    let client = common::connect_client(&cluster, None).await;
+    for key in keys {
+        client.put(key, vec![b'v'; VALUE_SIZE]).await.unwrap();
+    }
+    let (full_node, failed_node) = (NodeId(1), NodeId(6));
+    start_fault(&cluster, full_node, "nearly-full");
+    cluster.kill_nodes(&[full_node]).await.unwrap();
+    cluster.restart_nodes(&[full_node]).await;
+    cluster.verify_replicas().await;
+    let get_status = async || cluster.get_node(full_node).get_status().await.unwrap();
+    let max_data_bytes = get_status().await.data_bytes + VALUE_SIZE as u64 / 2;
+
+    cluster.kill_nodes(&[failed_node]).await.unwrap();
+    let command = OperatorCommand::SetNodeState { node: failed_node, state: NodeState::Lost };
+    cluster.admin.configure(&command).await.unwrap();
+    common::wait_until("node 1 has refused 10 moves", async || {
+        let status = get_status().await;
+        assert!(status.data_bytes < max_data_bytes, "data_bytes is {}", status.data_bytes);
+        status.counters.get("move_refused").is_some_and(|&count| count >= 10)
+    })
+    .await;
 }

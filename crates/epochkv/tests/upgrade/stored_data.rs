@@ -198,3 +198,43 @@ async fn request_records_of_an_import_stop_no_write_after_the_upgrade() {
         Current.run_line(&cluster, "cluster status --wait 1m").await;
     }
 }
+
+#[tokio::test]
+async fn request_records_of_an_import_stop_no_write_after_a_restart_at_version_2() {
+    let cluster = Release::First.start_cluster(3, &["max_data_bytes=800000"]).await;
+    import_rows(Release::First, &cluster).await;
+    let nodes = cluster.list_nodes();
+    cluster.terminate_nodes(&nodes).await.unwrap();
+    cluster.set_binary(&Current.get_binary()).await.unwrap();
+    // The version cannot rise without the last node.
+    cluster.start_nodes(&nodes[..2]).await.unwrap();
+    common::wait_until("two upgraded nodes accept a put", async || {
+        Current.try_line(&cluster, "put new-0 1").await.status.success()
+    })
+    .await;
+    cluster.kill_nodes(&nodes[..2]).await.unwrap();
+    Current.start_nodes(&cluster, &nodes).await;
+    Current.run_line(&cluster, "put new-1 1").await;
+    Current.run_line(&cluster, "cluster status --wait 1m").await;
+}
+
+#[tokio::test]
+async fn request_records_of_an_import_stop_no_write_after_a_rebuild() {
+    let cluster = Release::First.start_cluster(3, &["max_data_bytes=800000"]).await;
+    import_rows(Release::First, &cluster).await;
+    let nodes = cluster.list_nodes();
+    cluster.terminate_nodes(&nodes).await.unwrap();
+    Current.start_nodes(&cluster, &nodes).await;
+    wait_for_rise(&cluster, &nodes).await;
+    for round in 0..2 {
+        cluster.terminate_nodes(&nodes[..1]).await.unwrap();
+        if round == 0 {
+            cluster.wipe_nodes(&nodes[..1]).await.unwrap();
+        }
+        cluster.restart_nodes(&nodes[..1]).await;
+        cluster.verify_replicas().await;
+        Current.run_line(&cluster, &format!("put new-{round} 1")).await;
+        let status = cluster.get_node(nodes[0]).get_status().await.unwrap();
+        assert!((800_000..status.max_data_bytes).contains(&status.data_bytes), "{status:?}");
+    }
+}

@@ -394,4 +394,6 @@ pub(crate) enum PeerMessage<M = Message> {
     },
     /// An operator has declared these members of an epoch that the receiver seals as lost.
     LostNodes(Vec<NodeId>),
+    /// The image that the receiver has requested may hold request records that the sender exempts from its limit.
+    ExemptRecords,
 }

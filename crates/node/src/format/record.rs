@@ -38,7 +38,8 @@ pub(crate) struct Metadata {
 /// The fields of [`Metadata`] that cluster version 1 lacks. Append new ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct MetadataExtension {
-    /// Since cluster version 3: the size of the records from version 1 that do not count against `max_data_bytes`.
+    /// The size of the records from version 1 that do not count against `max_data_bytes`. Only a directory that a release
+    /// with this field has raised from version 1 has it at version 2.
     pub exempt_record_bytes: u64,
     /// Since cluster version 4.
     pub stamp_history: StampHistory,

@@ -86,7 +86,9 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::ForwardWithFirstUse { request, .. } => {
                 request.get_min_version().max(ClusterVersion::V4)
             }
-            Self::RejectFirstUse { .. } | Self::LostNodes(_) => ClusterVersion::V4,
+            Self::RejectFirstUse { .. } | Self::LostNodes(_) | Self::ExemptRecords => {
+                ClusterVersion::V4
+            }
         }
     }
 }

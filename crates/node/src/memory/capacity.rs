@@ -39,7 +39,11 @@ pub(crate) struct Capacity {
     base_record_bytes: Option<u64>,
     /// The size of the records that do not count, because they come from cluster version 1, which counted none.
     exempt_record_bytes: u64,
+    /// Whether the node is rebuilding replicas from a donor that has an exemption, and so exempts the records that arrive.
+    is_receiving_exempt_records: bool,
     is_disk_full: bool,
+    /// The stored size up to which moves leave the disk above its minimum of free space, if that was measured.
+    disk_limit_bytes: Option<u64>,
     /// The reachable peers that say they are at their limit.
     full_peers: Vec<NodeId>,
     exhausted_until_us: BTreeMap<NodeId, u64>,
@@ -63,6 +67,17 @@ impl Capacity {
         self.is_disk_full = is_full;
     }
 
+    /// Takes the free space of the disk beyond its minimum. A replica that arrives takes its size twice: in the log,
+    /// and then in its snapshot.
+    pub fn record_disk_headroom(&mut self, headroom_bytes: u64) {
+        self.disk_limit_bytes = Some(self.stored_bytes.saturating_add(headroom_bytes / 2));
+    }
+
+    /// Returns the stored size up to which the disk has room for moving replicas.
+    pub fn get_disk_limit_bytes(&self) -> u64 {
+        if self.is_disk_full { 0 } else { self.disk_limit_bytes.unwrap_or(u64::MAX) }
+    }
+
     pub fn get_exempt_record_bytes(&self) -> u64 {
         self.exempt_record_bytes
     }
@@ -73,13 +88,22 @@ impl Capacity {
         self.exempt_record_bytes = record_bytes;
     }
 
+    pub fn set_receiving_exempt_records(&mut self, is_receiving: bool) {
+        self.is_receiving_exempt_records = is_receiving;
+    }
+
+    /// Returns the exemption that a restart must begin with. It is `u64::MAX` while the exemption still grows.
+    pub fn get_restart_exemption_bytes(&self) -> u64 {
+        if self.is_receiving_exempt_records { u64::MAX } else { self.exempt_record_bytes }
+    }
+
     /// Takes the total of this node's replicas. Returns whether that has changed the fullness.
     pub fn record_memory_use(&mut self, memory: MemoryUse, settings: &Settings) -> bool {
         let (limit_bytes, reserve_bytes) = (settings.max_data_bytes, settings.get_reserve_bytes());
         self.stored_bytes = memory.stored_bytes;
         self.exempt_record_bytes =
             match memory.stored_bytes > limit_bytes / 100 * EXEMPTION_END_PERCENT {
-                true => self.exempt_record_bytes.min(memory.record_bytes),
+                true => self.get_restart_exemption_bytes().min(memory.record_bytes),
                 false => 0,
             };
         let limit_bytes = limit_bytes.saturating_add(self.exempt_record_bytes);
@@ -200,6 +224,19 @@ mod tests {
             record_sizes(capacity, sizes_mib),
             [Available, Full, Available, Full, Available, Full]
         );
+    }
+
+    #[test]
+    fn disk_limit_counts_a_moving_replica_twice_and_is_zero_on_a_full_disk() {
+        let mut capacity = Capacity::default();
+        let memory = MemoryUse { stored_bytes: 100, record_bytes: 0 };
+        capacity.record_memory_use(memory, &Settings::default());
+        capacity.record_disk_headroom(60);
+        // A replica that arrives before the next measurement does not raise the limit.
+        capacity.record_memory_use(MemoryUse { stored_bytes: 120, ..memory }, &Settings::default());
+        assert_eq!(capacity.get_disk_limit_bytes(), 130);
+        capacity.set_disk_full(true);
+        assert_eq!(capacity.get_disk_limit_bytes(), 0);
     }
 
     #[test]

@@ -184,6 +184,11 @@ impl Node {
         self.context.set_disk_full(is_full);
     }
 
+    /// Takes the free disk space beyond the size at which the disk is full. It limits the replicas that move here.
+    pub fn record_disk_headroom(&mut self, headroom_bytes: u64) {
+        self.context.record_disk_headroom(headroom_bytes);
+    }
+
     /// Returns the cluster's identity, which never changes once the node has one.
     pub fn get_cluster_id(&self) -> Option<u64> {
         self.context.get_metadata().cluster_id

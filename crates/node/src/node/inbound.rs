@@ -342,6 +342,7 @@ impl Node {
                     self.wake_ranges();
                 }
             }
+            PeerMessage::ExemptRecords => self.context.set_receiving_exempt_records(true),
             PeerMessage::ReserveExhausted => self.context.record_exhausted_peer(sender),
             PeerMessage::FetchDirectory { since_version } => {
                 self.configuration.handle_directory_fetch(sender, since_version, &mut self.context)

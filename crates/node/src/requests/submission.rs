@@ -191,7 +191,10 @@ impl RequestRouter {
         };
         let is_accepted = match fullness {
             Fullness::Available => true,
-            Fullness::Full => !command.may_grow_data(),
+            Fullness::Full => !command.may_grow_data(|| {
+                let store = range.data.durable.state.find_store();
+                store.is_some_and(|store| store.get(&command.key).value.is_some())
+            }),
             Fullness::Exhausted => range.data.durable.state.find_store().is_some_and(|store| {
                 self.pending.write_budget.frees_memory(command, store, range.data.nodes.len())
             }),

@@ -61,9 +61,12 @@ impl CatchUp {
     /// Returns whether the node still requires the epoch, and a copy could still replace what it has.
     pub fn is_needed(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
         let (own_id, epoch) = (context.get_own_id(), &self.epoch);
+        // The image of a new replica could take the space that the log needs, which would stop the node.
+        let lacks_space =
+            ranges.find(epoch.range).is_none() && context.lacks_disk_space(epoch.range);
         let is_required = match epoch.find_member(own_id) {
             Some(_) => !context.is_recorded_elsewhere(epoch),
-            None => context.get_time_us() < self.learner_until_us,
+            None => context.get_time_us() < self.learner_until_us && !lacks_space,
         };
         let is_possible = match ranges.find(epoch.range) {
             Some(range) => range.data.epoch_number < epoch.number || range.needs_donor(),
@@ -76,7 +79,7 @@ impl CatchUp {
                 && context.links.shares_range(member.node)
                 && context.is_usable_peer(member.node)
         };
-        let is_postponed = context.is_slow()
+        let is_postponed = (context.is_slow() || lacks_space)
             && epoch.members.iter().filter(is_voter).count() >= epoch.get_quorum_size();
         is_required && is_possible && !context.is_leaving() && !is_postponed
     }

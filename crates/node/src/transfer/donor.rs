@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{EpochNumber, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
-use crate::Channel;
 use crate::background_budget::scale_by_delay;
 use crate::context::NodeContext;
-use crate::format::{HeldState, SnapshotParts, StreamItem};
+use crate::format::{HeldState, PeerMessage, SnapshotParts, StreamItem};
 use crate::network::{AwaitedSync, SNAPSHOT_WINDOW_BYTES};
 use crate::range::{OutgoingStream, Range, RangeTable, SnapshotTarget, send_item};
+use crate::{Channel, ClusterVersion};
 
 /// The most snapshot bytes per flush, which bounds the delay that a transfer adds to votes.
 const MAX_BURST_BYTES: i64 = 256 << 10;
@@ -126,6 +126,14 @@ impl Donor {
                     send_item(node, range, stream, StreamItem::CaughtUp, context);
                 }
             } else {
+                // A member that rebuilds its replica cannot refuse it, and would otherwise stop the range's writes.
+                if held.is_none()
+                    && local.data.nodes.contains(&node)
+                    && context.get_capacity().get_exempt_record_bytes() > 0
+                    && context.get_cluster_version() >= ClusterVersion::V4
+                {
+                    context.links.send_message(node, &PeerMessage::ExemptRecords);
+                }
                 self.request_count += 1;
                 let queue = self.queues.entry(node).or_default();
                 let snapshot = QueuedSnapshot {

@@ -123,6 +123,9 @@ impl CatchUps {
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) {
+        if self.by_range.is_empty() {
+            context.set_receiving_exempt_records(false);
+        }
         for &id in [RangeId::CONFIGURATION].iter().chain(urgent) {
             self.check_catch_up(id, ranges, context);
             self.request_stream(id, ranges, context);

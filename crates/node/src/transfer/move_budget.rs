@@ -1,7 +1,8 @@
-//! Decides whether a replica that is moving to this node fits within `max_data_bytes`.
+//! Decides whether a replica that is moving to this node fits within `max_data_bytes`, and on its disk.
 //!
 //! A refused move leaves the range on its present members. Without this check, the replacement of one failed node
-//! could double the data of another, which would then refuse the writes of all its ranges, or run out of memory.
+//! could double the data of another, which would then refuse the writes of all its ranges, or run out of memory
+//! or disk space.
 
 use std::collections::BTreeMap;
 
@@ -47,13 +48,20 @@ impl MoveBudget {
         context: &mut NodeContext,
     ) -> bool {
         self.reserved_bytes.retain(|&id, _| is_catching_up(id) && ranges.find(id).is_none());
-        if range_bytes == 0 || is_catching_up(epoch.range) || ranges.find(epoch.range).is_some() {
+        let is_admitted = range_bytes == 0 || is_catching_up(epoch.range);
+        if ranges.find(epoch.range).is_some()
+            || is_admitted && !context.lacks_disk_space(epoch.range)
+        {
             return true;
         }
         let stored_bytes = ranges.get_totals().get_memory_use().stored_bytes
             + self.reserved_bytes.values().sum::<u64>();
         let limit_bytes = compute_limit_bytes(epoch, context);
-        if stored_bytes.saturating_add(range_bytes) <= limit_bytes {
+        let disk_limit_bytes = match epoch.range {
+            RangeId::CONFIGURATION => u64::MAX,
+            _ => context.get_capacity().get_disk_limit_bytes(),
+        };
+        if stored_bytes.saturating_add(range_bytes.max(1)) <= limit_bytes.min(disk_limit_bytes) {
             self.reserved_bytes.insert(epoch.range, range_bytes);
             return true;
         }
@@ -65,7 +73,8 @@ impl MoveBudget {
                 range_bytes,
                 stored_bytes,
                 limit_bytes,
-                "no room for a replica that should move here; add a node to this region, or raise max_data_bytes"
+                disk_limit_bytes,
+                "no room for a replica that should move here; add a node to this region, raise max_data_bytes, or free disk space"
             );
         }
         false

@@ -1,11 +1,11 @@
 //! The space that a data directory takes, after its keys were deleted.
 
-use epochkv_kv::{Command, Condition, Operation};
-use epochkv_node::Request;
+use epochkv_kv::{Command, Condition, Operation, WriteStatus};
+use epochkv_node::{Refusal, Request, Response};
 use epochkv_storage::OsFileSystem;
 use tempfile::TempDir;
 
-use crate::Process;
+use crate::{CREATED_AT_MS, Process};
 
 const MIB: u64 = 1 << 20;
 const KEY_COUNT: u64 = 60;
@@ -71,4 +71,30 @@ fn node_releases_the_space_of_deleted_keys_when_it_starts_with_a_full_disk() {
     process.node.set_disk_full(true);
     process.run_with_jobs(Vec::new(), 200);
     assert!(get_size_mib(&data) < 90, "size_mib {}", get_size_mib(&data));
+}
+
+#[test]
+fn full_node_accepts_an_add_only_to_an_existing_counter_and_with_an_id_that_expires() {
+    let data = TempDir::new().unwrap();
+    let mut process = start_process(1, &data).apply_genesis();
+    let create_id = |number: u32| {
+        let (high, low) = (CREATED_AT_MS >> 16, CREATED_AT_MS & 0xffff);
+        format!("{high:08x}-{low:04x}-7000-8000-{number:012}/60")
+    };
+    let is_accepted = |process: &mut Process<_>, key: &'static str, request_id: String| {
+        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        let command = Command { key: key.into(), request_id: request_id.into(), operation };
+        let mut requests = vec![Request::Write(command)];
+        match (0..500).find_map(|_| process.run_step(requests.drain(..)).responses.pop()) {
+            Some((_, Response::Write(result))) if result.status == WriteStatus::Applied => true,
+            Some((_, Response::Refused(Refusal::Full(_)))) => false,
+            response => panic!("unexpected response {response:?}"),
+        }
+    };
+    assert!(is_accepted(&mut process, "counter", create_id(1)));
+    process.node.set_disk_full(true);
+    process.run_step([]);
+    assert!(is_accepted(&mut process, "counter", create_id(2)));
+    assert!(!is_accepted(&mut process, "absent", create_id(3)));
+    assert!(!is_accepted(&mut process, "counter", "permanent".into()));
 }

@@ -224,9 +224,7 @@ impl CoreLoop {
             self.finish_sync(batch);
         }
         let now_us = get_monotonic_us();
-        if let Some(is_full) = self.disk_monitor.check_space(now_us) {
-            self.node.set_disk_full(is_full);
-        }
+        self.disk_monitor.check_space(now_us, &mut self.node);
         let sizes = self.cycle.inputs.requests.iter().map(|(request, _)| request.get_size());
         self.memory_purger.record_cycle(sizes, self.node.get_large_record_bytes(), now_us);
         // A lease read is safe only if the clock is read after the request has arrived.

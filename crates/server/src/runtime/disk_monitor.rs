@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use epochkv_node::Node;
+
 use crate::machine;
 
 const CHECK_INTERVAL_US: u64 = 500_000;
@@ -19,15 +21,20 @@ impl DiskMonitor {
         Self { directory, min_free_bytes, next_check_us: 0, is_full: false }
     }
 
-    /// Returns whether the disk is full, if that has changed.
-    pub fn check_space(&mut self, now_us: u64) -> Option<bool> {
+    /// Tells `node` the free space, if a check is due.
+    pub fn check_space(&mut self, now_us: u64, node: &mut Node) {
         if now_us < self.next_check_us {
-            return None;
+            return;
         }
         self.next_check_us = now_us + CHECK_INTERVAL_US;
-        self.record_free_space(machine::get_free_disk_bytes(&self.directory).ok()?)
+        let Ok(free_bytes) = machine::get_free_disk_bytes(&self.directory) else { return };
+        node.record_disk_headroom(free_bytes.saturating_sub(self.min_free_bytes));
+        if let Some(is_full) = self.record_free_space(free_bytes) {
+            node.set_disk_full(is_full);
+        }
     }
 
+    /// Returns whether the disk is full, if that has changed.
     fn record_free_space(&mut self, free_bytes: u64) -> Option<bool> {
         let min_free_disk_bytes = self.min_free_bytes;
         if !self.is_full && free_bytes < min_free_disk_bytes {
