@@ -4,6 +4,7 @@ import contextlib
 import os
 import socket
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -20,8 +21,7 @@ class Proxy:
 
     def __init__(self, target: str) -> None:
         """Starts to listen."""
-        host, port = target.rsplit(":", 1)
-        self._target = (host, int(port))
+        self.set_target(target)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets = [self._listener]
         self._generation = 0
@@ -32,6 +32,11 @@ class Proxy:
     def drop_open_connections(self) -> None:
         """Discards all further data of the open connections, and closes none."""
         self._generation += 1
+
+    def set_target(self, target: str) -> None:
+        """Forwards new connections to `target`, and keeps the open ones."""
+        host, port = target.rsplit(":", 1)
+        self._target = (host, int(port))
 
     def close(self) -> None:
         """Closes the listener and every connection."""
@@ -124,3 +129,31 @@ def test_scan_reads_the_following_ranges_ahead(cluster: Cluster, prefix: str) ->
         while keys[30].encode() not in proxy.received:
             assert time.monotonic() < deadline, "the client has not requested a later range"
             time.sleep(0.02)
+
+
+def test_client_leaves_an_isolated_node_behind_a_load_balancer() -> None:
+    with (
+        start_cluster("--nodes", "3") as cluster,
+        start_proxy(cluster.list_endpoints()[0]) as proxy,
+        Client([proxy.address], timeout_s=TIMEOUT_S) as client,
+    ):
+        client.put("key", "value")
+        cluster.inject_fault("isolate", 1)
+        proxy.set_target(cluster.list_endpoints()[1])
+        assert client.get("key").value == b"value"
+
+
+def test_client_works_after_the_main_thread_has_returned(
+    cluster: Cluster, client: Client, prefix: str
+) -> None:
+    for index in range(3):
+        client.put(f"{prefix}{index}", "value")
+    program = f"""
+import threading, epochkv
+def count_entries():
+    threading.main_thread().join()
+    client = epochkv.Client({cluster.list_endpoints()}, timeout_s={TIMEOUT_S})
+    print(len(list(client.scan("{prefix}", page_size=1))))
+threading.Thread(target=count_entries).start()
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], timeout=TIMEOUT_S) == b"3\n"

@@ -5,9 +5,10 @@ from collections.abc import Iterator
 from types import SimpleNamespace
 
 import pytest
+from conftest import Cluster
 
 from epochkv import Client, IdExpiredError, RefusedError, create_request_id
-from epochkv._request_id import RequestClock
+from epochkv._request_id import RequestClock, format_request_id
 from epochkv.v1 import epochkv_pb2 as proto
 
 
@@ -56,3 +57,27 @@ def test_lifetime_skips_the_expired_times() -> None:
     clock = RequestClock(lambda: iter([response.SerializeToString()]))
     lifetimes_s = [int(clock.create_request_id(s).split("/")[1]) for s in (60, 3_600)]
     assert lifetimes_s == [60, pytest.approx(7_600, abs=60)]
+
+
+def test_float_lifetime_is_rounded_up_and_an_excessive_one_is_rejected() -> None:
+    assert [format_request_id(0, s).split("/")[1] for s in (2.0, 2.5)] == ["2", "3"]
+    for lifetime_s in (2**32, float("inf"), float("nan")):
+        with pytest.raises(ValueError, match="lifetime_s"):
+            create_request_id(lifetime_s)
+
+
+def test_reading_from_before_a_clock_correction_fails_no_write(client: Client, prefix: str) -> None:
+    offsets_s = iter([7_200, 0])
+    client._clock = RequestClock(lambda: iter([encode_time(int(time.time()) + next(offsets_s))]))
+    assert client.add(prefix, 1).counter == 1
+
+
+def test_reading_of_the_time_counts_toward_the_timeout(cluster: Cluster, prefix: str) -> None:
+    def read_directories() -> Iterator[bytes]:
+        time.sleep(2)
+        yield encode_time(int(time.time()))
+
+    with Client(cluster.list_endpoints(), timeout_s=2) as client:
+        client._clock = RequestClock(read_directories)
+        with pytest.raises(RefusedError, match="UNAVAILABLE"):
+            client.add(prefix, 1)

@@ -139,10 +139,12 @@ impl AdminClient {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        self.connector.get_identity().pin_cluster(&self.endpoints, self.get_options()).await?;
-        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let (identity, options) = (self.connector.get_identity(), self.get_options());
+        let deadline = tokio::time::Instant::now() + options.timeout;
+        let first_index = (identity.pin_cluster(&self.endpoints, options, deadline).await?)
+            .unwrap_or_else(|| self.preferred_index.load(Ordering::Relaxed));
         let call = |index: usize| call(&self.endpoints[index]);
-        let (index, result) = call_with_failover(self.get_options(), first_index, call).await?;
+        let (index, result) = call_with_failover(options, first_index, deadline, call).await?;
         self.preferred_index.store(index, Ordering::Relaxed);
         Ok(result)
     }

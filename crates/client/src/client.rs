@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -151,7 +152,16 @@ impl Client {
     ///
     /// Like [`Self::submit`] it gives the node's reply as it is, so the caller must handle the
     /// statuses `IdExpired` and `IdMismatch`.
-    pub async fn execute(&self, mut request: Request) -> Result<Reply, Error> {
+    pub async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        self.execute_after(request, Duration::ZERO).await
+    }
+
+    /// Like [`Self::execute`], for an operation that has already used `elapsed` of its timeout, such as to connect.
+    pub async fn execute_after(
+        &self,
+        mut request: Request,
+        elapsed: Duration,
+    ) -> Result<Reply, Error> {
         request.assign_request_id(self.clock.get_time_ms());
         let request_id = match &request {
             Request::Write(command) => Some(command.request_id.clone()),
@@ -160,7 +170,7 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         self.admit_requests(1)?;
         // If the dispatcher is gone, this drops `sender`, which the receiver reports.
-        let _ = self.inputs.send(Input::Single(request, Recipient::Future(sender)));
+        let _ = self.inputs.send(Input::Single(request, Recipient::Future(sender), elapsed));
         receiver.await.unwrap_or_else(|_| {
             let error = Error::from(create_shutdown_refusal());
             Err(request_id.into_iter().fold(error, Error::into_unknown))

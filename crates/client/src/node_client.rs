@@ -78,7 +78,7 @@ impl NodeClient {
         };
         let status = tokio::time::timeout(timeout, self.get_status()).await;
         let status = status.map_err(|_| create_error(timeout))??;
-        let timeout = timeout + TIMEOUT_PER_REPLICA * status.replica_count;
+        let timeout = timeout.saturating_add(TIMEOUT_PER_REPLICA * status.replica_count);
         let mut client = self.clone();
         Arc::make_mut(&mut client.connector.options).timeout = timeout;
         let replicas = tokio::time::timeout(timeout, client.get_replica_statuses()).await;

@@ -27,6 +27,8 @@ const MAX_FRAME_SIZE: u32 = 1 << 20;
 pub(crate) const MAX_RESPONSE_SIZE: usize = 256 << 20;
 /// The delay between two rounds over all endpoints.
 const ROUND_DELAY: Duration = Duration::from_millis(200);
+/// The upper bound of the options' durations, so that `Duration::MAX` overflows no `Instant`.
+const MAX_DURATION: Duration = Duration::from_secs(365 * 86_400);
 
 /// A connection whose calls carry the credentials.
 pub(crate) type Connection = InterceptedService<Channel, Credentials>;
@@ -64,7 +66,10 @@ pub(crate) struct Connector {
 }
 
 impl Connector {
-    pub(crate) fn new(options: ClientOptions) -> Result<Self, Refusal> {
+    pub(crate) fn new(mut options: ClientOptions) -> Result<Self, Refusal> {
+        for duration in [&mut options.timeout, &mut options.hedge_delay, &mut options.linger] {
+            *duration = MAX_DURATION.min(*duration);
+        }
         let identity = ClusterIdentity::new(options.cluster_id);
         let mut credentials = Credentials { identity, ..Credentials::default() };
         if let Some(token) = &options.token {
@@ -162,13 +167,13 @@ fn find_cause(mut error: &dyn std::error::Error) -> &dyn std::error::Error {
 pub(crate) async fn call_with_failover<T, F: Future<Output = Result<T, Error>>>(
     options: &ClientOptions,
     first_index: usize,
+    deadline: Instant,
     call: impl Fn(usize) -> F,
 ) -> Result<(usize, T), Error> {
     let endpoint_count = options.endpoints.len();
     if endpoint_count == 0 {
         return Err(Refusal::invalid("endpoints is empty").into());
     }
-    let deadline = Instant::now() + options.timeout;
     let mut next_attempt_at = Instant::now();
     let mut attempts = FuturesUnordered::new();
     let (mut attempt_count, mut is_unknown) = (0, false);
@@ -191,7 +196,9 @@ pub(crate) async fn call_with_failover<T, F: Future<Output = Result<T, Error>>>(
                 let attempt = call(index);
                 attempts.push(async move { (index, attempt.await) });
                 attempt_count += 1;
-                next_attempt_at = Instant::now() + options.hedge_delay;
+                // In the first round the open attempts grow exponentially, so that it passes whole silent regions.
+                let divisor = if attempt_count < endpoint_count { attempts.len() as u32 } else { 1 };
+                next_attempt_at = Instant::now() + options.hedge_delay / divisor;
             }
         }
     }

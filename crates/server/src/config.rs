@@ -328,6 +328,14 @@ impl ServerConfig {
                 })?,
             }
         }
+        if let Some(address) = &self.advertise.grpc {
+            let is_authority = address.parse::<hyper::http::uri::Authority>().is_ok();
+            check_field(is_authority, "advertise.grpc", || {
+                format!(
+                    "{address:?} must have the form HOST:PORT, with brackets around an IPv6 address"
+                )
+            })?;
+        }
         self.seeds.iter().try_for_each(|seed| check_host_and_port("seeds.address", &seed.address))
     }
 
@@ -437,6 +445,7 @@ mod tests {
             ("settings.failure_timeout_ms = 1", "settings.failure_timeout_ms 1"),
             ("listen.peer = '0.0.0.0:7003'", "advertise.peer is required"),
             ("seeds = [{ id = 2, address = 'host' }]", "seeds.address \"host\""),
+            ("advertise.grpc = '::1:7000'", "advertise.grpc \"::1:7000\""),
             ("host = ''", "host \"\""),
         ] {
             let error = parse_with(lines).unwrap_err().to_string();

@@ -11,6 +11,8 @@ from epochkv._outcomes import (
     IdExpiredError,
     IdMismatchError,
     ReadResult,
+    RefusalReason,
+    RefusedError,
     ScanEntry,
     WriteResult,
     WriteStatus,
@@ -21,6 +23,8 @@ from epochkv._transport import Transport
 from epochkv.v1 import epochkv_pb2 as proto
 
 _SERVICE = "/epochkv.v1.KeyValue/"
+# A part of the refusal of a request ID whose time is too far ahead.
+_FUTURE_ID = "the time in request_id is"
 _WriteRequest = proto.PutRequest | proto.DeleteRequest | proto.AddRequest | proto.ResolveRequest
 
 
@@ -92,7 +96,8 @@ class Client:
 
     def create_request_id(self, lifetime_s: int = 60) -> str:
         """Returns a new request ID with the cluster's time, which is remembered for that long."""
-        return self._clock.create_request_id(lifetime_s)
+        with self._transport.share_deadline():
+            return self._clock.create_request_id(lifetime_s)
 
     def get(self, key: bytes | str) -> ReadResult:
         """Reads `key`."""
@@ -181,8 +186,22 @@ class Client:
         self, method: str, request: _WriteRequest, key: bytes | str, request_id: bytes | str | None
     ) -> WriteResult:
         request.key = encode_bytes(key)
-        if request_id is None:
-            request_id = self.create_request_id()
+        with self._transport.share_deadline():
+            first_id = self.create_request_id() if request_id is None else request_id
+            try:
+                return self._send_write(method, request, first_id)
+            except RefusedError as error:
+                if error.reason is not RefusalReason.INVALID or _FUTURE_ID not in error.message:
+                    raise
+                # The nodes' clocks went back after the reading. No attempt had an effect.
+                self._clock.expire_reading()
+                if request_id is not None:
+                    raise
+            return self._send_write(method, request, self.create_request_id())
+
+    def _send_write(
+        self, method: str, request: _WriteRequest, request_id: bytes | str
+    ) -> WriteResult:
         request.request_id = encode_bytes(request_id)
         if not request.request_id:
             # The node would make a new ID for every attempt.

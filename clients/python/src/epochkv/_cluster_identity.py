@@ -8,9 +8,11 @@ and initialized again, and would report every key as absent.
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, wait
+from functools import partial
 
 from epochkv._outcomes import RefusalReason, RefusedError
+from epochkv._tasks import start_task
 from epochkv.v1 import epochkv_pb2 as proto
 
 DIRECTORY_METHOD = "/epochkv.v1.Admin/GetDirectory"
@@ -56,11 +58,19 @@ class ClusterIdentity:
 
     def _ask_endpoints(self, timeout_s: float) -> int:
         vote_count = min(_MAX_VOTE_COUNT, len(self._addresses) // 2 + 1)
+        max_wait_s = min(_MAX_WAIT_S, timeout_s / 2)
         clusters: dict[int, list[str]] = {}
         refusals: list[RefusedError] = []
-        executor = ThreadPoolExecutor(2 * _MAX_VOTE_COUNT - 1)
+        is_decided, ends_at = threading.Event(), time.monotonic() + timeout_s
+
+        def ask_endpoint(index: int) -> int:
+            # The further endpoints are asked only if the first ones are slow or do not suffice.
+            if index >= 2 * _MAX_VOTE_COUNT - 1 and is_decided.wait(max_wait_s / 2):
+                raise RefusedError(RefusalReason.UNAVAILABLE, "the cluster is already pinned")
+            return self._read_cluster_id(index, ends_at - time.monotonic())
+
         calls = {
-            executor.submit(self._read_cluster_id, index, timeout_s): address
+            start_task("epochkv-identity", partial(ask_endpoint, index)): address
             for index, address in enumerate(self._addresses)
         }
         deadline: float | None = None
@@ -74,12 +84,12 @@ class ClusterIdentity:
                     except RefusedError as refusal:
                         refusals.append(refusal)
                         continue
-                    deadline = deadline or time.monotonic() + min(_MAX_WAIT_S, timeout_s / 2)
+                    deadline = deadline or time.monotonic() + max_wait_s
                     clusters.setdefault(cluster_id, []).append(address)
                     if len(clusters[cluster_id]) >= vote_count:
                         return cluster_id
         finally:
-            executor.shutdown(wait=False, cancel_futures=True)
+            is_decided.set()
         if not clusters:
             # A node's own refusal says more than a failed connection.
             raise min(refusals, key=lambda refusal: refusal.reason is RefusalReason.UNAVAILABLE)

@@ -1,5 +1,6 @@
 """Request IDs that expire, and the cluster's time for them."""
 
+import math
 import secrets
 import time
 import uuid
@@ -9,6 +10,7 @@ from typing import NamedTuple
 from epochkv.v1 import epochkv_pb2 as proto
 
 _MAX_READING_AGE_S = 10.0
+_MAX_LIFETIME_S = 2**32 - 1
 
 
 def create_request_id(lifetime_s: int = 60) -> str:
@@ -23,10 +25,13 @@ def format_request_id(unix_s: float, lifetime_s: int) -> str:
     """Returns a new ID with the embedded time `unix_s`."""
     if lifetime_s <= 0:
         raise ValueError(f"lifetime_s {lifetime_s} is not positive")
+    # The nodes take an ID with any suffix but such an integer for a permanent one.
+    if not lifetime_s <= _MAX_LIFETIME_S:
+        raise ValueError(f"lifetime_s {lifetime_s} exceeds {_MAX_LIFETIME_S}")
     unix_ms = int(unix_s * 1000)
     # RFC 9562: 48 bits of time, version 7, 12 random bits, variant 0b10, 62 random bits.
     bits = unix_ms << 80 | 7 << 76 | secrets.randbits(12) << 64 | 0b10 << 62 | secrets.randbits(62)
-    return f"{uuid.UUID(int=bits)}/{lifetime_s}"
+    return f"{uuid.UUID(int=bits)}/{math.ceil(lifetime_s)}"
 
 
 class _Reading(NamedTuple):
@@ -53,12 +58,18 @@ class RequestClock:
         """`read_directories` asks one node after the other."""
         self._read_directories = read_directories
         self._reading: _Reading | None = None
+        self._expired_reading: _Reading | None = None
+
+    def expire_reading(self) -> None:
+        """Makes the next ID ask a node for the time."""
+        self._expired_reading = self._reading
 
     def get_time_s(self) -> float:
         """Returns the Unix time for a new ID, and first asks a node unless it did so recently."""
         # A pause of the process can make the first answer old.
         for _ in range(2):
-            if self._reading is not None and self._reading.is_recent():
+            reading = self._reading
+            if reading is not None and reading is not self._expired_reading and reading.is_recent():
                 break
             if (reading := self._read_time()) is None:
                 break

@@ -7,8 +7,9 @@ scan's end, so the parts cover it whether or not the node's directory is current
 
 from collections import deque
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 
+from epochkv._tasks import start_task
 from epochkv._transport import Transport
 from epochkv.v1 import epochkv_pb2 as proto
 
@@ -28,23 +29,19 @@ def iterate_pages(transport: Transport, request: proto.ScanRequest) -> Iterator[
     if not page.HasField("next_start"):
         return
     request.start, request.limit = page.next_start, request.limit or _MAX_PAGE_SIZE
-    executor = ThreadPoolExecutor(_MAX_PART_COUNT, "epochkv-scan")
 
     def request_part(part: proto.ScanRequest) -> _Part:
-        return part, executor.submit(_read_page, transport, part)
+        return part, start_task("epochkv-scan", lambda: _read_page(transport, part))
 
-    try:
-        parts = deque(map(request_part, _divide_request(transport, request)))
-        while parts:
-            part, future = parts.popleft()
-            page = future.result()
-            if page.HasField("next_start"):
-                part.start = page.next_start
-                rest = [part] if parts else _divide_request(transport, part)
-                parts.extendleft(reversed([request_part(each) for each in rest]))
-            yield page
-    finally:
-        executor.shutdown(wait=False, cancel_futures=True)
+    parts = deque(map(request_part, _divide_request(transport, request)))
+    while parts:
+        part, future = parts.popleft()
+        page = future.result()
+        if page.HasField("next_start"):
+            part.start = page.next_start
+            rest = [part] if parts else _divide_request(transport, part)
+            parts.extendleft(reversed([request_part(each) for each in rest]))
+        yield page
 
 
 def _read_page(transport: Transport, request: proto.ScanRequest) -> proto.ScanResponse:

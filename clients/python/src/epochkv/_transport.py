@@ -1,5 +1,6 @@
 """Unary calls with failover between endpoints."""
 
+import contextlib
 import random
 import threading
 import time
@@ -10,9 +11,12 @@ import grpc
 
 from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST, ClusterIdentity
 from epochkv._outcomes import RefusalReason, RefusedError, UnknownOutcomeError
+from epochkv._tasks import start_task
 from epochkv.v1 import epochkv_pb2 as proto
 
 _HEALTH_METHOD = "/grpc.health.v1.Health/Check"
+# The encoded HealthCheckResponse with the status NOT_SERVING.
+_NOT_SERVING = b"\x08\x02"
 _REFUSAL_TRAILER = "epochkv-refusal"
 _FINAL_REASONS = {
     RefusalReason.INVALID,
@@ -94,8 +98,9 @@ class _Endpoint:
             return self._send(method, request, metadata, deadline - time.monotonic())
         except grpc.RpcError as error:
             refusal = _find_refusal(error)
-            if refusal is None:
+            if refusal is None or refusal.reason is RefusalReason.UNAVAILABLE:
                 self._is_connected = False
+            if refusal is None:
                 raise
             raise refusal from None
 
@@ -104,9 +109,13 @@ class _Endpoint:
         # call without effect comes first, so that an unreachable node is a refusal, not unknown.
         if self._is_connected:
             return
-        channel = self._channel
+        channel, deadline = self._channel, time.monotonic() + timeout_s
         try:
-            self._send(_HEALTH_METHOD, b"", (), timeout_s)
+            health = self._send(_HEALTH_METHOD, b"", (), timeout_s)
+            if health == _NOT_SERVING and self._has_connected:
+                # A load balancer can give a new connection to another node.
+                self._replace_channel(channel)
+                self._send(_HEALTH_METHOD, b"", (), deadline - time.monotonic())
         except grpc.RpcError as error:
             if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
                 self._replace_channel(channel)
@@ -171,6 +180,7 @@ class Transport:
         self._preferred_index = 0
         self._probe_lock = threading.Lock()
         self._next_probe_at = 0.0
+        self._operation = threading.local()
         self._identity = ClusterIdentity(cluster_id, endpoints, self._read_directory)
 
     def _read_directory(self, index: int, timeout_s: float) -> bytes:
@@ -186,6 +196,19 @@ class Transport:
         for endpoint in self._endpoints:
             endpoint.close()
 
+    @contextlib.contextmanager
+    def share_deadline(self) -> Iterator[None]:
+        """Makes this thread's calls in the block end within one `timeout_s` together."""
+        outer_deadline = getattr(self._operation, "deadline", None)
+        self._operation.deadline = self._get_deadline()
+        try:
+            yield
+        finally:
+            self._operation.deadline = outer_deadline
+
+    def _get_deadline(self) -> float:
+        return getattr(self._operation, "deadline", None) or time.monotonic() + self._timeout_s
+
     def try_call(self, method: str, request: bytes) -> bytes | None:
         """Makes one attempt at a call without effect, and returns `None` if it fails."""
         return self._try_endpoint(self._preferred_index, method, request)
@@ -200,17 +223,18 @@ class Transport:
                 yield answer
 
     def _try_endpoint(self, index: int, method: str, request: bytes) -> bytes | None:
+        timeout_s = min(self._attempt_timeout_s, self._get_deadline() - time.monotonic())
+        if timeout_s <= 0:
+            return None
         try:
-            metadata = (*self._metadata, self._identity.get_metadata(self._attempt_timeout_s))
-            return self._endpoints[index].call(method, request, metadata, self._attempt_timeout_s)
+            metadata = (*self._metadata, self._identity.get_metadata(timeout_s))
+            return self._endpoints[index].call(method, request, metadata, timeout_s)
         except (RefusedError, grpc.RpcError, ValueError):
             return None
 
     def _start_probe(self) -> None:
         if time.monotonic() >= self._next_probe_at and self._probe_lock.acquire(blocking=False):
-            threading.Thread(
-                target=self._probe_endpoints, name="epochkv-probe", daemon=True
-            ).start()
+            start_task("epochkv-probe", self._probe_endpoints, is_daemon=True)
 
     def _probe_endpoints(self) -> None:
         try:
@@ -224,7 +248,7 @@ class Transport:
 
     def call(self, method: str, request: bytes, request_id: bytes | None = None) -> bytes:
         """Repeats a call until it has a result. `request_id` is `None` for a read."""
-        deadline = time.monotonic() + self._timeout_s
+        deadline = self._get_deadline()
         index = self._preferred_index
         if index > 0:
             self._start_probe()

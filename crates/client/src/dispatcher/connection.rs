@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use epochkv_kv::MAX_KEY_SIZE;
 use prost::Message;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
@@ -13,7 +14,7 @@ use tonic::Streaming;
 
 use super::{Event, send_window::SendWindow};
 use crate::{
-    Error,
+    Error, Refusal, RefusalReason,
     proto::{self, RequestBatch, ResponseBatch, key_value_client::KeyValueClient},
     transport::{Connector, MAX_RESPONSE_SIZE},
 };
@@ -23,6 +24,8 @@ pub(super) const PROBE_TAG: u64 = 0;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least time between two replacements of a stream whose node reaches no majority.
+const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The count of batches between the queue and the socket.
 const CHANNEL_CAPACITY: usize = 32;
 /// The size above which no further request joins a batch.
@@ -61,6 +64,8 @@ enum State {
     Closed,
     Opening,
     Open(mpsc::Sender<RequestBatch>),
+    /// The client has ended its side. The node answers the requests that it has, and then ends the stream.
+    Closing,
 }
 
 /// The dispatcher's side of a stream. The stream is opened when a request needs it.
@@ -68,6 +73,10 @@ pub(super) struct NodeConnection {
     pub(super) address: String,
     /// Whether the node is known to be in the client's region.
     pub(super) is_local: bool,
+    /// Whether a node advertises the address. Any other may be a tunnel or a load balancer.
+    pub(super) is_advertised: bool,
+    /// Whether a stream has ever opened.
+    pub(super) has_opened: bool,
     /// Requests that have not left the client.
     pub(super) queue: VecDeque<proto::Request>,
     /// Whether the last flush left requests in the queue of an open stream.
@@ -85,6 +94,7 @@ pub(super) struct NodeConnection {
     last_result_at: Option<Instant>,
     last_response_at: Option<Instant>,
     reconnect_at: Option<Instant>,
+    replaced_at: Option<Instant>,
 }
 
 impl NodeConnection {
@@ -92,6 +102,8 @@ impl NodeConnection {
         Self {
             address,
             is_local: false,
+            is_advertised: false,
+            has_opened: false,
             queue: VecDeque::new(),
             is_congested: false,
             is_shedding: false,
@@ -103,11 +115,12 @@ impl NodeConnection {
             last_result_at: None,
             last_response_at: None,
             reconnect_at: None,
+            replaced_at: None,
         }
     }
 
     pub(super) fn is_open(&self) -> bool {
-        matches!(self.state, State::Open(_))
+        matches!(self.state, State::Open(_) | State::Closing)
     }
 
     pub(super) fn get_open_duration(&self) -> Duration {
@@ -169,6 +182,15 @@ impl NodeConnection {
         }
     }
 
+    /// Handles an answer without a result. Ends the stream to a suspected node that may be behind a load balancer, which can
+    /// give the next connection to another node.
+    pub(super) fn replace_unavailable_stream(&mut self, now: Instant) {
+        let is_due = self.replaced_at.is_none_or(|instant| instant + REPLACEMENT_INTERVAL <= now);
+        if is_due && !self.is_advertised && self.is_suspected() && self.is_open() {
+            (self.state, self.replaced_at) = (State::Closing, Some(now));
+        }
+    }
+
     /// Queues a read of `key` if a probe is due. A read needs a majority, so its result shows that
     /// the node reaches its peers too, and no caller waits for it.
     pub(super) fn send_probe(&mut self, now: Instant, key: &Bytes) {
@@ -187,12 +209,14 @@ impl NodeConnection {
     }
 
     fn queue_probe(&mut self, key: &Bytes) {
-        let get = proto::request::Operation::Get(proto::GetRequest { key: key.clone() });
+        // An oversized message would end the stream, with every other request on it.
+        let key = key.slice(..key.len().min(MAX_KEY_SIZE));
+        let get = proto::request::Operation::Get(proto::GetRequest { key });
         self.queue.push_back(proto::Request { tag: PROBE_TAG, operation: Some(get) });
     }
 
     pub(super) fn handle_opened(&mut self, sender: mpsc::Sender<RequestBatch>, duration: Duration) {
-        self.state = State::Open(sender);
+        (self.state, self.has_opened) = (State::Open(sender), true);
         self.open_duration = self.open_duration.min(duration);
     }
 
@@ -229,7 +253,7 @@ impl NodeConnection {
                     self.unanswered_count += batch.requests.len();
                     permit.send(batch);
                 }
-                State::Opening => break,
+                State::Opening | State::Closing => break,
                 State::Closed => {
                     self.state = State::Opening;
                     let (address, connector) = (self.address.clone(), connector.clone());
@@ -292,7 +316,13 @@ impl StreamTask {
         &self,
         batches: mpsc::Receiver<RequestBatch>,
     ) -> Result<Streaming<ResponseBatch>, Error> {
-        let connection = self.connector.connect(&self.address).await?;
+        // A malformed address is no fault of the requests, which another node can take.
+        let connection = self.connector.connect(&self.address).await.map_err(|refusal| {
+            match refusal.reason {
+                RefusalReason::Invalid => Refusal::new(RefusalReason::Unavailable, refusal.message),
+                _ => refusal,
+            }
+        })?;
         let mut stub = KeyValueClient::new(connection).max_decoding_message_size(MAX_RESPONSE_SIZE);
         Ok(stub.execute(ReceiverStream::new(batches)).await?.into_inner())
     }

@@ -65,7 +65,8 @@ const BURSTS_PER_TIMEOUT: u32 = 4;
 
 /// New requests.
 pub(crate) enum Input {
-    Single(Request, Recipient),
+    /// With the part of the timeout that has already elapsed.
+    Single(Request, Recipient, Duration),
     Bulk(Vec<Submission>, CompletionSink),
     /// Asks for at most that many starts of ranges in the interval.
     RangeStarts(KeyInterval, usize, oneshot::Sender<Vec<Bytes>>),
@@ -204,7 +205,8 @@ impl Dispatcher {
     fn handle_input(&mut self, input: Input) {
         let deadline = self.now + self.connector.options.timeout;
         match input {
-            Input::Single(request, recipient) => {
+            Input::Single(request, recipient, elapsed) => {
+                let deadline = deadline - elapsed.min(self.connector.options.timeout);
                 let tag = self.pending.insert(Pending::new(request, recipient, deadline));
                 self.start_attempt(tag);
             }
@@ -333,6 +335,7 @@ impl Dispatcher {
                 return self.handle_unavailable(index, tag, error);
             }
             Err(error @ Error::Unknown { .. }) => {
+                self.router.connections[index].replace_unavailable_stream(self.now);
                 return self.handle_paid_failure(index, tag, error);
             }
             Err(error) => return self.handle_failure(index, tag, error),
@@ -357,6 +360,7 @@ impl Dispatcher {
     fn handle_unavailable(&mut self, index: ConnectionIndex, tag: u64, error: Error) {
         let ClientOptions { timeout, hedge_delay, .. } = *self.connector.options;
         self.router.connections[index].suspect_if_silent(self.now, hedge_delay.min(timeout));
+        self.router.connections[index].replace_unavailable_stream(self.now);
         let is_futile = self.router.connections[index].is_suspected()
             && (self.choose_connection(tag))
                 .is_none_or(|next| self.router.connections[next].is_suspected());

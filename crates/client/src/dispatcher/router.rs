@@ -65,6 +65,7 @@ impl Router {
                 self.connections.len() - 1
             });
             self.connections[index].is_local = entry.info.region == self.region;
+            self.connections[index].is_advertised = true;
             self.node_connections.insert(entry.info.id, index);
             if self.connections[index].is_local {
                 self.local_connections.push(index);
@@ -166,12 +167,20 @@ impl Router {
         // Without a route, a node of the region is the nearest one that can forward the request.
         let has_route = self.iter_replicas(key).next().is_some();
         let neighbors = neighbors.filter(|&index| Some(index) != home).filter(is_fresh);
+        // A tunnel that has worked takes every other attempt, suspected or not, while the advertised addresses are tried.
+        let follows_endpoint =
+            attempts.last().is_some_and(|attempt| attempt.connection < self.endpoint_count);
+        let tunnels = endpoints.clone().filter(is_idle).filter(|&index| {
+            let connection = &self.connections[index];
+            connection.has_opened && !connection.is_advertised && !follows_endpoint
+        });
 
         self.select_connection(replicas.clone().filter(|index| !is_remote(index)))
             .or_else(|| self.select_nearest(replicas.clone().filter(is_open).filter(has_capacity)))
             .or_else(|| self.select_connection(replicas.clone().filter(is_proven)))
             .or_else(|| self.select_connection(neighbors.clone().filter(|_| !has_route)))
             .or_else(|| self.select_connection(endpoints.filter(is_remote).filter(is_fresh)))
+            .or_else(|| self.select_connection(tunnels))
             .or_else(|| self.select_connection(replicas))
             .or_else(|| self.select_connection(neighbors))
             .or_else(|| self.select_connection(all.clone().filter(is_healthy)))
@@ -295,6 +304,23 @@ pub(super) mod tests {
     #[test]
     fn prefers_an_endpoint_to_advertised_addresses_in_other_regions() {
         assert_eq!(list_choices(&mut create_router(&["tunnel"]), false)[1], "tunnel");
+    }
+
+    #[test]
+    fn returns_to_a_closed_tunnel_before_addresses_that_never_opened() {
+        let mut router = create_router(&["tunnel"]);
+        router.connections[0].handle_opened(tokio::sync::mpsc::channel(1).0, Duration::ZERO);
+        router.connections[0].handle_closed(Instant::now());
+        assert_eq!(list_choices(&mut router, false)[1], "tunnel");
+    }
+
+    #[test]
+    fn probe_with_an_oversized_key_is_a_valid_request() {
+        let (mut router, key) = (create_router(&[]), Bytes::from(vec![b'k'; 9 << 20]));
+        router.choose_connection(Instant::now(), &key, &[], true);
+        let probes = router.connections.iter().flat_map(|connection| &connection.queue);
+        let max_size = probes.map(prost::Message::encoded_len).max().unwrap();
+        assert!(max_size < 2 * epochkv_kv::MAX_KEY_SIZE, "a probe has {max_size} bytes");
     }
 
     #[test]

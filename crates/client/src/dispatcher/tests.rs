@@ -372,3 +372,33 @@ fn full_stream_diverts_new_requests_for_free_and_waiting_ones_only_with_budget()
         }
     }
 }
+
+#[test]
+fn stream_to_a_node_without_a_majority_ends_only_at_an_address_that_no_node_advertises() {
+    for is_advertised in [false, true] {
+        let mut harness = Harness::new();
+        harness.submit(create_write());
+        let sent = harness.advance_time(Duration::ZERO);
+        let index = sent[0].0;
+        harness.dispatcher.router.connections[index].is_advertised = is_advertised;
+        harness.respond(&sent[0], epochkv_api::Refusal::Unavailable);
+        assert_eq!(harness.streams[index].is_closed(), !is_advertised);
+        // The attempts that the node has not answered must still count as sent when the stream ends.
+        assert!(harness.dispatcher.router.connections[index].is_open());
+    }
+}
+
+#[tokio::test]
+async fn malformed_address_is_a_retryable_failure() {
+    let options = ClientOptions::new(["::1:7000"]);
+    let router = Router::new(&options.endpoints, String::new(), Directory::default());
+    let limits = BatchLimits::new(4096, 8 << 20, 16_384);
+    let mut dispatcher =
+        Dispatcher::new(Connector::new(options).unwrap(), router, limits, Arc::default());
+    dispatcher.router.connections[0].open_stream(&"key".into());
+    dispatcher.flush();
+    let Some(Event::Closed(_, error)) = dispatcher.events.recv().await else {
+        panic!("expected Event::Closed")
+    };
+    assert!(error.is_retryable(), "{error}");
+}

@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use anyhow::Result;
 use epochkv_api::KeyInterval;
-use epochkv_client::{ReadResult, Scan, ScanEntry};
+use epochkv_client::{ReadResult, Reply, Request, Scan, ScanEntry};
 use futures::{StreamExt, TryStreamExt};
 use serde_json::json;
 
@@ -44,7 +44,12 @@ pub(super) async fn run_get(
     connection: &ConnectionOptions,
 ) -> Result<ExitStatus> {
     let key = arguments.key.decode_key()?;
-    let ReadResult { value, version } = connection.connect_client().await?.get(key.clone()).await?;
+    let started_at = std::time::Instant::now();
+    let client = connection.connect_client().await?;
+    let reply = client.execute_after(Request::Get(key.clone()), started_at.elapsed()).await?;
+    let Reply::Get(ReadResult { value, version }) = reply else {
+        unreachable!("the client checks the reply's variant")
+    };
     let mut stdout = io::stdout();
     match &value {
         _ if connection.json => {

@@ -236,15 +236,19 @@ pub(super) async fn run_write(
     mut command: Command,
     connection: &ConnectionOptions,
 ) -> Result<ExitStatus> {
+    let started_at = std::time::Instant::now();
     let client = connection.connect_client().await?;
     if command.request_id.is_empty() {
         command.request_id = client.create_request_id(GENERATED_ID_LIFETIME_S);
     }
     // The reply, unlike the library's error for an expired or mismatched ID, has the key's version.
-    let outcome = client.execute(Request::Write(command.clone())).await.map(|reply| match reply {
-        Reply::Write(result) => result,
-        _ => unreachable!("the client checks the reply's variant"),
-    });
+    let outcome = client
+        .execute_after(Request::Write(command.clone()), started_at.elapsed())
+        .await
+        .map(|reply| match reply {
+            Reply::Write(result) => result,
+            _ => unreachable!("the client checks the reply's variant"),
+        });
     if connection.json {
         note_output_error(print_json_outcome(&command, &outcome));
     }

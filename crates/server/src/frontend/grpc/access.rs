@@ -25,16 +25,21 @@ impl Gate {
         metadata: &MetadataMap,
         required: Role,
     ) -> Result<Role, Refusal> {
-        let role = self.authenticate(metadata)?;
-        role.require_role(required)?;
+        // The cluster comes first: a client skips a node of another cluster, but a refused token is final.
+        let role = self.authenticate(metadata);
         if let Some(expected) = metadata.get(CLUSTER_ID_METADATA_KEY) {
             let actual = self.context.node.get_cluster_id().await;
             let actual = actual.ok_or(epochkv_node::Refusal::Uninitialized)?.to_string();
             if *expected != actual {
-                let message = format!("the node's cluster_id is {actual}, not {expected:?}");
+                let message = match role {
+                    Ok(_) => format!("the node's cluster_id is {actual}, not {expected:?}"),
+                    Err(_) => format!("the node's cluster_id is not {expected:?}"),
+                };
                 return Err(Refusal::new(RefusalReason::Uninitialized, message));
             }
         }
+        let role = role?;
+        role.require_role(required)?;
         Ok(role)
     }
 
