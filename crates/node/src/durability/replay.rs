@@ -18,7 +18,7 @@ use super::snapshot_reader::{LoadedFile, SnapshotContent, load_file};
 use crate::context::NodeContext;
 use crate::format::{LogRecord, Metadata, SnapshotPart};
 use crate::log_buffer::LogBuffer;
-use crate::range::{RangeTable, RemovedRange, SnapshotBuilder, SnapshotError};
+use crate::range::{RangeTable, RemovedRange, ReplayedClosings, SnapshotBuilder, SnapshotError};
 use crate::{ClusterVersion, NodeConfig, Time};
 
 /// The parts of a node that its disk determines.
@@ -29,12 +29,14 @@ pub(crate) struct RecoveredNode {
     pub set_aside_files: SetAsideFiles,
     /// The last log position that this boot found on its disk.
     pub recovered_position: LogPosition,
+    pub closings: ReplayedClosings,
 }
 
 impl RecoveredNode {
     fn new(context: NodeContext) -> Self {
-        let (ranges, checkpointer, set_aside_files, recovered_position) = Default::default();
-        Self { context, ranges, checkpointer, set_aside_files, recovered_position }
+        let (ranges, checkpointer, set_aside_files, recovered_position, closings) =
+            Default::default();
+        Self { context, ranges, checkpointer, set_aside_files, recovered_position, closings }
     }
 }
 
@@ -331,7 +333,9 @@ impl Replay {
                 });
                 if is_held {
                     self.inherit_defect(id, &closing, position);
-                    self.node.ranges.replay_closing(id, &closing, trust, &self.node.context);
+                    let RecoveredNode { ranges, context, closings, .. } = &mut self.node;
+                    let log = ranges.replay_closing(id, &closing, trust, context);
+                    closings.push_closing(log, closing.clone());
                 } else {
                     self.reject_record(id, position);
                     self.require_parts(id, &closing, position);

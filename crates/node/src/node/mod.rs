@@ -92,8 +92,15 @@ pub fn open_node<F: FileSystem>(
 
 impl Node {
     fn new(recovered: RecoveredNode) -> Self {
-        let RecoveredNode { context, ranges, checkpointer, set_aside_files, recovered_position } =
-            recovered;
+        let RecoveredNode {
+            context,
+            ranges,
+            checkpointer,
+            set_aside_files,
+            recovered_position,
+            closings,
+        } = recovered;
+        let adjacent_epochs = AdjacentEpochs::from_replay(closings, &ranges, context.get_time_us());
         let mut configuration = ConfigurationClient::default();
         configuration.request_start_report();
         Self {
@@ -102,7 +109,7 @@ impl Node {
             ranges,
             requests: Default::default(),
             executor: Default::default(),
-            adjacent_epochs: Default::default(),
+            adjacent_epochs,
             ended_ranges: Vec::new(),
             due_work: Vec::new(),
             background_budget: Default::default(),

@@ -40,7 +40,10 @@ impl Node {
         for node in events.unresponsive {
             self.requests.restart_forwarded_requests(node, &mut self.ranges, &mut self.context);
         }
-        self.adjacent_epochs.remove_old(now_us, self.context.get_settings().max_link_buffer_bytes);
+        let max_early_bytes = self.context.get_settings().max_link_buffer_bytes;
+        if self.adjacent_epochs.remove_old(now_us, max_early_bytes, &self.ranges) {
+            self.context.count_event("closed_epoch_retained");
+        }
 
         self.context.streams.handle_tick(now_us);
         self.context.update_wall_clock(self.ranges.iter_ids().next().is_some());

@@ -3,14 +3,19 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochkv_consensus::{Closing, EpochLog, EpochNumber, Instance, Message, NodeId, RangeId};
+use epochkv_consensus::{
+    Closing, DiskTrust, EpochLog, EpochNumber, Instance, Message, NodeId, RangeId,
+};
 
 use super::membership::OPENING_GRACE_US;
+use super::{Range, RangeTable};
 use crate::format::StreamId;
 use crate::proposal_streams::Voters;
 
 /// How long messages for an unopened epoch, and the log of a closed one, are kept.
 const RETENTION_US: u64 = 5_000_000;
+/// The most closed epochs that a replay keeps, which is the most switches that a node starts at once.
+const MAX_REPLAYED_CLOSING_COUNT: usize = 512;
 
 /// A range and an epoch number.
 type EpochKey = (RangeId, EpochNumber);
@@ -41,6 +46,21 @@ struct EarlyMessages {
     size: usize,
 }
 
+/// The last epochs that a replay has closed, oldest first and one per range. The process may have ended before a peer
+/// learned their closings.
+#[derive(Debug, Default)]
+pub(crate) struct ReplayedClosings(VecDeque<(EpochLog, Arc<Closing>)>);
+
+impl ReplayedClosings {
+    pub fn push_closing(&mut self, log: EpochLog, closing: Arc<Closing>) {
+        self.0.retain(|(other, _)| other.get_epoch().range != log.get_epoch().range);
+        if self.0.len() == MAX_REPLAYED_CLOSING_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back((log, closing));
+    }
+}
+
 /// What a node keeps of the epochs next to its current ones, for members that are a little ahead or behind.
 #[derive(Debug, Default)]
 pub(crate) struct AdjacentEpochs {
@@ -53,6 +73,21 @@ pub(crate) struct AdjacentEpochs {
 }
 
 impl AdjacentEpochs {
+    /// Keeps those `closings` whose direct successor is a trusted replica in `ranges`.
+    pub fn from_replay(closings: ReplayedClosings, ranges: &RangeTable, now_us: u64) -> Self {
+        let mut epochs = Self::default();
+        for (log, closing) in closings.0 {
+            let successor = &closing.successors[0];
+            if ranges.find(successor.range).is_some_and(|range| {
+                range.data.epoch_number == successor.number
+                    && range.replica.get_trust() == DiskTrust::Trusted
+            }) {
+                epochs.insert_closed(log, closing, now_us);
+            }
+        }
+        epochs
+    }
+
     pub fn insert_closed(&mut self, log: EpochLog, closing: Arc<Closing>, now_us: u64) {
         let key = (log.get_epoch().range, log.get_epoch().number);
         self.closed.insert(key, Box::new((closing, log)));
@@ -93,10 +128,20 @@ impl AdjacentEpochs {
             .for_each(|early| early.messages.retain(|&(sender, _)| sender != node));
     }
 
-    pub fn remove_old(&mut self, now_us: u64, max_early_bytes: usize) {
+    /// Drops what is older than [`RETENTION_US`]. The log of a closed epoch stays while its successor in `ranges` waits for
+    /// a majority, because a member can open that from the closing much sooner than from a copy. Returns whether
+    /// it has kept one.
+    pub fn remove_old(&mut self, now_us: u64, max_early_bytes: usize, ranges: &RangeTable) -> bool {
+        let mut has_retained = false;
         let is_expired = |at_us: u64| now_us >= at_us + RETENTION_US;
         while let Some((_, key)) = self.closed_order.pop_front_if(|(at_us, _)| is_expired(*at_us)) {
-            self.closed.remove(&key);
+            let successor = ranges.find(key.0).filter(|range| range.data.epoch_number == key.1 + 1);
+            if successor.is_some_and(Range::lacks_voting_majority) {
+                self.closed_order.push_back((now_us, key));
+                has_retained = true;
+            } else {
+                self.closed.remove(&key);
+            }
         }
         // A member that drops the first messages of an epoch must fetch its commands at the next closing. It then opens
         // the successor late too, and would drop the same commands again, in every epoch.
@@ -108,6 +153,15 @@ impl AdjacentEpochs {
                 self.take_early(key);
             }
         }
+        has_retained
+    }
+}
+
+impl Range {
+    /// Returns whether the epoch names this node, and no majority is known to vote in it.
+    fn lacks_voting_majority(&self) -> bool {
+        self.get_role().may_hold_votes()
+            && self.replica.get_connected_members().len() < self.get_epoch().get_quorum_size()
     }
 }
 
@@ -125,7 +179,7 @@ mod tests {
             let (start, end) = Default::default();
             let message = Message::Switch(SwitchMessage::Fetch { start, end });
             epochs.insert_early(key, (NodeId(1), EpochInput::Message(message)), 20_000, 0);
-            epochs.remove_old(now_us, 16_000);
+            epochs.remove_old(now_us, 16_000, &RangeTable::default());
             assert_eq!(epochs.take_early(key).len(), expected_count);
         }
     }

@@ -32,17 +32,18 @@ impl Range {
 }
 
 impl RangeTable {
-    /// Executes a logged `closing` of range `id`, whose outcomes no request waits for, and opens its successors.
+    /// Executes a logged `closing` of range `id`, whose outcomes no request waits for, and opens its successors. Returns the
+    /// closed log.
     pub fn replay_closing(
         &mut self,
         id: RangeId,
         closing: &Arc<Closing>,
         trust: DiskTrust,
         context: &NodeContext,
-    ) {
+    ) -> EpochLog {
         let range = self.find_mut(id).expect("the range to close exists");
         range.execute_closing(closing, context.get_time_us());
-        self.open_successors(id, closing, trust, context);
+        self.open_successors(id, closing, trust, context)
     }
 
     /// Replaces the replica of range `id`, which has executed `closing`, by its successors. They get `trust`, and do not

@@ -39,7 +39,7 @@ use epochkv_control::{EpochRecord, LoadSampler, RangePolicy};
 use epochkv_kv::Store;
 use smallvec::SmallVec;
 
-pub(crate) use self::adjacent_epochs::{AdjacentEpochs, EpochInput};
+pub(crate) use self::adjacent_epochs::{AdjacentEpochs, EpochInput, ReplayedClosings};
 use self::coordinator::CoordinatorState;
 pub(crate) use self::followers::{OutgoingStream, send_item};
 pub(crate) use self::host::RangeHost;

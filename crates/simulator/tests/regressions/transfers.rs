@@ -165,3 +165,30 @@ fn slow_member_catches_up_at_once_when_a_voter_is_lost() {
     assert_ne!(counters.get_count("node_slow"), 0);
     assert_ne!(counters.get_count("sim_node_lost"), 0);
 }
+
+/// Node 3 is lost. The other two choose a closing, and one of them is killed before it has opened the successor. A copy
+/// would take 100 s.
+#[test]
+fn member_that_returns_late_opens_a_stalled_epoch_from_its_closing() {
+    let mut retained_count = 0;
+    for (kill_ms, node) in
+        (5_000..5_200).step_by(8).flat_map(|kill_ms| [(kill_ms, 1), (kill_ms, 2)])
+    {
+        let puts = ["a", "b", "c", "d"].into_iter().zip((4_400..).step_by(100));
+        let script = [
+            create_script(1_000, Action::DeclareLost(NodeId(3))),
+            puts.flat_map(|(key, time_ms)| send_put(time_ms, 1, key, 150_000)).collect(),
+            send_command(5_000, 1, ConfigCommand::Verify),
+            inject_fault(kill_ms, &[node], NodeFault::Kill, 7_000),
+        ];
+        let mut scenario = Scenario {
+            replica_count: 3,
+            machine_regions: vec![0, 1, 2],
+            initial_node_count: 3,
+            ..create_idle_scenario(LEADER, &script)
+        };
+        scenario.settings.transfer_bytes_per_s = 5_000;
+        retained_count += assert_passes(scenario).get_count("closed_epoch_retained");
+    }
+    assert_ne!(retained_count, 0);
+}
