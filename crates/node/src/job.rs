@@ -56,11 +56,7 @@ pub(crate) enum JobKind {
     Verify(Vec<(RangeId, SnapshotHeader)>),
     RemoveSetAsideFiles,
     SaveRemnant(Box<ReplacedReplica>),
-    Digest {
-        range: RangeId,
-        epoch_number: EpochNumber,
-        state: Box<StateMachine>,
-    },
+    Digest(Vec<(RangeId, EpochNumber, StateMachine)>),
 }
 
 /// Work on files or on copies of replicas, for [`crate::SnapshotWorker::run`].
@@ -86,7 +82,7 @@ pub(crate) enum JobOutcome {
     SetAsideFilesRemoved(Result<(), StorageError>),
     /// The remnant of a replica whose log had this end.
     RemnantSaved(RemnantExtent, Frontier, Result<(), StorageError>),
-    Digest(RangeId, StateDigest),
+    Digest(Vec<(RangeId, StateDigest)>),
 }
 
 /// The end of a [`Job`], for [`crate::Node::handle_job_result`].

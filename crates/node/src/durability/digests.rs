@@ -1,51 +1,56 @@
-//! Bounds the digest jobs. Each holds a copy of a replica, and delays the snapshots behind it.
+//! Bounds the digest jobs. Each holds copies of replicas, and delays the snapshots behind it.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::VecDeque;
 
-use epochkv_consensus::RangeId;
+use epochkv_consensus::{EpochNumber, RangeId};
+use rustc_hash::FxHashMap;
 
+use super::verification::JOB_BYTES;
 use crate::Job;
 use crate::context::NodeContext;
 use crate::job::JobKind;
 use crate::range::Range;
+use crate::state_machine::StateMachine;
 
-/// Keeps at most one digest job per range at the worker, and the latest one behind it.
+/// The most ranges that share a job.
+const MAX_JOB_RANGE_COUNT: usize = 256;
+
+/// Keeps at most one digest job at the worker, and the latest state of each range behind it. Small ranges share a job.
 ///
-/// A verification compares only the latest digests, so the jobs in between are unnecessary.
+/// A verification compares only the latest digests, so the states in between are unnecessary.
 #[derive(Debug, Default)]
 pub(crate) struct DigestJobs {
-    /// The ranges with a job at the worker, each with the job to start after it.
-    next_jobs: BTreeMap<RangeId, Option<Job>>,
+    has_job: bool,
+    waiting_states: FxHashMap<RangeId, (EpochNumber, StateMachine)>,
+    /// The keys of `waiting_states`, oldest first.
+    queue: VecDeque<RangeId>,
 }
 
 impl DigestJobs {
     /// Requests the digest of the current state of `range`.
     pub fn request_digest(&mut self, range: &Range, context: &mut NodeContext) {
-        let (id, epoch_number) = (range.data.id, range.data.epoch_number);
-        let state = Box::new(range.data.durable.state.clone());
-        self.submit_job(id, Job(JobKind::Digest { range: id, epoch_number, state }), context);
-    }
-
-    /// Starts `job`, or makes it the next one of `range`.
-    fn submit_job(&mut self, range: RangeId, job: Job, context: &mut NodeContext) {
-        match self.next_jobs.entry(range) {
-            Entry::Vacant(entry) => {
-                entry.insert(None);
-                context.outbox.push_job(job);
-            }
-            Entry::Occupied(mut entry) => {
-                if entry.insert(Some(job)).is_some() {
-                    context.count_event("digest_superseded");
-                }
-            }
+        let state = (range.data.epoch_number, StateMachine::clone(&range.data.durable.state));
+        match self.waiting_states.insert(range.data.id, state) {
+            Some(_) => context.count_event("digest_superseded"),
+            None => self.queue.push_back(range.data.id),
+        }
+        if !self.has_job {
+            self.start_next_job(context);
         }
     }
 
-    /// Notes the end of the job of `range`, and starts its next one.
-    pub fn finish_job(&mut self, range: RangeId, context: &mut NodeContext) {
-        if let Some(job) = self.next_jobs.remove(&range).flatten() {
-            self.submit_job(range, job, context);
+    /// Starts a job with the oldest waiting states, if there are any. The previous job must have ended.
+    pub fn start_next_job(&mut self, context: &mut NodeContext) {
+        let (mut states, mut total_bytes) = (Vec::new(), 0);
+        while states.len() < MAX_JOB_RANGE_COUNT && total_bytes < JOB_BYTES {
+            let Some(id) = self.queue.pop_front() else { break };
+            let (number, state) = self.waiting_states.remove(&id).expect("a queued ID has a state");
+            total_bytes += state.get_memory_use().stored_bytes;
+            states.push((id, number, state));
+        }
+        self.has_job = !states.is_empty();
+        if self.has_job {
+            context.outbox.push_job(Job(JobKind::Digest(states)));
         }
     }
 }

@@ -85,10 +85,12 @@ impl<F: FileSystem> SnapshotWorker<F> {
                 let extent = remnant.description.get_extent();
                 JobOutcome::RemnantSaved(extent, end, remnant.write_file(&self.data))
             }
-            JobKind::Digest { range, epoch_number, state } => JobOutcome::Digest(
-                range,
-                StateDigest { epoch_number, hash: state.compute_digest() },
-            ),
+            JobKind::Digest(states) => {
+                let digests = states.into_iter().map(|(id, epoch_number, state)| {
+                    (id, StateDigest { epoch_number, hash: state.compute_digest() })
+                });
+                JobOutcome::Digest(digests.collect())
+            }
         })
     }
 

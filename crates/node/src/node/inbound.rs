@@ -45,9 +45,10 @@ impl Node {
             JobOutcome::RemnantSaved(remnant, end, result) => {
                 self.set_aside_files.handle_saved_remnant((remnant, end), result, ranges, context)
             }
-            JobOutcome::Digest(id, digest) => {
-                self.digest_jobs.finish_job(id, context);
-                if let Some(range) = ranges.find_mut(id) {
+            JobOutcome::Digest(digests) => {
+                self.digest_jobs.start_next_job(context);
+                for (id, digest) in digests {
+                    let Some(range) = ranges.find_mut(id) else { continue };
                     range.data.volatile.digest = Some(digest);
                     range.broadcast_message(&PeerMessage::Digest { range: id, digest }, context);
                 }

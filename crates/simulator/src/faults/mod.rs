@@ -36,8 +36,6 @@ use crate::{Failure, OperatorCommand};
 
 /// The largest count of operations in the burst around a fault.
 const MAX_BURST_SIZE: u64 = 24;
-/// The longest job after the faults. With longer ones, the worker cannot hash dozens of ranges in each verification.
-const MAX_HEALTHY_JOB_US: u64 = 100_000;
 
 /// Something that disturbs the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,7 +189,6 @@ impl Simulation {
     pub fn stop_faults(&mut self) {
         (self.faults.is_running, self.faults.armed) = (false, None);
         self.network.stop_spikes();
-        self.scenario.max_job_us = self.scenario.max_job_us.min(MAX_HEALTHY_JOB_US);
         self.faults
             .wrong_clocks
             .iter()

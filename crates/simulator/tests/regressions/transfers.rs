@@ -192,3 +192,19 @@ fn member_that_returns_late_opens_a_stalled_epoch_from_its_closing() {
     }
     assert_ne!(retained_count, 0);
 }
+
+/// One job per range would take about twice the interval.
+#[test]
+fn slow_worker_hashes_many_ranges_between_two_verifications() {
+    let keys = (1..100).map(|index| format!("key-{index:02}").into()).collect();
+    let verifications =
+        [4_000, 12_000, 20_000].map(|time_ms| send_command(time_ms, 1, ConfigCommand::Verify));
+    let script = [
+        send_command(START_MS, 1, ConfigCommand::Split { keys, reason: "test".into() }),
+        verifications.concat(),
+    ];
+    let scenario = Scenario { max_job_us: 1_500_000, ..create_idle_scenario(LEADER, &script) };
+    let counters = run_passing_scenario(scenario).load_counters;
+    assert!(counters.get_count("sim_cause_verification") >= 200);
+    assert_eq!(counters.get_count("digest_superseded"), 0);
+}
