@@ -185,10 +185,14 @@ impl Node {
                 self.announce_closed(sender, epoch.range, epoch.number)
             }
             range => {
-                // The answer to this may be the closing, which is cheaper than a snapshot.
-                if let Some(range) = range.filter(|range| !range.data.supervision.is_superseded) {
-                    range.data.supervision.is_superseded = true;
-                    self.context.links.send_message(sender, &range.describe_holding());
+                match range {
+                    Some(range) if range.data.supervision.is_superseded => {}
+                    // The answer to this may be the closing, which is cheaper than a snapshot.
+                    Some(range) => {
+                        range.data.supervision.is_superseded = true;
+                        self.context.links.send_message(sender, &range.describe_holding());
+                    }
+                    None => self.exchange_split_closing(sender, epoch),
                 }
                 if epoch.find_member(self.context.get_own_id()).is_some() {
                     TrustAssessor::new(&mut self.ranges, &mut self.context).check_named_boot(epoch);
@@ -196,6 +200,21 @@ impl Node {
                     self.catch_ups.start_as_member(epoch, Some(sender), &self.ranges, now_us);
                 }
             }
+        }
+    }
+
+    /// Handles a holder of `epoch`, whose range has no replica here. If one of the two nodes has missed a split, it gets the
+    /// closings that are still at hand: a copy of the parts would store the parent's keys a second time.
+    fn exchange_split_closing(&mut self, holder: NodeId, epoch: &Epoch) {
+        if self.ranges.removed.contains_key(&epoch.range) {
+            self.announce_closed(holder, epoch.range, epoch.number);
+            self.announce_split(epoch.range, epoch.number);
+        } else if let Some(parent) = self.ranges.find_ancestor(epoch)
+            // Only the first part asks, because each answer lists all parts.
+            && parent.get_epoch().interval.start == epoch.interval.start
+        {
+            self.context.count_event("split_closing_requested");
+            self.context.links.send_message(holder, &parent.describe_holding());
         }
     }
 
@@ -307,6 +326,25 @@ impl Node {
             range.broadcast_message(&range.describe_holding(), context);
         }
         self.replay_early_messages(id);
+    }
+
+    /// Removes the replicas from which splits have made range `id`, if a later epoch of their own range is closed. Such a
+    /// replica can help to close no epoch, and would store the keys a second time until the parts are recorded.
+    pub(super) fn remove_outdated_ancestors(&mut self, id: RangeId) {
+        let records =
+            self.ranges.find(id).into_iter().flat_map(|range| &range.data.durable.unrecorded);
+        let closed: Vec<_> =
+            records.map(|record| (record.closing.range, record.closing.number)).collect();
+        for (ancestor, closed_number) in closed {
+            if self
+                .ranges
+                .find(ancestor)
+                .is_some_and(|range| range.data.epoch_number < closed_number)
+            {
+                self.context.count_event("outdated_ancestor_removed");
+                self.remove_range(ancestor);
+            }
+        }
     }
 
     pub(super) fn remove_range(&mut self, id: RangeId) {

@@ -384,10 +384,13 @@ impl Node {
     fn handle_stream_item(&mut self, donor: NodeId, id: RangeId, stream: u64, item: StreamItem) {
         let (ranges, context) = (&mut self.ranges, &mut self.context);
         match self.catch_ups.handle_item((donor, stream), id, item, ranges, context) {
-            Some(StreamEvent::Installed { had_requests: true }) => self.ended_ranges.push(id),
+            Some(StreamEvent::Installed { had_requests }) => {
+                self.ended_ranges.extend(had_requests.then_some(id));
+                self.remove_outdated_ancestors(id);
+            }
             Some(StreamEvent::Closed(closing)) => self.log_and_apply_closing(id, closing),
             Some(StreamEvent::CaughtUp) => self.replay_early_messages(id),
-            Some(StreamEvent::Installed { had_requests: false }) | None => {}
+            None => {}
         }
     }
 

@@ -7,6 +7,7 @@
 use epochkv_consensus::{Epoch, RangeId};
 use epochkv_control::Route;
 
+use super::Range;
 use super::table::RangeTable;
 use crate::context::NodeContext;
 
@@ -41,6 +42,13 @@ pub(crate) fn agrees_with_later_epochs(
 }
 
 impl RangeTable {
+    /// Returns the local replica from which splits have made the range of `epoch`, if it still holds that range's first key.
+    pub fn find_ancestor(&self, epoch: &Epoch) -> Option<&Range> {
+        let id = self.find_id_by_key(&epoch.interval.start);
+        let id = id.filter(|&id| epoch.range != RangeId::CONFIGURATION && id != epoch.range)?;
+        self.find(id).filter(|range| range.data.epoch_number < epoch.number)
+    }
+
     /// Notes that some node holds `epoch`, at the local replica of an earlier epoch of its keys. The earliest one is kept,
     /// because a direct successor identifies the chosen closing.
     pub fn record_later_epoch(&mut self, epoch: &Epoch) {

@@ -96,12 +96,17 @@ impl CatchUp {
     pub fn send_request(
         &self,
         stream: u64,
-        range: Option<&Range>,
+        ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Option<NodeId> {
         if context.get_time_us() < self.next_attempt_us {
             return None;
         }
+        if self.awaits_parent_removal(ranges, context) {
+            context.count_event("copy_awaits_parent_removal");
+            return None;
+        }
+        let range = ranges.find(self.epoch.range);
         let donors = self.list_donors(range, context);
         let donor = *donors.get(self.attempt_count % donors.len().max(1))?;
         if !self.has_donor(donor) {
@@ -135,6 +140,21 @@ impl CatchUp {
         let message = PeerMessage::Unfollow { range: self.epoch.range, stream: stream.id };
         context.links.send_message(stream.donor, &message);
         true
+    }
+
+    /// Returns whether the range is a part of a split whose parent is still here, and a majority of it runs without this
+    /// node. That majority records the part, which removes the parent. An earlier copy would store its keys twice.
+    fn awaits_parent_removal(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
+        let epoch = &self.epoch;
+        let is_running = |member: &&Member| {
+            let peer = context.links.find_peer(member.node).filter(|peer| !peer.is_suspected());
+            context.links.shares_range(member.node)
+                && member.boot.is_some()
+                && member.boot == peer.and_then(|peer| peer.get_boot())
+        };
+        ranges.find_ancestor(epoch).is_some()
+            && epoch.members.iter().all(|member| member.boot != Some(context.get_boot()))
+            && epoch.members.iter().filter(is_running).count() >= epoch.get_quorum_size()
     }
 
     /// Returns the holders that are not suspected: the named members first, and the nearest of those first. The members of

@@ -241,7 +241,7 @@ impl CatchUps {
     fn request_stream(&mut self, id: RangeId, ranges: &RangeTable, context: &mut NodeContext) {
         let catch_up = self.by_range.get_mut(&id).filter(|catch_up| catch_up.stream.is_none());
         if let Some(catch_up) = catch_up
-            && let Some(donor) = catch_up.send_request(self.stream_count, ranges.find(id), context)
+            && let Some(donor) = catch_up.send_request(self.stream_count, ranges, context)
         {
             let reset_count = self.reset_counts.get(&donor).copied().unwrap_or(0);
             catch_up.stream = Some(IncomingStream::new(donor, self.stream_count, reset_count));

@@ -1,7 +1,7 @@
 //! Splits that members miss or lose.
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_simulator::{Action, NodeFault};
+use epochkv_simulator::{Action, Counters, NodeFault, Scenario};
 
 use crate::scripts::*;
 
@@ -69,4 +69,39 @@ fn coordinator_that_misses_a_split_helps_holders_with_an_emptied_disk_to_close_i
         ];
         assert_passes(create_idle_scenario(pin_leader_to_node_1(), &script));
     }
+}
+
+/// Nodes 6 to 10 hold the keys, up to their limit. Node 6 is down from `kill_ms` to 18 s, and so misses a split that stays
+/// unrecorded until 24 s. The parent and the parts together would exceed its bound.
+fn miss_split_of_full_range(kill_ms: u64, rest: Script) -> Counters {
+    let keys = "a b c d e f g h i j k l m n o p q r s t u v w x".split(' ');
+    let puts = keys.zip((1_000..).step_by(350));
+    let script = [
+        puts.flat_map(|(key, time_ms)| send_put(time_ms, 7, key, 100_000)).collect(),
+        inject_fault(kill_ms, &[6], NodeFault::Kill, 18_000 - kill_ms),
+        cut_links(16_000, &[6, 7, 8, 9, 10], &[1, 2, 3, 4, 5], 8_000),
+        send_command(16_000, 2, create_split("key-00")),
+        send_reads(25_000..25_020, 7),
+        rest,
+    ];
+    let mut scenario = Scenario { has_follow_up_reads: false, ..create_ten_node_scenario(&script) };
+    (scenario.settings.max_data_bytes, scenario.settings.max_pending_bytes) = (2_500_000, 128_000);
+    assert_passes(scenario)
+}
+
+#[test]
+fn node_that_missed_a_split_copies_the_parts_after_the_removal_of_the_parent() {
+    for put_ms in [15_300, 15_800] {
+        let counters = miss_split_of_full_range(14_000, send_put(put_ms, 7, "key-00", 1));
+        assert_ne!(counters.get_count("split_closing_requested"), 0, "put_ms {put_ms}");
+        assert_ne!(counters.get_count("copy_awaits_parent_removal"), 0, "put_ms {put_ms}");
+    }
+}
+
+/// Only two other members run, so the parts cannot wait.
+#[test]
+fn node_that_missed_a_switch_and_a_split_removes_the_parent_with_its_first_copy_of_a_part() {
+    let counters =
+        miss_split_of_full_range(10_000, inject_fault(17_000, &[9, 10], NodeFault::Kill, 5_000));
+    assert_ne!(counters.get_count("outdated_ancestor_removed"), 0);
 }
