@@ -224,6 +224,7 @@ impl Simulation {
                     max_task_count,
                     min_task_size: 1,
                 });
+                self.votes.record_recovered_votes(get_node_id(index), &node);
                 machine.process = Some(Process::new(node, storage, worker, boot))
             }
             Err(OpenError::Format(_))

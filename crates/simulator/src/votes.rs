@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{EpochNumber, Frontier, NodeId, RangeId, Replica, get_quorum_value};
+use epochkv_consensus::{
+    EpochNumber, Frontier, InstanceId, NodeId, RangeId, Replica, get_quorum_value,
+};
 use epochkv_node::{Batch, Node, SyncedBatch};
 use epochkv_storage::StorageError;
 
@@ -23,6 +25,8 @@ type EpochKey = (RangeId, EpochNumber);
 pub(crate) struct VoteLedger {
     /// The votes that have ever been durable on each node.
     durable: BTreeMap<(EpochKey, NodeId), Frontier>,
+    /// The votes of each node's last batch, if a crash or an error interrupted its sync.
+    interrupted: BTreeMap<NodeId, Vec<(RangeId, EpochNumber, InstanceId)>>,
     /// For the epochs whose members are all connected: an earlier time, and every instance that had been appended then.
     appended: BTreeMap<EpochKey, (u64, Frontier)>,
 }
@@ -35,12 +39,24 @@ impl VoteLedger {
         process: &mut Process,
         batch: Batch,
     ) -> Result<SyncedBatch, StorageError> {
-        let votes = Node::list_votes(&batch);
+        self.interrupted.insert(node, Node::list_votes(&batch));
         let batch = process.storage.persist_batch(batch)?;
-        for (range, epoch_number, id) in votes {
+        for (range, epoch_number, id) in self.interrupted.remove(&node).unwrap_or_default() {
             self.durable.entry(((range, epoch_number), node)).or_default()[id.lane] = id.index;
         }
         Ok(batch)
+    }
+
+    /// Records those votes of an interrupted sync that the start of `node` has found on its disk, as `recovered` shows.
+    pub fn record_recovered_votes(&mut self, node: NodeId, recovered: &Node) {
+        for (range, epoch_number, id) in self.interrupted.remove(&node).unwrap_or_default() {
+            let key = (range, epoch_number);
+            if recovered.iter_replicas().any(|replica| {
+                get_epoch_key(replica) == key && replica.get_log().get_end()[id.lane] >= id.index
+            }) {
+                self.durable.entry((key, node)).or_default()[id.lane] = id.index;
+            }
+        }
     }
 
     /// Checks that every named member has synced its votes on what `replica` has collected, also if that is a copy. A member
