@@ -22,9 +22,10 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The HTTP/2 flow-control window, sized for a link between regions.
 const WINDOW_SIZE: u32 = 8 << 20;
-const MAX_FRAME_SIZE: u32 = 1 << 20;
-/// The largest response. The range list of a large cluster is one message.
-pub(crate) const MAX_RESPONSE_SIZE: usize = 256 << 20;
+/// Only a complete frame shows that a connection is not silent, so one must be short on a slow link too.
+const MAX_FRAME_SIZE: u32 = 64 << 10;
+/// The largest message of gRPC. The range list of a large cluster is one message, and a lower limit would lock clients out.
+pub(crate) const MAX_RESPONSE_SIZE: usize = u32::MAX as usize;
 /// The delay between two rounds over all endpoints.
 const ROUND_DELAY: Duration = Duration::from_millis(200);
 /// The upper bound of the options' durations, so that `Duration::MAX` overflows no `Instant`.

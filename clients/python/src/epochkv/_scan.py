@@ -3,6 +3,9 @@
 The first page is requested alone, because most scans need no other. Afterwards the rest is cut at
 the starts of the next ranges, and each part has one page in flight. The last part extends to the
 scan's end, so the parts cover it whether or not the node's directory is current.
+
+A page that is read ahead has one attempt. If that fails, the page is requested alone when the
+caller needs it: on a slow link, simultaneous retries would make each other time out.
 """
 
 from collections import deque
@@ -19,7 +22,7 @@ _RANGE_STARTS_METHOD = "/epochkv.v1.KeyValue/ListRangeStarts"
 _MAX_PART_COUNT = 16
 _MAX_PAGE_SIZE = 10_000
 
-_Part = tuple[proto.ScanRequest, "Future[proto.ScanResponse]"]
+_Part = tuple[proto.ScanRequest, "Future[bytes | None]"]
 
 
 def iterate_pages(transport: Transport, request: proto.ScanRequest) -> Iterator[proto.ScanResponse]:
@@ -31,12 +34,16 @@ def iterate_pages(transport: Transport, request: proto.ScanRequest) -> Iterator[
     request.start, request.limit = page.next_start, request.limit or _MAX_PAGE_SIZE
 
     def request_part(part: proto.ScanRequest) -> _Part:
-        return part, start_task("epochkv-scan", lambda: _read_page(transport, part))
+        encoded = part.SerializeToString()
+        return part, start_task("epochkv-scan", lambda: transport.try_call(_SCAN_METHOD, encoded))
 
     parts = deque(map(request_part, _divide_request(transport, request)))
     while parts:
         part, future = parts.popleft()
-        page = future.result()
+        answer = future.result()
+        page = (
+            _read_page(transport, part) if answer is None else proto.ScanResponse.FromString(answer)
+        )
         if page.HasField("next_start"):
             part.start = page.next_start
             rest = [part] if parts else _divide_request(transport, part)

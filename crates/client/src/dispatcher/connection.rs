@@ -2,15 +2,18 @@
 
 use std::{
     collections::VecDeque,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use epochkv_kv::MAX_KEY_SIZE;
+use http_body_util::BodyExt;
 use prost::Message;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::Streaming;
+use tonic::{Streaming, codegen::http};
+use tower::ServiceExt;
 
 use super::{Event, send_window::SendWindow};
 use crate::{
@@ -60,6 +63,20 @@ impl BatchLimits {
 /// The position of a [`NodeConnection`] in the router.
 pub(super) type ConnectionIndex = usize;
 
+/// When the latest bytes of an incomplete response batch arrived. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct PartialBatchTime(Arc<Mutex<Option<Instant>>>);
+
+impl PartialBatchTime {
+    pub(super) fn set_time(&self, time: Option<Instant>) {
+        *self.0.lock().expect("no holder of the lock panics") = time;
+    }
+
+    fn get_time(&self) -> Option<Instant> {
+        *self.0.lock().expect("no holder of the lock panics")
+    }
+}
+
 enum State {
     Closed,
     Opening,
@@ -83,6 +100,7 @@ pub(super) struct NodeConnection {
     pub(super) is_congested: bool,
     /// Whether the stream is congested, and the overload has lasted long enough to refuse the requests that wait.
     pub(super) is_shedding: bool,
+    pub(super) partial_batch_time: PartialBatchTime,
     state: State,
     /// The shortest time that a stream took to open, which measures the distance to the node.
     open_duration: Duration,
@@ -107,6 +125,7 @@ impl NodeConnection {
             queue: VecDeque::new(),
             is_congested: false,
             is_shedding: false,
+            partial_batch_time: PartialBatchTime::default(),
             state: State::Closed,
             open_duration: OPEN_TIMEOUT,
             unanswered_count: 0,
@@ -175,9 +194,15 @@ impl NodeConnection {
         self.probe_at.get_or_insert(now + PROBE_INTERVAL);
     }
 
-    /// Suspects the node if no request at all has had a result for `duration`.
+    /// Returns whether a response batch has been arriving for `duration`, as a large one does on a slow link.
+    pub(super) fn is_receiving_slowly(&self, now: Instant, duration: Duration) -> bool {
+        self.last_response_at.is_none_or(|response_at| response_at + duration <= now)
+            && self.partial_batch_time.get_time().is_some_and(|time| now < time + duration)
+    }
+
+    /// Suspects the node if no request at all has had a result for `duration`, and none is arriving.
     pub(super) fn suspect_if_silent(&mut self, now: Instant, duration: Duration) {
-        if self.is_silent(now, duration) {
+        if self.is_silent(now, duration) && !self.is_receiving_slowly(now, duration) {
             self.mark_suspected(now);
         }
     }
@@ -257,7 +282,13 @@ impl NodeConnection {
                 State::Closed => {
                     self.state = State::Opening;
                     let (address, connector) = (self.address.clone(), connector.clone());
-                    let task = StreamTask { index, address, connector, events: events.clone() };
+                    let task = StreamTask {
+                        index,
+                        address,
+                        connector,
+                        events: events.clone(),
+                        partial_batch_time: self.partial_batch_time.clone(),
+                    };
                     tokio::spawn(task.run(self.reconnect_at));
                 }
             }
@@ -282,6 +313,7 @@ struct StreamTask {
     address: String,
     connector: Connector,
     events: mpsc::Sender<Event>,
+    partial_batch_time: PartialBatchTime,
 }
 
 impl StreamTask {
@@ -308,6 +340,7 @@ impl StreamTask {
         while self.events.send(event).await.is_ok() {
             let ended = || Error::unknown(format!("{} ended the stream", self.address));
             event = Event::Responses(self.index, responses.message().await?.ok_or_else(ended)?);
+            self.partial_batch_time.set_time(None);
         }
         Ok(())
     }
@@ -323,6 +356,15 @@ impl StreamTask {
                 _ => refusal,
             }
         })?;
+        let time = self.partial_batch_time.clone();
+        let connection = connection.map_response(move |response: http::Response<_>| {
+            response.map(|body| {
+                BodyExt::map_frame(body, move |frame| {
+                    time.set_time(Some(Instant::now()));
+                    frame
+                })
+            })
+        });
         let mut stub = KeyValueClient::new(connection).max_decoding_message_size(MAX_RESPONSE_SIZE);
         Ok(stub.execute(ReceiverStream::new(batches)).await?.into_inner())
     }

@@ -60,6 +60,8 @@ const RESOLVE_BACKOFF: Duration = Duration::from_secs(2);
 const QUEUE_DELAYS_PER_HEDGE_DELAY: u32 = 4;
 /// A larger write is not hedged past a node that answers: it waits there for its turn, and a copy would take another.
 const MAX_HEDGED_WRITE_SIZE: usize = 16 << 10;
+/// The first attempt at a write waits one more `hedge_delay` for each such size, which a slow link needs to send it.
+const WRITE_SIZE_PER_HEDGE_DELAY: usize = 256 << 10;
 /// Overload that has lasted for less than the timeout divided by this is a burst.
 const BURSTS_PER_TIMEOUT: u32 = 4;
 
@@ -257,7 +259,9 @@ impl Dispatcher {
         self.needs_flush = true;
         // Later hedges wait longer, so that a stalled range does not multiply the load.
         let hedge_count = pending.iter_outstanding_connections().count().saturating_sub(1).max(1);
-        let delay = self.connector.options.hedge_delay * hedge_count as u32;
+        let upload_count =
+            if pending.attempt_count == 1 { request_size / WRITE_SIZE_PER_HEDGE_DELAY } else { 0 };
+        let delay = self.connector.options.hedge_delay * (hedge_count + upload_count) as u32;
         self.pending.set_timer(tag, self.now + delay);
     }
 
@@ -272,7 +276,14 @@ impl Dispatcher {
             let is_slow = pending
                 .iter_outstanding_connections()
                 .any(|index| !self.router.connections[index].is_suspected());
-            let is_large = matches!(&pending.request, Request::Write(command) if command.get_size() > MAX_HEDGED_WRITE_SIZE);
+            // A copy of a large transfer would share the link with it.
+            let is_large = match &pending.request {
+                Request::Write(command) if command.get_size() > MAX_HEDGED_WRITE_SIZE => true,
+                Request::Scan(_) => true,
+                _ => pending.iter_outstanding_connections().any(|index| {
+                    self.router.connections[index].is_receiving_slowly(self.now, hedge_delay)
+                }),
+            };
             let is_hedge = pending.iter_outstanding_connections().next().is_some();
             let index = self.choose_connection(tag);
             if is_hedge && (index.is_none() || (is_slow && is_large) || !self.take_retry()) {

@@ -402,3 +402,41 @@ async fn malformed_address_is_a_retryable_failure() {
     };
     assert!(error.is_retryable(), "{error}");
 }
+
+#[test]
+fn read_is_not_hedged_while_its_answer_arrives() {
+    let mut harness = Harness::new();
+    harness.submit(Request::Get("key".into()));
+    let (index, _) = harness.expect_attempt(Duration::ZERO);
+    let time = Some(harness.dispatcher.now + SECOND / 2);
+    harness.dispatcher.router.connections[index].partial_batch_time.set_time(time);
+    assert!(harness.advance_time(SECOND).is_empty());
+    assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
+}
+
+#[test]
+fn scan_is_hedged_only_past_a_silent_node() {
+    let mut harness = Harness::new();
+    let scan = crate::Scan { start: "key".into(), end: None, limit: 0, omits_values: false };
+    harness.submit(Request::Scan(scan));
+    let (index, _) = harness.expect_attempt(Duration::ZERO);
+    harness.dispatcher.router.connections[index].record_result(harness.dispatcher.now + SECOND / 2);
+    assert!(harness.advance_time(SECOND).is_empty());
+    assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
+}
+
+#[test]
+fn first_hedge_of_a_write_waits_for_its_upload() {
+    let mut harness = Harness::new();
+    let value = vec![0; 1 << 20].into();
+    let operation =
+        Operation::Put { value, condition: crate::Condition::Always, returns_previous: false };
+    harness.submit(Request::Write(Command {
+        key: "key".into(),
+        request_id: Bytes::new(),
+        operation,
+    }));
+    let (index, _) = harness.expect_attempt(Duration::ZERO);
+    assert!(harness.advance_time(4 * SECOND).is_empty());
+    assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
+}
