@@ -8,6 +8,9 @@ Found by an independent test of the core, by a model.
 
 **Fix.** After a silence of over 2 s, readings that put the peer's clock back by over 1 s are ignored for 2.5 s, within which new gossip arrives.
 
+The first version also ignored a reading that was further back than the silence can explain. In seed 1539 of the simulator's `default` family, clocks that were 186 days
+ahead were corrected during a node's pause, and that node then announced the wrong time for seconds, so its new IDs were refused. Such a reading now counts at once.
+
 **Limit.** This bounds no delay. A link that stays slow for longer still makes its peer look slow; an exact bound needs the sender's monotonic time in the gossip.
 
 **Test.** `reading_that_waited_does_not_count_and_a_clock_that_stays_behind_does` in `crates/node/src/network/gossip.rs`.

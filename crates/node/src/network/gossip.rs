@@ -112,8 +112,11 @@ impl Links {
         let peer = self.find_peer(sender)?;
         let (wall_ms, previous_ms) = (peer.gossip.wall_ms, peer.wall_offset_ms?);
         let received_at_ms = (wall_ms as i64).wrapping_sub(previous_ms);
-        let may_have_waited = (now_us / 1000) as i64 - received_at_ms > MAX_GOSSIP_GAP_MS
-            && offset_ms < previous_ms.saturating_sub(MAX_READING_DELAY_MS)
+        let silence_ms = (now_us / 1000) as i64 - received_at_ms;
+        // No reading has waited for longer than the silence, so a larger difference is a step of the clock.
+        let delay_ms = previous_ms.saturating_sub(offset_ms);
+        let may_have_waited = silence_ms > MAX_GOSSIP_GAP_MS
+            && (MAX_READING_DELAY_MS + 1..=silence_ms).contains(&delay_ms)
             && now_us < start_us + BACKLOG_DURATION_US;
         may_have_waited.then(|| {
             self.gossip.backlog_starts_us.insert(sender, start_us);
@@ -163,8 +166,10 @@ mod tests {
             ((2_000, 70_000), None),
             ((3_000, 70_010), None),
             ((70_500, 70_500), Some(0)),
-            ((50_000, 80_000), None),
-            ((53_000, 83_000), Some(-30_000)),
+            ((71_000, 101_000), None),
+            ((74_000, 104_000), Some(-30_000)),
+            // The clock was stepped back during the silence.
+            ((10_000, 110_000), Some(-100_000)),
         ];
         for ((sent_ms, now_ms), expected) in deliveries {
             assert_eq!(deliver_gossip(&mut links, sent_ms, now_ms), expected, "now_ms {now_ms}");
