@@ -11,6 +11,7 @@ mod peers;
 mod rotation;
 mod security;
 mod signals;
+mod stalled_disk;
 
 use std::process::{Child, Command, ExitStatus, Stdio};
 

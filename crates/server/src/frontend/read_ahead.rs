@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use epochkv_consensus::KeyInterval;
 use epochkv_kv::{Scan, ScanPage};
-use epochkv_node::{Request, Response};
+use epochkv_node::{Refusal, Request, Response};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
@@ -19,13 +19,20 @@ const MAX_RANGE_COUNT: usize = 128;
 const MAX_KEYS_PER_RANGE: u32 = 4;
 
 /// Returns at most `max_count`, and at most 128, starts of ranges inside the interval of `scan`, after its start.
-pub async fn list_range_starts(node: &NodeHandle, scan: &Scan, max_count: usize) -> Vec<Bytes> {
+pub async fn list_range_starts(
+    node: &NodeHandle,
+    scan: &Scan,
+    max_count: usize,
+) -> Result<Vec<Bytes>, Refusal> {
     let interval = KeyInterval { start: scan.start.clone(), end: scan.end.clone() };
     if interval.end.as_ref().is_some_and(|end| *end <= interval.start) {
-        return Vec::new();
+        return Ok(Vec::new());
     }
     let max_count = max_count.min(MAX_RANGE_COUNT);
-    node.call(move |node| node.get_directory().list_range_starts(&interval, max_count)).await
+    let starts = node.call_with_timeout(move |node| {
+        node.get_directory().list_range_starts(&interval, max_count)
+    });
+    starts.await.ok_or(Refusal::Unavailable)
 }
 
 /// Returns the start of a scan from `start` to `end` that omits no key, or `None` if the interval has no key.
@@ -61,8 +68,8 @@ pub async fn extend_sparse_page(
 
 /// Returns a page without values, which ends in the first range that has many keys or fails.
 async fn read_first_keys(node: &NodeHandle, memory: &ClientMemory, scan: Scan) -> ScanPage {
-    let mut ends: Vec<_> =
-        list_range_starts(node, &scan, MAX_RANGE_COUNT).await.into_iter().map(Some).collect();
+    let range_starts = list_range_starts(node, &scan, MAX_RANGE_COUNT).await.unwrap_or_default();
+    let mut ends: Vec<_> = range_starts.into_iter().map(Some).collect();
     if ends.len() < MAX_RANGE_COUNT {
         ends.push(scan.end.clone());
     }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::Sender;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochkv_consensus::LogPosition;
 use epochkv_kv::{Operation, prefetch_value};
@@ -28,6 +28,9 @@ use crate::{ServerError, machine};
 
 /// The count of requests between the one that the node handles and the one that is prefetched.
 const PREFETCH_DISTANCE: usize = 4;
+
+/// The time between two searches for expired requests while the node waits for its disk.
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the loop holds between taking an input and answering it.
 #[derive(Default)]
@@ -53,6 +56,7 @@ pub struct CoreLoop {
     pub jobs: Sender<Job>,
     pub schedule: Schedule,
     pub cycle: Cycle,
+    pub request_timeout: Duration,
     pub disk_monitor: DiskMonitor,
     pub memory_prefaulter: MemoryPrefaulter,
     pub memory_purger: MemoryPurger,
@@ -81,16 +85,28 @@ impl CoreLoop {
     fn wait_for_log(&mut self) {
         if self.node.must_wait_for_sync() {
             let start_us = get_monotonic_us();
-            let Some(batch) = self.log_writer.wait_for_sync(Duration::MAX) else {
-                // The log thread reports its failure, and the process exits.
-                loop {
-                    std::thread::park();
+            let batch = loop {
+                let expiry_at = Instant::now() + EXPIRY_INTERVAL;
+                if let Some(batch) = self.log_writer.wait_for_sync(EXPIRY_INTERVAL) {
+                    break batch;
                 }
+                // The wait ends early if the log thread has failed. That thread reports it, and the process exits.
+                std::thread::sleep(expiry_at.saturating_duration_since(Instant::now()));
+                self.expire_requests();
             };
             self.finish_sync(batch);
             let outputs = self.node.flush_early();
             self.release_outputs(outputs);
             self.cycle.measurements.sync_wait_us = get_monotonic_us() - start_us;
+        }
+    }
+
+    /// Answers the requests that would pass their timeout in the next interval. The node's own timer does not run.
+    fn expire_requests(&mut self) {
+        let max_age = self.request_timeout.saturating_sub(EXPIRY_INTERVAL);
+        if let Some(cutoff) = Instant::now().checked_sub(max_age) {
+            self.handle.expire_requests(cutoff);
+            self.cycle.pending.expire_requests(cutoff, self.handle.get_request_metrics());
         }
     }
 
@@ -237,7 +253,7 @@ impl CoreLoop {
             }
             self.node.handle_client_request(
                 caller.sink.get_client_id(),
-                pending.register(caller),
+                pending.register(caller, request.has_effect()),
                 request,
             );
         }

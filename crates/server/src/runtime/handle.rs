@@ -14,6 +14,7 @@ use super::faults::FaultInjector;
 use super::large_writes::LargeWrites;
 use super::responses::{self, Caller, ResponseReceiver, ResponseSink};
 use super::{ClientMemory, MemoryBudget};
+use crate::health::CORE_TIMEOUT;
 use crate::request_metrics::RequestMetrics;
 
 /// A cycle takes large writes until they reach this size, so that it stays short.
@@ -127,7 +128,8 @@ struct HandleState {
     metrics: RequestMetrics,
     transport_counters: Arc<super::TransportCounters>,
     call_permits: Arc<Semaphore>,
-    cluster_id: OnceLock<u64>,
+    /// Set by any call, such as the periodic health check, so that no request waits for a stalled disk to read it.
+    cluster_id: Arc<OnceLock<u64>>,
     /// [`Node::get_request_id_offset_ms`], or [`NO_OFFSET`].
     request_id_offset_ms: AtomicI64,
     memory_budget: MemoryBudget,
@@ -152,7 +154,7 @@ impl NodeHandle {
             metrics: RequestMetrics::default(),
             transport_counters: Arc::default(),
             call_permits: Arc::new(Semaphore::new(MAX_QUEUED_CALLS)),
-            cluster_id: OnceLock::new(),
+            cluster_id: Arc::default(),
             request_id_offset_ms: AtomicI64::new(NO_OFFSET),
             memory_budget: MemoryBudget::new(buffer_bytes),
         }))
@@ -192,9 +194,21 @@ impl NodeHandle {
     }
 
     fn refuse_request(&self, caller: Caller, refusal: Refusal, now: Instant) {
-        let response = Response::Refused(refusal);
-        self.0.metrics.record(now, (!caller.is_query).then_some((&response, caller.submitted_at)));
-        caller.sink.send(caller.tag, response);
+        caller.send_response(Response::Refused(refusal), now, &self.0.metrics);
+    }
+
+    /// For the core thread while the node takes no input: refuses the requests that were queued before `cutoff`.
+    pub(super) fn expire_requests(&self, cutoff: Instant) {
+        let now = Instant::now();
+        let is_expired = |caller: &Caller| caller.submitted_at < cutoff;
+        let refuse = |caller| self.refuse_request(caller, Refusal::Unavailable, now);
+        let Queue { requests, light_requests, large_writes, .. } = &mut *self.0.queue.lock();
+        for requests in [requests, light_requests] {
+            while let Some((_, caller)) = requests.pop_front_if(|(_, caller)| is_expired(caller)) {
+                refuse(caller);
+            }
+        }
+        large_writes.remove_oldest(is_expired, refuse);
     }
 
     /// Like [`Self::submit`], but leaves the first request that it would refuse, and all later ones, in `requests`.
@@ -247,10 +261,16 @@ impl NodeHandle {
     ) -> R {
         let permit = self.0.call_permits.clone().acquire_owned().await;
         let (sender, receiver) = oneshot::channel();
+        let known_cluster_id = self.0.cluster_id.clone();
         let call: Call = Box::new(move |node| {
-            let result = function(node);
+            let (result, cluster_id) = (function(node), node.get_cluster_id());
             drop(permit);
-            Box::new(move || drop(sender.send(result)))
+            Box::new(move || {
+                if let Some(cluster_id) = cluster_id {
+                    known_cluster_id.get_or_init(|| cluster_id);
+                }
+                drop(sender.send(result));
+            })
         });
         self.update_queue(|queue| queue.calls.push(call));
         match receiver.await {
@@ -259,13 +279,20 @@ impl NodeHandle {
         }
     }
 
+    /// Like [`Self::call`], but returns `None` if the core thread or its disk has stalled. `function` may still run later.
+    pub async fn call_with_timeout<R: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Node) -> R + Send + 'static,
+    ) -> Option<R> {
+        tokio::time::timeout(CORE_TIMEOUT, self.call(function)).await.ok()
+    }
+
     /// Returns the cluster's identity, which never changes once the node has one.
     pub async fn get_cluster_id(&self) -> Option<u64> {
         if let Some(&cluster_id) = self.0.cluster_id.get() {
             return Some(cluster_id);
         }
-        let cluster_id = self.call(|node| node.get_cluster_id()).await?;
-        Some(*self.0.cluster_id.get_or_init(|| cluster_id))
+        self.call(|node| node.get_cluster_id()).await
     }
 
     pub(super) fn set_request_id_offset(&self, offset_ms: Option<i64>) {

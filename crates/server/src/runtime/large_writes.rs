@@ -63,14 +63,22 @@ impl LargeWrites {
     }
 
     /// Removes the writes that have waited too long or whose client is gone, and passes their callers to `refuse`.
-    pub fn remove_expired(&mut self, now: Instant, mut refuse: impl FnMut(Caller)) {
+    pub fn remove_expired(&mut self, now: Instant, refuse: impl FnMut(Caller)) {
         let is_stalled = self.taken_at.is_none_or(|taken_at| now > taken_at + MAX_STALL);
         let max_wait = if is_stalled { MAX_STALL } else { MAX_WAIT };
-        let is_expired = |(_, caller): &mut (Request, Caller)| {
-            now > caller.submitted_at + max_wait || caller.sink.is_abandoned()
-        };
+        let is_expired =
+            |caller: &Caller| now > caller.submitted_at + max_wait || caller.sink.is_abandoned();
+        self.remove_oldest(is_expired, refuse);
+    }
+
+    /// Removes each client's first writes while `is_expired` holds, and passes their callers to `refuse`.
+    pub fn remove_oldest(
+        &mut self,
+        is_expired: impl Fn(&Caller) -> bool,
+        mut refuse: impl FnMut(Caller),
+    ) {
         self.queues.retain(|_, queue| {
-            while let Some((_, caller)) = queue.pop_front_if(is_expired) {
+            while let Some((_, caller)) = queue.pop_front_if(|(_, caller)| is_expired(caller)) {
                 refuse(caller);
             }
             !queue.is_empty()

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use epochkv_kv::prefetch_value;
-use epochkv_node::{Response, SMALL_PAYLOAD_BYTES};
+use epochkv_node::{Refusal, Response, SMALL_PAYLOAD_BYTES};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
@@ -125,23 +125,53 @@ pub struct Caller {
     pub(super) is_query: bool,
 }
 
+impl Caller {
+    /// Delivers a response that does not come from the node, and records it in `metrics`.
+    pub(super) fn send_response(&self, response: Response, now: Instant, metrics: &RequestMetrics) {
+        metrics.record(now, (!self.is_query).then_some((&response, self.submitted_at)));
+        self.sink.send(self.tag, response);
+    }
+}
+
+struct PendingCall {
+    caller: Caller,
+    has_effect: bool,
+    /// Whether the caller has been answered without the node, whose response is then dropped.
+    is_expired: bool,
+}
+
 /// Maps the call IDs that the node sees to the callers' sinks and tags.
 #[derive(Default)]
 pub struct PendingRequests {
-    callers: Slab<Caller>,
+    callers: Slab<PendingCall>,
     sinks_to_notify: Vec<ResponseSink>,
     sequence_number: u32,
 }
 
 impl PendingRequests {
     /// Returns the call ID for a new request. The low half is its index; the high half makes it unique.
-    pub fn register(&mut self, caller: Caller) -> u64 {
+    pub fn register(&mut self, caller: Caller, has_effect: bool) -> u64 {
         self.sequence_number = self.sequence_number.wrapping_add(1);
-        u64::from(self.sequence_number) << 32 | self.callers.insert(caller) as u64
+        let call = PendingCall { caller, has_effect, is_expired: false };
+        u64::from(self.sequence_number) << 32 | self.callers.insert(call) as u64
     }
 
     pub fn get_count(&self) -> usize {
         self.callers.len()
+    }
+
+    /// Answers the requests that were submitted before `cutoff`. The node keeps them, so a write's outcome is unknown.
+    pub fn expire_requests(&mut self, cutoff: Instant, metrics: &RequestMetrics) {
+        let now = Instant::now();
+        for (_, call) in &mut self.callers {
+            if call.caller.submitted_at < cutoff && !std::mem::replace(&mut call.is_expired, true) {
+                let response = match call.has_effect {
+                    true => Response::Unknown,
+                    false => Response::Refused(Refusal::Unavailable),
+                };
+                call.caller.send_response(response, now, metrics);
+            }
+        }
     }
 
     /// Delivers `responses`, with one notification per sink.
@@ -154,18 +184,50 @@ impl PendingRequests {
             .iter()
             .for_each(|(call_id, _)| prefetch_value(&self.callers[*call_id as u32 as usize]));
         let samples = responses.iter().filter_map(|(call_id, response)| {
-            let caller = &self.callers[*call_id as u32 as usize];
-            (!caller.is_query).then_some((response, caller.submitted_at))
+            let PendingCall { caller, is_expired, .. } = &self.callers[*call_id as u32 as usize];
+            (!caller.is_query && !is_expired).then_some((response, caller.submitted_at))
         });
         metrics.record(Instant::now(), samples);
         for (call_id, response) in responses {
-            let Caller { sink, tag, .. } = self.callers.remove(call_id as u32 as usize);
-            if sink.push(tag, response) {
+            let PendingCall { caller: Caller { sink, tag, .. }, is_expired, .. } =
+                self.callers.remove(call_id as u32 as usize);
+            if !is_expired && sink.push(tag, response) {
                 self.sinks_to_notify.push(sink);
             }
         }
         for sink in self.sinks_to_notify.drain(..) {
             sink.0.notification.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::runtime::MemoryBudget;
+
+    #[test]
+    fn expired_request_gets_one_response() {
+        let (sink, mut receiver) = create_channel(&MemoryBudget::new(0).create_account(), ());
+        let (mut pending, metrics) = (PendingRequests::default(), RequestMetrics::default());
+        let start = Instant::now();
+        let cutoff = start + Duration::from_secs(1);
+        let call_ids = [(0, start, true), (1, start, false), (2, cutoff, true)].map(
+            |(tag, submitted_at, has_effect)| {
+                pending.register(
+                    Caller { sink: sink.clone(), tag, submitted_at, is_query: false },
+                    has_effect,
+                )
+            },
+        );
+        pending.expire_requests(cutoff, &metrics);
+        pending.expire_requests(cutoff, &metrics);
+        let expected = [(0, Response::Unknown), (1, Response::Refused(Refusal::Unavailable))];
+        assert_eq!(receiver.take_available(), expected);
+        let response = Response::Refused(Refusal::Overloaded);
+        pending.complete_requests(call_ids.map(|id| (id, response.clone())).into(), &metrics);
+        assert_eq!((receiver.take_available(), pending.get_count()), (vec![(2, response)], 0));
     }
 }

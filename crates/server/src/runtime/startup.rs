@@ -61,6 +61,7 @@ pub fn start_runtime(
         jobs,
         schedule: Schedule::new(settings.flush_interval_us),
         cycle: Default::default(),
+        request_timeout: std::time::Duration::from_millis(config.settings.request_timeout_ms),
         disk_monitor: DiskMonitor::new(config.data_directory.clone(), settings.min_free_disk_bytes),
         memory_prefaulter: MemoryPrefaulter::new(config.settings.get_buffer_budget_bytes() / 2),
         memory_purger: MemoryPurger::new(tokio::runtime::Handle::current()),

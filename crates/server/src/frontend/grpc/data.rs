@@ -117,7 +117,8 @@ impl KeyValue for DataService {
         let scan = epochkv_kv::Scan::from(request.into_inner());
         let starts =
             read_ahead::list_range_starts(&self.gate.context.node, &scan, scan.limit as usize)
-                .await;
+                .await
+                .map_err(epochkv_client::Refusal::from)?;
         Ok(Response::new(proto::RangeStarts { starts }))
     }
 

@@ -24,7 +24,9 @@ impl HealthService {
     async fn get_status(&self, service: &str) -> ServingStatus {
         let is_serving = match service {
             "" | key_value_server::SERVICE_NAME => {
-                self.context.node.call(|node| node.get_status().is_ready).await
+                let is_ready =
+                    self.context.node.call_with_timeout(|node| node.get_status().is_ready);
+                self.context.shutdown.run_until_cancelled(is_ready).await.flatten().unwrap_or(false)
             }
             admin_server::SERVICE_NAME => true,
             _ => return ServingStatus::ServiceUnknown,
