@@ -17,6 +17,8 @@ const RECORD_OVERHEAD_BYTES: usize = 48;
 pub(crate) struct WriteCharge {
     /// 0 for a small write.
     large_bytes: u32,
+    /// Whether only the previous value makes the write large. It then does not wait for its turn in the runtime's queue.
+    is_unqueued: bool,
     /// A hash of the key, if the budget counts the writes to it.
     watched_key: Option<u32>,
 }
@@ -24,6 +26,8 @@ pub(crate) struct WriteCharge {
 #[derive(Debug, Default)]
 pub(crate) struct WriteBudget {
     large_bytes: usize,
+    /// The part of `large_bytes` in charges with [`WriteCharge::is_unqueued`].
+    unqueued_bytes: usize,
     /// The count of charges with each [`WriteCharge::watched_key`].
     watched_keys: FxHashMap<u32, u32>,
     /// The payloads that the logs of this node's replicas retain.
@@ -36,7 +40,12 @@ fn hash_key(command: &Command) -> u32 {
 
 impl WriteCharge {
     fn new(size: usize, watched_key: Option<u32>) -> Self {
-        Self { large_bytes: if size > SMALL_PAYLOAD_BYTES { size as u32 } else { 0 }, watched_key }
+        let large_bytes = if size > SMALL_PAYLOAD_BYTES { size as u32 } else { 0 };
+        Self { large_bytes, is_unqueued: false, watched_key }
+    }
+
+    fn get_unqueued_bytes(self) -> usize {
+        if self.is_unqueued { self.large_bytes as usize } else { 0 }
     }
 
     /// Returns the charge of a write that stores no more than its own `size`.
@@ -46,8 +55,11 @@ impl WriteCharge {
 }
 
 impl WriteBudget {
-    pub fn get_large_bytes(&self) -> usize {
-        self.large_bytes
+    /// Returns the size of the large writes that may leave the runtime's queue.
+    pub fn get_room_bytes(&self, settings: &Settings) -> usize {
+        let window_bytes = settings.get_write_window_bytes();
+        let used_bytes = self.large_bytes - self.unqueued_bytes.min(window_bytes);
+        window_bytes.saturating_sub(used_bytes)
     }
 
     pub fn set_log_bytes(&mut self, log_bytes: usize) {
@@ -75,7 +87,8 @@ impl WriteBudget {
                     .and_then(|store| store.get(&command.key).value)
                     .map_or(0, |value| value.len()),
             };
-        WriteCharge::new(command.get_size() + previous_size, watched_key)
+        let charge = WriteCharge::new(command.get_size() + previous_size, watched_key);
+        WriteCharge { is_unqueued: command.get_size() <= SMALL_PAYLOAD_BYTES, ..charge }
     }
 
     /// Returns whether `command` is a delete that frees more than it stores, also if each of `member_count` nodes admits
@@ -110,13 +123,19 @@ impl WriteBudget {
         match charge.large_bytes {
             0 => log_bytes < 2 * budget_bytes,
             _ => {
-                log_bytes < budget_bytes && self.large_bytes < 2 * settings.get_write_window_bytes()
+                // Unqueued writes would take any room before the queued ones, so a quarter of a window is reserved.
+                let window_bytes = settings.get_write_window_bytes();
+                log_bytes < budget_bytes
+                    && self.large_bytes < 2 * window_bytes
+                    && (!charge.is_unqueued
+                        || self.unqueued_bytes < 2 * window_bytes - window_bytes / 4)
             }
         }
     }
 
     pub fn add_charge(&mut self, charge: WriteCharge) {
         self.large_bytes += charge.large_bytes as usize;
+        self.unqueued_bytes += charge.get_unqueued_bytes();
         if let Some(key) = charge.watched_key {
             *self.watched_keys.entry(key).or_default() += 1;
         }
@@ -124,6 +143,7 @@ impl WriteBudget {
 
     pub fn remove_charge(&mut self, charge: WriteCharge) {
         self.large_bytes -= charge.large_bytes as usize;
+        self.unqueued_bytes -= charge.get_unqueued_bytes();
         if let Some(key) = charge.watched_key
             && let Some(count @ 2..) = self.watched_keys.remove(&key)
         {
@@ -172,8 +192,8 @@ mod tests {
         let (small, large) = (create_store(10), create_store(MAX_VALUE_SIZE));
         assert_eq!(count_admitted(&create_put(1, Condition::Always, false), &large), 1_000);
         assert_eq!(count_admitted(&create_put(1, Condition::Always, true), &small), 1_000);
-        assert_eq!(count_admitted(&create_put(1, Condition::Always, true), &large), 64);
-        assert_eq!(count_admitted(&create_put(1, Condition::Absent, true), &small), 65);
+        assert_eq!(count_admitted(&create_put(1, Condition::Always, true), &large), 56);
+        assert_eq!(count_admitted(&create_put(1, Condition::Absent, true), &small), 57);
     }
 
     #[test]
@@ -188,5 +208,22 @@ mod tests {
         assert!(!budget.frees_memory(&command, &store, 5));
         budget.remove_charge(charge);
         assert!(budget.frees_memory(&command, &store, 5));
+    }
+
+    #[test]
+    fn contending_conditional_puts_leave_room_for_a_large_write() {
+        let (store, lock) = (create_store(10), create_put(1, Condition::Absent, true));
+        for max_data_bytes in [0, Settings::default().max_data_bytes] {
+            let settings = Settings { max_data_bytes, ..Settings::default() };
+            let mut budget = WriteBudget::default();
+            for _ in 0..1_000 {
+                let charge = budget.compute_charge(&lock, || Some(&store), false);
+                if budget.has_room(charge, 0, &settings) {
+                    budget.add_charge(charge);
+                }
+            }
+            assert!(budget.get_room_bytes(&settings) > 0, "max_data_bytes {max_data_bytes}");
+            assert!(budget.has_room(WriteCharge::from_size(2_000), 0, &settings));
+        }
     }
 }

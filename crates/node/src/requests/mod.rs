@@ -120,8 +120,7 @@ impl RequestRouter {
     }
 
     pub fn get_intake(&self, context: &NodeContext) -> Intake {
-        let window_bytes = context.get_settings().get_write_window_bytes();
-        let room_bytes = window_bytes.saturating_sub(self.pending.write_budget.get_large_bytes());
+        let room_bytes = self.pending.write_budget.get_room_bytes(context.get_settings());
         self.admission.get_intake(self.get_load(), room_bytes, context.get_time_us())
     }
 
