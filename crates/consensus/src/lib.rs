@@ -7,6 +7,7 @@
 //!
 //! Commands are opaque. Two of them conflict when their key hashes are equal, so a hash collision only adds ordering.
 
+mod capacity;
 mod epoch;
 mod grants;
 mod host;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use epochkv_types::prefetch::{prefetch_next, prefetch_whole};
 use serde::{Deserialize, Serialize};
 
+use crate::capacity::ReleaseCapacity;
 use crate::{
     Ballot, Closing, Effects, Entry, Epoch, Frontier, Instance, InstanceId, MAX_MEMBERS,
     MemberIndex, MemberSet, Status, SwitchMessage, iter_lanes,
@@ -338,9 +339,7 @@ impl EpochLog {
                 .drain(..count)
                 .map(|entry| entry.instance.proposal.payload.len())
                 .sum::<usize>();
-            if entries.capacity() > 8 * entries.len() + 64 {
-                entries.shrink_to(2 * entries.len());
-            }
+            entries.release_capacity();
         }
         self.header.collected = prefix;
         self.header.horizon_floor_s = horizon_floor_s;

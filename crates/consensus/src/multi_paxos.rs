@@ -6,6 +6,7 @@
 
 use rustc_hash::FxHashMap;
 
+use crate::capacity::ReleaseCapacity;
 use crate::protocol::{Context, Protocol, ReadPosition, Ready};
 use crate::{EpochLog, Instance, InstanceId, MemberIndex, Order, Status};
 
@@ -49,6 +50,7 @@ impl Protocol for MultiPaxos {
             }
             ready.push(id);
         }
+        self.last_slots.release_capacity();
     }
 
     fn find_read_blocker(

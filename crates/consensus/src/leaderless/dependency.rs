@@ -7,6 +7,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Graph;
+use crate::capacity::ReleaseCapacity;
 use crate::protocol::{Context, Protocol, ReadPosition, Ready};
 use crate::{
     DependencyMessage, EpochLog, Frontier, Instance, InstanceId, MemberIndex, MemberSet, Message,
@@ -172,6 +173,8 @@ impl Protocol for DependencyOrder {
     }
 
     fn forget_instances(&mut self, prefix: Frontier) {
+        self.tallies.release_capacity();
+        self.ready.release_capacity();
         self.graph.remove_prefix(prefix);
     }
 

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
+use crate::capacity::ReleaseCapacity;
 use crate::{Frontier, InstanceId, MAX_MEMBERS, MemberIndex, MemberSet, iter_lanes};
 
 /// The index that stands for "no instance".
@@ -220,6 +221,8 @@ impl Graph {
             }
         }
         self.vertices.base = prefix;
+        self.vertices.lanes.iter_mut().for_each(ReleaseCapacity::release_capacity);
+        self.keys.release_capacity();
     }
 }
 
@@ -261,6 +264,18 @@ mod tests {
                 return count;
             }
         }
+    }
+
+    #[test]
+    fn removed_burst_leaves_no_capacity() {
+        let mut graph = Graph::default();
+        for index in 1..=10_000 {
+            let id = InstanceId { lane: 0, index };
+            graph.insert_instance(id, index.into());
+            graph.commit_instance(id, Frontier::default(), &mut Vec::new());
+        }
+        graph.remove_prefix(graph.vertices.end);
+        assert_eq!((graph.vertices.lanes[0].capacity(), graph.keys.capacity()), (0, 0));
     }
 
     proptest! {

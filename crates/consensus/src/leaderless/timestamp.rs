@@ -11,6 +11,7 @@ use epochkv_types::prefetch::{prefetch_next, prefetch_whole};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::capacity::ReleaseCapacity;
 use crate::protocol::{Context, Protocol, ReadPosition, Ready};
 use crate::{
     EpochLog, Frontier, Instance, InstanceId, MAX_MEMBERS, MemberIndex, MemberSet, Order, Status,
@@ -159,11 +160,8 @@ impl Protocol for TimestampOrder {
     }
 
     fn forget_instances(&mut self, _prefix: Frontier) {
-        for pending in
-            self.pending.iter_mut().filter(|pending| pending.capacity() > 8 * pending.len() + 64)
-        {
-            pending.shrink_to(2 * pending.len());
-        }
+        self.pending.iter_mut().for_each(ReleaseCapacity::release_capacity);
+        self.blocked.release_capacity();
     }
 
     fn awaits_links(&self, log: &EpochLog) -> bool {

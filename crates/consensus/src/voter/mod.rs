@@ -12,6 +12,7 @@ use self::progress::Progress;
 use self::reads::Reads;
 pub(crate) use self::votes::Votes;
 pub use self::votes::get_quorum_value;
+use crate::capacity::ReleaseCapacity;
 use crate::protocol::{AnyProtocol, Context, Ready};
 use crate::{
     Entry, Epoch, EpochLog, Host, Instance, InstanceId, LogPosition, MemberIndex, MemberSet,
@@ -262,6 +263,7 @@ impl Voter {
         }
         self.reads.finish_reads(&self.ready, release, protocol, context);
         self.ready.clear();
+        self.ready.release_capacity();
     }
 
     /// Counts and announces the own votes that have become durable.

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use super::votes::get_quorum_value;
+use crate::capacity::ReleaseCapacity;
 use crate::protocol::{Context, Protocol, ReadPosition};
 use crate::{InstanceId, MemberIndex, ProtocolKind, Release};
 
@@ -92,6 +93,8 @@ impl Reads {
             self.confirmed_count -= 1;
             self.finish_or_block(read, release, protocol, context);
         }
+        self.queue.release_capacity();
+        self.blocked.release_capacity();
     }
 
     fn confirm_reads(&mut self, first_arrival_us: u64, context: &Context) {
