@@ -137,3 +137,57 @@ async fn compressed_request_is_refused() {
     put.metadata_mut().insert("grpc-encoding", "gzip".parse().unwrap());
     assert_refused(connect_stub(&cluster).await.put(put).await, Invalid, "gzip");
 }
+
+#[tokio::test]
+async fn paused_stream_of_small_frames_keeps_its_connection() {
+    use prost::Message;
+
+    const FRAME_COUNT: u64 = 60_000;
+    let overrides = vec!["limits.max_requests_per_connection=100".into()];
+    let cluster = start_cluster_with(ClusterOptions { overrides, ..create_options(1) }).await;
+    let address = cluster.load_cluster_file().unwrap().nodes[0].grpc.clone();
+    let socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    let mut builder = h2::client::Builder::new();
+    builder
+        .initial_window_size(16 << 10)
+        .initial_connection_window_size(64 << 20)
+        .max_send_buffer_size(1 << 10);
+    let (client, connection) = builder.handshake::<_, bytes::Bytes>(socket).await.unwrap();
+    tokio::spawn(connection);
+    let request = tonic::codegen::http::Request::post(format!(
+        "http://{address}/epochkv.v1.KeyValue/Execute"
+    ));
+    let request = request.header("content-type", "application/grpc").body(()).unwrap();
+    let (response, mut input) = client.ready().await.unwrap().send_request(request, false).unwrap();
+    let mut output = response.await.unwrap().into_body();
+
+    // The frames fit into the node's window, and the client reads no response until it has sent them.
+    for tag in 0..FRAME_COUNT {
+        let message = create_read_batch("key", tag..tag + 1).encode_to_vec();
+        let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+        input.reserve_capacity(frame.len());
+        while input.capacity() < frame.len() {
+            future::poll_fn(|context| input.poll_capacity(context))
+                .await
+                .expect("the stream has ended")
+                .unwrap();
+        }
+        input.send_data(frame.into(), tag + 1 == FRAME_COUNT).unwrap();
+    }
+    let mut received = Vec::new();
+    while let Some(data) = output.data().await {
+        let data = data.unwrap();
+        output.flow_control().release_capacity(data.len()).unwrap();
+        received.extend_from_slice(&data);
+    }
+    let (mut rest, mut tags) = (&received[..], Vec::new());
+    while let Some(([_, size @ ..], tail)) = rest.split_first_chunk::<5>() {
+        let message;
+        (message, rest) = tail.split_at(u32::from_be_bytes(*size) as usize);
+        let responses = proto::ResponseBatch::decode(message).unwrap().responses;
+        tags.extend(responses.iter().map(|response| response.tag));
+    }
+    tags.sort_unstable();
+    assert!(tags.iter().copied().eq(0..FRAME_COUNT), "response_count {}", tags.len());
+}

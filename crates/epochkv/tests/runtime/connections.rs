@@ -121,3 +121,48 @@ async fn unauthenticated_connections_yield_to_an_authenticated_client() {
     check_ping(&mut execute_command(&format!("AUTH {TOKEN}\r\n"), b"+OK\r\n"));
     check_ping(&mut authenticated);
 }
+
+#[tokio::test]
+async fn idle_readers_at_the_limit_do_not_exclude_an_admin() {
+    use epochkv_client::proto::{self, key_value_client::KeyValueClient};
+
+    const READ_TOKEN: &str = "read-0123456789abcdef";
+    const ADMIN_TOKEN: &str = "admin-0123456789abcdef";
+    let directory = tempfile::tempdir().unwrap();
+    let ports = epochkv_local_cluster::PortBlock::reserve(4).unwrap();
+    let tokens = format!("read {READ_TOKEN}\nadmin {ADMIN_TOKEN}");
+    std::fs::write(directory.path().join("tokens"), tokens).unwrap();
+    let lines = "token_file = 'tokens'\nlimits.max_connections = 1";
+    let mut command = node::create_node_command(directory.path(), ports.get_base_port(), lines);
+    let _node = Process::spawn(command.stderr(Stdio::null()));
+    let address = ([127, 0, 0, 1], ports.get_base_port() + 1).into();
+    common::wait_until("the node listens", async || TcpStream::connect(address).is_ok()).await;
+
+    let authenticate = |token| connect_socket(address, format!("AUTH {token}\r\n").as_bytes());
+    let open_session = |token| {
+        let (mut socket, mut reply) = (authenticate(token), [0; 5]);
+        socket.read_exact(&mut reply).unwrap();
+        assert_eq!(&reply, b"+OK\r\n", "{token}");
+        socket
+    };
+    let mut sockets = [READ_TOKEN, ADMIN_TOKEN].map(open_session);
+    let reply = std::io::read_to_string(authenticate(READ_TOKEN)).unwrap();
+    assert!(reply.starts_with("-ERR max number of clients reached"), "{reply}");
+    sockets.iter_mut().for_each(check_ping);
+
+    let mut stubs = Vec::new();
+    for (token, expected) in [
+        (READ_TOKEN, "initialized"),
+        (READ_TOKEN, "max_connections 1"),
+        (ADMIN_TOKEN, "initialized"),
+    ] {
+        let url = format!("http://127.0.0.1:{}", ports.get_base_port());
+        let channel = tonic::transport::Channel::from_shared(url).unwrap().connect().await.unwrap();
+        let mut stub = KeyValueClient::new(channel);
+        let mut request = tonic::Request::new(proto::GetRequest { key: "key".into() });
+        request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
+        let status = stub.get(request).await.unwrap_err();
+        assert!(status.message().contains(expected), "{token}: {status:?}");
+        stubs.push(stub);
+    }
+}

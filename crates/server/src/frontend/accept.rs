@@ -2,14 +2,16 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use super::connection_table::ConnectionTable;
+use super::connection_table::{ConnectionLimitError, ConnectionTable, ExcessConnection};
 use super::{ConnectionActivity, grpc};
 use crate::descriptor_budget::DescriptorBudget;
 use crate::{ClientConnection, FrontendContext, Interface};
@@ -27,7 +29,8 @@ impl FrontendContext {
     /// Accepts connections, and runs `serve_connection` on each in its own task.
     ///
     /// A connection counts towards [`crate::Limits::max_connections`] until its future ends. One above the limit
-    /// replaces a provisional connection, or else gets a refusal in the protocol of `interface`.
+    /// replaces a provisional connection, or else gets a refusal in the protocol of `interface`. On a node with tokens, a
+    /// gRPC or Redis client gets that at its first request, unless the request has the admin role.
     ///
     /// The Redis listener closes at the shutdown. The others answer health checks until the process exits.
     pub async fn accept_connections<F>(
@@ -43,6 +46,9 @@ impl FrontendContext {
     {
         let silence_timeout = Duration::from_millis(self.limits.first_message_timeout_ms);
         let (mut connections, mut refusals) = <(ConnectionTable, ConnectionTable)>::default();
+        // The admins' connections use the descriptors of refusals.
+        let admin_slots =
+            Arc::new(Semaphore::new(DescriptorBudget::read_current().get_max_refusal_count() / 2));
         let stop =
             if interface == Interface::Resp { self.shutdown.clone() } else { <_>::default() };
         while let Some((socket, address)) = stop.run_until_cancelled(accept_socket(&listener)).await
@@ -50,10 +56,23 @@ impl FrontendContext {
             let budget = DescriptorBudget::read_current();
             let max_connections = self.limits.max_connections.min(budget.get_max_client_count());
             let has_slot = connections.free_slot(max_connections).await;
+            if !has_slot && !refusals.free_slot(budget.get_max_refusal_count()).await {
+                continue;
+            }
             let handshake = self.start_session(socket, interface);
-            if has_slot {
+            let limit_error = ConnectionLimitError { max_connections };
+            let has_admin_slot = interface != Interface::Http
+                && self.authenticator.is_enabled()
+                && admin_slots.available_permits() > 0;
+            if has_slot || has_admin_slot {
+                let excess =
+                    (!has_slot).then(|| ExcessConnection::new(limit_error, admin_slots.clone()));
+                let (table, timeout) = match has_slot {
+                    true => (&mut connections, silence_timeout),
+                    false => (&mut refusals, HANDSHAKE_TIMEOUT),
+                };
                 let serve_connection = serve_connection.clone();
-                connections.spawn_connection(silence_timeout, async move |activity| {
+                table.spawn_connection(timeout, excess, async move |activity| {
                     let session =
                         async { refuse_unexpected_tls(handshake.await?, interface).await };
                     match session.await {
@@ -61,9 +80,9 @@ impl FrontendContext {
                         Err(error) => tracing::debug!(%address, %error, "client handshake failed"),
                     }
                 });
-            } else if refusals.free_slot(budget.get_max_refusal_count()).await {
-                refusals.spawn_connection(HANDSHAKE_TIMEOUT, async move |_| {
-                    let bytes = encode_limit_refusal(interface, max_connections);
+            } else {
+                refusals.spawn_connection(HANDSHAKE_TIMEOUT, None, async move |_| {
+                    let bytes = encode_limit_refusal(interface, limit_error);
                     let result = async { send_refusal(handshake.await?, &bytes).await }.await;
                     tracing::debug!(%address, ?result, "refused a connection above the limit");
                 });
@@ -151,8 +170,8 @@ async fn accept_tls(
 }
 
 /// Encodes the refusal of a connection above the limit.
-fn encode_limit_refusal(interface: Interface, max_connections: usize) -> Vec<u8> {
-    let reason = format!("the connection count exceeds max_connections {max_connections}");
+fn encode_limit_refusal(interface: Interface, error: ConnectionLimitError) -> Vec<u8> {
+    let reason = error.to_string();
     match interface {
         Interface::Grpc => {
             // An empty HTTP/2 SETTINGS frame, then GOAWAY with stream 0 and ENHANCE_YOUR_CALM.
@@ -160,7 +179,7 @@ fn encode_limit_refusal(interface: Interface, max_connections: usize) -> Vec<u8>
             let header = [0, 0, 8 + reason.len() as u8, 7, 0, 0, 0, 0, 0];
             [&settings[..], &header, &[0, 0, 0, 0, 0, 0, 0, 11], reason.as_bytes()].concat()
         }
-        Interface::Resp => format!("-ERR max number of clients reached: {reason}\r\n").into(),
+        Interface::Resp => format!("-{}\r\n", error.format_redis_error()).into(),
         Interface::Http => encode_http_error("503 Service Unavailable", &reason),
     }
 }

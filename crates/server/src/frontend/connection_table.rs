@@ -2,14 +2,54 @@
 //!
 //! A connection is provisional until it makes a request with a valid token, or any request on a node without tokens.
 //! At the limit the oldest provisional connection is closed, so those cannot exclude a working client.
+//! If there is none, a connection with the admin role can take one of a few reserved slots.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
+
+use crate::Role;
+
+/// The refusal of a connection above the limit.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the connection count exceeds max_connections {max_connections}")]
+pub struct ConnectionLimitError {
+    pub max_connections: usize,
+}
+
+impl ConnectionLimitError {
+    /// Returns the text of the Redis error, which starts with the words that Redis clients recognize.
+    pub fn format_redis_error(self) -> String {
+        format!("ERR max number of clients reached: {self}")
+    }
+}
+
+/// The state of a connection above the limit, whose first request must have the admin role.
+pub(super) struct ExcessConnection {
+    error: ConnectionLimitError,
+    admin_slots: Arc<Semaphore>,
+    slot: OnceLock<OwnedSemaphorePermit>,
+}
+
+impl ExcessConnection {
+    pub fn new(error: ConnectionLimitError, admin_slots: Arc<Semaphore>) -> Self {
+        Self { error, admin_slots, slot: OnceLock::new() }
+    }
+
+    fn acquire_slot(&self, role: Option<Role>) -> Result<(), ConnectionLimitError> {
+        if role != Some(Role::Admin) {
+            return Err(self.error);
+        }
+        let slot = self.admin_slots.clone().try_acquire_owned().map_err(|_| self.error)?;
+        self.slot.get_or_init(|| slot);
+        Ok(())
+    }
+}
 
 /// The provisional connections' tasks, by order of arrival.
 type ProvisionalTasks = Arc<Mutex<BTreeMap<u64, JoinHandle<()>>>>;
@@ -39,6 +79,7 @@ impl ConnectionTable {
     pub fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
         &mut self,
         silence_timeout: Duration,
+        excess: Option<ExcessConnection>,
         serve: impl FnOnce(ConnectionActivity) -> F,
     ) {
         let sequence_number = self.next_sequence_number;
@@ -46,6 +87,7 @@ impl ConnectionTable {
         let activity = ConnectionActivity(Arc::new(ActivityState {
             sequence_number,
             provisional_tasks: self.provisional_tasks.clone(),
+            excess,
             has_spoken: false.into(),
             is_confirmed: false.into(),
         }));
@@ -71,6 +113,7 @@ impl ConnectionTable {
 struct ActivityState {
     sequence_number: u64,
     provisional_tasks: ProvisionalTasks,
+    excess: Option<ExcessConnection>,
     has_spoken: AtomicBool,
     is_confirmed: AtomicBool,
 }
@@ -80,21 +123,33 @@ struct ActivityState {
 pub struct ConnectionActivity(Arc<ActivityState>);
 
 impl ConnectionActivity {
-    /// Records a complete message of the interface's protocol, which ends the silence timeout.
+    /// Records a complete message of the interface's protocol, which ends the silence timeout within the limit.
     pub fn record_message(&self) {
-        self.0.has_spoken.store(true, Ordering::Relaxed);
+        if self.0.excess.is_none() {
+            self.0.has_spoken.store(true, Ordering::Relaxed);
+        }
     }
 
-    /// Records a request, before it executes. `is_authenticated` is called only while the connection is provisional.
-    pub fn record_request(&self, is_authenticated: impl FnOnce() -> bool) {
+    /// Records a request, before it executes. `find_role` is called only while the connection is provisional.
+    ///
+    /// After an error the frontend must refuse the request, and close the connection.
+    pub fn record_request(
+        &self,
+        find_role: impl FnOnce() -> Option<Role>,
+    ) -> Result<(), ConnectionLimitError> {
         if self.0.is_confirmed.load(Ordering::Relaxed) {
-            return;
+            return Ok(());
         }
-        self.record_message();
-        if is_authenticated() {
+        let role = find_role();
+        if let Some(excess) = &self.0.excess {
+            excess.acquire_slot(role)?;
+        }
+        self.0.has_spoken.store(true, Ordering::Relaxed);
+        if role.is_some() {
             self.0.is_confirmed.store(true, Ordering::Relaxed);
             self.leave_provisional_tasks();
         }
+        Ok(())
     }
 
     fn leave_provisional_tasks(&self) {

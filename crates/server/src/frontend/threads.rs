@@ -233,12 +233,6 @@ impl Placement {
     }
 }
 
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Placement {
-    fn execute(&self, future: F) {
-        self.spawn_task(future);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;

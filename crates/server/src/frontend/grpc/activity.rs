@@ -1,5 +1,6 @@
 //! Reports what a gRPC client has sent to the connection table.
 
+use epochkv_client::{Refusal, RefusalReason};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::io::InspectReader;
 use tonic::codegen::http::HeaderMap;
@@ -36,11 +37,13 @@ impl ActivityMonitor {
         })
     }
 
-    pub fn record_call(&self, headers: &HeaderMap) {
-        self.activity.record_request(|| {
+    /// Refuses a call on a connection above the limit, unless it has the admin role.
+    pub fn record_call(&self, headers: &HeaderMap) -> Result<(), Refusal> {
+        let result = self.activity.record_request(|| {
             let header = headers.get(AUTHORIZATION);
             let token = header.and_then(|header| parse_bearer_token(header.as_bytes()));
-            self.authenticator.find_role(token).is_ok()
+            self.authenticator.find_role(token).ok()
         });
+        result.map_err(|error| Refusal::new(RefusalReason::Unavailable, error.to_string()))
     }
 }

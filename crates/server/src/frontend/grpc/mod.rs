@@ -8,8 +8,10 @@ mod activity;
 mod admin;
 mod backup;
 mod budget;
+mod call_input;
 mod data;
 mod health;
+mod http2;
 mod plaintext;
 mod request_body;
 mod requests;
@@ -17,16 +19,13 @@ mod scan_queue;
 mod stream;
 mod yielding_socket;
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use epochkv_client::proto::admin_server::AdminServer;
 use epochkv_client::proto::key_value_server::KeyValueServer;
 use epochkv_client::{Refusal, proto};
+use futures::TryFutureExt;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
-use hyper::server::conn::http2;
-use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::body::Body;
@@ -38,6 +37,7 @@ use tonic_health::pb::health_server::HealthServer;
 use self::access::Gate;
 use self::activity::ActivityMonitor;
 use self::budget::{CallMemory, ConnectionBudget};
+use self::call_input::CallInput;
 pub(super) use self::plaintext::refuse_plaintext_calls;
 use self::request_body::{MessageReader, MeteredBody};
 use self::yielding_socket::YieldingSocket;
@@ -53,7 +53,7 @@ const CONNECTION_WINDOW_SIZE: u32 = 8 << 20;
 const STREAM_WINDOW_SIZE: u32 = 4 << 20;
 /// Each connection keeps a read buffer of this size.
 const MAX_FRAME_SIZE: u32 = 64 << 10;
-/// The time between pings to a silent client, and the time that it has to answer one.
+/// The time between pings to a client, and the time that it has to answer one.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Serves gRPC on `listener` until the shutdown.
@@ -108,34 +108,21 @@ async fn serve_connection(
     let socket = YieldingSocket::new(monitor.watch_preface(socket));
     let memory = gate.context.node.get_memory_budget().create_account();
     let budget = ConnectionBudget::new(memory.clone());
-    let executor = placement.clone();
-    let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
-        monitor.record_call(request.headers());
-        let response =
-            serve_call(request, routes.clone(), gate.clone(), budget.clone(), placement.clone());
-        async {
-            Ok::<_, Infallible>(
-                response.await.unwrap_or_else(|refusal| Status::from(refusal).into_http()),
-            )
-        }
-    });
-    let connection = http2::Builder::new(executor)
-        .timer(TokioTimer::new())
-        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
-        .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
-        .initial_stream_window_size(STREAM_WINDOW_SIZE)
-        .max_frame_size(MAX_FRAME_SIZE)
-        .keep_alive_interval(KEEPALIVE_INTERVAL)
-        .keep_alive_timeout(KEEPALIVE_INTERVAL)
-        .serve_connection(TokioIo::new(socket), service);
-    let mut connection = std::pin::pin!(connection);
-    let run_connection = async {
-        if let Some(result) = shutdown.run_until_cancelled(connection.as_mut()).await {
-            return result;
-        }
-        connection.as_mut().graceful_shutdown();
-        connection.await
-    };
+    let shutdown = shutdown.child_token();
+    let run_connection =
+        http2::serve_calls(socket, placement.clone(), shutdown.clone(), move |request| {
+            let admission =
+                monitor.record_call(request.headers()).inspect_err(|_| shutdown.cancel());
+            let response = serve_call(
+                request,
+                routes.clone(),
+                gate.clone(),
+                budget.clone(),
+                placement.clone(),
+            );
+            let response = futures::future::ready(admission).and_then(|()| response);
+            response.unwrap_or_else(|refusal| Status::from(refusal).into_http())
+        });
     if let Some(Err(error)) = memory.run_until_evicted(run_connection).await {
         tracing::debug!(%error, "gRPC connection failed");
     }
@@ -143,7 +130,7 @@ async fn serve_connection(
 
 /// Serves one call, and charges its messages and its response to the connection.
 async fn serve_call(
-    mut request: http::Request<Incoming>,
+    mut request: http::Request<CallInput>,
     mut routes: Routes,
     gate: Gate,
     budget: ConnectionBudget,

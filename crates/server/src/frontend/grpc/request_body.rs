@@ -7,10 +7,11 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use epochkv_client::Refusal;
-use hyper::body::{Body, Frame, Incoming};
+use hyper::body::{Body, Frame};
 use tonic::Status;
 
 use super::budget::{CallMemory, create_memory_refusal};
+use super::call_input::CallInput;
 use crate::runtime::{Awaited, Charge, ClientMemory};
 
 /// A compression flag and a 32-bit size precede each message.
@@ -45,7 +46,7 @@ fn create_invalid_error(message: String) -> ReadError {
 }
 
 /// Divides a request body into messages.
-pub struct MessageReader<B = Incoming> {
+pub struct MessageReader<B = CallInput> {
     body: B,
     memory: ClientMemory,
     max_message_size: usize,
@@ -116,6 +117,13 @@ impl<B: Body<Data = Bytes, Error: Into<tonic::codegen::StdError>> + Unpin> Messa
         self.charge = Some(self.memory.create_charge(PREFIX_SIZE + size, Awaited::Client));
         self.buffer.reserve_exact(size);
         Ok(())
+    }
+}
+
+impl MessageReader {
+    /// Takes the place of [`Self::poll_message`] while the call reads no message.
+    pub fn buffer_input(&mut self, context: &mut Context<'_>) {
+        self.body.buffer_frames(context);
     }
 }
 

@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::task::Poll;
 
 use bytes::{BufMut, Bytes};
 use epochkv_client::proto::{self, RequestBatch, ResponseBatch, response::Outcome};
@@ -16,7 +17,7 @@ use epochkv_client::{Refusal, RefusalReason};
 use epochkv_node::{Request, Response, SMALL_PAYLOAD_BYTES};
 use futures::StreamExt;
 use http_body_util::StreamBody;
-use hyper::body::{Frame, Incoming};
+use hyper::body::Frame;
 use prost::Message as _;
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -29,6 +30,7 @@ use tonic::metadata::{GRPC_CONTENT_TYPE, MetadataMap};
 use super::STREAM_WINDOW_SIZE;
 use super::access::Gate;
 use super::budget::{ConnectionBudget, Reservation, create_memory_refusal, fit_response};
+use super::call_input::CallInput;
 use super::request_body::{Message, MessageReader, PREFIX_SIZE, ReadError};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request};
 use super::scan_queue::ScanQueue;
@@ -58,7 +60,7 @@ pub async fn start_stream(
     gate: Gate,
     budget: ConnectionBudget,
     placement: Placement,
-    request: http::Request<Incoming>,
+    request: http::Request<CallInput>,
 ) -> Result<http::Response<Body>, Refusal> {
     let (head, body) = request.into_parts();
     let metadata = MetadataMap::from_headers(head.headers);
@@ -137,8 +139,13 @@ impl Session {
             self.window_charge.set_size(0);
             self.scans.start_scans(!self.unsent.is_empty());
             let can_read = input.is_ok() && !self.pause_input();
-            let read_message = poll_fn(|context| {
-                input.as_mut().expect("an ended input is not read").poll_message(context)
+            let read_message = poll_fn(|context| match &mut input {
+                Ok(input) if can_read => input.poll_message(context),
+                Ok(input) => {
+                    input.buffer_input(context);
+                    Poll::Pending
+                }
+                Err(_) => Poll::Pending,
             });
             tokio::select! {
                 biased;
@@ -147,7 +154,7 @@ impl Session {
                 }
                 responses = responses.receive() => self.handle_responses(responses),
                 Some(response) = self.scans.receive_response() => self.handle_responses([response]),
-                message = read_message, if can_read => {
+                message = read_message => {
                     if let Err(status) = self.handle_message(message) {
                         input = Err(status);
                     }

@@ -74,7 +74,8 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
         let (service, authenticator) = (service.clone(), authenticator.clone());
         let service = service_fn(move |request: Request<Incoming>| {
             let has_role = || BearerToken::from_headers(request.headers()).has_role(&authenticator);
-            activity.record_request(has_role);
+            // No HTTP connection above the limit is served, so the level of the role does not matter.
+            let _ = activity.record_request(|| has_role().then_some(crate::Role::Read));
             let client = client.clone();
             let charge_body =
                 |body: Body| body.map_frame(move |frame| charge_frame(frame, &client));

@@ -196,7 +196,10 @@ impl<'a> Connection<'a> {
                 return false;
             }
             let Some(action) = self.decode_action() else { break };
-            self.activity.record_request(|| self.session.is_authenticated());
+            let action = match self.activity.record_request(|| self.session.find_role()) {
+                Ok(()) => action,
+                Err(error) => Action::Close(Reply::from_error(error.format_redis_error())),
+            };
             let version = self.session.get_version();
             self.is_closing = matches!(action, Action::Close(_));
             match action {

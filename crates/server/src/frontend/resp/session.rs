@@ -52,6 +52,11 @@ impl<'a> Session<'a> {
         self.client.role.is_some()
     }
 
+    /// Returns the client's role, if it has authenticated.
+    pub fn find_role(&self) -> Option<crate::Role> {
+        self.client.role
+    }
+
     /// Returns the protocol version of the replies.
     pub fn get_version(&self) -> Version {
         self.client.version
