@@ -14,4 +14,4 @@ window. The frontend therefore serves its connections with h2 directly.
 
 **Test.** `paused_stream_of_small_frames_keeps_its_connection` in `grpc`. No test in CI measures the memory.
 
-**Cost.** One more copy of the input that arrives during a pause. A busy connection is now pinged every 60 s too.
+**Cost.** One more copy of the input that arrives during a pause.

@@ -11,7 +11,10 @@ use h2::server::{Builder, SendResponse};
 use h2::{Ping, PingPong, Reason, SendStream};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Instant;
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 use tonic::body::Body;
 use tonic::codegen::http;
@@ -43,6 +46,8 @@ pub async fn serve_calls<F: Future<Output = http::Response<Body>> + Send + 'stat
     shutdown: CancellationToken,
     serve_call: impl Fn(http::Request<CallInput>) -> F,
 ) -> Result<(), ConnectionError> {
+    let last_read_at = Mutex::new(Instant::now());
+    let socket = InspectReader::new(socket, |_| *last_read_at.lock() = Instant::now());
     let handshake = Builder::new()
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
         .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
@@ -53,7 +58,8 @@ pub async fn serve_calls<F: Future<Output = http::Response<Body>> + Send + 'stat
         .handshake::<_, Bytes>(socket);
     let Some(connection) = shutdown.run_until_cancelled(handshake).await else { return Ok(()) };
     let mut connection = connection?;
-    let mut keepalive = pin!(send_pings(connection.ping_pong().expect("the handle is taken once")));
+    let pings = connection.ping_pong().expect("the handle is taken once");
+    let mut keepalive = pin!(send_pings(pings, &last_read_at));
     let (mut shutdown, mut is_closing) = (pin!(shutdown.cancelled()), false);
     loop {
         tokio::select! {
@@ -76,14 +82,23 @@ pub async fn serve_calls<F: Future<Output = http::Response<Body>> + Send + 'stat
     }
 }
 
-/// Pings the client until it fails to answer.
-async fn send_pings(mut pings: PingPong) -> ConnectionError {
+/// Pings the client whenever it has been silent, until it sends nothing after a ping.
+async fn send_pings(mut pings: PingPong, last_read_at: &Mutex<Instant>) -> ConnectionError {
+    let wait_for_silence = async |since: Instant| loop {
+        let deadline = since.max(*last_read_at.lock()) + KEEPALIVE_INTERVAL;
+        if deadline <= Instant::now() {
+            break;
+        }
+        tokio::time::sleep_until(deadline).await;
+    };
     loop {
-        tokio::time::sleep(KEEPALIVE_INTERVAL).await;
-        match tokio::time::timeout(KEEPALIVE_INTERVAL, pings.ping(Ping::opaque())).await {
-            Ok(Ok(_)) => {}
-            Ok(Err(error)) => return error.into(),
-            Err(_) => return ConnectionError::PingTimeout(KEEPALIVE_INTERVAL),
+        wait_for_silence(Instant::now()).await;
+        tokio::select! {
+            biased;
+            pong = pings.ping(Ping::opaque()) => if let Err(error) = pong {
+                return error.into();
+            },
+            () = wait_for_silence(Instant::now()) => return ConnectionError::PingTimeout(KEEPALIVE_INTERVAL),
         }
     }
 }
@@ -131,4 +146,27 @@ async fn wait_for_capacity(stream: &mut SendStream<Bytes>) -> Result<(), h2::Err
         poll_fn(|context| stream.poll_capacity(context)).await.ok_or(Reason::CANCEL)??;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn connection_ends_only_when_the_client_stops_answering_pings() {
+        let (client_socket, server_socket) = tokio::io::duplex(1 << 16);
+        let (_client, client_connection) = h2::client::handshake(client_socket).await.unwrap();
+        let mut connection = h2::server::handshake(server_socket).await.unwrap();
+        let (pings, last_read_at) = (connection.ping_pong().unwrap(), Mutex::new(Instant::now()));
+        tokio::spawn(async move { connection.accept().await.is_some() });
+        let (mut client_connection, mut keepalive) =
+            (pin!(client_connection), pin!(send_pings(pings, &last_read_at)));
+        tokio::select! {
+            result = &mut client_connection => panic!("the client has ended: {result:?}"),
+            error = &mut keepalive => panic!("the pings have ended: {error}"),
+            () = tokio::time::sleep(KEEPALIVE_INTERVAL * 11 / 2) => {}
+        }
+        let result = tokio::time::timeout(2 * KEEPALIVE_INTERVAL, keepalive).await;
+        assert!(matches!(result, Ok(ConnectionError::PingTimeout(_))), "{result:?}");
+    }
 }

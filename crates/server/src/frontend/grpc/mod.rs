@@ -53,7 +53,7 @@ const CONNECTION_WINDOW_SIZE: u32 = 8 << 20;
 const STREAM_WINDOW_SIZE: u32 = 4 << 20;
 /// Each connection keeps a read buffer of this size.
 const MAX_FRAME_SIZE: u32 = 64 << 10;
-/// The time between pings to a client, and the time that it has to answer one.
+/// The time between pings to a silent client, and the time that it has to answer one.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Serves gRPC on `listener` until the shutdown.
