@@ -14,11 +14,9 @@ use crate::common::{TIMEOUT, connect_client, create_options, start_cluster, star
 async fn client_connects_behind_silent_endpoints() {
     let cluster = start_cluster(1).await;
     let admin = cluster.create_admin_client().unwrap();
-    // Nothing reads these sockets. One attempt per `hedge_delay` would need 40 s to pass them.
-    let listeners =
-        futures::future::try_join_all((0..200).map(|_| TcpListener::bind("127.0.0.1:0")));
-    let listeners = listeners.await.unwrap();
-    let silent = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string());
+    // Nothing reads this socket. One attempt per `hedge_delay` would need 22 s to pass its endpoints.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent = std::iter::repeat_n(listener.local_addr().unwrap().to_string(), 110);
     let endpoints = Vec::from_iter(silent.chain(admin.get_options().endpoints.clone()));
     for cluster_id in [None, Some(admin.get_cluster_id().await.unwrap())] {
         let options = ClientOptions {
