@@ -40,4 +40,11 @@ impl Range {
         copies.awaiting_closing.extend(has_changed.then_some(request_number));
         has_changed
     }
+
+    /// Returns whether the closing of the running switch will answer the copy `request_number`. An attempt at another
+    /// replica would need a further switch, so only `request_timeout_ms` or the loss of a majority ends that wait.
+    pub fn is_switching_for_copy(&self, request_number: u64) -> bool {
+        self.is_about_to_serve()
+            && self.data.supervision.copies.awaiting_closing.contains(&request_number)
+    }
 }

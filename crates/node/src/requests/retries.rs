@@ -45,9 +45,10 @@ impl RequestRouter {
         let (load, settings) = (self.get_load(), context.get_settings());
         let is_old = |age_us| self.admission.is_too_old_to_retry(age_us, load, settings);
         let old = self.iter_old_requests(is_old, context);
-        let waiting = old.filter(|(_, pending)| {
+        let waiting = old.filter(|&(request_number, pending)| {
             !pending.request.is_administrative()
-                && (pending.location == Location::Queued || is_stalled(pending, ranges, context))
+                && (pending.location == Location::Queued
+                    || is_stalled(request_number, pending, ranges, context))
         });
         let request_numbers = waiting.map(|(request_number, _)| request_number);
         for request_number in request_numbers.take(MAX_REFUSALS_PER_TICK).collect::<Vec<_>>() {
@@ -60,7 +61,9 @@ impl RequestRouter {
     fn retry_requests(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
         let max_count = self.admission.get_retry_count(self.get_load());
         let old = self.iter_old_requests(|age_us| age_us > ATTEMPT_TIMEOUT_US, context);
-        let stalled = old.filter(|(_, pending)| is_stalled(pending, ranges, context));
+        let stalled = old.filter(|&(request_number, pending)| {
+            is_stalled(request_number, pending, ranges, context)
+        });
         let mut request_numbers: Vec<_> =
             stalled.map(|(request_number, _)| request_number).take(max_count).collect();
         request_numbers.extend(self.queued.drain(..self.queued.len().min(max_count)));
@@ -79,11 +82,18 @@ impl RequestRouter {
 }
 
 /// Returns whether the latest attempt at `pending` has timed out at a replica that may never answer.
-fn is_stalled(pending: &PendingRequest, ranges: &RangeTable, context: &NodeContext) -> bool {
+fn is_stalled(
+    request_number: u64,
+    pending: &PendingRequest,
+    ranges: &RangeTable,
+    context: &NodeContext,
+) -> bool {
     match pending.location {
         _ if context.get_time_us() <= pending.moved_at_us + ATTEMPT_TIMEOUT_US => false,
         Location::Queued => false,
-        Location::Local(id) => ranges.find(id).is_none_or(|range| !range.is_serving()),
+        Location::Local(id) => ranges.find(id).is_none_or(|range| {
+            !range.is_serving() && !range.is_switching_for_copy(request_number)
+        }),
         // A relay that gave up would drop the late answer, which the origin still takes.
         Location::Forwarded(_) => !matches!(pending.caller, Caller::Peer { .. }),
     }

@@ -60,3 +60,23 @@ fn copy_in_dependency_order_is_one_point_of_the_history() {
     let requests = run_passing_scenario(scenario).scripted_requests;
     assert!(requests.iter().all(|request| request.latency_us.is_some()), "a request has no result");
 }
+
+/// The read and the sealed switch of the copy together take longer than one attempt of a request.
+#[test]
+fn copy_in_dependency_order_waits_for_a_switch_at_a_round_trip_of_400_ms() {
+    for node in 1..=5 {
+        let copy = Request::Copy(CopyRequest { range: RangeId(1), is_point: true });
+        let times_ms = (8_000..11_000).step_by(100);
+        let script = [
+            times_ms.flat_map(|time_ms| send_put(time_ms, 1, "key-00", 1)).collect(),
+            create_script(9_000, Action::Send(NodeId(node), copy)),
+        ];
+        let scenario = Scenario {
+            delays_us: [[200_000; 5]; 5],
+            ..create_idle_scenario(PinnedProtocol::Dependency, &script)
+        };
+        let requests = run_passing_scenario(scenario).scripted_requests;
+        let is_answered = requests.iter().all(|request| request.latency_us.is_some());
+        assert!(is_answered, "a request has no result with a copy at node {node}");
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochkv_client::proto::{BackupChunk, encode_json};
 use epochkv_client::{Refusal, RefusalReason, get_unix_ms};
-use epochkv_consensus::RangeId;
+use epochkv_consensus::{ProtocolKind, RangeId};
 use epochkv_kv::{SelectionQuery, Store};
 use epochkv_node::{CopyRequest, RangeCopy, Request, Response};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -55,24 +55,17 @@ pub async fn start_backup(
     selection: Option<SelectionQuery>,
     keeps_id_sets: bool,
 ) -> Result<ChunkStream, Refusal> {
-    let request = CopyRequest { range, is_point: selection.is_none() };
-    let copy = match node.execute(Request::Copy(request)).await {
-        Response::Copy(copy) => *copy,
-        Response::Refused(refusal) if refusal != epochkv_node::Refusal::Unavailable => {
-            return Err(refusal.into());
-        }
-        _ => {
-            let message =
-                format!("the node has no replica of range {range} that a majority confirms");
-            return Err(Refusal::new(RefusalReason::Unavailable, message));
-        }
-    };
+    let mut copy = request_copy(node, CopyRequest { range, is_point: false }).await?;
+    let permit = budget.reserve_store(&copy.store)?;
+    // In dependency order a point can cost a switch, so it is requested only after the reservation, which can fail.
+    if selection.is_none() && copy.epoch.protocol == ProtocolKind::Dependency {
+        copy = request_copy(node, CopyRequest { range, is_point: true }).await?;
+    }
     if selection.is_none() && !keeps_id_sets && needs_id_sets(&copy) {
         return Err(Refusal::invalid(format!(
             "range {range} has removed or expired request IDs that this client's backup would lack; use the executable of the nodes' release"
         )));
     }
-    let permit = budget.reserve_store(&copy.store)?;
     let (sender, receiver) = mpsc::channel(1);
     if let Some(SelectionQuery { selection, exemptions }) = selection {
         tokio::task::spawn_blocking(move || {
@@ -95,6 +88,21 @@ pub async fn start_backup(
         }
     });
     Ok(ReceiverStream::new(receiver))
+}
+
+async fn request_copy(node: &NodeHandle, request: CopyRequest) -> Result<RangeCopy, Refusal> {
+    let range = request.range;
+    match node.execute(Request::Copy(request)).await {
+        Response::Copy(copy) => Ok(*copy),
+        Response::Refused(refusal) if refusal != epochkv_node::Refusal::Unavailable => {
+            Err(refusal.into())
+        }
+        _ => {
+            let message =
+                format!("the node has no replica of range {range} that a majority confirms");
+            Err(Refusal::new(RefusalReason::Unavailable, message))
+        }
+    }
 }
 
 /// Returns whether an ID that has executed could execute again after a restore of only the items of `copy`.
