@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use epochkv_consensus::{BootId, Epoch, MAX_MEMBERS, Member, MemberIndex, MemberSet, NodeId};
-use epochkv_control::{NodeState, RoundTrips};
+use epochkv_control::{ClusterVersion, NodeState, RoundTrips};
 use smallvec::SmallVec;
 
 use super::RangeData;
@@ -45,11 +45,14 @@ pub(super) fn has_state(node: NodeId, state: NodeState, context: &NodeContext) -
 pub(super) fn keeps_majority(members: &[Member], nodes: &[NodeId], context: &NodeContext) -> bool {
     let is_unnamed = |&node: &NodeId| members.contains(&Member { node, boot: None });
     let named_count = nodes.iter().filter(|node| !is_unnamed(node)).count();
-    let removes_intact_member = members.iter().any(|member| {
-        member.boot.is_some()
-            && !nodes.contains(&member.node)
-            && has_state(member.node, NodeState::Active, context)
-    });
+    let mut removed = members.iter().filter(|member| !nodes.contains(&member.node));
+    // Below version 4, the planner combines a drain and balancing in one move.
+    let is_combined_with_drain = context.get_cluster_version() < ClusterVersion::V4
+        && removed.clone().any(|member| has_state(member.node, NodeState::Draining, context));
+    let removes_intact_member = !is_combined_with_drain
+        && removed.any(|member| {
+            member.boot.is_some() && has_state(member.node, NodeState::Active, context)
+        });
     named_count > nodes.len() / 2 + usize::from(removes_intact_member && nodes.len() > 1)
 }
 

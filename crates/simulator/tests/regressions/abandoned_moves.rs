@@ -2,6 +2,7 @@
 
 use epochkv_consensus::{NodeId, RangeId};
 use epochkv_control::{ConfigCommand, NodeState};
+use epochkv_node::ClusterVersion;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
 use crate::scripts::*;
@@ -136,4 +137,29 @@ fn range_with_a_bare_majority_survives_the_loss_of_a_target() {
         loss_count += counters.get_count("sim_target_lost_beyond_minority");
     }
     assert_ne!(loss_count, 0);
+}
+
+/// Below version 4, one move replaces both the draining node 1 and the active node 2.
+#[test]
+fn drain_that_is_combined_with_balancing_moves_a_range_with_a_bare_majority() {
+    let script = [
+        inject_fault(START_MS, &[3], NodeFault::Kill, 60_000),
+        create_script(6_000, Action::AddNode),
+        create_script(6_000, Action::AddNode),
+        drain_node(10_000, 1),
+    ];
+    let report = run_passing_scenario(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 1, 0],
+        initial_node_count: 3,
+        key_count: 8,
+        initial_split_count: 3,
+        is_upgrade: true,
+        old_version: ClusterVersion::V3,
+        upgrade_start_us: 50_000_000,
+        duration_us: 50_000_000,
+        ..create_idle_scenario(LEADER, &script)
+    });
+    // Node 1 is a member of the four key ranges and of the configuration log.
+    assert_eq!(report.load_counters.get_count("sim_cause_move"), 5);
 }
