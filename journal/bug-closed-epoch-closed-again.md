@@ -27,7 +27,7 @@ every member that is not lost, so one informed member prevents it.
 | Evidence | Permitted closing |
 |---|---|
 | A node holds the direct successor, even in quarantine | The one with that successor. The others need it when the only closer is damaged. |
-| A node holds a later epoch, or the directory has a later route | None, since a majority has held the successor. After a split, the one with that part, because the other parts may depend on it. |
+| A node holds a later epoch, or the directory has a later route | None, since a majority has held the successor. After a split, [one on which another part may depend](bug-split-closing-refused.md). |
 
 The rule only withholds messages, so the model check of the switch, which loses messages, covers it.
 

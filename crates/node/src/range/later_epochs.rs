@@ -2,7 +2,7 @@
 //!
 //! A bare majority with an unverified disk may close an epoch once its other members are lost or unusable. If that disk was
 //! rolled back, no member may remember the chosen closing. After a move, the range is still intact on other nodes then. So
-//! a node that knows of a later epoch supports only a closing that leads to it.
+//! a node that knows of a later epoch supports only a closing that can lead to it.
 
 use epochkv_consensus::{Epoch, RangeId};
 use epochkv_control::Route;
@@ -11,15 +11,17 @@ use super::Range;
 use super::table::RangeTable;
 use crate::context::NodeContext;
 
-/// Returns whether `route`, which is of an epoch after the closed one, proves that `successors` are those of its closing.
-///
-/// Any other closing needs no second choice, since a majority has held its successor. But a majority can have copied one
-/// part of a split, while the other parts still depend on the closing.
-fn is_part_of_split(route: &Route, successors: &[Epoch]) -> bool {
-    successors.len() > 1 && successors.iter().any(|part| Route::from_epoch(part) == *route)
+/// Returns whether `epoch` has only keys of `part`.
+fn is_within_part(epoch: &Epoch, part: &Epoch) -> bool {
+    let is_end_covered = |part_end| epoch.interval.end.as_ref().is_some_and(|end| end <= part_end);
+    part.interval.contains(&epoch.interval.start)
+        && part.interval.end.as_ref().is_none_or(is_end_covered)
 }
 
 /// Returns whether a closing with `successors` agrees with the directory, and with a `later_epoch` that some node holds.
+///
+/// A closing needs no second choice once a majority has held its successor. But a majority can have copied one part of a
+/// split, and have moved or split it again, while another part still depends on the closing.
 pub(crate) fn agrees_with_later_epochs(
     successors: &[Epoch],
     later_epoch: Option<&Epoch>,
@@ -27,18 +29,23 @@ pub(crate) fn agrees_with_later_epochs(
 ) -> bool {
     let directory = context.get_directory();
     let agrees_with_routes = |successor: &Epoch| {
-        let agrees =
-            |route: &Route| route.number < successor.number || is_part_of_split(route, successors);
+        let agrees = |route: &Route| route.number < successor.number;
         match successor.range {
             RangeId::CONFIGURATION => directory.get_configuration_route().is_none_or(agrees),
             _ => directory.iter_overlapping_routes(&successor.interval).all(agrees),
         }
     };
+    let parts = if successors.len() > 1 { successors } else { &[] };
+    let may_need_closing = |part: &Epoch| {
+        agrees_with_routes(part)
+            || directory.find_route(&part.interval.start) == Some(&Route::from_epoch(part))
+    };
     let agrees_with_epoch = |epoch: &Epoch| match epoch.number == successors[0].number {
         true => successors.contains(epoch),
-        false => is_part_of_split(&Route::from_epoch(epoch), successors),
+        false => parts.iter().any(|part| is_within_part(epoch, part)),
     };
-    successors.iter().all(agrees_with_routes) && later_epoch.is_none_or(agrees_with_epoch)
+    (successors.iter().all(agrees_with_routes) || parts.iter().any(may_need_closing))
+        && later_epoch.is_none_or(agrees_with_epoch)
 }
 
 impl RangeTable {

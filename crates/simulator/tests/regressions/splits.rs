@@ -105,3 +105,34 @@ fn node_that_missed_a_switch_and_a_split_removes_the_parent_with_its_first_copy_
         miss_split_of_full_range(10_000, inject_fault(17_000, &[9, 10], NodeFault::Kill, 5_000));
     assert_ne!(counters.get_count("outdated_ancestor_removed"), 0);
 }
+
+/// Only node 1 executes the split. Nodes 2, 4 and 5 copy its empty part, and split that again. Nodes 3, 4 and 5 must then
+/// choose the first closing again for the large part, which no running node holds.
+#[test]
+fn split_is_chosen_again_after_one_part_has_a_later_route() {
+    let puts = ["x", "y", "z"].into_iter().zip([3_000, 3_500, 4_000]);
+    let script = [
+        inject_fault(START_MS, &[4, 5], NodeFault::Kill, 7_000),
+        puts.flat_map(|(key, time_ms)| send_put(time_ms, 1, key, 800_000)).collect(),
+        send_command(5_000, 1, create_split("key-00")),
+        cut_links(5_280, &[2, 3], &[2, 3], 1_000),
+        inject_fault(5_315, &[2], NodeFault::Kill, 25_000),
+        inject_fault(5_315, &[3], NodeFault::Kill, 40_000),
+        // This restart drops the log of the closed epoch.
+        inject_fault(7_000, &[1], NodeFault::Kill, 100),
+        inject_fault(22_000, &[1], NodeFault::Kill, 200_000),
+        inject_fault(23_000, &[4, 5], NodeFault::Kill, 100),
+        send_command(38_000, 4, create_split("a")),
+        inject_fault(44_000, &[2], NodeFault::Kill, 180_000),
+        send_reads(200_000..200_020, 3),
+    ];
+    let mut scenario = Scenario {
+        delays_us: [[20_000; 5]; 5],
+        duration_us: 350_000_000,
+        ..create_idle_scenario(pin_leader_to_node_1(), &script)
+    };
+    scenario.settings.transfer_bytes_per_s = 60_000;
+    let counters = assert_last_request_is_answered(scenario);
+    assert_eq!(counters.get_count("sim_cause_split"), 4);
+    assert_ne!(counters.get_count("closing_adopted"), 0);
+}
