@@ -41,8 +41,8 @@ fn restored_key_does_not_return_in_the_switch_that_removes_its_tombstone() {
 #[test]
 fn copy_in_dependency_order_is_one_point_of_the_history() {
     let mut script =
-        vec![create_script(START_MS, Action::DelayLink(NodeId(1), NodeId(5), 100_000))];
-    for time_ms in (START_MS..START_MS + 1_000).step_by(20) {
+        vec![create_script(START_MS, Action::DelayLink(NodeId(1), NodeId(5), 200_000))];
+    for time_ms in (START_MS..START_MS + 4_000).step_by(20) {
         for node in [1, 2] {
             let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
             let (key, request_id) =
@@ -52,7 +52,7 @@ fn copy_in_dependency_order_is_one_point_of_the_history() {
         }
     }
     let copy = Request::Copy(CopyRequest { range: RangeId(1), is_point: true });
-    script.push(create_script(START_MS + 300, Action::Send(NodeId(5), copy)));
+    script.push(create_script(START_MS + 1_000, Action::Send(NodeId(5), copy)));
     let scenario = Scenario {
         delays_us: [[10_000; 5]; 5],
         ..create_idle_scenario(PinnedProtocol::Dependency, &script)
