@@ -23,6 +23,12 @@ The generated ID of an unknown write goes to `UnresolvedIds`. The connection's n
 RESP has no way to tell whether a client has read a reply. A client that pauses for 100 ms inside a pipeline, or sends for over a second with moments of empty input,
 and does not read meanwhile, still looks like one that has seen the error.
 
+## Failed attempts
+
+An independent test of the first fix, by a model, found two stalls in it. Each refusal counted as a new failure of its key, so a busy key on a shared connection
+stayed refused indefinitely; now the first failure alone decides. And a limit of 32,768 unresolved IDs refused all writes for minutes after an outage; now they only count as
+the connection's memory. The tests are `refusal_behind_an_unanswered_command_does_not_keep_its_key_refused` and `many_unknown_writes_stop_no_later_one`.
+
 ## Rejected
 
 | Option | Why not |

@@ -82,7 +82,8 @@ pub fn print_table<const N: usize>(
     for row in rows {
         writeln!(writer, "{}", row.map(|cell| escape_line(&cell)).join("\t").trim_end())?;
     }
-    writer.flush()
+    // `TabWriter::flush` does not flush the writer inside it.
+    writer.into_inner().map_err(|error| io::Error::from(error.error().kind()))?.flush()
 }
 
 /// Returns `json` on one line.

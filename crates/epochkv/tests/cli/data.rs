@@ -130,6 +130,7 @@ async fn output_error_does_not_change_the_status_of_a_write() {
         ("import a.csv", 0),
         ("export --output b.csv", 0),
         ("range split m", 0),
+        ("range list", 1),
     ] {
         let mut command = runner.create_command(line);
         run_command(command.stdout(open_full_device()).stderr(open_full_device()), status);

@@ -96,7 +96,9 @@ async fn node_that_only_its_peers_reach_is_not_declared_lost() {
         is_refused
     })
     .await;
-    runner.run_line("cluster declare-lost 3 --timeout 10s", 3).assert_error_contains("running");
+    runner
+        .run_line("cluster declare-lost 3 --timeout 10s", 3)
+        .assert_error_contains("node 3 is running");
     assert_eq!(list_states(&runner).await, "Active Active Active");
 }
 

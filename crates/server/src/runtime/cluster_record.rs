@@ -13,7 +13,14 @@ pub struct ClusterRecord {
 
 impl ClusterRecord {
     /// Reads the record of `node`. `directory_hash` stands for its `cluster_name` and `data_directory`.
-    pub fn read(marker_directory: &Path, node: NodeId, directory_hash: &str) -> io::Result<Self> {
+    ///
+    /// A damaged record is an error only for an empty node. One that `has_cluster` writes it again.
+    pub fn read(
+        marker_directory: &Path,
+        node: NodeId,
+        directory_hash: &str,
+        has_cluster: bool,
+    ) -> io::Result<Self> {
         let path = marker_directory.join(format!("node-{node}-cluster-{directory_hash}"));
         let cluster_id = match std::fs::read_to_string(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -21,8 +28,9 @@ impl ClusterRecord {
                 result.and_then(|text| text.trim().parse().map(Some).map_err(io::Error::other))
             }
         };
-        let cluster_id =
-            cluster_id.map_err(|error| io::Error::other(format!("{path:?}: {error}")))?;
+        let cluster_id = cluster_id
+            .or_else(|error| if has_cluster { Ok(None) } else { Err(error) })
+            .map_err(|error| io::Error::other(format!("{path:?}: {error}")))?;
         Ok(Self { path, cluster_id })
     }
 
@@ -37,5 +45,21 @@ impl ClusterRecord {
             self.cluster_id = cluster_id;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damaged_record_stops_only_an_empty_node() {
+        let directory = tempfile::tempdir().unwrap();
+        let read_record =
+            |has_cluster| ClusterRecord::read(directory.path(), NodeId(1), "hash", has_cluster);
+        std::fs::write(read_record(false).unwrap().path, "").unwrap();
+        assert!(read_record(false).is_err());
+        read_record(true).unwrap().update_file(Some(7)).unwrap();
+        assert_eq!(read_record(false).unwrap().get_cluster_id(), Some(7));
     }
 }

@@ -116,9 +116,11 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
     let kernel_boot_id = machine::get_kernel_boot_id().map_err(convert_error)?;
     let boot = BootId(rand::random_range(1..=u64::MAX));
     let marker = (markers, name.as_str(), kernel_boot_id.as_str());
-    let record = ClusterRecord::read(&marker_directory, config.id, &name).map_err(convert_error)?;
     let (mut node, storage, worker) =
         epochkv_node::open_node(config.get_node_config(), boot, data, marker, clock::get_time())?;
+    let has_cluster = node.get_status().cluster_id.is_some();
+    let record = ClusterRecord::read(&marker_directory, config.id, &name, has_cluster)
+        .map_err(convert_error)?;
     node.set_previous_cluster_id(record.get_cluster_id());
     Ok((node, storage, worker, record))
 }

@@ -14,7 +14,9 @@ const PIPELINE_GAP: Duration = Duration::from_millis(100);
 /// The longest wait for that pause. A connection that many callers share may never have one.
 const MAX_ERROR_DELAY: Duration = Duration::from_secs(1);
 
-/// The sequence number of the last failed command of each key. `None` as a key means a scan, which reads all keys.
+/// The sequence number of the first failed command of each key. `None` as a key means a scan, which reads all keys.
+///
+/// The refusals behind it do not prolong its time. On a shared connection, a busy key would otherwise always have one.
 #[derive(Debug, Default)]
 pub struct FailedKeys {
     by_hash: HashMap<u64, u64>,
@@ -23,11 +25,13 @@ pub struct FailedKeys {
 
 impl FailedKeys {
     pub fn record_failure(&mut self, key: Option<&[u8]>, sequence: u64) {
-        let last = match key.filter(|_| self.by_hash.len() < MAX_KEY_COUNT) {
-            Some(key) => self.by_hash.entry(self.by_hash.hasher().hash_one(key)).or_default(),
-            None => self.of_all_keys.get_or_insert_default(),
+        let first = match key.filter(|_| self.by_hash.len() < MAX_KEY_COUNT) {
+            Some(key) => {
+                self.by_hash.entry(self.by_hash.hasher().hash_one(key)).or_insert(sequence)
+            }
+            None => self.of_all_keys.get_or_insert(sequence),
         };
-        *last = sequence.max(*last);
+        *first = sequence.min(*first);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -39,7 +43,7 @@ impl FailedKeys {
         !self.is_empty() && (self.of_all_keys.is_some() || key.is_none_or(has_key))
     }
 
-    /// Forgets the keys whose failures are all before `end_sequence`.
+    /// Forgets the keys whose first failure is before `end_sequence`.
     pub fn release_before(&mut self, end_sequence: u64) {
         self.by_hash.retain(|_, sequence| *sequence >= end_sequence);
         self.by_hash.shrink_to_fit();

@@ -108,15 +108,12 @@ impl Pipeline {
         assert!(!self.has_scan(), "command admitted behind scan {:?}", self.scan);
         let sequence = self.first_sequence + self.entries.len() as u64;
         let key = task.get_key().map(|key| &key[..]);
-        let needs_id = matches!(task, Task::Write { request_id: None, .. });
-        let refusal = match self.failed_keys.contains_key(key) {
-            true => Some(BEHIND_FAILURE),
-            false => (needs_id && self.unresolved_ids.is_full())
-                .then_some("TRYAGAIN too many writes of this connection have an unknown outcome"),
-        };
-        if let Some(message) = refusal {
-            self.failed_keys.record_failure(key, sequence);
-            return self.push_reply(Reply::from_error(message), version);
+        if self.failed_keys.contains_key(key) {
+            // The later commands must not precede a refused scan either. That ends at the next release.
+            if key.is_none() {
+                self.failed_keys.record_failure(None, 0);
+            }
+            return self.push_reply(Reply::from_error(BEHIND_FAILURE), version);
         }
         if let Some(key) = task.get_key() {
             let queue = self.key_queues.entry(key.clone()).or_default();

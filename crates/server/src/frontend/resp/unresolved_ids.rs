@@ -9,14 +9,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use epochkv_kv::GENERATED_LIFETIME_S;
 
-/// The count at which further writes without an ID are refused.
-const MAX_ID_COUNT: usize = 32_768;
 /// The memory of one entry, with its ID.
 const ENTRY_SIZE: usize = 128;
 /// An ID is kept for one to two of these, and has expired by then.
 const GENERATION_DURATION: Duration = Duration::from_secs(2 * GENERATED_LIFETIME_S as u64);
 
-/// The IDs by the hash of their key. A key has at most one, since its next write waits for the resolution.
+/// The IDs by the hash of their key. A key has at most one, since its next write waits for the resolution. Their size
+/// counts as the connection's memory.
 #[derive(Debug, Default)]
 pub struct UnresolvedIds {
     hasher: RandomState,
@@ -41,14 +40,14 @@ impl UnresolvedIds {
     }
 
     pub fn remove_expired_ids(&mut self, now: Instant) {
-        if now >= *self.rotated_at.get_or_insert(now) + GENERATION_DURATION {
-            self.generations[1] = std::mem::take(&mut self.generations[0]);
+        let elapsed = now - *self.rotated_at.get_or_insert(now);
+        if elapsed >= GENERATION_DURATION {
+            let newer = std::mem::take(&mut self.generations[0]);
+            // Every insertion precedes the first call after one duration.
+            self.generations[1] =
+                if elapsed < 2 * GENERATION_DURATION { newer } else { HashMap::new() };
             self.rotated_at = Some(now);
         }
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.get_size() >= MAX_ID_COUNT * ENTRY_SIZE
     }
 
     pub fn get_size(&self) -> usize {

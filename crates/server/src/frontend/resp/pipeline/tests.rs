@@ -175,3 +175,26 @@ fn generated_id_of_an_unknown_write_is_resolved_before_the_next_command() {
     assert!(matches!(take_command(&mut pipeline).operation, Operation::Put { .. }));
     assert_eq!(deliver_response(&mut pipeline, 2, APPLIED), "+OK\r\n");
 }
+
+#[test]
+fn refusal_behind_an_unanswered_command_does_not_keep_its_key_refused() {
+    let mut pipeline = create_pipeline("set:a set:b");
+    take_tags(&mut pipeline);
+    deliver_response(&mut pipeline, 0, Response::Refused(Refusal::Overloaded));
+    push_write(&mut pipeline, "a");
+    pipeline.release_failures();
+    push_write(&mut pipeline, "a");
+    assert_eq!(take_tags(&mut pipeline), [3]);
+}
+
+#[test]
+fn many_unknown_writes_stop_no_later_one() {
+    let commands: Vec<_> = (0..40_000).map(|index| format!("set:{index}")).collect();
+    let mut pipeline = create_pipeline(&commands.join(" "));
+    for tag in take_tags(&mut pipeline) {
+        deliver_response(&mut pipeline, tag, Response::Unknown);
+    }
+    pipeline.release_failures();
+    push_write(&mut pipeline, "a");
+    assert_eq!(take_tags(&mut pipeline), [40_000]);
+}
