@@ -13,7 +13,7 @@ With one replica no command was needed.
 | Finding | Verdict |
 |---|---|
 | A header of this segment with an error, or a frame of at most 512 bytes with a wrong payload | No interrupted write causes that, so the log is damaged. |
-| A longer frame with a valid header and a wrong payload, and no matching marker | It is dropped, with a warning. The metadata records the boot, from cluster version 4 durably. `confirm-disks` names the node, and leaves unverified every replica that no later epoch has named. |
+| A longer frame with a valid header and a wrong payload, and no matching marker | It is dropped, with a warning. The node durably records the boot. `confirm-disks` names the node, and leaves unverified every replica that no later epoch has named. |
 
 An unverified replica proves nothing about what it lacks, so an ordinary power loss recovers as before. A closing can be undecidable
 between two such nodes, so `--accept-dropped-frames` lets the operator take the risk instead of emptying a directory.

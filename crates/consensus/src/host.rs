@@ -47,6 +47,10 @@ pub trait Environment {
     fn get_lease(&self) -> Option<Lease>;
     /// Returns the members that an operator has declared lost.
     fn get_lost_members(&self) -> MemberSet;
+    /// Returns whether this replica, if it is unverified, answers a switch with [`crate::DiskTrust::DroppedFrame`].
+    fn reports_dropped_frame(&self) -> bool {
+        false
+    }
 }
 
 /// The node's disk, links and counters.

@@ -466,7 +466,11 @@ impl Replica {
         });
         let Role::Sealed(own_index, switch) = &mut self.role else { return };
         let own_index = *own_index;
-        let context = &mut SwitchContext { own_index, trust: self.trust, log: &mut self.log, host };
+        let trust = match self.trust {
+            DiskTrust::Unverified if host.reports_dropped_frame() => DiskTrust::DroppedFrame,
+            trust => trust,
+        };
+        let context = &mut SwitchContext { own_index, trust, log: &mut self.log, host };
         let deferred = self.cutover.as_mut().map(|cutover| cutover.take_deferred_messages());
         for (sender, message) in deferred.into_iter().flatten() {
             switch.handle_message(sender, message, context);

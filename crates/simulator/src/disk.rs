@@ -59,6 +59,8 @@ pub enum FileChange {
     CorruptFirstBatch,
     /// Flips a bit in the last batch that lists the nodes: that of a checkpoint, a start, or an image of the configuration.
     CorruptLastMetadata,
+    /// Flips a bit in the last batch of the log, whose frame then looks torn if it has several sectors.
+    CorruptLastBatch,
 }
 
 fn find_bytes(content: &[u8], pattern: &[u8]) -> Option<usize> {
@@ -199,6 +201,9 @@ impl Disk {
             FileChange::Restore(name) => self.restore_file(name, self.backups.last().cloned()),
             FileChange::CorruptFirstBatch => {
                 self.corrupt_batch(read_log(&self.data).ok()?.flatten().next()?)
+            }
+            FileChange::CorruptLastBatch => {
+                self.corrupt_batch(read_log(&self.data).ok()?.flatten().last()?)
             }
             FileChange::CorruptLastMetadata => {
                 let batches = read_log(&self.data).ok()?.flatten();

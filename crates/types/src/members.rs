@@ -103,7 +103,7 @@ impl FromIterator<MemberIndex> for MemberSet {
 }
 
 /// The evidence that a replica's disk still holds everything that it promised. Ordered from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DiskTrust {
     /// The process never restarted, or the marker shows that the log is not behind.
     Trusted,
@@ -111,4 +111,27 @@ pub enum DiskTrust {
     Unverified,
     /// The disk was empty, damaged or older than a known position.
     Unusable,
+    /// Unverified, and the log has dropped a last frame that may have been synced. It is better than [`Self::Unusable`].
+    ///
+    /// Only the answers of a switch have it, from cluster version 4. No replica stores it, and no status reports it.
+    DroppedFrame,
+}
+
+impl Ord for DiskTrust {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        // The order of the variants is fixed by their encoding.
+        let get_rank = |trust: &Self| match trust {
+            Self::Trusted => 0,
+            Self::Unverified => 1,
+            Self::DroppedFrame => 2,
+            Self::Unusable => 3,
+        };
+        get_rank(self).cmp(&get_rank(other))
+    }
+}
+
+impl PartialOrd for DiskTrust {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }

@@ -8,13 +8,18 @@ pub(super) struct Answers {
     pub answered: MemberSet,
     pub usable: MemberSet,
     pub trusted: MemberSet,
+    /// The usable members that may lack their last synced frame.
+    with_dropped_frame: MemberSet,
 }
 
 impl Answers {
     pub fn record_answer(&mut self, member: MemberIndex, trust: DiskTrust) {
         self.answered.insert(member);
-        if trust <= DiskTrust::Unverified {
+        if trust != DiskTrust::Unusable {
             self.usable.insert(member);
+        }
+        if trust == DiskTrust::DroppedFrame {
+            self.with_dropped_frame.insert(member);
         }
         if trust == DiskTrust::Trusted {
             self.trusted.insert(member);
@@ -23,13 +28,13 @@ impl Answers {
 
     /// Returns whether the answers include, for any earlier majority, a member that remembers what it said.
     ///
-    /// At most one unverified disk is rolled back, so one more than a majority suffices. Once every member has answered
-    /// or is declared lost, waiting cannot reveal more.
+    /// At most one unverified disk is rolled back, so one more than a majority suffices. Each member with a dropped frame
+    /// may have forgotten in addition. Once every member has answered or is declared lost, waiting cannot reveal more.
     pub fn is_quorum(&self, epoch: &Epoch, lost: MemberSet) -> bool {
         let quorum_size = epoch.get_quorum_size();
         self.trusted.len() >= quorum_size
-            || self.usable.len() > quorum_size
-            || (self.usable.len() == quorum_size && self.is_complete(epoch, lost))
+            || self.usable.subtract(self.with_dropped_frame).len() > quorum_size
+            || (self.usable.len() >= quorum_size && self.is_complete(epoch, lost))
     }
 
     /// Returns whether every member has answered or is declared lost.

@@ -62,6 +62,8 @@ struct Rule {
     quorum_size: usize,
     trusted: MemberSet,
     unverified: MemberSet,
+    /// The unverified members that may lack their last synced frame.
+    with_dropped_frame: MemberSet,
     /// The named members without a usable report. An unnamed member never votes.
     absent: MemberSet,
     reported: OrderIndex,
@@ -105,6 +107,22 @@ impl Rule {
         if !is_complete {
             return None;
         }
+        if !self.with_dropped_frame.is_empty() {
+            // An ordinary power loss tears frames, and must need no operator. One damaged frame still counts as the rollback.
+            count_event("closing_assumes_torn_frames");
+            self.with_dropped_frame = MemberSet::default();
+            let (mut carried, unordered) =
+                self.judge_instances(unordered.iter().map(|&(evidence, _)| evidence), count_event);
+            if !unordered.is_empty() {
+                carried.extend(self.resolve_ambiguity(
+                    &unordered,
+                    report_count,
+                    true,
+                    count_event,
+                )?);
+            }
+            return Some(carried);
+        }
         if report_count > self.quorum_size {
             count_event("closing_undecidable");
             return None;
@@ -144,11 +162,14 @@ impl Rule {
         let excluded = self.reported.find_unordered_lanes(entry, entry.initial);
         let mut votes = MemberSet(evidence.agreed.0 | self.absent.subtract(excluded).0);
         votes.insert(entry.id.lane);
-        // At most one disk is rolled back. If it is not the origin's, a reported origin has proved that it did not commit.
+        // A dropped frame may have held a vote, or the origin's commit.
+        votes.0 |= self.with_dropped_frame.subtract(evidence.disagreed).subtract(excluded).0;
+        let may_lack_commit =
+            self.absent.contains(entry.id.lane) || self.with_dropped_frame.contains(entry.id.lane);
+        // At most one other disk is rolled back. If it is not the origin's, the origin has proved that it did not commit.
         let may_have_forgotten =
             self.unverified.subtract(votes).subtract(evidence.disagreed).subtract(excluded);
-        votes.len()
-            + usize::from(self.absent.contains(entry.id.lane) && !may_have_forgotten.is_empty())
+        votes.len() + usize::from(may_lack_commit && !may_have_forgotten.is_empty())
     }
 }
 
@@ -195,13 +216,15 @@ pub(super) fn select_carried(
             .map(|&(member, _)| member)
             .collect()
     };
-    let (trusted, unverified) =
-        (get_reporters(DiskTrust::Trusted), get_reporters(DiskTrust::Unverified));
+    let [trusted, unverified, with_dropped_frame]: [MemberSet; 3] =
+        [DiskTrust::Trusted, DiskTrust::Unverified, DiskTrust::DroppedFrame].map(get_reporters);
+    let unverified = MemberSet(unverified.0 | with_dropped_frame.0);
     let named = epoch.get_named_members();
     let rule = Rule {
         quorum_size: epoch.get_quorum_size(),
         trusted,
         unverified: named.intersect(unverified),
+        with_dropped_frame: named.intersect(with_dropped_frame),
         absent: named.subtract(trusted).subtract(unverified),
         reported: OrderIndex::new(
             instances.iter().map(|evidence| (&evidence.entry, evidence.entry.initial)),

@@ -4,21 +4,31 @@
 //! chosen is adopted, and otherwise the closing rule computes one from the reports.
 
 use crate::{
-    Closing, DiskTrust, Entry, Epoch, EpochLog, Frontier, InstanceId, MemberIndex, ProtocolKind,
-    Record, Report, Status,
+    Closing, DiskTrust, Entry, Epoch, EpochLog, Frontier, InstanceId, MemberIndex, MemberSet,
+    ProtocolKind, Record, Report, Status,
 };
 
 impl Closing {
     /// Returns the closing of `epoch` for the `reports` of at least a quorum, none of which is unusable, or `None` if
-    /// they leave it ambiguous. It has successors only if a member had accepted it.
-    pub fn from_stopped_members(epoch: &Epoch, reports: &[(MemberIndex, Report)]) -> Option<Self> {
+    /// they leave it ambiguous. It has successors only if a member had accepted it. The members `with_dropped_frame` may lack their last
+    /// synced frame.
+    pub fn from_stopped_members(
+        epoch: &Epoch,
+        reports: &[(MemberIndex, Report)],
+        with_dropped_frame: MemberSet,
+    ) -> Option<Self> {
         let accepted = reports.iter().filter_map(|(_, report)| report.accepted.as_ref());
         if let Some((_, closing)) = accepted.max_by_key(|(ballot, _)| ballot) {
             return Some(Self::clone(closing));
         }
         // No marker vouches for a copied directory. The recorded trust levels decide only what is ambiguous otherwise.
         let mut unverified = reports.to_vec();
-        unverified.iter_mut().for_each(|(_, report)| report.trust = DiskTrust::Unverified);
+        for (member, report) in &mut unverified {
+            report.trust = match with_dropped_frame.contains(*member) {
+                true => DiskTrust::DroppedFrame,
+                false => DiskTrust::Unverified,
+            };
+        }
         let apply_rule = |reports| Self::from_reports(epoch, reports, true, &mut |_| {});
         apply_rule(&unverified).or_else(|| apply_rule(reports))
     }

@@ -16,6 +16,8 @@ pub(super) struct LogSummary {
     /// The owner, unless no metadata record is left.
     pub node: Option<NodeId>,
     pub cluster_id: Option<u64>,
+    /// The cluster version of the latest metadata record.
+    format_version: Option<ClusterVersion>,
     pub last_position: LogPosition,
     /// What every later reading of the log must find too.
     pub outline: LogOutline,
@@ -59,6 +61,13 @@ impl LogSummary {
         }
         summary.may_lack_checkpoint = windows.may_lack_truncating_batch();
         summary.outline = windows.get_outline().clone();
+        // An intact segment of an earlier release can end at its last frame.
+        if summary.outline.is_truncated() && summary.format_version >= Some(ClusterVersion::V4) {
+            let position = summary.last_position;
+            summary.damage.get_or_insert(format!(
+                "the newest segment is cut off after log position {position}"
+            ));
+        }
         Ok(summary)
     }
 
@@ -81,6 +90,7 @@ impl LogSummary {
                 }
                 LogRecord::Metadata(metadata) => {
                     (self.node, self.cluster_id) = (Some(metadata.node), metadata.cluster_id);
+                    self.format_version = Some(metadata.format_version);
                     self.boots.insert(position, metadata.boots.last().map(|(boot, _)| boot.0));
                 }
                 LogRecord::Checkpoint(files) => {

@@ -8,6 +8,7 @@ mod checkpoint_trigger;
 mod deferred_records;
 mod digests;
 mod disk;
+mod dropped_frame_files;
 mod file_queue;
 
 mod log_summary;

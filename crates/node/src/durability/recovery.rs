@@ -6,6 +6,7 @@ use epochkv_consensus::{BootId, DiskTrust, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, LogOutline, SnapshotHeader, Snapshots, StorageError};
 
 use super::checkpoint::create_header;
+use super::dropped_frame_files::DroppedFrameFiles;
 use super::file_queue::FileQueue;
 use super::log_summary::LogSummary;
 use super::replay::{RecoveredNode, Replayed, replay_directory};
@@ -88,8 +89,10 @@ pub(crate) fn recover_node<F: FileSystem>(
     let log = Log::open_after_reading(data.clone(), &outline)?;
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
-    let marker =
-        assess_boot(&mut node, marker, log_damage.is_some(), outline.has_invalid_last_frame())?;
+    let dropped_frames = DroppedFrameFiles::read(&data, node.context.get_metadata())?;
+    let is_torn = outline.has_invalid_last_frame();
+    let marker = assess_boot(&mut node, marker, log_damage.is_some(), is_torn, &dropped_frames)?;
+    DroppedFrameFiles::write(&data, node.context.get_metadata())?;
     if let Some(range) = unknown_range {
         // A peer's file would hide this node's votes, as a rollback does.
         tracing::warn!(range, "the log does not show that this node wrote the version 1 snapshot");

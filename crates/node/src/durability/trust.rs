@@ -4,9 +4,9 @@
 //! A replica becomes unusable if it lacks something that this node wrote for it, or if its epoch names a boot that the
 //! log does not know. Other traces of another directory of this node make it unverified at most.
 //!
-//! A log's *lineage* starts when a boot finds its directory empty or rolled back, and each lineage has its own marker.
-//! Such a boot votes only in epochs that name it and in their successors. So an earlier directory that returns has lost
-//! nothing before those epochs, and recognizes them by a boot that it does not know.
+//! A log's *lineage* starts when a boot finds its directory empty, rolled back or, after a reboot, without a usable replica.
+//! Each lineage has its own marker. Such a boot votes only in epochs that name it and in their successors. So an earlier
+//! directory that returns has lost nothing before those epochs, and recognizes them by a boot that it does not know.
 
 use std::collections::BTreeSet;
 
@@ -14,11 +14,12 @@ use epochkv_consensus::{BootId, DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, MarkedPosition, Marker, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::dropped_frame_files::DroppedFrameFiles;
 use super::replay::RecoveredNode;
 use crate::NodeConfig;
 use crate::context::NodeContext;
 use crate::format::Metadata;
-use crate::range::{Range, RangeTable};
+use crate::range::{Range, RangeData, RangeTable};
 
 /// The count of earlier boots whose trust levels are kept, besides those that a replica refers to. In a crash loop, a
 /// switch can take many boots to finish. A dropped boot cannot be distinguished from one of another directory.
@@ -102,6 +103,7 @@ pub(super) fn assess_boot<F: FileSystem>(
     (directory, previous_name, kernel_boot_id): (F, &str, &str),
     is_log_damaged: bool,
     has_invalid_last_frame: bool,
+    dropped_frames: &DroppedFrameFiles,
 ) -> Result<LogMarker<F>, StorageError> {
     let (own_id, boot) = (node.context.get_own_id(), node.context.get_boot());
     let recovered = MarkedPosition {
@@ -127,10 +129,17 @@ pub(super) fn assess_boot<F: FileSystem>(
     tracing::info!(trust = ?trust, log_position = recovered.position, marked_position, "recovered");
     node.context.count_event(event);
 
+    // A peer or an operator has proved a rollback. The new marker lacks the position at which this log left the right one.
+    let is_rejected = marked.is_none()
+        && node.ranges.iter().map(|range| range.replica.get_trust()).min()
+            == Some(DiskTrust::Unusable);
     let log_id = match trust {
+        DiskTrust::Unverified if is_rejected => boot.0,
         DiskTrust::Trusted => recovered.log_id,
         // The log may now repeat positions of a copy from before a rollback, so the marker must not match that copy.
-        DiskTrust::Unverified => boot.0 << 32 | u64::from(get_lineage(recovered.log_id)),
+        DiskTrust::Unverified | DiskTrust::DroppedFrame => {
+            boot.0 << 32 | u64::from(get_lineage(recovered.log_id))
+        }
         // The earlier marker stays, for the directory that should have been mounted.
         DiskTrust::Unusable => boot.0,
     };
@@ -147,7 +156,8 @@ pub(super) fn assess_boot<F: FileSystem>(
     }
     node.recovered_position = LogPosition(recovered.position);
     // A matching marker shows that nothing that rests on the frame has left the node.
-    let may_lack_frame = has_invalid_last_frame && trust == DiskTrust::Unverified;
+    let may_lack_frame = has_invalid_last_frame && trust == DiskTrust::Unverified
+        || dropped_frames.has_unknown_boot && trust != DiskTrust::Unusable;
     if may_lack_frame {
         tracing::warn!(
             log_position = recovered.position,
@@ -158,11 +168,16 @@ pub(super) fn assess_boot<F: FileSystem>(
     TrustAssessor::new(&mut node.ranges, &mut node.context).lower_trust(trust, |metadata| {
         metadata.log_id = log_id;
         metadata.record_log_end(LogPosition(recovered.position));
+        dropped_frames.restore_boot(metadata);
         if may_lack_frame {
             metadata.extension.log_ends.dropped_frame_boot = Some(boot);
         }
     });
-    if node.ranges.iter().any(|range| predates_dropped_frame(range, node.context.get_metadata())) {
+    if node
+        .ranges
+        .iter()
+        .any(|range| node.context.get_metadata().predates_dropped_frame(&range.data))
+    {
         node.context.count_event("log_frame_dropped");
     }
     Ok(marker)
@@ -208,6 +223,18 @@ impl Metadata {
         self.boots.iter().position(|&(boot, _)| boot == dropping_boot)
     }
 
+    /// Returns whether a frame that a boot has dropped may have held a vote, a promise or an acceptance of `range`.
+    pub(crate) fn predates_dropped_frame(&self, range: &RangeData) -> bool {
+        self.has_dropped_frame_since(range.durable.named_boots.get(&self.node).copied())
+    }
+
+    /// Returns whether a dropped frame may concern an epoch that names `named_boot`.
+    pub(super) fn has_dropped_frame_since(&self, named_boot: Option<BootId>) -> bool {
+        self.count_boots_before_dropped_frame().is_some_and(|count| {
+            self.boots[count..].iter().all(|&(boot, _)| Some(boot) != named_boot)
+        })
+    }
+
     /// Trusts the node and each boot that is unverified, unless it may have written a dropped frame.
     fn confirm_boots(&mut self) {
         let skipped_count = self.count_boots_before_dropped_frame();
@@ -221,16 +248,8 @@ impl Metadata {
     }
 }
 
-/// Returns whether a frame that a boot has dropped may have held a vote, a promise or an acceptance of `range`.
-fn predates_dropped_frame(range: &Range, metadata: &Metadata) -> bool {
-    let named_boot = range.data.durable.named_boots.get(&metadata.node);
-    metadata.count_boots_before_dropped_frame().is_some_and(|count| {
-        metadata.boots[count..].iter().all(|(boot, _)| Some(boot) != named_boot)
-    })
-}
-
 /// Returns the boot of `node` that `epoch` names.
-fn find_member_boot(epoch: &Epoch, node: NodeId) -> Option<BootId> {
+pub(super) fn find_member_boot(epoch: &Epoch, node: NodeId) -> Option<BootId> {
     epoch.get_member(epoch.find_member(node)?).boot
 }
 
@@ -377,7 +396,7 @@ impl<'a> TrustAssessor<'a> {
             replica_count += 1;
             match is_restored {
                 true => range.lower_trust(DiskTrust::Unusable, self.context),
-                false if predates_dropped_frame(range, self.context.get_metadata()) => {
+                false if self.context.get_metadata().predates_dropped_frame(&range.data) => {
                     self.context.count_event("log_frame_dropped")
                 }
                 false => range.replica.confirm_trust(),

@@ -89,6 +89,11 @@ impl Environment for RangeHost<'_> {
         self.context.links.get_lease()
     }
 
+    fn reports_dropped_frame(&self) -> bool {
+        self.context.get_cluster_version() >= crate::ClusterVersion::V4
+            && self.context.get_metadata().predates_dropped_frame(self.data)
+    }
+
     fn get_lost_members(&self) -> MemberSet {
         (0..)
             .zip(&self.data.nodes)

@@ -1,14 +1,21 @@
 //! A last frame that may have been damaged after its sync.
 
 use epochkv_consensus::{BootId, DiskTrust};
+use epochkv_control::ClusterVersion;
 use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem, read_log};
 
 use crate::{Process, create_put};
 
 /// Returns a directory whose last frame has a write. With `is_damaged`, the last bit of that frame is inverted.
 fn create_directory(is_damaged: bool) -> MemoryFileSystem {
+    create_directory_at(ClusterVersion::LATEST, is_damaged)
+}
+
+fn create_directory_at(version: ClusterVersion, is_damaged: bool) -> MemoryFileSystem {
     let data = MemoryFileSystem::new();
-    Process::initialize(&data, &MemoryFileSystem::new()).run_step([create_put(1)]);
+    Process::start(1, &data, &MemoryFileSystem::new())
+        .apply_genesis_at(version)
+        .run_step([create_put(1)]);
     let (_, batch) = read_log(&data).unwrap().last().unwrap().unwrap();
     for name in data.list_files().unwrap() {
         let mut file = data.open_file(&name, Caching::Buffered).unwrap();
@@ -40,7 +47,16 @@ fn confirmation_trusts_a_complete_log() {
 /// The first start overwrites the frame.
 #[test]
 fn confirmation_does_not_trust_a_log_that_has_dropped_a_frame_even_after_a_restart() {
-    let (data, marker) = (create_directory(true), MemoryFileSystem::new());
+    check_confirmation_after_restart(ClusterVersion::LATEST);
+}
+
+#[test]
+fn restart_keeps_a_dropped_frame_below_cluster_version_4() {
+    check_confirmation_after_restart(ClusterVersion::V3);
+}
+
+fn check_confirmation_after_restart(version: ClusterVersion) {
+    let (data, marker) = (create_directory_at(version, true), MemoryFileSystem::new());
     let mut process = Process::start(2, &data, &marker);
     process.storage.persist_batch(process.node.flush().batch.unwrap()).unwrap();
     assert!(!read_log(&data).unwrap().get_outline().has_invalid_last_frame());
@@ -52,6 +68,26 @@ fn confirmation_does_not_trust_a_log_that_has_dropped_a_frame_even_after_a_resta
     process.node.accept_dropped_frame(BootId(3)).unwrap();
     process.node.confirm_directory(BootId(3), false).unwrap();
     assert_trust(&mut process, DiskTrust::Trusted);
+}
+
+#[test]
+fn start_treats_a_truncated_segment_as_damage() {
+    let data = create_directory(false);
+    let (_, batch) = read_log(&data).unwrap().last().unwrap().unwrap();
+    let file = data.open_file("0.segment", Caching::Buffered).unwrap();
+    let mut content = vec![0; file.get_size().unwrap() as usize];
+    file.read_at(0, &mut content).unwrap();
+    let offset = content.windows(batch.len()).position(|window| window == batch).unwrap();
+    content.truncate(offset - offset % MemoryFileSystem::SECTOR_SIZE);
+    data.remove_file("0.segment").unwrap();
+    let mut file = data.create_file("0.segment", Caching::Buffered).unwrap();
+    file.write_at(0, &content).unwrap();
+    file.sync_data().unwrap();
+
+    let mut process = Process::start(2, &data, &MemoryFileSystem::new());
+    assert_eq!(process.get_counter("damaged_log_found"), 1);
+    assert_trust(&mut process, DiskTrust::Unusable);
+    assert!(!epochkv_storage::list_set_aside_files(&data).unwrap().is_empty());
 }
 
 /// Expected to fail: a range with one replica must recover from a torn frame, which looks the same.

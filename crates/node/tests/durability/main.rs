@@ -67,9 +67,13 @@ impl<F: FileSystem> Process<F> {
     }
 
     /// Makes this process, which has boot 1, the only node of a new cluster.
-    fn apply_genesis(mut self) -> Self {
+    fn apply_genesis(self) -> Self {
+        self.apply_genesis_at(epochkv_control::ClusterVersion::LATEST)
+    }
+
+    fn apply_genesis_at(mut self, cluster_version: epochkv_control::ClusterVersion) -> Self {
         let genesis = Genesis {
-            cluster_version: epochkv_control::ClusterVersion::LATEST,
+            cluster_version,
             cluster_id: 1,
             nodes: vec![(create_node_info(), BootId(1))],
             replica_count: 1,

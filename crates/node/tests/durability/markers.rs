@@ -26,6 +26,24 @@ fn right_volume_is_not_rejected_after_an_older_copy_has_outgrown_it() {
 }
 
 #[test]
+fn right_volume_is_not_rejected_after_a_second_reboot_on_a_rejected_copy() {
+    let data = MemoryFileSystem::new();
+    let process = Process::initialize(&data, &MemoryFileSystem::new());
+    let older_copy = data.create_deep_copy();
+    write_values(process, 3);
+
+    let marker = MemoryFileSystem::new();
+    let mut process = Process::start(2, &older_copy, &marker);
+    process.node.confirm_directory(BootId(2), true).unwrap();
+    write_values(process, 1);
+    (3..20).for_each(|boot| write_values(Process::start(boot, &older_copy, &marker), 1));
+
+    let marker = MemoryFileSystem::new();
+    write_values(Process::start(20, &older_copy, &marker), 1);
+    assert_eq!(Process::start(21, &data, &marker).get_counter("boot_unverified"), 1);
+}
+
+#[test]
 fn copy_of_the_cluster_does_not_reject_the_original() {
     for (cluster_name, peer_address, previous_name, expected_event) in [
         ("copy", "host:1", "other-path", "boot_unverified"),

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, DiskTrust, Epoch};
-use epochkv_node::{ReplicaState, ReplicaStatus};
+use epochkv_node::{Node, ReplicaState, ReplicaStatus};
 
 use crate::Failure;
 use crate::machine::{get_machine_index, get_node_id};
@@ -16,6 +16,8 @@ use crate::simulation::Simulation;
 
 /// The time from the end of the faults until an operator looks at a stalled range.
 const OPERATOR_DELAY_US: u64 = 15_000_000;
+/// The further time until the operator accepts the dropped frames of nodes that a confirmation has left stalled.
+const ACCEPTANCE_DELAY_US: u64 = 2_000_000;
 
 /// How a node lost its data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -146,9 +148,15 @@ impl Simulation {
             process
                 .is_some_and(|process| process.node.get_replica_statuses().iter().any(is_stalled))
         });
+        // The start counts the event once, and each confirmation that skips a replica counts it again.
+        let is_skipped =
+            |node: &Node| node.get_status().counters.get("log_frame_dropped") > Some(&1);
+        let may_accept =
+            self.get_time_us() >= self.faults.end_us + OPERATOR_DELAY_US + ACCEPTANCE_DELAY_US;
         let is_reported = stalled.iter().any(|&index| {
             self.machines[index].process.as_ref().is_some_and(|process| {
                 process.node.get_status().counters.contains_key("closing_undecidable")
+                    || is_skipped(&process.node)
             })
         });
         if !is_reported {
@@ -158,7 +166,9 @@ impl Simulation {
         for index in stalled {
             let is_restored = self.faults.damaged.get(&index) == Some(&Damage::Rollback);
             if let Some(process) = &mut self.machines[index].process {
-                process.node.accept_dropped_frame(process.boot).expect("the boot runs");
+                if may_accept && is_skipped(&process.node) {
+                    process.node.accept_dropped_frame(process.boot).expect("the boot runs");
+                }
                 process.node.confirm_directory(process.boot, is_restored).expect("the boot runs");
             }
         }

@@ -1,7 +1,7 @@
 //! Emptied, reverted and unverified disks.
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_simulator::{Action, Counters, NodeFault, Scenario};
+use epochkv_simulator::{Action, Counters, FileChange, NodeFault, Scenario};
 
 use crate::scripts::*;
 
@@ -28,6 +28,34 @@ fn undecidable_closing_waits_for_the_operator() {
     ];
     let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
     assert_eq!(counters.get_count("sim_undecidable_closing_resolved"), 1);
+}
+
+/// Nodes 2 and 3 lose their votes for an acknowledged write, and node 1, which has it, returns last.
+#[test]
+fn two_replicas_with_dropped_frames_wait_for_the_fifth() {
+    for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency] {
+        let damage_vote = |node| {
+            let cut = Action::CutLinkAfterFrame(NodeId(1), NodeId(node), 2_000, 400_000);
+            let damage = Action::DamageFile(NodeId(node), FileChange::CorruptLastBatch);
+            [create_script(START_MS, cut), create_script(START_MS + 150, damage)].concat()
+        };
+        let script = [
+            cut_links(START_MS, &[1, 2, 3], &[4, 5], 400),
+            cut_links(START_MS, &[2, 3], &[2, 3], 400),
+            damage_vote(2),
+            damage_vote(3),
+            send_put(START_MS + 1, 1, "key-00", 2_000),
+            inject_fault(START_MS + 100, &[1], NodeFault::PowerLoss, 8_000),
+            inject_fault(START_MS + 100, &[2, 3, 4, 5], NodeFault::PowerLoss, 100),
+            create_script(7_000, Action::Salvage([2, 4, 5].map(NodeId).into())),
+            create_script(7_000, Action::Salvage([2, 3, 4, 5].map(NodeId).into())),
+            send_reads(8_000..8_001, 4),
+        ];
+        let scenario = create_idle_scenario(protocol, &script);
+        let counters = assert_passes(Scenario { duration_us: 12_000_000, ..scenario });
+        assert_eq!(counters.get_count("log_frame_dropped"), 2);
+        assert_eq!(counters.get_count("sim_salvage_complete"), 0);
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{
-    Closing, DiskTrust, Epoch, EpochLog, Frontier, MemberIndex, NodeId, Report,
+    Closing, DiskTrust, Epoch, EpochLog, Frontier, MemberIndex, MemberSet, NodeId, Report,
 };
 
 use super::survey::{DirectorySurvey, SurveyedReplica};
@@ -73,10 +73,13 @@ fn select_closing(
     let epoch = replicas[0].1.log.get_epoch();
     let reports = collect_reports(epoch, replicas, surveys);
     check_quorum(epoch, reports.keys().copied().collect())?;
-    check_log_ends(epoch, &reports, surveys)?;
-    Closing::from_stopped_members(epoch, &Vec::from_iter(reports)).ok_or_else(|| {
-        "the directories do not show which of two conflicting writes committed".into()
-    })
+    let with_dropped_frame = (surveys.iter().filter(|survey| survey.may_lack_frame(epoch)))
+        .filter_map(|survey| epoch.find_member(survey.find_node()?))
+        .collect();
+    check_log_ends(epoch, &reports, with_dropped_frame, surveys)?;
+    Closing::from_stopped_members(epoch, &Vec::from_iter(reports), with_dropped_frame).ok_or_else(
+        || "the directories do not show which of two conflicting writes committed".into(),
+    )
 }
 
 /// Returns the usable report of each member of `epoch`. A member that has not reached the epoch reports an empty log.
@@ -103,19 +106,27 @@ fn collect_reports(
         .collect()
 }
 
-/// Checks that the `reports` still intersect every majority if the last frame of one log was damaged and not torn. If all
+/// Checks that the `reports` still intersect every majority if the invalid last frames were damaged and not torn. If all
 /// members report, no further directory could tell.
 fn check_log_ends(
     epoch: &Epoch,
     reports: &BTreeMap<MemberIndex, Report>,
+    with_dropped_frame: MemberSet,
     surveys: &[DirectorySurvey],
 ) -> Result<(), String> {
-    if reports.len() > epoch.get_quorum_size() || reports.len() == epoch.members.len() {
+    let complete_count =
+        reports.keys().filter(|&&member| !with_dropped_frame.contains(member)).count();
+    let is_bare_majority = reports.len() == epoch.get_quorum_size();
+    if (!is_bare_majority && complete_count >= epoch.get_quorum_size())
+        || reports.len() == epoch.members.len()
+    {
         return Ok(());
     }
     let mut nodes = surveys
         .iter()
-        .filter(|survey| survey.has_uncertain_end)
+        .filter(|survey| {
+            survey.may_lack_frame(epoch) || (is_bare_majority && survey.has_uncertain_end)
+        })
         .filter_map(DirectorySurvey::find_node);
     let is_reporter = |&node: &NodeId| {
         epoch.find_member(node).is_some_and(|member| reports.contains_key(&member))

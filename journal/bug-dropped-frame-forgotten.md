@@ -1,0 +1,16 @@
+# Below cluster version 4, a restart forgot a dropped frame
+
+Found by a third independent test of the trust levels, by a model. It is a gap of the [fix of FA3](bug-damaged-last-frame.md).
+
+**Symptom.** During a rolling upgrade a node dropped a damaged last frame and restarted once more. A truthful `confirm-disks --none-restored` then lost an acknowledged write.
+
+**Cause.** The metadata of earlier versions has no field for the boot that dropped the frame, and that boot's first batch overwrites the frame.
+
+**Fix.** Before that batch, the node durably creates the empty file `dropped-frame-<boot>`, which earlier releases ignore. A start and `salvage` read it. A start at
+version 4 removes it.
+
+**Still open.** The end positions of earlier boots are still forgotten below version 4.
+
+**Test.** `restart_keeps_a_dropped_frame_below_cluster_version_4`.
+
+**Cost.** Below version 4, a restart withdraws `--accept-dropped-frames` for the replicas that have not switched since.
