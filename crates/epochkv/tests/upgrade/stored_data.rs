@@ -238,3 +238,25 @@ async fn request_records_of_an_import_stop_no_write_after_a_rebuild() {
         assert!((800_000..status.max_data_bytes).contains(&status.data_bytes), "{status:?}");
     }
 }
+
+/// An open bug. After large frames, an earlier release leaves no zeros behind its last frame. This test removes the zeros
+/// instead, because their presence after such frames depends on timing.
+#[tokio::test]
+#[should_panic(expected = "may have lost its end")]
+async fn salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames() {
+    let cluster = Release::Previous.start_cluster(3, &[]).await;
+    Release::Previous.run_line(&cluster, "put a 1").await;
+    let nodes = cluster.list_nodes();
+    cluster.terminate_nodes(&nodes).await.unwrap();
+    let [first, second] = [0, 1].map(|index| cluster.get_layout().get_data_directory(nodes[index]));
+    for entry in std::fs::read_dir(&first).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "segment") {
+            let content = std::fs::read(&path).unwrap();
+            let size = content.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+            std::fs::write(&path, &content[..size.next_multiple_of(4096)]).unwrap();
+        }
+    }
+    let line = format!("salvage {} {} -o salvaged", first.display(), second.display());
+    Current.run_line(&cluster, &line).await;
+}
