@@ -13,7 +13,7 @@ fn create_directory(is_damaged: bool) -> MemoryFileSystem {
 
 fn create_directory_at(version: ClusterVersion, is_damaged: bool) -> MemoryFileSystem {
     let data = MemoryFileSystem::new();
-    Process::start(1, &data, &MemoryFileSystem::new())
+    Process::start_at(version, 1, &data, &MemoryFileSystem::new())
         .apply_genesis_at(version)
         .run_step([create_put(1)]);
     let (_, batch) = read_log(&data).unwrap().last().unwrap().unwrap();
@@ -57,11 +57,11 @@ fn restart_keeps_a_dropped_frame_below_cluster_version_4() {
 
 fn check_confirmation_after_restart(version: ClusterVersion) {
     let (data, marker) = (create_directory_at(version, true), MemoryFileSystem::new());
-    let mut process = Process::start(2, &data, &marker);
+    let mut process = Process::start_at(version, 2, &data, &marker);
     process.storage.persist_batch(process.node.flush().batch.unwrap()).unwrap();
     assert!(!read_log(&data).unwrap().get_outline().has_invalid_last_frame());
 
-    let mut process = Process::start(3, &data, &marker);
+    let mut process = Process::start_at(version, 3, &data, &marker);
     assert_eq!(process.get_counter("log_frame_dropped"), 1);
     process.node.confirm_directory(BootId(3), false).unwrap();
     assert_trust(&mut process, DiskTrust::Unverified);

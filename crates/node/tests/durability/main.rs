@@ -48,9 +48,30 @@ impl<F: FileSystem> Process<F> {
         marker: &F,
         max_log_bytes: u64,
     ) -> Result<Self, OpenError> {
+        Self::try_start_release(
+            boot,
+            data,
+            marker,
+            max_log_bytes,
+            epochkv_control::ClusterVersion::LATEST,
+        )
+    }
+
+    /// Starts a node that does not raise the cluster version above `version`.
+    fn start_at(version: epochkv_control::ClusterVersion, boot: u64, data: &F, marker: &F) -> Self {
+        Self::try_start_release(boot, data, marker, 4 << 20, version).unwrap()
+    }
+
+    fn try_start_release(
+        boot: u64,
+        data: &F,
+        marker: &F,
+        max_log_bytes: u64,
+        supported_version: epochkv_control::ClusterVersion,
+    ) -> Result<Self, OpenError> {
         let config = NodeConfig {
             cluster_name: "cluster".into(),
-            supported_version: epochkv_control::ClusterVersion::LATEST,
+            supported_version,
             info: create_node_info(),
             seeds: Vec::new(),
             settings: Settings { max_log_bytes, ..Default::default() },
