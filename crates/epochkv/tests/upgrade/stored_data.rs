@@ -138,6 +138,17 @@ async fn backup_that_would_lack_the_removed_ids_is_refused() {
     assert!(!output.status.success() && stderr.contains("would lack"), "{stderr}");
 }
 
+/// That release's removal has no exemptions.
+#[tokio::test]
+async fn removal_by_the_previous_command_line_is_refused() {
+    let cluster = Current.start_cluster(1, &[]).await;
+    Current.run_line(&cluster, "put a 1 --request-id booking").await;
+    let line = "request-id remove --all --older-than 0s";
+    let output = Release::Previous.try_line(&cluster, line).await;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.contains("upgrade the command line"), "{stderr}");
+}
+
 /// An earlier release's backup does not say which records have expired, so no earlier ID without one may execute.
 #[tokio::test]
 async fn backup_of_the_previous_release_expires_the_earlier_ids_that_it_lacks() {

@@ -1,7 +1,9 @@
 //! Refuses invalid requests and overload before anything is proposed, and submits the rest to the local replica.
 
 use epochkv_control::ClusterVersion;
-use epochkv_kv::{Command, Operation, RestoredRecord, WriteResult, WriteStatus, is_permanent_id};
+use epochkv_kv::{
+    Command, Operation, RemovalStep, RestoredRecord, WriteResult, WriteStatus, is_permanent_id,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Location, PendingRequest, RequestRouter};
@@ -266,12 +268,20 @@ fn start_read(
     Ok(())
 }
 
-/// Refuses a request that some node of the cluster could not decode.
+/// Refuses a request that some node of the cluster could not decode, or that `version` has replaced.
 fn check_request_version(request: &Request, version: ClusterVersion) -> Result<(), Refusal> {
     let min_version = request.get_min_version();
     if min_version > version {
         return Err(Refusal::Invalid(format!(
             "the request needs cluster version {min_version}, and the cluster has version {version}; upgrade every node"
+        )));
+    }
+    if version >= ClusterVersion::V4
+        && let Request::Write(Command { operation: Operation::Removal(step), .. }) = request
+        && matches!(**step, RemovalStep::RemoveRecords(_))
+    {
+        return Err(Refusal::Invalid(format!(
+            "cluster version {version} refuses this removal, which could remove cancelled or young request IDs; upgrade the command line"
         )));
     }
     Ok(())

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use epochkv_consensus::KeyInterval;
-use epochkv_kv::{Command, IdSelection, Operation, RemovalStep, WriteStatus, format_request_id};
-use epochkv_node::{Request, Response, Settings};
+use epochkv_kv::{
+    Command, IdExemptions, IdSelection, Operation, RemovalStep, WriteStatus, format_request_id,
+};
+use epochkv_node::{ClusterVersion, Request, Response, Settings};
 
 use super::{FaultEvent, FaultKind};
 use crate::random::Random;
@@ -151,6 +153,19 @@ impl Simulation {
         Ok(self.execute_requests(writes)?.iter().any(is_expired))
     }
 
+    /// Returns the second step of a removal, as the command line of the cluster's version sends it.
+    pub(super) fn create_removal_step(
+        &self,
+        selection: IdSelection,
+        exemptions: IdExemptions,
+    ) -> RemovalStep {
+        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        match processes.any(|process| process.node.get_cluster_version() >= ClusterVersion::V4) {
+            true => RemovalStep::RemoveUnlessExempt(selection, exemptions),
+            false => RemovalStep::RemoveRecords(selection),
+        }
+    }
+
     /// Stores permanent IDs, and removes the earlier ones. The final digests show a replica that keeps any.
     pub(super) fn remove_request_ids(&mut self) {
         self.count_event(0, "sim_fault_RequestIdRemoval");
@@ -159,7 +174,15 @@ impl Simulation {
         let keys = KeyInterval::from_prefix(REMOVAL_KEY);
         let selection =
             IdSelection { keys, stamped_before_s: cutoff_s, created_before_s: cutoff_s };
-        let steps = [RemovalStep::RaiseStampFloor(cutoff_s), RemovalStep::RemoveRecords(selection)];
+        let exemptions = IdExemptions {
+            keeps_cancellations: cutoff_s.is_multiple_of(12),
+            permanent_from_s: Some(cutoff_s - cutoff_s % 8),
+            time_s: Some(cutoff_s),
+        };
+        let steps = [
+            RemovalStep::RaiseStampFloor(cutoff_s),
+            self.create_removal_step(selection, exemptions),
+        ];
         let steps = steps.map(|step| Operation::Removal(Box::new(step)));
         for operation in [Operation::Resolve].into_iter().chain(steps).chain([Operation::Resolve]) {
             let request_id = self.clients.workload.create_permanent_id();

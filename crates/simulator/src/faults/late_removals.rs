@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use epochkv_consensus::KeyInterval;
 use epochkv_kv::{
-    Command, IdSelection, Operation, RemovalStep, WriteResult, WriteStatus,
+    Command, IdExemptions, IdSelection, Operation, RemovalStep, WriteResult, WriteStatus,
     format_request_id_with_lifetime, is_permanent_id,
 };
 use epochkv_node::{Request, Response};
@@ -111,7 +111,12 @@ impl Simulation {
             stamped_before_s: cutoff_s,
             created_before_s: cutoff_s.min(now_s + 1),
         };
-        let removal = create_step(RemovalStep::RemoveRecords(selection));
+        let exemptions = IdExemptions {
+            keeps_cancellations: cutoff_s.is_multiple_of(2),
+            permanent_from_s: Some(cutoff_s),
+            time_s: Some(now_s),
+        };
+        let removal = create_step(self.create_removal_step(selection, exemptions));
         self.send_to_any_node(removal.clone());
         self.schedule_late_duplicates(&removal);
         self.schedule_late_duplicates(&create_step(RemovalStep::RaiseStampFloor(cutoff_s)));

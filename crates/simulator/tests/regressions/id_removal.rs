@@ -1,7 +1,7 @@
 //! Removals of request IDs that arrive twice, late or under wrong clocks. A booking that loses its record executes twice.
 
 use epochkv_consensus::{KeyInterval, NodeId};
-use epochkv_kv::{Command, IdSelection, Operation, RemovalStep};
+use epochkv_kv::{Command, IdExemptions, IdSelection, Operation, RemovalStep};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
@@ -28,7 +28,7 @@ fn send_stamp_floor(time_ms: u64, node: u32, cutoff_s: u32) -> Script {
 fn send_removal(time_ms: u64, node: u32, cutoff_s: u32) -> Script {
     let keys = KeyInterval::from_prefix(b"key-01");
     let selection = IdSelection { keys, stamped_before_s: cutoff_s, created_before_s: cutoff_s };
-    let step = RemovalStep::RemoveRecords(selection);
+    let step = RemovalStep::RemoveUnlessExempt(selection, IdExemptions::default());
     send_write(time_ms, node, "removal", Operation::Removal(Box::new(step)))
 }
 
@@ -166,7 +166,12 @@ fn run_booking_during_removal(faults: Script, removal_ms: u64) -> u64 {
         send_once(20_000, 4, "booking-1", increment),
         send_step(removal_ms, RemovalStep::RaiseStampFloor(cutoff_s)),
         removals
-            .flat_map(|time_ms| send_step(time_ms, RemovalStep::RemoveRecords(selection.clone())))
+            .flat_map(|time_ms| {
+                send_step(
+                    time_ms,
+                    RemovalStep::RemoveUnlessExempt(selection.clone(), IdExemptions::default()),
+                )
+            })
             .collect(),
         create_script(35_000, Action::CheckValue(KEY, "1")),
     ];
