@@ -8,7 +8,7 @@ with a lifetime of 100 years. A UUIDv7 of next month executed if its letters had
 **Cause.** Version 2 kept no trace of a removal, and a later removal that selected nothing added none. An expiry after 2106 does not fit in 32 bits, so
 the ID was silently permanent. The check of an ID's time parsed only one letter case.
 
-**Fix.** Every range of a removal adopts its interval and cutoff, whatever it selects. Nodes and `request-id create` refuse a lifetime that ends after 2106;
+**Fix.** Every range of a removal adopts its interval and cutoff, whatever it selects ([later](bug-empty-removal-expired-ids.md) only with `--repeat-version-2`). Nodes and `request-id create` refuse a lifetime that ends after 2106;
 a duplicate of such an ID that has a record still gets its result. The check parses any letter case.
 
 **Limit.** A range cannot know that a removal of version 2 happened, so the operator must repeat it once. Assuming one in every upgraded cluster would end the

@@ -30,6 +30,11 @@ impl ClockJumps {
         }
     }
 
+    /// Returns whether a jump ended after `time_s`, so that [`Self::record_jump`] to that time would date it earlier.
+    pub fn has_jump_after(&self, time_s: u32) -> bool {
+        self.0.iter().any(|jump| jump.to_s > time_s)
+    }
+
     /// Returns the lowest stamp that the node can have given since the present clocks would have shown `time_s`.
     pub fn get_lowest_stamp_s(&self, time_s: u32) -> u32 {
         self.0.iter().rev().fold(time_s, |time_s, jump| match jump.to_s >= time_s {

@@ -23,7 +23,7 @@ pub(crate) struct StampHistory {
     pub jumps: ClockJumps,
     /// The time of the latest stamp that the clocks have not confirmed by settling.
     unsettled_stamp_s: Option<u32>,
-    /// The Unix seconds that the clocks showed during forward jumps that were stepped back. IDs were generated at them.
+    /// The Unix seconds that the clocks showed during forward jumps that ended before they settled. IDs were generated at them.
     pub abandoned_times: Vec<Range<u32>>,
 }
 
@@ -53,7 +53,10 @@ impl StampHistory {
             let from_s = now.predicted_s.or(self.unsettled_stamp_s);
             let from_s = from_s.filter(|from_s| from_s.abs_diff(now.time_s) > MAX_DRIFT_S);
             next.jumps.record_jump(from_s.unwrap_or(now.time_s), now.time_s);
-            next.unsettled_stamp_s = self.unsettled_stamp_s.map(|_| now.time_s);
+            // A jump that is dated earlier depends on these clocks like a stamp, so their correction must be stored too.
+            let has_stamp =
+                self.unsettled_stamp_s.is_some() || self.jumps.has_jump_after(now.time_s);
+            next.unsettled_stamp_s = has_stamp.then_some(now.time_s);
         }
         if now.is_settled {
             next.unsettled_stamp_s = None;

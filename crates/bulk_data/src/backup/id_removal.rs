@@ -42,6 +42,8 @@ pub struct IdRemovalOptions {
     pub min_age_s: Option<u32>,
     /// Whether the permanent IDs that were answered as cancelled or expired are selected too.
     pub includes_cancellations: bool,
+    /// Whether it repeats a removal of cluster version 2, which left no trace of the records that it deleted.
+    pub is_repetition: bool,
 }
 
 /// The request IDs that a removal will remove. Its cutoff is fixed.
@@ -49,7 +51,7 @@ pub struct IdRemovalOptions {
 pub struct IdRemovalPlan {
     query: SelectionQuery,
     /// What the ranges treat as removed afterwards, even without a selected record: a removal of cluster version 2 may
-    /// have deleted it, and left no trace.
+    /// have deleted it, and left no trace. It is empty without [`IdRemovalOptions::is_repetition`].
     removed_ids: RemovedIdSet,
     /// The unfinished intervals.
     parts: Vec<Part>,
@@ -63,7 +65,13 @@ impl IdRemovalPlan {
         options: IdRemovalOptions,
         progress: &dyn ProgressReporter,
     ) -> Result<Self> {
-        let IdRemovalOptions { keys, started_at_s, min_age_s, includes_cancellations } = options;
+        let IdRemovalOptions {
+            keys,
+            started_at_s,
+            min_age_s,
+            includes_cancellations,
+            is_repetition,
+        } = options;
         let cluster_time_s = get_earliest_time_s(survey)?;
         let now_s = started_at_s.min(cluster_time_s);
         let cutoff_s = match min_age_s {
@@ -84,7 +92,10 @@ impl IdRemovalPlan {
         };
         let mut plan = Self {
             query: SelectionQuery { selection, exemptions },
-            removed_ids: RemovedIdSet::from_interval(keys.clone(), cutoff_s.min(now_s)),
+            removed_ids: match is_repetition {
+                true => RemovedIdSet::from_interval(keys.clone(), cutoff_s.min(now_s)),
+                false => RemovedIdSet::default(),
+            },
             parts: Vec::new(),
         };
         plan.parts = plan.measure_parts(admin, vec![keys], progress).await?;

@@ -53,6 +53,9 @@ pub struct RemoveArguments {
     /// Also the IDs that were answered as cancelled or expired; their writes can then execute
     #[arg(long)]
     include_cancelled: bool,
+    /// Repeat a removal of cluster version 2: treat every ID before the cutoff as removed, even if no record is selected
+    #[arg(long)]
+    repeat_version_2: bool,
     /// Count the selected IDs, and remove nothing
     #[arg(long)]
     dry_run: bool,
@@ -114,6 +117,7 @@ async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) 
         started_at_s: u32::try_from(get_unix_ms() / 1000).unwrap_or(u32::MAX),
         min_age_s: arguments.older_than,
         includes_cancellations: arguments.include_cancelled,
+        is_repetition: arguments.repeat_version_2,
     };
     let (admin, progress) = (connection.create_admin()?, Progress::start());
     let initial = admin.survey_cluster().await?;

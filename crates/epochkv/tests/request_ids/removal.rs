@@ -115,11 +115,24 @@ async fn cancelled_id_stays_cancelled_unless_the_operator_includes_it() {
     assert_eq!(removed["selected_id_count"], 1);
 }
 
+#[tokio::test]
+async fn removal_without_a_selected_record_expires_no_id() {
+    let cluster = TestCluster::start(1, &[]).await;
+    cluster.restart_with_offset(YEAR_S).await;
+    wait_for_trusted_offset(&cluster, YEAR_S).await;
+    cluster.run_successfully("request-id remove --all --older-than 1s");
+    cluster.restart_with_offset(0).await;
+    let request_id = create_request_id(-3_600, 86_400);
+    cluster.run_successfully(&format!("add seats 1 --request-id {request_id}"));
+    assert_eq!(cluster.run_line("resolve seats booking").1["status"], "cancelled");
+}
+
 /// A removal of cluster version 2 leaves a range in this state.
 #[tokio::test]
 async fn removal_without_a_selected_record_leaves_its_trace() {
     let cluster = TestCluster::start(1, &[]).await;
-    let removed = cluster.run_successfully("request-id remove --all --older-than 1h");
+    let removed =
+        cluster.run_successfully("request-id remove --all --older-than 1h --repeat-version-2");
     assert_eq!(removed["selected_id_count"], 0);
     let (old_id, young_id) = (create_request_id(-7_200, 86_400), create_request_id(-5, 86_400));
     assert_eq!(cluster.run_line(&format!("add seats 1 --request-id {old_id}")).0, ID_EXPIRED);
@@ -181,6 +194,25 @@ async fn correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart() {
 async fn restart_that_corrects_unsettled_clocks_does_not_age_an_id() {
     let cluster = TestCluster::start(1, &[]).await;
     let result = cluster.run_successfully("add seats 1 --request-id booking-1");
+    cluster.restart_with_offset(3_600).await;
+    assert_young_id_stays(&cluster, result).await;
+}
+
+#[tokio::test]
+async fn second_start_with_slow_clocks_does_not_age_an_id() {
+    let cluster = TestCluster::start(1, &[]).await;
+    let result = cluster.run_successfully("add seats 1 --request-id booking-1");
+    cluster.local.add_override("clock_settling_ms=500").await.unwrap();
+    cluster.restart_with_offset(3_600).await;
+    wait_for_trusted_offset(&cluster, 3_600).await;
+    // The clocks must settle, which no status shows.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.local.add_override("clock_settling_ms=600000").await.unwrap();
+    // The node syncs its log for each verification, after the record of its time.
+    cluster.run_successfully("cluster verify");
+    cluster.restart_with_offset(0).await;
+    wait_for_trusted_offset(&cluster, 0).await;
+    cluster.run_successfully("cluster verify");
     cluster.restart_with_offset(3_600).await;
     assert_young_id_stays(&cluster, result).await;
 }
