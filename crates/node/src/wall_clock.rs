@@ -82,8 +82,8 @@ impl WallClock {
         self.has_time_since_us.is_some_and(|since_us| since_us < time_us)
     }
 
-    /// Runs at each tick. Returns the Unix seconds that the clocks showed during a forward jump, when they have been
-    /// stepped back before it settled.
+    /// Runs at each tick. Returns the Unix seconds that the clocks showed during a forward jump, when a step in either
+    /// direction, or a gap in the readings, has ended it before it settled.
     pub fn take_abandoned_times(&mut self, now_us: u64) -> Option<Range<u32>> {
         let time_s = convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?);
         let max_drift_s = (MAX_DRIFT_MS / 1000) as u32;
@@ -92,7 +92,7 @@ impl WallClock {
         if self.get_stamp_time(now_us)?.is_behind {
             self.unsettled_times = Some(start_s..time_s);
         }
-        ended.filter(|times| times.start > time_s)
+        ended
     }
 
     /// Returns the present time of the clocks, on which a minority of them has no effect.

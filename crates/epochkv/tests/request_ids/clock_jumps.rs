@@ -147,13 +147,35 @@ async fn writes_work_in_a_cluster_that_was_initialized_a_year_ahead() {
 /// The records of the library's IDs expire a year ahead, and fill the node.
 #[tokio::test]
 async fn records_from_a_forward_jump_do_not_keep_a_node_full() {
+    assert_full_node_recovers(&[60], None).await;
+}
+
+#[tokio::test]
+async fn records_with_other_lifetimes_from_a_forward_jump_do_not_keep_a_node_full() {
+    assert_full_node_recovers(&[600, 3_600], None).await;
+}
+
+#[tokio::test]
+async fn records_from_before_a_second_forward_jump_do_not_keep_a_node_full() {
+    assert_full_node_recovers(&[60], Some(2 * YEAR_S)).await;
+}
+
+/// Fills a node with IDs of `lifetimes_s` under fast clocks, which jump to `second_offset_s` before their correction.
+async fn assert_full_node_recovers(lifetimes_s: &[u32], second_offset_s: Option<i64>) {
     let cluster = TestCluster::start(1, &["max_data_bytes=20000"]).await;
     cluster.run_successfully("put key value");
     cluster.set_all_offsets(YEAR_S);
     wait_for_request_id_time(&cluster, YEAR_S).await;
     let client = connect_client(&cluster.local, None).await;
-    try_join_all((0..1000).map(|_| client.delete("absent").into_future())).await.unwrap();
+    let deletions = lifetimes_s.iter().cycle().take(1000).map(|&lifetime_s| {
+        client.delete("absent").with_request_id(client.create_request_id(lifetime_s)).into_future()
+    });
+    try_join_all(deletions).await.unwrap();
     wait_until("writes are refused", async || cluster.run_line("put key value").0 != 0).await;
+    if let Some(offset_s) = second_offset_s {
+        cluster.set_all_offsets(offset_s);
+        wait_for_request_id_time(&cluster, offset_s).await;
+    }
     cluster.set_all_offsets(0);
     wait_for_request_id_time(&cluster, 0).await;
     // The node syncs its log for it, after the record of the correction.

@@ -82,3 +82,26 @@ async fn upgrade_with_clocks_that_stay_behind_applies_nothing_twice() {
     assert_eq!(cluster.run_successfully("get booked")["value"], "2");
     assert_eq!(status, "id_expired");
 }
+
+/// Such a repair would reopen nothing, and a range gets only one.
+#[tokio::test]
+async fn past_time_of_fast_clocks_does_not_prevent_a_later_repair() {
+    /// Longer than the delay of a repair.
+    const RUN_DURATION: Duration = Duration::from_secs(38);
+    let started_at_s = get_unix_s();
+    let cluster = TestCluster::start_binary(&First.get_binary(), 1, &[]).await;
+    cluster.restart_with_offset(YEAR_S).await;
+    let get_write_status = || {
+        let line = format!("add probe 1 --request-id {}", create_request_id(0, 3600));
+        cluster.run_line(&line).1["status"].clone()
+    };
+    wait_until("the horizon has jumped", async || get_write_status() == "id_expired").await;
+
+    cluster.install_binary(&Current.get_binary());
+    state_fast_clocks(&cluster, started_at_s).await;
+    cluster.restart_with_offset(0).await;
+    tokio::time::sleep(RUN_DURATION).await;
+    state_fast_clocks(&cluster, started_at_s + YEAR_S).await;
+    cluster.restart_with_offset(0).await;
+    wait_until("new request IDs work", async || get_write_status() == "applied").await;
+}

@@ -194,6 +194,18 @@ impl RequestTable {
         }
     }
 
+    /// Returns the lifetime, up to the default one, of a record whose ID has an embedded time in `times`.
+    pub fn find_short_lifetime_s(&self, times: Range<u32>) -> Option<u32> {
+        let end_s = times.end.saturating_add(DEFAULT_LIFETIME_S);
+        let entries = self.map.iter_entries_from(&times.start.to_be_bytes());
+        entries.take_while(|&entry| get_expiry_s(entry) < end_s).find_map(|entry| {
+            let request_key = entry.copy_key();
+            let (id, _) = split_stored_key(&request_key);
+            (!id.has_long_lifetime() && times.contains(&id.get_created_s()))
+                .then(|| id.expiry_s - id.get_created_s())
+        })
+    }
+
     /// Examines up to `max_count` records from `cursor` on, and removes those for whose ID, key and bytes `is_selected`
     /// holds. Returns the next cursor, unless they were the last.
     pub fn remove_selected(

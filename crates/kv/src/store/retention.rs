@@ -13,7 +13,7 @@ use super::expired_intervals::{ExpiredIntervals, Interval, MAX_INTERVAL_COUNT};
 use super::id_removal::{MAX_EXAMINED_RECORD_COUNT, is_removable};
 use crate::ExpiredIdSet;
 use crate::records::{RequestRecord, get_stamp_s};
-use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY};
+use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, GENERATED_LIFETIME_S, NO_EXPIRY};
 
 /// How long after a genesis the first interval starts. It is below the lifetime of generated IDs, and clocks that were
 /// wrong at the genesis and are corrected within this time leave no interval in the future.
@@ -163,6 +163,14 @@ fn is_far_ahead(horizon_s: u32, time_s: u32) -> bool {
     horizon_s.saturating_sub(time_s) > DEFAULT_LIFETIME_S
 }
 
+impl ExpiryChange {
+    /// Returns an [`Self::ReopenBefore`], unless it would reopen too little for an ID that is generated at `now_s`. A range can reopen only once.
+    pub fn create_reopening(now_s: u32, used_from_s: u32) -> Option<Self> {
+        (used_from_s.saturating_sub(STAMP_MARGIN_S) > now_s.saturating_add(GENERATED_LIFETIME_S))
+            .then_some(Self::ReopenBefore { now_s, used_from_s })
+    }
+}
+
 impl Store {
     /// Creates the first store of a cluster of version 2, whose first horizon is `horizon_s`. No ID is expired by it.
     pub fn create_first(horizon_s: u32) -> Self {
@@ -234,6 +242,11 @@ impl Store {
             }
         }
         (expiry_s < before_s).then_some(expiry_s)
+    }
+
+    /// Returns the lifetime, up to the default one, of a request record whose ID has an embedded time in `times`.
+    pub fn find_short_lifetime_s(&self, times: std::ops::Range<u32>) -> Option<u32> {
+        self.requests.find_short_lifetime_s(times)
     }
 
     /// Returns whether an [`ExpiryChange::Abandon`] of `times` would free a record, and needs no join of intervals.

@@ -4,7 +4,7 @@
 //! time, before which it deletes request records, moves with the horizon and stays behind the wall clocks. When the
 //! clocks have settled far from it, after a jump or a downtime, a switch realigns it and leaves the horizon as it is.
 
-use epochkv_kv::{ExpiryChange, GENERATED_LIFETIME_S, Store};
+use epochkv_kv::{ExpiryChange, Store};
 
 use super::Range;
 use super::coordinator::restart_timer;
@@ -60,11 +60,12 @@ impl HorizonState {
             // Clocks that are behind look the same, and a reopening at their time would let deleted IDs execute again.
             let Some(used_from_s) = (context.get_settings().fast_clocks_from_s)
                 .filter(|_| context.get_cluster_version() >= ClusterVersion::V4)
+                .filter(|&from_s| ExpiryChange::create_reopening(now_s, from_s).is_some())
             else {
                 if !std::mem::replace(&mut self.has_reported_future, true) {
                     tracing::warn!(
                         lead_s = horizon_s - now_s,
-                        "the expiry time of request IDs is ahead of the clocks; correct the clocks, or if they are right, upgrade every node and set fast_clocks_from_s"
+                        "the expiry time of request IDs is ahead of the clocks; correct the clocks, or if they are right, upgrade every node and set fast_clocks_from_s, which must be in the future"
                     );
                 }
                 return None;
@@ -72,9 +73,10 @@ impl HorizonState {
             // After a forward jump the later time is the safe one, so that need not settle.
             let now_s = (context.get_wall_clock())
                 .find_steady_time_s(REOPENING_DELAY_US, context.get_time_us())?;
-            let change = store
-                .must_reopen(now_s, horizon_s)
-                .then_some(ExpiryChange::ReopenBefore { now_s, used_from_s });
+            let change = match store.must_reopen(now_s, horizon_s) {
+                true => Some(ExpiryChange::create_reopening(now_s, used_from_s)?),
+                false => None,
+            };
             return Some((horizon_s, change));
         }
         let expiry_time_s = store.get_expiry_time_s(horizon_s);
@@ -113,12 +115,15 @@ impl HorizonState {
 fn plan_abandonment(store: &Store, now_s: u32, context: &NodeContext) -> Option<ExpiryChange> {
     let abandoned_times = &context.get_metadata().extension.stamp_history.abandoned_times;
     abandoned_times.iter().find_map(|times| {
+        if times.start <= now_s.saturating_add(MIN_ABANDONED_LEAD_S) {
+            return None;
+        }
+        let created_s =
+            times.start - MAX_MISALIGNMENT_S..times.end.saturating_add(MAX_MISALIGNMENT_S);
+        let lifetime_s = store.find_short_lifetime_s(created_s.clone())?;
         let [start_s, end_s] =
-            [times.start, times.end].map(|time_s| time_s.saturating_add(GENERATED_LIFETIME_S));
-        let start_s = start_s.saturating_sub(MAX_MISALIGNMENT_S);
-        let end_s = end_s.saturating_add(MAX_MISALIGNMENT_S);
-        (start_s > now_s.saturating_add(MIN_ABANDONED_LEAD_S) && store.can_abandon(start_s..end_s))
-            .then_some(ExpiryChange::Abandon { start_s, end_s })
+            [created_s.start, created_s.end].map(|time_s| time_s.saturating_add(lifetime_s));
+        store.can_abandon(start_s..end_s).then_some(ExpiryChange::Abandon { start_s, end_s })
     })
 }
 
