@@ -20,7 +20,7 @@ NAMESPACE_PREFIX = [
     *["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"],
     *["sh", "-c", 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; "$@"; exit $?', "sh"],
 ]
-# The outcome of these depends on the machine's speed, so none fails the suite.
+# The outcome of these depends on the machine's speed, so none fails the suite. A failed setup is a skip.
 TIMING_DEPENDENT_SCRIPTS = [
     "scale/delay_swings_flap.py",
     "scale/packet_loss_fails_nodes.py",
@@ -32,19 +32,50 @@ TIMING_DEPENDENT_SCRIPTS = [
     "core/routes_lost_at_restart.py",
     "core/generated_ids_copyset_clocks.py",
     "moves/short_overlay_row_isolated.py",
+    "moves/drain_target_loss_stalls_range.py",
+    "tools/slow_disk_misreported.py",
+    "core/fast_clocks_at_start_fill_node.py",
+    "moves/can_stop_ignores_move_target.py",
+    "tools/check_accepts_read_only_root.py",
+    "tools/copy_with_same_name_rejects_original.py",
+    "tools/destroyed_last_frame_header.py",
+    "tools/drained_node_keeps_cluster_degraded.py",
+    "tools/duplicate_id_displaces_stopped_node.py",
+    "tools/import_rerun_from_standard_input.py",
+    "tools/init_after_reboot_without_volumes.py",
+    "tools/lost_disk_not_reported.py",
+    "tools/machine_reverted_with_marker.py",
+    "tools/refused_connections_not_reported.py",
+    "tools/remnants_need_disk_space.py",
+    "tools/removal_after_offline_clock_correction.py",
+    "tools/resent_write_without_id.py",
+    "tools/salvage_damaged_last_frame.py",
+    "tools/salvage_older_copy.py",
+    "tools/slow_clocks_execute_expired_id.py",
+    "tools/two_undetected_rollbacks.py",
+    "tools/undecidable_closing_after_reboots.py",
 ]
 # These must show their bug.
 DETERMINISTIC_SCRIPTS = [
     "tools/removal_after_future_init.py",
+    "tools/import_cut_in_last_column.py",
+    "tools/import_empty_value_above_header.py",
 ]
+
+
+def report_failed_setup(script, cause):
+    """Skips the test of a timing-dependent script, and fails that of a deterministic one."""
+    message = f"the setup of {script} failed: {cause}"
+    if script in DETERMINISTIC_SCRIPTS:
+        raise RuntimeError(message)
+    pytest.skip(message)
 
 
 @pytest.mark.parametrize(
     "script",
-    [pytest.param(script, marks=pytest.mark.xfail(strict=False)) for script in TIMING_DEPENDENT_SCRIPTS]
-    + [
-        pytest.param(script, marks=pytest.mark.xfail(strict=True, raises=AssertionError))
-        for script in DETERMINISTIC_SCRIPTS
+    [
+        pytest.param(script, marks=pytest.mark.xfail(strict=script in DETERMINISTIC_SCRIPTS, raises=AssertionError))
+        for script in TIMING_DEPENDENT_SCRIPTS + DETERMINISTIC_SCRIPTS
     ],
 )
 def test_bug_does_not_show(script, tmp_path):
@@ -56,7 +87,14 @@ def test_bug_does_not_show(script, tmp_path):
         "TMPDIR": str(tmp_path),
     }
     command = [*NAMESPACE_PREFIX, sys.executable, "-u", DIRECTORY / script]
-    status = subprocess.run(command, cwd=tmp_path, env=environment, timeout=TIMEOUT_S).returncode
-    if status not in (0, 1):
-        raise RuntimeError(f"the setup failed with status {status}")
-    assert status == 0, "the bug shows"
+    try:
+        result = subprocess.run(
+            command, cwd=tmp_path, env=environment, timeout=TIMEOUT_S, capture_output=True, text=True, errors="replace"
+        )
+    except subprocess.TimeoutExpired:
+        report_failed_setup(script, f"no exit within TIMEOUT_S {TIMEOUT_S}")
+    print(result.stdout, result.stderr, sep="")
+    if result.returncode not in (0, 1):
+        last_line = (result.stderr.strip() or result.stdout.strip()).rpartition("\n")[2]
+        report_failed_setup(script, f"status {result.returncode}, {last_line[:300]}")
+    assert result.returncode == 0, "the bug shows"
