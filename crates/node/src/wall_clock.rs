@@ -13,6 +13,8 @@ use crate::stamp_history::StampTime;
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 const MAX_DRIFT_MS: i64 = 15_000;
+/// The time for which the peers' readings from before a step of the clocks can still decide the cluster's time.
+const STALE_READING_MS: u64 = 5_000;
 /// The replica count that a node assumes until it knows the cluster's.
 const MAX_REPLICA_COUNT: usize = 5;
 /// A full node waits no longer than this before it follows a jump, which lets it delete expired request records.
@@ -27,6 +29,10 @@ pub(crate) struct WallClock {
     upper_offset_ms: Option<i64>,
     /// This node's own offset if it is near the majority's, and otherwise the nearest that is.
     cluster_offset_ms: Option<i64>,
+    /// This node's own offset at the last tick.
+    own_offset_ms: Option<i64>,
+    /// The monotonic time of the last step of the own clock, until the readings of a majority from after it have counted.
+    own_step_at_ms: Option<u64>,
     /// The agreed offset after the last jump, and the monotonic time of that jump.
     last_jump: Option<(i64, u64)>,
     /// The latest agreed offset, and the monotonic time at which it last differed from the one before by more than
@@ -39,7 +45,7 @@ pub(crate) struct WallClock {
     is_settled: bool,
     /// The offset of the stamp time after its last jump.
     stamp_offset_ms: Option<i64>,
-    /// The monotonic time since which [`Self::get_cluster_time_ms`] has a result.
+    /// The monotonic time since which [`Self::get_request_id_time_ms`] has a result.
     has_time_since_us: Option<u64>,
     /// The Unix seconds that the clocks have shown since a forward jump that has not settled.
     unsettled_times: Option<Range<u32>>,
@@ -68,12 +74,25 @@ impl WallClock {
         // Silent nodes must not leave the decision to a minority of some range's members.
         let min_quorum_size = clock_count.min(replica_count.unwrap_or(MAX_REPLICA_COUNT)) / 2 + 1;
         self.record_offsets(offsets_ms, min_quorum_size, now_ms, settling_ms.min(max_settling_ms));
+        self.update_cluster_offset(own_offset_ms, now.monotonic_us);
+    }
+
+    /// Runs after [`Self::record_offsets`].
+    fn update_cluster_offset(&mut self, own_offset_ms: i64, now_us: u64) {
+        let is_far = |offset_ms: i64| offset_ms.abs_diff(own_offset_ms) > MAX_DRIFT_MS as u64;
+        if self.own_offset_ms.replace(own_offset_ms).is_some_and(is_far) {
+            self.own_step_at_ms = Some(now_us / 1000);
+        }
         if let Some((lower_ms, upper_ms)) = self.agreed_offset_ms.zip(self.upper_offset_ms) {
             // The peers' readings are late by the time of their delivery, so the own clock is more precise.
             let nearest_ms = own_offset_ms.clamp(lower_ms, upper_ms);
-            let is_near = nearest_ms.abs_diff(own_offset_ms) <= MAX_DRIFT_MS as u64;
-            self.cluster_offset_ms = Some(if is_near { own_offset_ms } else { nearest_ms });
-            self.has_time_since_us.get_or_insert(now.monotonic_us);
+            self.cluster_offset_ms =
+                Some(if is_far(nearest_ms) { nearest_ms } else { own_offset_ms });
+            self.has_time_since_us.get_or_insert(now_us);
+            self.own_step_at_ms.take_if(|at_ms| *at_ms + STALE_READING_MS < now_us / 1000);
+        } else if self.own_step_at_ms.is_some() && self.cluster_offset_ms.is_some_and(is_far) {
+            // The other clocks may have been corrected together with this one, and too few readings can show that.
+            self.has_time_since_us = None;
         }
     }
 
@@ -102,7 +121,7 @@ impl WallClock {
 
     /// Returns the time for a new request ID: the cluster's, or the end of the expired times that the ID would reach.
     pub fn get_request_id_time_ms(&self, now_us: u64) -> Option<u64> {
-        let time_ms = self.get_cluster_time_ms(now_us)?;
+        let time_ms = self.has_time_since_us.and(self.get_cluster_time_ms(now_us))?;
         let obstacle = self.expired_times.iter_obstacles(convert_to_unix_s(time_ms, 0)).last();
         Some(obstacle.map_or(time_ms, |times| u64::from(times.end) * 1000))
     }
@@ -234,6 +253,27 @@ mod tests {
         assert_eq!(clock.get_trusted_s(1_000_000), Some(1_800_000_001));
         clock.record_offsets(vec![TRUE_OFFSET_MS + HOUR_MS; 5], 3, 2_000, SETTLING_MS);
         assert_eq!(clock.get_trusted_s(2_000_000), Some(1_800_000_002));
+    }
+
+    #[test]
+    fn time_from_before_a_step_of_the_own_clock_gives_no_ids_without_a_majority_of_readings() {
+        let (mut clock, fast_ms) = (WallClock::default(), TRUE_OFFSET_MS + HOUR_MS);
+        // The own offset is the first.
+        let ticks = [
+            (0, vec![fast_ms; 3], Some(fast_ms)),
+            (1_000, vec![TRUE_OFFSET_MS, fast_ms, fast_ms, fast_ms], Some(fast_ms)),
+            (2_000, vec![TRUE_OFFSET_MS; 2], None),
+            (3_000, vec![TRUE_OFFSET_MS; 3], Some(TRUE_OFFSET_MS)),
+            (4_000, [vec![fast_ms], vec![TRUE_OFFSET_MS; 3]].concat(), Some(TRUE_OFFSET_MS)),
+            (10_000, [vec![fast_ms], vec![TRUE_OFFSET_MS; 3]].concat(), Some(TRUE_OFFSET_MS)),
+            (20_000, vec![fast_ms], Some(TRUE_OFFSET_MS)),
+        ];
+        for (now_ms, offsets_ms, expected_offset_ms) in ticks {
+            clock.record_offsets(offsets_ms.clone(), 3, now_ms, SETTLING_MS);
+            clock.update_cluster_offset(offsets_ms[0], now_ms * 1000);
+            let expected = expected_offset_ms.map(|offset_ms| now_ms + offset_ms as u64);
+            assert_eq!(clock.get_request_id_time_ms(now_ms * 1000), expected, "now_ms {now_ms}");
+        }
     }
 
     #[test]
