@@ -25,9 +25,14 @@ and does not read meanwhile, still looks like one that has seen the error.
 
 ## Failed attempts
 
-An independent test of the first fix, by a model, found two stalls in it. Each refusal counted as a new failure of its key, so a busy key on a shared connection
-stayed refused indefinitely; now the first failure alone decides. And a limit of 32,768 unresolved IDs refused all writes for minutes after an outage; now they only count as
-the connection's memory. The tests are `refusal_behind_an_unanswered_command_does_not_keep_its_key_refused` and `many_unknown_writes_stop_no_later_one`.
+Two independent tests of the fixes, by models, found these:
+
+| Attempt | Fault | Now |
+|---|---|---|
+| Release a key once its last error can leave | On a shared connection, a busy key always had a refusal behind an unanswered command, and stayed refused indefinitely. | If a key's errors cannot leave together, the connection refuses all commands until the admitted ones are answered, and then releases every key. The test is `refusal_behind_an_unanswered_command_drains_the_pipeline_before_its_key_is_released`. |
+| Release it with its first error | A new write overtook a refusal that was still held. | The same |
+| At most 32,768 unresolved IDs | All writes were refused for minutes after an outage. | They only count as the connection's memory. The test is `many_unknown_writes_stop_no_later_one`. |
+| That memory counted as a stall | An idle connection was closed after 60 s. | It stays open. Only the tester's script has checked that. |
 
 ## Rejected
 
@@ -44,5 +49,5 @@ the connection's memory. The tests are `refusal_behind_an_unanswered_command_doe
 
 ## Cost
 
-An immediate `TRYAGAIN` takes 100 ms, and up to 1 s on a connection that never pauses; the replies behind it wait too. The first command on a key after an unknown
+An immediate `TRYAGAIN` takes 100 ms, and up to 1 s on a connection that never pauses; the replies behind it wait too. While a shared connection drains, it refuses commands on other keys too. The first command on a key after an unknown
 write takes one more round trip.

@@ -126,7 +126,10 @@ pub async fn serve_connection(
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
             () = async { sleep(STALL_TIMEOUT).await }, if has_stall_timeout => {
-                return Err(io::ErrorKind::TimedOut.into());
+                // An idle client only holds unresolved IDs, which the next passes let expire.
+                if !(connection.session.is_authenticated() && connection.is_between_commands() && !needs_write) {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
             }
         }
     }
@@ -240,9 +243,10 @@ impl<'a> Connection<'a> {
     /// Returns when to release the failed keys, or to send their errors without that.
     fn update_pause_timer(&mut self, is_reading: bool, now: Instant) -> Option<Instant> {
         self.pause_timer.update_state(is_reading, self.pipeline.has_releasable_failure(), now);
-        match self.is_between_commands() {
-            true => self.pause_timer.find_release_time(),
-            false => self.pause_timer.find_error_deadline().filter(|&deadline| now < deadline),
+        match is_reading && self.is_between_commands() {
+            true if self.pipeline.has_drained() => Some(now),
+            true if !self.pipeline.is_draining() => self.pause_timer.find_release_time(),
+            _ => self.pause_timer.find_error_deadline().filter(|&deadline| now < deadline),
         }
     }
 

@@ -14,24 +14,29 @@ const PIPELINE_GAP: Duration = Duration::from_millis(100);
 /// The longest wait for that pause. A connection that many callers share may never have one.
 const MAX_ERROR_DELAY: Duration = Duration::from_secs(1);
 
-/// The sequence number of the first failed command of each key. `None` as a key means a scan, which reads all keys.
-///
-/// The refusals behind it do not prolong its time. On a shared connection, a busy key would otherwise always have one.
+/// The sequence numbers of the first and the last failed command of each key. `None` as a key means all keys, as for a scan.
 #[derive(Debug, Default)]
 pub struct FailedKeys {
-    by_hash: HashMap<u64, u64>,
-    of_all_keys: Option<u64>,
+    by_hash: HashMap<u64, (u64, u64)>,
+    of_all_keys: Option<(u64, u64)>,
 }
 
 impl FailedKeys {
     pub fn record_failure(&mut self, key: Option<&[u8]>, sequence: u64) {
-        let first = match key.filter(|_| self.by_hash.len() < MAX_KEY_COUNT) {
-            Some(key) => {
-                self.by_hash.entry(self.by_hash.hasher().hash_one(key)).or_insert(sequence)
-            }
-            None => self.of_all_keys.get_or_insert(sequence),
+        let (first, last) = match key.filter(|_| self.by_hash.len() < MAX_KEY_COUNT) {
+            Some(key) => self
+                .by_hash
+                .entry(self.by_hash.hasher().hash_one(key))
+                .or_insert((sequence, sequence)),
+            None => self.of_all_keys.get_or_insert((sequence, sequence)),
         };
-        *first = sequence.min(*first);
+        (*first, *last) = (sequence.min(*first), sequence.max(*last));
+    }
+
+    /// Returns whether a key has failures both before `sequence` and from it on.
+    pub fn has_failures_around(&self, sequence: u64) -> bool {
+        let mut spans = self.by_hash.values().chain(&self.of_all_keys);
+        spans.any(|&(first, last)| first < sequence && sequence <= last)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -43,15 +48,15 @@ impl FailedKeys {
         !self.is_empty() && (self.of_all_keys.is_some() || key.is_none_or(has_key))
     }
 
-    /// Forgets the keys whose first failure is before `end_sequence`.
+    /// Forgets the keys whose failures are all before `end_sequence`.
     pub fn release_before(&mut self, end_sequence: u64) {
-        self.by_hash.retain(|_, sequence| *sequence >= end_sequence);
+        self.by_hash.retain(|_, (_, last)| *last >= end_sequence);
         self.by_hash.shrink_to_fit();
-        self.of_all_keys.take_if(|sequence| *sequence < end_sequence);
+        self.of_all_keys.take_if(|(_, last)| *last < end_sequence);
     }
 
     pub fn get_size(&self) -> usize {
-        self.by_hash.capacity() * size_of::<(u64, u64)>()
+        self.by_hash.capacity() * size_of::<(u64, (u64, u64))>()
     }
 }
 

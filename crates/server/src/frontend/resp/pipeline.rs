@@ -74,6 +74,8 @@ pub struct Pipeline {
     released_sequence: u64,
     /// Whether such an error was encoded without waiting.
     has_encoded_failure: bool,
+    /// Whether all commands are refused until the admitted ones are answered; see [`Self::release_failures`].
+    is_draining: bool,
     unresolved_ids: UnresolvedIds,
 }
 
@@ -108,11 +110,8 @@ impl Pipeline {
         assert!(!self.has_scan(), "command admitted behind scan {:?}", self.scan);
         let sequence = self.first_sequence + self.entries.len() as u64;
         let key = task.get_key().map(|key| &key[..]);
-        if self.failed_keys.contains_key(key) {
-            // The later commands must not precede a refused scan either. That ends at the next release.
-            if key.is_none() {
-                self.failed_keys.record_failure(None, 0);
-            }
+        if self.is_draining || self.failed_keys.contains_key(key) {
+            self.failed_keys.record_failure(key, sequence);
             return self.push_reply(Reply::from_error(BEHIND_FAILURE), version);
         }
         if let Some(key) = task.get_key() {
@@ -213,12 +212,31 @@ impl Pipeline {
     }
 
     /// Lets the errors leave that no unanswered command precedes, and admits commands on their keys again.
+    ///
+    /// A key's errors leave together, or a new command would precede the repetition of its last one. If one of them is behind
+    /// an unanswered command, the pipeline drains instead: on a shared connection, a busy key would always have such a one.
     pub fn release_failures(&mut self) {
         let answered =
             self.entries.iter().take_while(|entry| matches!(entry.state, State::Answered(_)));
-        self.released_sequence = self.first_sequence + answered.count() as u64;
+        let end_sequence = self.first_sequence + answered.count() as u64;
+        self.is_draining = self.has_unanswered_commands()
+            && (self.is_draining || self.failed_keys.has_failures_around(end_sequence));
+        if self.is_draining {
+            return;
+        }
+        self.released_sequence = end_sequence;
         self.failed_keys.release_before(self.released_sequence);
         self.has_encoded_failure = false;
+    }
+
+    /// Returns whether the pipeline refuses all commands, and only waits for [`Self::release_failures`].
+    pub fn has_drained(&self) -> bool {
+        self.is_draining && !self.has_unanswered_commands()
+    }
+
+    /// Returns whether the pipeline refuses all commands.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
     }
 
     /// Forgets the unknown writes that can no longer execute.

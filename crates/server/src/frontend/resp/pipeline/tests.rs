@@ -177,14 +177,19 @@ fn generated_id_of_an_unknown_write_is_resolved_before_the_next_command() {
 }
 
 #[test]
-fn refusal_behind_an_unanswered_command_does_not_keep_its_key_refused() {
+fn refusal_behind_an_unanswered_command_drains_the_pipeline_before_its_key_is_released() {
     let mut pipeline = create_pipeline("set:a set:b");
     take_tags(&mut pipeline);
     deliver_response(&mut pipeline, 0, Response::Refused(Refusal::Overloaded));
     push_write(&mut pipeline, "a");
     pipeline.release_failures();
+    push_write(&mut pipeline, "c");
     push_write(&mut pipeline, "a");
-    assert_eq!(take_tags(&mut pipeline), [3]);
+    assert!(take_tags(&mut pipeline).is_empty());
+    assert_eq!(deliver_response(&mut pipeline, 1, APPLIED).matches("-TRYAGAIN").count(), 3);
+    pipeline.release_failures();
+    push_write(&mut pipeline, "a");
+    assert_eq!(take_tags(&mut pipeline), [5]);
 }
 
 #[test]
