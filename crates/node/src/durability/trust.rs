@@ -19,7 +19,7 @@ use super::replay::RecoveredNode;
 use crate::NodeConfig;
 use crate::context::NodeContext;
 use crate::format::Metadata;
-use crate::range::{Range, RangeData, RangeTable};
+use crate::range::{Range, RangeTable};
 
 /// The count of earlier boots whose trust levels are kept, besides those that a replica refers to. In a crash loop, a
 /// switch can take many boots to finish. A dropped boot cannot be distinguished from one of another directory.
@@ -173,11 +173,9 @@ pub(super) fn assess_boot<F: FileSystem>(
             metadata.extension.log_ends.dropped_frame_boot = Some(boot);
         }
     });
-    if node
-        .ranges
-        .iter()
-        .any(|range| node.context.get_metadata().predates_dropped_frame(&range.data))
-    {
+    if node.ranges.iter().any(|range| {
+        node.context.get_metadata().predates_dropped_frame(&range.data.durable.named_boots)
+    }) {
         node.context.count_event("log_frame_dropped");
     }
     Ok(marker)
@@ -215,24 +213,6 @@ impl Metadata {
         // The first entry follows an older boot. An unknown one may have continued the log of any of them.
         let entry = positions.iter().find(|&&(other, _)| other == boot).or(positions.first());
         entry.map(|&(_, position)| position)
-    }
-
-    /// Returns the count of the first `boots` that may have written a frame which a later one has dropped.
-    fn count_boots_before_dropped_frame(&self) -> Option<usize> {
-        let dropping_boot = self.extension.log_ends.dropped_frame_boot?;
-        self.boots.iter().position(|&(boot, _)| boot == dropping_boot)
-    }
-
-    /// Returns whether a frame that a boot has dropped may have held a vote, a promise or an acceptance of `range`.
-    pub(crate) fn predates_dropped_frame(&self, range: &RangeData) -> bool {
-        self.has_dropped_frame_since(range.durable.named_boots.get(&self.node).copied())
-    }
-
-    /// Returns whether a dropped frame may concern an epoch that names `named_boot`.
-    pub(super) fn has_dropped_frame_since(&self, named_boot: Option<BootId>) -> bool {
-        self.count_boots_before_dropped_frame().is_some_and(|count| {
-            self.boots[count..].iter().all(|&(boot, _)| Some(boot) != named_boot)
-        })
     }
 
     /// Trusts the node and each boot that is unverified, unless it may have written a dropped frame.
@@ -396,7 +376,12 @@ impl<'a> TrustAssessor<'a> {
             replica_count += 1;
             match is_restored {
                 true => range.lower_trust(DiskTrust::Unusable, self.context),
-                false if self.context.get_metadata().predates_dropped_frame(&range.data) => {
+                false
+                    if self
+                        .context
+                        .get_metadata()
+                        .predates_dropped_frame(&range.data.durable.named_boots) =>
+                {
                     self.context.count_event("log_frame_dropped")
                 }
                 false => range.replica.confirm_trust(),

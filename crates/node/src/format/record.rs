@@ -1,6 +1,6 @@
 //! The records of the write-ahead log and of snapshot files.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochkv_consensus::{
@@ -33,6 +33,26 @@ pub(crate) struct Metadata {
     /// It follows the other fields from `format_version` 2 on. Before that, it does not survive a restart.
     #[serde(skip)]
     pub extension: Extension<MetadataExtension>,
+}
+
+impl Metadata {
+    /// Returns the count of the first `boots` that may have written a frame which a later one has dropped.
+    pub fn count_boots_before_dropped_frame(&self) -> Option<usize> {
+        let dropping_boot = self.extension.log_ends.dropped_frame_boot?;
+        self.boots.iter().position(|&(boot, _)| boot == dropping_boot)
+    }
+
+    /// Returns whether a frame that a boot has dropped may have held a vote, a promise or an acceptance of a replica with `named_boots`.
+    pub fn predates_dropped_frame(&self, named_boots: &BTreeMap<NodeId, BootId>) -> bool {
+        self.has_dropped_frame_since(named_boots.get(&self.node).copied())
+    }
+
+    /// Returns whether a dropped frame may concern an epoch that names `named_boot`.
+    pub fn has_dropped_frame_since(&self, named_boot: Option<BootId>) -> bool {
+        self.count_boots_before_dropped_frame().is_some_and(|count| {
+            self.boots[count..].iter().all(|&(boot, _)| Some(boot) != named_boot)
+        })
+    }
 }
 
 /// The fields of [`Metadata`] that cluster version 1 lacks. Append new ones.

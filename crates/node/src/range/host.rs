@@ -91,7 +91,7 @@ impl Environment for RangeHost<'_> {
 
     fn reports_dropped_frame(&self) -> bool {
         self.context.get_cluster_version() >= crate::ClusterVersion::V4
-            && self.context.get_metadata().predates_dropped_frame(self.data)
+            && self.context.get_metadata().predates_dropped_frame(&self.data.durable.named_boots)
     }
 
     fn get_lost_members(&self) -> MemberSet {
