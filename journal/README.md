@@ -81,6 +81,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Owning the processes of a local cluster](local-cluster-processes.md)
 - [20,000 ranges on 1,000 local nodes](many-nodes-on-one-machine.md)
 - [Injecting delay and partitions](injected-delay.md)
+- [Checks that changed with release 0.3.0, and untried leads](changed-checks.md)
 
 ## Measurement
 
@@ -123,3 +124,141 @@ The three gaps that matter most:
 1. **The cost per operation with cold caches.** It keeps the opening at 12 to 16 cores, and saturates the one core thread of a large machine.
 2. **A cluster that is short of CPU time fails requests,** and sometimes does not recover: on a busy host, with Redis clients on 300 nodes, and once on five machines.
 3. **The permanent stall of `damage-split` seed 113307439.** [Its fix](verified-bases.md#fresh-seeds) is known, and lacks a scripted test.
+
+## Bugs
+
+The classes are model-labelled: A is lost data, a wrong answer, double execution or security; B a stall, a crash or a hang; C another promise; D a fault of the tests. A row is an ID in
+the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
+No cost in speed has been measured.
+
+Remaining cases without an expected failure: those that need an earlier release's executable, a memory image or stopped monotonic clocks; a second reboot on older copies; a Redis
+client that pauses in a pipeline; over 64 removed prefixes; growth by a few nodes; the memory of a returning node; and the limits of the clients, the connections and large writes.
+
+| Class | Row | Bug | State | Test | Cost of the fix |
+|---|---|---|---|---|---|
+| A | FA31 | Reverted machines, two rollbacks, stopped clocks, resent writes without an ID, and IDs under slow clocks | **Open** | Five scripts in `tools/`; none for a memory image or a lease | |
+| A | FA3 | [After a reboot, a damaged last frame counted as torn](bug-damaged-last-frame.md) | Partly fixed | `every_wrong_bit_in_the_last_frame_is_reported` | After a torn write, a range with only three running members needs a fourth, `declare-lost` or the option |
+| A | FA3 | [Below cluster version 4, a restart forgot a dropped frame](bug-dropped-frame-forgotten.md) | Partly fixed | `restart_keeps_a_dropped_frame_below_cluster_version_4` | Below version 4, a restart withdraws `--accept-dropped-frames` for the replicas that have not switched since |
+| A | FA3 | [A replica with a dropped frame counted among four usable answers](bug-dropped-frame-in-quorum.md) | Partly fixed | `conflicting_command_survives_two_damaged_frames` | After a power loss that tore a frame, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks` |
+| A | FA5 | [A snapshot that the log did not vouch for was trusted](bug-snapshot-of-another-log.md) | Partly fixed | `snapshot_of_another_boot_at_the_position_of_the_checkpoint_is_not_used` | About 11 bytes per file in each checkpoint |
+| A | FA6 | [After an unrecorded move, a node removed the last copy of acknowledged writes](bug-set-aside-deleted-after-move.md) | Partly fixed | `remnant_stays_until_the_directory_has_a_later_route` | See the entry |
+| A | FA10 | [Balancing gave up an intact member of a degraded range](bug-balancing-a-degraded-range.md) | Partly fixed | `balancing_waits_while_a_range_has_a_bare_majority` | `cluster add` does not finish while a range that should move has only 3 of 5, or 2 of 3, members |
+| A | FA15, FA16 | [Backups lacked the expired request IDs, and depended on the source's clocks](bug-backup-expired-ids.md) | Partly fixed | `backup_that_would_lack_the_removed_ids_is_refused` | The executable of 0.2.0 cannot be told from that of `9e211bb`, so it is refused in the same cases |
+| A | FA19 | [A pipelined command ran behind a failed one on its key](bug-redis-pipeline-order.md) | Partly fixed | `refusal_behind_an_unanswered_command_drains_the_pipeline_before_its_key_is_released` | An immediate `TRYAGAIN` takes 100 ms, and up to 1 s on a connection that never pauses; the replies behind it wait too |
+| A | FA20, FA37 | [IDs with a lifetime executed again after a removal](bug-removed-ids-without-trace.md) | Partly fixed | `removal_without_a_selected_record_leaves_its_trace` | A removal switches every range of its prefix once, and `resolve` of an unknown permanent ID there then answers *expired* instead of *cancelled* |
+| A | FA22 | [Slow clocks made a young permanent ID look old](bug-young-id-looked-old.md) | Partly fixed | `correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart` | After a forward jump, removals keep IDs for longer by its size |
+| A | FA26 | [A resumed import undid deletes and writes](bug-import-resume-repeats-writes.md) | Partly fixed | `resumed_import_does_not_undo_a_delete` | Request records of an import stay for 10 minutes instead of 1 |
+| A | FA26, FC10 | [An import dropped, cut or mixed records, and exited with 0](bug-import-misreads-files.md) | Partly fixed | `record_above_the_header_is_an_error` | The check takes 24 bytes per record instead of 16 |
+| A | FA30 | [An empty data directory passed for a new node](bug-empty-node-identity.md) | Partly fixed | `init_of_nodes_that_started_without_their_volumes_needs_force` | An empty node without a record waits until a seed with data runs |
+| A |  | [An epoch from before a move was closed a second time](bug-closed-epoch-closed-again.md) | Partly fixed | `rebooted_majority_serves_once_the_others_are_declared_lost` | Such members wait for a holder of the later epoch |
+| A |  | [Gossip that had waited made right clocks look slow](bug-delayed-clock-readings.md) | Partly fixed | `reading_that_waited_does_not_count_and_a_clock_that_stays_behind_does` | A peer that returns with a slower clock counts up to 3.5 s later |
+| A |  | [`salvage` took a truncated segment for intact](bug-salvage-truncated-segment.md) | Partly fixed | `salvage_reports_a_segment_that_was_cut_short` | One more sync per new segment, and per 256 KiB or larger frame in a file without prepared zeros, as in a bulk load |
+| A |  | [A start accepted a truncated segment](bug-start-on-truncated-segment.md) | Partly fixed | `start_treats_a_truncated_segment_as_damage` | A cut that removed only unused space also counts as damage |
+| A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
+| A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
+| A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
+| A | FA7 | [Without `O_DIRECT`, a restart built on a cached frame whose sync had failed](bug-cached-frame-after-failed-sync.md) | Fixed | `log_does_not_continue_after_a_frame_that_only_the_cache_has` | A start reads the log from the device |
+| A | FA8 | [An abandoned move ran after its targets were removed](bug-abandoned-move.md) | Fixed | `next_coordinator_does_not_run_an_abandoned_move_to_a_removed_node` | A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority |
+| A | FA9 | [A rolled-back member waited for a command that the others had collected](bug-fetch-below-collected.md) | Fixed | `rolled_back_member_takes_a_copy_when_the_others_have_collected_what_it_fetches` | One new message |
+| A | FA9 | [A range stalled when the only holder of a move's successor was quarantined](bug-quarantined-holder-after-move.md) | Fixed | `member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_quarantined` | A catch-up may monitor the nodes of one more epoch |
+| A | FA11 | [A move switched to targets that had deleted their copies](bug-stale-learner-report.md) | Fixed | `move_waits_for_a_new_copy_of_a_learner_that_was_ready_in_an_abandoned_attempt` | One more message per second and unfinished copy |
+| A | FA12, FD4 | [`salvage` trusted a second reading that differed from the first](bug-salvage-second-reading.md) | Fixed | `no_single_faulty_read_changes_a_salvage` | Directories that are no source are read twice instead of once |
+| A | FA13, FC10 | [`restore` exited with 0 without a key](bug-restore-omits-keys.md) | Fixed | `restore_fails_after_one_client_write_to_a_key_that_it_has_not_loaded` | A restore in which a command was repeated reads the backup and the target once more, with a hash per record in memory |
+| A | FA14 | [Two backups into one directory destroyed each other](bug-concurrent-backups.md) | Fixed | `directory_that_has_no_range_file_yet_is_refused_to_a_second_command` | A killed command leaves that file, so its directory must be emptied even if it has no range file |
+| A | FA17 | [`salvage` used a foreign file, ignored intact ones, and stopped at a file's error](bug-salvage-sources.md) | Fixed | `salvage_reads_intact_files_that_a_start_has_set_aside` | One more replay, and its memory, per start that has set files aside |
+| A | FA18 | [In dependency order, a range's backup was a state that never existed](bug-backup-not-one-point.md) | Fixed | `copy_in_dependency_order_is_one_point_of_the_history` | One switch per busy range in dependency order and backup |
+| A | FA20 | [`INCRBY` reported a success that had not happened](bug-incrby-false-success.md) | Fixed | `duplicate_of_an_overflowed_increx_is_no_success_of_incrby` | See the entry |
+| A | FA21, FA25 | [A removal with `--older-than 0s` took IDs from after its cutoff](bug-removal-after-cutoff.md) | Fixed | `removal_keeps_the_ids_from_after_its_cutoff` | `--older-than 0s` no longer selects IDs that are dated in the future |
+| A | FA23 | [An upgrade from version 1 under slow clocks let deleted IDs execute again](bug-upgrade-under-slow-clocks.md) | Fixed | `upgrade_with_clocks_that_stay_behind_applies_nothing_twice` | A cluster that version 1 had left unable to accept new IDs stays so until the operator sets it |
+| A | FA24, FA36, FC9 | [*Expired* and *cancelled* did not last](bug-final-answers-that-did-not-last.md) | Fixed | `short_lived_id_that_was_answered_as_expired_never_executes_after_a_removal` | Cancelled permanent IDs stay in memory by default |
+| A | FA25 | [The command line and the Python client misreported outcomes](bug-command-line-outcomes.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | One more thread per data command |
+| A | FA25 | [Membership commands reported a refusal after an effect](bug-membership-partial-refusal.md) | Fixed | `change_of_several_nodes_is_refused_only_without_an_effect` | None |
+| A | FA25, FA34 | [A truthful `confirm-disks` lost a write](bug-confirm-disks-statement.md) | Fixed | `restored_node_is_rejected_although_its_marker_was_restored_too` | A script that runs `--none-restored` or `--restored` must first read the ID. A node that is named as restored is rebuilt even if it had recovered in an earlier boot |
+| A | FA27 | [The voyage example leaked capacity, and recreated a deleted leg](bug-voyage-recovery.md) | Fixed | `test_bad_records_do_not_block_the_recovery_of_others` | None |
+| A | FA28 | [An export was not durable, replaced a link, and trusted its temporary file](bug-export-output-file.md) | Fixed | `export_follows_a_symbolic_link_and_syncs_the_directory` | One sync, and two hashes per page |
+| A | FA29 | [Any client certificate of the authority passed as a node](bug-client-certificate-as-node.md) | Fixed | `peer_needs_a_certificate_with_the_name_of_a_node` | One more parse of the certificate per accepted peer connection |
+| A | FA32 | [A stale image or a later remnant replaced the last copy of a write](bug-remnants-replaced.md) | Fixed | `unexecuted_write_of_a_quarantined_replica_outlasts_a_stale_image` | Such a replica is copied twice, and its remnant takes disk space until the node votes again |
+| A | FA33, FD4 | [A long history of restarts hid a foreign boot](bug-foreign-boot-after-many-restarts.md) | Fixed | `remounted_nodes_with_many_boots_are_unusable_in_the_parts_of_a_split` | A node that restarts over 1,024 times during one unfinished switch, whose closing it has not accepted, is unusable in that range until it is rebuilt |
+| A | FA35 | [One write applied twice when its node's own retry overlapped a removal](bug-node-retry-after-removal.md) | Fixed | `retry_by_a_node_does_not_execute_after_a_removal` | A write in flight during a removal of its own second can end as *unknown*. While a stamp floor is in the future, a forwarded write with a permanent ID takes one more round trip |
+| A |  | [The previous command line still removed cancellations](bug-old-command-line-removed-cancellations.md) | Fixed | `removal_by_the_previous_command_line_is_refused` | A job that removes IDs fails until its executable is upgraded |
+| A |  | [Commands behind a refused `SELECT` overwrote database 0](bug-redis-select-ignored.md) | Fixed | `commands_behind_a_refused_select_do_not_use_database_0` | A program that ignored the error and used database 0 must correct its URL |
+| A |  | [A link reset erased the evidence of a rollback](bug-rollback-report-sent-once.md) | Fixed | `report_of_a_rollback_is_repeated_after_a_link_reset` | Up to 1 KB per metadata record |
+| A |  | [A second start with slow clocks erased a stored correction](bug-second-slow-start-erased-jump.md) | Fixed | `second_start_with_slow_clocks_does_not_age_an_id` | After such starts, removals keep IDs for longer by the size of both corrections |
+| B | FB12 | Healthy ranges are unreachable without the configuration log or a relay | **Open** | `core/unrecorded_move_unreachable.py`, `core/routes_lost_at_restart.py`, `moves/short_overlay_row_isolated.py` | |
+| B | FB14 | Read-mostly ranges switch without end under delay swings | **Open** | `scale/delay_swings_flap.py` | |
+| B | FB15 | [Writes to a contended key time out under a strict `leaderless` pin](bug-contended-key-times-out.md) | **Open** | `stress/contended_key_times_out.py` |  |
+| B | FB16 | Members disagree about who is distant | **Open** | `core/distant_member_flaps.py` | |
+| B | FB17 | Switches and retries sustain an overload | **Open** | Two scripts in `stress/`; none for 250 nodes | |
+| B | FB18 | At 30% loss, running nodes count as failed | **Open** | `scale/packet_loss_fails_nodes.py` | |
+| B | FB31 | An undecidable `leaderless` closing; its argument is not checked | **Open** | `tools/undecidable_closing_after_reboots.py` | |
+| B |  | [A repair or a drain waits for a full disk, although another node has room](bug-full-disk-blocks-repair.md) | **Open** | `disks/full_disk_blocks_repair.py` |  |
+| B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_needs_no_room_for_a_second_copy_of_all_snapshots` | A start with a damaged log syncs the directory more often |
+| B | FB6 | [A short forward jump of the clocks filled a node permanently](bug-future-records-filled-node.md) | Partly fixed | `records_from_a_forward_jump_do_not_keep_a_node_full` | In a range that was full, other IDs that expire within 30 s of those records are answered as expired |
+| B | FB7 | [New request IDs were answered as expired](bug-generated-ids-expired.md) | Partly fixed | `id_from_the_slow_clock_of_a_starting_node_is_not_answered_as_expired` | None measured |
+| B | FB8 | [A restart or a rebuild ended the exemption of version 1 request records](bug-record-exemption-lost.md) | Partly fixed | `request_records_of_an_import_stop_no_write_after_a_restart_at_version_2` | Commit `9e211bb` cannot read a directory that this release has raised from version 1 and that has an exemption |
+| B | FB9 | [A second process replaced a running node's entry](bug-duplicate-id-takeover.md) | Partly fixed | `process_replaces_its_entry_only_once_the_listed_address_no_longer_answers` | A new peer address is listed 5 s later |
+| B | FB11 | [A cluster that restarted with new addresses stalled](bug-new-addresses-stall.md) | Partly fixed | `members_of_the_configuration_log_find_each_other_through_a_seed` | None while no address changes |
+| B | FB13 | [Added nodes took no replica from a full node](bug-added-nodes-skip-a-node.md) | Partly fixed | `one_added_node_per_region_takes_replicas_from_every_overloaded_node` | More links after a growth: up to 16 peers instead of 8 in that test |
+| B | FB19 | [A node with a stalled disk answered no request](bug-stalled-disk-no-answer.md) | Partly fixed | `requests_time_out_during_a_stalled_sync` | A request that a sync delays beyond its timeout now fails |
+| B | FB25 | [Idle readers at the connection limit excluded the operator](bug-idle-connections-exclude-admin.md) | Partly fixed | `idle_readers_at_the_limit_do_not_exclude_an_admin` | On a node with tokens, the refusal follows the first request instead of the connect |
+| B | FB26 | [Failover failed behind a tunnel or load balancer, and for a malformed address](bug-failover-behind-proxies.md) | Partly fixed | `returns_to_a_closed_tunnel_before_addresses_that_never_opened` | See the entry |
+| B | FB27 | [Scans and large values never finished on a slow link](bug-slow-client-link.md) | Partly fixed | `read_is_not_hedged_while_its_answer_arrives` | A write of 1 MiB fails over from a silent node after 5 s instead of 1 s |
+| B | FB29 | [A large directory locked out the Rust client and the command line](bug-directory-too-large.md) | Partly fixed | `directory_above_256_mib_is_accepted` | See the entry |
+| B | FB30 | [A member that returned late needed a copy instead of a closing](bug-late-member-needs-copy.md) | Partly fixed | `member_that_returns_late_opens_a_stalled_epoch_from_its_closing` | A range without a majority keeps one closed log in memory |
+| B | FB30 | [A node that missed a split stored its keys twice](bug-parent-beside-its-parts.md) | Partly fixed | `node_that_missed_a_split_copies_the_parts_after_the_removal_of_the_parent` | While the configuration log cannot record a split, a node that missed it holds no part, unless the part loses its majority |
+| B | FB32 | [A second reboot on an older copy made the right volume unusable](bug-second-reboot-on-older-copy.md) | Partly fixed | `right_volume_is_not_rejected_after_a_second_reboot_on_a_rejected_copy` | None |
+| B | FB32, FB5 | [The marker of another continuation made an intact directory unusable](bug-marker-of-another-continuation.md) | Partly fixed | `copy_of_the_cluster_does_not_reject_the_original` | A node counts as rebooted once after its cluster is renamed |
+| B | FB34 | [`cluster add` admitted a node below the cluster version](bug-add-below-cluster-version.md) | Partly fixed | `survey_counts_no_node_that_is_leaving_or_below_the_cluster_version` | Two surveys per `cluster add` |
+| B | FB1 | [Splits kept a second copy of all data on disk](bug-splits-exhaust-disk.md) | Fixed | `checkpoint_after_splits_and_a_damaged_log_need_room_for_only_one_range` | A search sorts its files, and each split costs a checkpoint one more small job |
+| B | FB3 | [A node with a full disk accepted moving replicas](bug-moves-fill-full-disk.md) | Fixed | `node_with_a_full_disk_refuses_the_replicas_of_a_failed_node` | A range stays degraded until a node of that region has disk space for it |
+| B | FB10 | [The guards of `remove`, `declare-lost` and `can-stop` took doubt for safety](bug-membership-guards.md) | Fixed | `tests/cli/membership_guards.rs` | `declare-lost` of a node that has just died waits for the peers' failure timeout |
+| B | FB13 | [A refused balancing move blocked a repair](bug-refused-move-blocks-repair.md) | Fixed | `repair_is_planned_without_the_balancing_that_a_full_node_refuses` | A range that needs several kinds of replacement takes up to three switches instead of one |
+| B | FB20 | [A blocked standard error stopped the node](bug-blocked-standard-error.md) | Fixed | `node_with_a_blocked_standard_error_answers_and_ends_at_sigterm` | One more thread per node, and an exit takes 2 s while the log is blocked |
+| B | FB21 | [Contending conditional puts kept large writes out](bug-large-write-starvation.md) | Fixed | `contending_conditional_puts_leave_room_for_a_large_write` | An eighth fewer of those puts can be in flight |
+| B | FB22 | [A large Redis pipeline deadlocked](bug-redis-pipeline-deadlock.md) | Fixed | `client_that_reads_only_after_its_whole_pipeline_gets_every_reply` | A client that stops reading for 2 s at its limit gets errors where it had been slowed down |
+| B | FB23 | [A Redis connection kept its largest input buffer](bug-redis-input-buffer.md) | Fixed | `connection_that_stalls_behind_a_large_command_releases_its_input_buffer` | A pipeline of large commands allocates a buffer for each |
+| B | FB23 | [Each replica kept the peak capacity of its queues](bug-replica-queue-capacity.md) | Fixed | `answered_reads_leave_no_allocation` | A burst above 64 entries allocates its queue again |
+| B | FB23, FB24 | [A paused stream lost its connection, or held uncharged memory](bug-paused-stream-frames.md) | Fixed | `paused_stream_of_small_frames_keeps_its_connection` | One more copy of the input that arrives during a pause |
+| B | FB25 | [One `SCAN MATCH` blocked a node for seconds](bug-redis-match-blocks-node.md) | Fixed | `scan_with_an_expensive_pattern_ends_its_page_early_and_misses_no_key` | A scan with a long pattern and long keys takes more calls |
+| B | FB28 | [The Rust client panicked with a huge timeout](bug-extreme-client-durations.md) | Fixed | `largest_durations_are_accepted` | See the entry |
+| B | FB28 | [One caller's oversized key failed other callers' writes](bug-oversized-probe.md) | Fixed | `probe_with_an_oversized_key_is_a_valid_request` | See the entry |
+| B | FB28 | [The Python client failed once the main thread had returned](bug-python-worker-thread.md) | Fixed | `test_client_works_after_the_main_thread_has_returned` | See the entry |
+| B | FB30 | [Every starting node linked to the members of the configuration log](bug-clock-links-to-configuration-log.md) | Fixed | `nodes_without_a_replica_do_not_all_ask_the_configuration_log_for_the_time` | None |
+| B | FB30 | [A copyset kept an outdated directory](bug-outdated-directory-of-listed-member.md) | Fixed | `listed_member_without_a_replica_of_the_configuration_log_polls_the_directory` | One fetch per 5 s from such a node |
+| B | FB33 | [A catch-up discarded the confirmation of a disk](bug-confirmation-lost-in-catch-up.md) | Fixed | `confirmation_of_a_disk_outlasts_its_catch_up` | A later sign that the node has run on another directory withdraws the confirmation, so the operator is asked again |
+| B | FB33 | [A member that missed `declare-lost` stalled its ranges](bug-fence-unknown-to-sealer.md) | Fixed | `sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others` | One small message per seal and member, while a range has a lost member |
+| B | FB35 | [A backup failed at its end if its only endpoint had died](bug-backup-endpoint-dies.md) | Fixed | `backup_finishes_after_its_only_endpoint_has_died` | One more read of the directory |
+| B |  | [At a round trip of 400 ms, a backup in dependency order failed](bug-backup-fails-in-dependency-order.md) | Fixed | `copy_in_dependency_order_waits_for_a_switch_at_a_round_trip_of_400_ms` | One more read per range in dependency order |
+| B |  | [No Rust client could connect behind two silent regions](bug-connect-behind-silent-regions.md) | Fixed | `client_connects_behind_silent_endpoints` | See the entry |
+| B |  | [A damaged cluster record kept an intact node from starting](bug-damaged-cluster-record.md) | Fixed | `damaged_record_stops_only_an_empty_node` | None |
+| B |  | [Below cluster version 4, the margin for balancing blocked a drain](bug-drain-blocked-in-mixed-cluster.md) | Fixed | `drain_that_is_combined_with_balancing_moves_a_range_with_a_bare_majority` | Such a move has a drain's risk: a range with a bare majority stalls if a target loses its disk just before the switch |
+| B |  | [A removal that selected nothing expired new IDs](bug-empty-removal-expired-ids.md) | Fixed | `removal_without_a_selected_record_expires_no_id` | See the entry |
+| B |  | [With tokens, an endpoint of another cluster failed every request](bug-foreign-endpoint-token.md) | Fixed | `node_checks_the_cluster_id_before_the_token` | See the entry |
+| B |  | [A node kept a corrected time for its request IDs](bug-id-time-without-clock-majority.md) | Fixed | `time_from_before_a_step_of_the_own_clock_gives_no_ids_without_a_majority_of_readings` | A node whose clock alone jumps while it hears no majority generates IDs from that clock, until it hears one |
+| B |  | [Records from a forward jump still filled a node in two cases](bug-other-future-records-filled-node.md) | Fixed | `records_with_other_lifetimes_from_a_forward_jump_do_not_keep_a_node_full` | One expired interval per lifetime |
+| B |  | [A repaired replica became unusable through the move that removed it](bug-repaired-replica-quarantined-by-move.md) | Fixed | `repaired_replica_stays_a_donor_after_the_move_that_removes_it` | None |
+| B |  | [A slow member postponed its copy because it counted a lost voter](bug-slow-member-counts-lost-voter.md) | Fixed | `slow_member_catches_up_at_once_when_a_voter_is_lost` | A slow node sometimes copies earlier than it must |
+| B |  | [A split could not be chosen again after one part had a later route](bug-split-closing-refused.md) | Fixed | `split_is_chosen_again_after_one_part_has_a_later_route` | A holder's epoch is weaker evidence against a split than before: only its keys are compared, unless it is a direct successor |
+| B |  | [The repair of a version 1 horizon came too late](bug-version-1-repair-delayed.md) | Fixed | `repair_of_a_version_1_horizon_does_not_wait_for_horizon_interval_ms` | None |
+| C | FC4 | Problems that are misreported or not reported | **Open** | Five scripts in `tools/` | |
+| C | FC9 | A removal misses old IDs after `init` under fast clocks | **Open** | `tools/removal_after_future_init.py` | |
+| C | FC12 | Pages that contradict each other | **Open** |  | |
+| C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
+| C |  | [A request's timeout starts again when a stalled sync ends](bug-timeout-restarts-after-stall.md) | **Open** | `clients/timeout_restarts_after_stall.py` |  |
+| C |  | `can-stop` ignores the target of a move | **Open** | `moves/can_stop_ignores_move_target.py` | |
+| C | FC1, FD1 | [`cluster status` called a switching cluster stalled](bug-false-stall-in-switch.md) | Fixed | `member_in_a_switch_counts_as_a_voter_only_if_it_is_ready_and_named` | A switch that is blocked although its members answer is reported after 3 s instead of at once |
+| C | FC2 | [Nodes did not report `unverified-disks`](bug-unverified-disks-not-reported.md) | Fixed | `each_rebooted_node_of_a_stalled_range_reports_its_unverified_disk` | None |
+| C | FC3 | [An isolated empty node stayed ready, and a changed region was silent](bug-unreported-node-problems.md) | Fixed | `isolated_node_without_replicas_is_not_ready` | A node that ran with a changed `region` no longer starts until that is corrected |
+| C | FC5 | [The dashboard kept old credentials](bug-dashboard-stale-credentials.md) | Fixed | `dashboard_reaches_its_peers_after_a_rotation_of_the_authority` | The dashboard's connections are opened again after a reload |
+| C | FC6 | [Five faults of the dashboard's page](bug-dashboard-page.md) | Fixed | `queries_of_the_dashboard_are_no_failed_requests` | See the entry |
+| C | FC7 | [A full node refused the default add on an existing counter](bug-full-node-refuses-counter-adds.md) | Fixed | `full_node_accepts_an_add_only_to_an_existing_counter_and_with_an_id_that_expires` | One lookup per add, only while a replica is full |
+| C | FC8 | [A float lifetime made permanent request IDs](bug-python-float-lifetime.md) | Fixed | `test_float_lifetime_is_rounded_up_and_an_excessive_one_is_rejected` | See the entry |
+| C | FC8 | [Writes ran past their timeout](bug-write-exceeds-timeout.md) | Fixed | `elapsed_time_counts_toward_the_timeout` | See the entry |
+| C | FC11 | [The default `max_data_bytes` ignored `memory.high`](bug-memory-high-ignored.md) | Fixed | `version_2_limit_of_an_ancestor_applies` | None |
+| C |  | [A past `fast_clocks_from_s` used up the repair of a range](bug-past-time-used-up-repair.md) | Fixed | `past_time_of_fast_clocks_does_not_prevent_a_later_repair` | See the entry |
+| C |  | [Python's writes were refused after a clock correction](bug-python-cached-future-time.md) | Fixed | `test_reading_from_before_a_clock_correction_fails_no_write` | See the entry |
+| C |  | [A table's output error was ignored](bug-table-output-error.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | None |
+| D | FD2 | Intermittent large-switch tests, and the audit's wait for health | **Open** |  | |
+| D | FD3 | Eased checks; those of `cc6c75a`, `5d08d4e`, `8537f30`, `4520e40`, `0e3ce30` and `5a80e20` are [restored or replaced](changed-checks.md) | **Open** |  | |
+| D | FD4 | The audit misses the mutant `stream-commits-below-a-majority` | **Open** |  | |
+| D | FD3 | [A slow worker could not finish the verification of many ranges](bug-digest-job-per-range.md) | Fixed | `slow_worker_hashes_many_ranges_between_two_verifications` | None is known |

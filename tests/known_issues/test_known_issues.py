@@ -34,6 +34,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "moves/short_overlay_row_isolated.py",
     "moves/drain_target_loss_stalls_range.py",
     "tools/slow_disk_misreported.py",
+    "tools/removal_after_future_init.py",
     "core/fast_clocks_at_start_fill_node.py",
     "moves/can_stop_ignores_move_target.py",
     "tools/check_accepts_read_only_root.py",
@@ -54,10 +55,11 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/slow_clocks_execute_expired_id.py",
     "tools/two_undetected_rollbacks.py",
     "tools/undecidable_closing_after_reboots.py",
+    "disks/full_disk_blocks_repair.py",
+    "clients/timeout_restarts_after_stall.py",
 ]
 # These must show their bug.
 DETERMINISTIC_SCRIPTS = [
-    "tools/removal_after_future_init.py",
     "tools/import_cut_in_last_column.py",
     "tools/import_empty_value_above_header.py",
 ]

@@ -1,0 +1,26 @@
+# Checks that changed with release 0.3.0
+
+Models that had not made the changes read the diff of each existing test, check and mutant that a fix touched. They ran none of them. These were not as strict as before,
+or need a note; they judged the others as strict or stricter.
+
+| Check | Change | Verdict | State |
+|---|---|---|---|
+| The simulator's final retries (`b4018e0`) | One deadline again, instead of one per 64 writes. With a data limit and over 250 open writes, the nodes also get the default `max_pending_bytes`. | Stricter in most runs, and weaker in those | To restore |
+| `check_complete_votes`, `record_damage` and `recover_copy` (`b4018e0`) | They skip a set below a majority, read unobserved copies, and retry a downgraded node with the latest release. | Slightly weaker; each ends a false alarm | Kept |
+| `check_foreign_boot` (`3ab2d06`), which is new in this release | A restored segment brings all boots of its backup back. | Narrowly weaker than its first form. Adding only the boots that wrote the segment would be as strict. | To tighten |
+| `empty_node_joins_through_another_node_if_its_seed_is_down_or_empty` | Replaced by two tests, because it required the cause of [a bug](bug-empty-node-identity.md) | Stricter on safety, and weaker on availability | Kept |
+| The dashboard's `full disk` | It waits for the gossip, and keeps its assertions. | The gossip may take 60 s | Kept |
+| The simulator's operator | It always accepted dropped frames. | No seed covered a plain confirmation | Restored |
+| The simulator's removals | They did not send the command line's new step. | Weaker in effect | Restored |
+| `copy_in_dependency_order_is_one_point_of_the_history`, `node_that_only_its_peers_reach_is_not_declared_lost` | A shorter delay; a shorter expected text | Weaker | Restored |
+
+## Leads that nobody has tried
+
+- `d344d04` has no test that a wrong closing of a split is refused. A stale accepted split and one rollback might pass `is_within_part`.
+- A replica whose rollback is found at run time is not quarantined. A restore to a new path and a new address escapes the marker.
+- A directory page carries all node states but only some routes, so a node can briefly know that a former member is lost, and not the route that closed its epoch.
+- A node that misses `cluster init --force` keeps its old record, and may never join. Two duplicate processes that cannot reach each other may keep replacing each other.
+- A node that restarts on a stalled disk answers no health check, and a SIGTERM during a stall took 15.04 s.
+- A rebuild near `min_free_disk_bytes` might restart repeatedly. An unread reflection stream holds undercharged memory.
+- A node now opens, renames and removes its files through its directory's descriptor with raw system calls. A fault shim in `LD_PRELOAD` sees those only in a build with
+  `--features rustix/use-libc`, and must intercept the `*at` calls.
