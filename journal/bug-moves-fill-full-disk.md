@@ -12,6 +12,6 @@ was in the catch-up of a member that lacks its replica, such as an emptied node 
 The configuration log is exempt.
 
 **Tests.** `node_with_a_full_disk_refuses_the_replicas_of_a_failed_node` (`crates/epochkv/tests/fault_suite/disks.rs`) fails without the fix.
-`disk_limit_counts_a_moving_replica_twice_and_is_zero_on_a_full_disk` checks the limit. The waiting member has no test of its own; the simulator's full disks run that code.
+`disk_limit_counts_a_moving_replica_twice_and_is_zero_on_a_full_disk` checks the limit. The tests of the waiting member are in `bug-full-member-stalls-range.md`.
 
 **Cost.** A range stays degraded until a node of that region has disk space for it.

@@ -79,8 +79,10 @@ impl CatchUp {
                 && context.links.shares_range(member.node)
                 && context.is_usable_peer(member.node)
         };
-        let is_postponed = (context.is_slow() || lacks_space)
-            && epoch.members.iter().filter(is_voter).count() >= epoch.get_quorum_size();
+        let voters = epoch.members.iter().filter(is_voter);
+        // Unlike slowness, a full disk does not end by itself, so the voters must be a quorum without this node's answer.
+        let is_postponed = context.is_slow() && voters.clone().count() >= epoch.get_quorum_size()
+            || lacks_space && count_connected_voters(voters, context) >= epoch.get_quorum_size();
         is_required && is_possible && !context.is_leaving() && !is_postponed
     }
 
@@ -146,12 +148,7 @@ impl CatchUp {
     /// node. That majority records the part, which removes the parent. An earlier copy would store its keys twice.
     fn awaits_parent_removal(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
         let epoch = &self.epoch;
-        let is_running = |member: &&Member| {
-            let peer = context.links.find_peer(member.node).filter(|peer| !peer.is_suspected());
-            context.links.shares_range(member.node)
-                && member.boot.is_some()
-                && member.boot == peer.and_then(|peer| peer.get_boot())
-        };
+        let is_running = |member: &&Member| is_named_boot_running(member, context);
         ranges.find_ancestor(epoch).is_some()
             && epoch.members.iter().all(|member| member.boot != Some(context.get_boot()))
             && epoch.members.iter().filter(is_running).count() >= epoch.get_quorum_size()
@@ -189,4 +186,26 @@ impl CatchUp {
             && (range.replica.lacks_base() || !range.data.supervision.is_caught_up);
         self.epoch.number.min(range.data.epoch_number + u64::from(!needs_copy))
     }
+}
+
+/// Returns whether `member` is a monitored, unsuspected peer that still runs the boot that its epoch names.
+fn is_named_boot_running(member: &Member, context: &NodeContext) -> bool {
+    let peer = context.links.find_peer(member.node).filter(|peer| !peer.is_suspected());
+    context.links.shares_range(member.node)
+        && member.boot.is_some()
+        && member.boot == peer.and_then(|peer| peer.get_boot())
+}
+
+/// Returns the count of `voters` that run their named boot, and whose gossip suspects no other such voter.
+/// A voter with a later boot may have an unverified disk, for which a switch needs the answers of further members.
+fn count_connected_voters<'a>(
+    voters: impl Iterator<Item = &'a Member>,
+    context: &NodeContext,
+) -> usize {
+    let running_voters = voters.filter(|member| is_named_boot_running(member, context));
+    let nodes: Vec<_> = running_voters.map(|member| member.node).collect();
+    let peers = nodes.iter().filter_map(|&node| context.links.find_peer(node));
+    peers
+        .filter(|peer| !peer.get_condition().suspected.iter().any(|node| nodes.contains(node)))
+        .count()
 }

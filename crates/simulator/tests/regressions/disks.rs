@@ -1,7 +1,7 @@
 //! Emptied, reverted and unverified disks.
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_simulator::{Action, Counters, FileChange, NodeFault, Scenario};
+use epochkv_simulator::{Action, Counters, FileChange, NodeFault, RunReport, Scenario};
 
 use crate::scripts::*;
 
@@ -244,4 +244,44 @@ fn late_report_of_an_emptied_disk_does_not_reject_the_rebuilt_log() {
     let mut scenario = Scenario::from_script(LEADER, script.concat());
     scenario.duration_us = 12_000_000;
     assert_eq!(assert_passes(scenario).get_count("rollback_detected_by_peer"), 0);
+}
+
+/// Node 3 returns with an emptied directory on a disk that stays full until the end of the script, so it postpones the
+/// key range. `faults` follow at 14 s, and a read at 22 s.
+fn run_with_full_member(faults: Script) -> RunReport {
+    // A small image would arrive before node 3 monitors the voters, which the postponement requires.
+    let keys = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+    let puts = (100..).step_by(100).zip(keys);
+    let script = [
+        puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, 1_000_000)).collect(),
+        inject_fault(2_500, &[3], NodeFault::Wipe, 5_000),
+        create_script(7_505, Action::ReportDiskFull(NodeId(3), true)),
+        faults,
+        send_reads(22_000..22_001, 1),
+        create_script(30_000, Action::ReportDiskFull(NodeId(3), false)),
+    ];
+    run_passing_scenario(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2],
+        initial_node_count: 3,
+        duration_us: 30_000_000,
+        ..create_idle_scenario(PinnedProtocol::Dependency, &script)
+    })
+}
+
+#[test]
+fn full_member_fetches_its_replica_after_a_reboot_of_a_voter() {
+    let report = run_with_full_member(inject_fault(14_000, &[2], NodeFault::PowerLoss, 100));
+    let latency_us = report.scripted_requests.last().expect("the script has a request").latency_us;
+    assert!(latency_us.is_some_and(|us| us < 3_000_000), "Liveness at latency_us {latency_us:?}");
+}
+
+/// An emptied member cannot complete a quorum during the partition, but its answers show that it holds the replica.
+#[test]
+fn full_member_fetches_its_replica_if_the_voters_are_partitioned() {
+    let count_answers =
+        |faults| run_with_full_member(faults).load_counters.get_count("answered_as_unusable");
+    assert_eq!(count_answers(Script::new()), 1, "only the configuration log is fetched");
+    let answer_count = count_answers(cut_links(14_000, &[1, 2], &[1, 2], 16_000));
+    assert!(answer_count > 1, "Liveness at answer_count {answer_count}");
 }
