@@ -10,6 +10,8 @@ or need a note; they judged the others as strict or stricter.
 | `check_foreign_boot` (`3ab2d06`), which is new in this release | A restored segment brings all boots of its backup back. | Narrowly weaker than its first form. Adding only the boots that wrote the segment would be as strict. | To tighten |
 | `empty_node_joins_through_another_node_if_its_seed_is_down_or_empty` | Replaced by two tests, because it required the cause of [a bug](bug-empty-node-identity.md) | Stricter on safety, and weaker on availability | Kept |
 | The dashboard's `full disk` | It waits for the gossip, and keeps its assertions. | The gossip may take 60 s | Kept |
+| `.ci/suites/mutants` (`ad5322e`, `2b17758`) | A script's node error or wrong response also catches a mutant, as a seed's does. | Slightly weaker; the second commit is unchecked | Kept |
+| `removal_without_a_selected_record_leaves_its_trace` | It passes `--repeat-version-2`, because an empty removal's trace [was a bug](bug-empty-removal-expired-ids.md). | Weaker without that option | Kept |
 | The simulator's operator | It always accepted dropped frames. | No seed covered a plain confirmation | Restored |
 | The simulator's removals | They did not send the command line's new step. | Weaker in effect | Restored |
 | `copy_in_dependency_order_is_one_point_of_the_history`, `node_that_only_its_peers_reach_is_not_declared_lost` | A shorter delay; a shorter expected text | Weaker | Restored |
@@ -21,6 +23,7 @@ or need a note; they judged the others as strict or stricter.
 - A directory page carries all node states but only some routes, so a node can briefly know that a former member is lost, and not the route that closed its epoch.
 - A node that misses `cluster init --force` keeps its old record, and may never join. Two duplicate processes that cannot reach each other may keep replacing each other.
 - A node that restarts on a stalled disk answers no health check, and a SIGTERM during a stall took 15.04 s.
+- `awaits_parent_removal` assumes that running peers reach each other, so an unrecorded split and a partial partition may stall.
 - A rebuild near `min_free_disk_bytes` might restart repeatedly. An unread reflection stream holds undercharged memory.
 - A node now opens, renames and removes its files through its directory's descriptor with raw system calls. A fault shim in `LD_PRELOAD` sees those only in a build with
   `--features rustix/use-libc`, and must intercept the `*at` calls.

@@ -28,6 +28,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "stress/overload_after_majority_returns.py",
     "stress/contended_key_times_out.py",
     "core/distant_member_flaps.py",
+    "core/future_records_other_lifetimes.py",
     "core/unrecorded_move_unreachable.py",
     "core/routes_lost_at_restart.py",
     "core/generated_ids_copyset_clocks.py",

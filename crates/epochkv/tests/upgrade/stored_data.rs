@@ -250,6 +250,18 @@ async fn request_records_of_an_import_stop_no_write_after_a_rebuild() {
     }
 }
 
+/// Makes each segment in `directory` end at its last frame, as a cut at a frame boundary does.
+fn remove_unused_space(directory: &std::path::Path) {
+    for entry in std::fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "segment") {
+            let content = std::fs::read(&path).unwrap();
+            let size = content.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+            std::fs::write(&path, &content[..size.next_multiple_of(4096)]).unwrap();
+        }
+    }
+}
+
 /// An open bug. After large frames, an earlier release leaves no zeros behind its last frame. This test removes the zeros
 /// instead, because their presence after such frames depends on timing.
 #[tokio::test]
@@ -260,14 +272,22 @@ async fn salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames
     let nodes = cluster.list_nodes();
     cluster.terminate_nodes(&nodes).await.unwrap();
     let [first, second] = [0, 1].map(|index| cluster.get_layout().get_data_directory(nodes[index]));
-    for entry in std::fs::read_dir(&first).unwrap() {
-        let path = entry.unwrap().path();
-        if path.extension().is_some_and(|extension| extension == "segment") {
-            let content = std::fs::read(&path).unwrap();
-            let size = content.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
-            std::fs::write(&path, &content[..size.next_multiple_of(4096)]).unwrap();
-        }
-    }
+    remove_unused_space(&first);
     let line = format!("salvage {} {} -o salvaged", first.display(), second.display());
     Current.run_line(&cluster, &line).await;
+}
+
+#[tokio::test]
+async fn salvage_doubts_four_directories_of_which_two_may_be_truncated() {
+    let cluster = Release::Previous.start_cluster(5, &[]).await;
+    Release::Previous.run_line(&cluster, "put a 1").await;
+    let nodes = cluster.list_nodes();
+    cluster.kill_nodes(&nodes).await.unwrap();
+    let directories =
+        [1, 2, 3, 4].map(|index| cluster.get_layout().get_data_directory(nodes[index]));
+    directories[..2].iter().for_each(|directory| remove_unused_space(directory));
+    let paths = directories.map(|directory| directory.display().to_string()).join(" ");
+    let output = Current.try_line(&cluster, &format!("salvage {paths} -o salvaged")).await;
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.code() == Some(1) && text.contains("may have lost its end"), "{text}");
 }

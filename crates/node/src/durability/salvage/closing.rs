@@ -124,9 +124,7 @@ fn check_log_ends(
     }
     let mut nodes = surveys
         .iter()
-        .filter(|survey| {
-            survey.may_lack_frame(epoch) || (is_bare_majority && survey.has_uncertain_end)
-        })
+        .filter(|survey| survey.may_lack_frame(epoch))
         .filter_map(DirectorySurvey::find_node);
     let is_reporter = |&node: &NodeId| {
         epoch.find_member(node).is_some_and(|member| reports.contains_key(&member))

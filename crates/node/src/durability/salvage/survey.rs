@@ -24,7 +24,6 @@ pub(super) struct DirectoryContent {
     /// `None` if no file has it.
     pub cluster_id: Option<u64>,
     has_uncertain_end: bool,
-    has_invalid_last_frame: bool,
 }
 
 /// Replays `data`, and adds the result of each file operation to `digest`.
@@ -37,24 +36,17 @@ pub(super) fn read_directory<F: FileSystem>(
     let (mut own_view, mut cluster_id) = (view.clone(), summary.cluster_id);
     let foreign_files = reject_foreign_snapshots(&mut own_view, &mut cluster_id)?;
     let mut replayed = replay_view(&own_view, &summary)?;
-    let has_uncertain_end =
-        summary.outline.has_invalid_last_frame() || summary.outline.is_truncated();
     let dropped_frames = DroppedFrameFiles::read(&view, replayed.node.context.get_metadata())?;
     replayed.node.context.update_metadata(|metadata| dropped_frames.restore_boot(metadata));
-    let has_invalid_last_frame =
-        summary.outline.has_invalid_last_frame() || dropped_frames.has_unknown_boot;
+    let has_uncertain_end = summary.outline.has_invalid_last_frame()
+        || summary.outline.is_truncated()
+        || dropped_frames.has_unknown_boot;
     let mut damages: Vec<_> = replayed.log_damage.iter().cloned().collect();
     let unused_files =
         foreign_files.iter().filter(|(id, _)| !replayed.lost.contains_key(&RangeId(*id)));
     damages.extend(unused_files.map(|(id, reason)| format!("range {id}: {reason}")));
     damages.extend(replayed.lost.iter().map(|(id, reason)| format!("range {id}: {reason}")));
-    let mut content = DirectoryContent {
-        replayed,
-        damages,
-        cluster_id,
-        has_uncertain_end,
-        has_invalid_last_frame,
-    };
+    let mut content = DirectoryContent { replayed, damages, cluster_id, has_uncertain_end };
     // A start that has set aside another cluster's snapshot may have saved the records of that file.
     let foreign_ids = content.add_earlier_states(&view)?;
     let files = Snapshots::for_salvaged(view);
@@ -144,8 +136,7 @@ pub struct DirectorySurvey {
     metadata: Option<Metadata>,
     cluster_id: Option<u64>,
     /// Whether the log may end as it does because of a power loss, or because of damage.
-    pub(super) has_uncertain_end: bool,
-    has_invalid_last_frame: bool,
+    has_uncertain_end: bool,
     has_damaged_log: bool,
     /// The number and the trust level of the latest replica of each key.
     latest_epochs: IntervalMap<(EpochNumber, DiskTrust)>,
@@ -162,13 +153,7 @@ impl DirectorySurvey {
     }
 
     pub(super) fn from_content(content: DirectoryContent) -> Self {
-        let DirectoryContent {
-            replayed,
-            damages,
-            cluster_id,
-            has_uncertain_end,
-            has_invalid_last_frame,
-        } = content;
+        let DirectoryContent { replayed, damages, cluster_id, has_uncertain_end } = content;
         let Replayed { node, lost, remnants, log_damage, .. } = replayed;
         let (mut replicas, mut latest_epochs) = (Vec::new(), IntervalMap::default());
         for range in node.ranges.iter().filter(|range| range.data.id != RangeId::CONFIGURATION) {
@@ -186,7 +171,6 @@ impl DirectorySurvey {
             metadata: Some(node.context.get_metadata().clone()),
             cluster_id,
             has_uncertain_end,
-            has_invalid_last_frame,
             has_damaged_log: log_damage.is_some(),
             latest_epochs,
             removed_ranges: removed.map(|(&id, removed)| (id, removed.epoch_number)).collect(),
@@ -203,9 +187,9 @@ impl DirectorySurvey {
         Some(self.metadata.as_ref()?.node)
     }
 
-    /// Returns whether a last frame that is invalid, or that a start has dropped, may have held a record of `epoch`.
+    /// Returns whether a last frame that is invalid or cut off, or that a start has dropped, may have held a record of `epoch`.
     pub(super) fn may_lack_frame(&self, epoch: &Epoch) -> bool {
-        self.has_invalid_last_frame
+        self.has_uncertain_end
             || self.metadata.as_ref().is_some_and(|metadata| {
                 // A member that the epoch does not name has no votes in it.
                 let boot = find_member_boot(epoch, metadata.node);
