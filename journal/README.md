@@ -137,6 +137,7 @@ client that pauses in a pipeline; over 64 removed prefixes; growth by a few node
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|
 | A | FA31 | Reverted machines, two rollbacks, stopped clocks, resent writes without an ID, and IDs under slow clocks | **Open** | Five scripts in `tools/`; none for a memory image or a lease | |
+| A |  | [A start accepts a cut that also removes the record of the upgrade](bug-truncation-before-upgrade-record.md) | **Open** | None |  |
 | A | FA3 | [After a reboot, a damaged last frame counted as torn](bug-damaged-last-frame.md) | Partly fixed | `every_wrong_bit_in_the_last_frame_is_reported` | After a torn write, a range with only three running members needs a fourth, `declare-lost` or the option |
 | A | FA3 | [Below cluster version 4, a restart forgot a dropped frame](bug-dropped-frame-forgotten.md) | Partly fixed | `restart_keeps_a_dropped_frame_below_cluster_version_4` | Below version 4, a restart withdraws `--accept-dropped-frames` for the replicas that have not switched since |
 | A | FA3 | [A replica with a dropped frame counted among four usable answers](bug-dropped-frame-in-quorum.md) | Partly fixed | `conflicting_command_survives_two_damaged_frames` | After a power loss that tore a frame, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks` |
@@ -183,7 +184,9 @@ client that pauses in a pipeline; over 64 removed prefixes; growth by a few node
 | A |  | [The previous command line still removed cancellations](bug-old-command-line-removed-cancellations.md) | Fixed | `removal_by_the_previous_command_line_is_refused` | A job that removes IDs fails until its executable is upgraded |
 | A |  | [Commands behind a refused `SELECT` overwrote database 0](bug-redis-select-ignored.md) | Fixed | `commands_behind_a_refused_select_do_not_use_database_0` | A program that ignored the error and used database 0 must correct its URL |
 | A |  | [A link reset erased the evidence of a rollback](bug-rollback-report-sent-once.md) | Fixed | `report_of_a_rollback_is_repeated_after_a_link_reset` | Up to 1 KB per metadata record |
+| A |  | [`salvage` trusted four directories of which two were truncated](bug-salvage-two-truncated-directories.md) | Fixed | `salvage_doubts_four_directories_of_which_two_may_be_truncated` | Intact directories of an earlier release can need one more member after large writes |
 | A |  | [A second start with slow clocks erased a stored correction](bug-second-slow-start-erased-jump.md) | Fixed | `second_start_with_slow_clocks_does_not_age_an_id` | After such starts, removals keep IDs for longer by the size of both corrections |
+| B | FB6 | [Records of a forward jump with many or long lifetimes keep a cluster full](bug-future-records-other-lifetimes.md) | **Open** | `core/future_records_other_lifetimes.py` |  |
 | B | FB12 | Healthy ranges are unreachable without the configuration log or a relay | **Open** | `core/unrecorded_move_unreachable.py`, `core/routes_lost_at_restart.py`, `moves/short_overlay_row_isolated.py` | |
 | B | FB14 | Read-mostly ranges switch without end under delay swings | **Open** | `scale/delay_swings_flap.py` | |
 | B | FB15 | [Writes to a contended key time out under a strict `leaderless` pin](bug-contended-key-times-out.md) | **Open** | `stress/contended_key_times_out.py` |  |
@@ -234,6 +237,7 @@ client that pauses in a pipeline; over 64 removed prefixes; growth by a few node
 | B |  | [Below cluster version 4, the margin for balancing blocked a drain](bug-drain-blocked-in-mixed-cluster.md) | Fixed | `drain_that_is_combined_with_balancing_moves_a_range_with_a_bare_majority` | Such a move has a drain's risk: a range with a bare majority stalls if a target loses its disk just before the switch |
 | B |  | [A removal that selected nothing expired new IDs](bug-empty-removal-expired-ids.md) | Fixed | `removal_without_a_selected_record_expires_no_id` | See the entry |
 | B |  | [With tokens, an endpoint of another cluster failed every request](bug-foreign-endpoint-token.md) | Fixed | `node_checks_the_cluster_id_before_the_token` | See the entry |
+| B |  | [A member with a full disk never fetched a missing replica, so one reboot stalled the range](bug-full-member-stalls-range.md) | Fixed | `full_member_fetches_its_replica_after_a_reboot_of_a_voter` | The count is conservative |
 | B |  | [A node kept a corrected time for its request IDs](bug-id-time-without-clock-majority.md) | Fixed | `time_from_before_a_step_of_the_own_clock_gives_no_ids_without_a_majority_of_readings` | A node whose clock alone jumps while it hears no majority generates IDs from that clock, until it hears one |
 | B |  | [Records from a forward jump still filled a node in two cases](bug-other-future-records-filled-node.md) | Fixed | `records_with_other_lifetimes_from_a_forward_jump_do_not_keep_a_node_full` | One expired interval per lifetime |
 | B |  | [A repaired replica became unusable through the move that removed it](bug-repaired-replica-quarantined-by-move.md) | Fixed | `repaired_replica_stays_a_donor_after_the_move_that_removes_it` | None |
