@@ -10,8 +10,12 @@ FB24 and a part of FB23. Found by an independent stress test, by a model.
 charged, bounds the copies. hyper returns the credit of each frame that it yields, so a copy on top of it would only have postponed the failure by one
 window. The frontend therefore serves its connections with h2 directly.
 
+The test then still failed 3 of 24 runs: the connection read 1 MiB, which is 47,000 such frames, before it let the call copy them. Yielding after 64 KiB left 2% of the runs, and so
+did copying before each yield of the call. The connection woke itself directly, and so ran up to 31 times before a call that the core thread had woken. It now yields
+behind every ready task.
+
 **Not changed.** A reflection stream whose client does not read still leaves its frames in h2.
 
 **Test.** `paused_stream_of_small_frames_keeps_its_connection` in `grpc`. No test in CI measures the memory.
 
-**Cost.** One more copy of the input that arrives during a pause.
+**Cost.** One more copy of the input that arrives during a pause, and a yield per 64 KiB of input.

@@ -1,15 +1,16 @@
-//! Makes a connection yield to its calls after each read of a frame's size.
+//! Makes a connection yield to its calls after each [`YIELD_SIZE`] of input.
 //!
 //! HTTP/2 buffers what it reads until the call's task runs, and only that task charges it. Otherwise every connection
 //! could read its whole flow-control window in one round of the scheduler.
 
 use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::MAX_FRAME_SIZE;
+/// It holds at most 6,600 frames. h2 closes a connection that has about 17,000 small unread ones.
+const YIELD_SIZE: usize = 64 << 10;
 
 pub struct YieldingSocket<S> {
     socket: S,
@@ -30,8 +31,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for YieldingSocket<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let read_bytes = std::mem::take(&mut self.read_bytes);
-        if read_bytes >= MAX_FRAME_SIZE as usize {
-            context.waker().wake_by_ref();
+        if read_bytes >= YIELD_SIZE {
+            // A direct wake-up would precede a call that another thread has woken, which waits in the runtime's shared queue.
+            _ = pin!(tokio::task::yield_now()).poll(context);
             return Poll::Pending;
         }
         let filled_size = buffer.filled().len();
