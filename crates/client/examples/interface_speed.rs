@@ -1,6 +1,6 @@
 //! Times each interface with each operation, against the first node of a running local cluster.
 //!
-//!     epochkv dev --nodes 5 --topology none &
+//!     epochkv dev --nodes 5 --topology none --set allow_counters_without_id=true &
 //!     cargo run --release -p epochkv-client --example interface_speed -- --binary epochkv
 //!
 //! Each cell repeats a batch of requests to distinct keys, and waits for all of its answers. The

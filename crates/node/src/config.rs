@@ -23,7 +23,7 @@ pub struct NodeConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ReadMode {
-    /// From its lease and a second clock.
+    /// From its lease and a second clock. A read can be stale if both clocks stop, or run 25% slower than a member's.
     Lease,
     /// With a majority round trip, which assumes nothing about clocks.
     Quorum,
@@ -81,7 +81,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            reads: ReadMode::Lease,
+            reads: ReadMode::Quorum,
             request_timeout_ms: 4_000,
             heartbeat_interval_ms: 200,
             failure_timeout_ms: 800,

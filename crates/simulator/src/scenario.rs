@@ -152,8 +152,8 @@ impl Scenario {
         }
     }
 
-    /// Returns a scenario in which `script` is the only disturbance: five nodes that are 10 ms apart, with default
-    /// settings, one key and a light load.
+    /// Returns a scenario in which `script` is the only disturbance: five nodes that are 10 ms apart, with lease
+    /// reads and otherwise default settings, one key and a light load.
     pub fn from_script(protocol: PinnedProtocol, script: Vec<(u64, Action)>) -> Self {
         Self {
             seed: 0,
@@ -172,7 +172,7 @@ impl Scenario {
             cpu_costs: CpuCosts::default(),
             max_drift_ppm: 0,
             max_skew_ms: 0,
-            settings: Settings::default(),
+            settings: Settings { reads: ReadMode::Lease, ..Settings::default() },
             initial_protocol: Some(protocol),
             initial_split_count: 0,
             key_count: 1,

@@ -62,6 +62,11 @@ async fn containers_on_one_kernel_confirm_no_lease_read() {
 }
 
 #[tokio::test]
+async fn default_settings_confirm_no_lease_read() {
+    start_cluster_without_leases(&TempDir::new().unwrap(), "/^reads = /d").await;
+}
+
+#[tokio::test]
 async fn leader_without_host_uses_no_lease_and_reports_it() {
     let directory = TempDir::new().unwrap();
     let cluster =

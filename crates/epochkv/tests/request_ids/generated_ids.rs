@@ -9,6 +9,7 @@ use crate::common::{connect_client, wait_until_ready};
 
 /// How far [`start_aged_cluster`] advances every clock.
 const AGE_S: i64 = 144;
+const ALLOW_COUNTERS: &str = "allow_counters_without_id=true";
 
 /// Returns the first line of each node's reply to a Redis write.
 fn increment_through_each_node(cluster: &TestCluster) -> Vec<String> {
@@ -41,7 +42,7 @@ async fn wait_for_clock_readings() {
 
 /// Returns a cluster whose clocks have run for [`AGE_S`]. The fourth node has no replica.
 async fn start_aged_cluster() -> TestCluster {
-    let cluster = TestCluster::start(4, &["clock_settling_ms=500"]).await;
+    let cluster = TestCluster::start(4, &["clock_settling_ms=500", ALLOW_COUNTERS]).await;
     cluster.run_successfully("add a 1");
     // Steps this small count as the passing of time, so the range expires every time up to `AGE_S`.
     for offset_s in (12..=AGE_S).step_by(12) {
@@ -65,7 +66,7 @@ async fn node_that_is_90_s_behind_fails_no_redis_write() {
 #[tokio::test]
 async fn wrong_clocks_of_a_node_and_of_the_command_line_fail_no_write() {
     // The fourth node has no replica.
-    let cluster = TestCluster::start(4, &[]).await;
+    let cluster = TestCluster::start(4, &[ALLOW_COUNTERS]).await;
     for (node, offset_s) in [(0, -90), (3, -YEAR_S), (1, YEAR_S)] {
         cluster.set_all_offsets(offset_s);
         cluster.set_node_offsets(&cluster.nodes, 0);
@@ -77,7 +78,7 @@ async fn wrong_clocks_of_a_node_and_of_the_command_line_fail_no_write() {
 
 #[tokio::test]
 async fn library_writes_while_its_clock_is_a_year_from_the_clusters() {
-    let cluster = TestCluster::start(3, &[]).await;
+    let cluster = TestCluster::start(3, &[ALLOW_COUNTERS]).await;
     for offset_s in [YEAR_S, -YEAR_S] {
         cluster.restart_with_offset(offset_s).await;
         assert_all_writes_apply(&cluster).await;

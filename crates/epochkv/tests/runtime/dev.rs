@@ -1,5 +1,7 @@
 //! `epochkv dev`.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::Path;
 
 use epochkv_client::ClusterFile;
@@ -73,6 +75,19 @@ async fn nodes_exit_when_dev_is_killed() {
     common::wait_until("the node exits", async || count_processes(&cluster) == 0).await;
     let mut command = common::create_client_command(&cluster);
     check_failure(command.args(["fault", "start", "1"]), 3, "the cluster is not running");
+    remove_markers(&cluster);
+}
+
+#[tokio::test]
+async fn dev_refuses_a_counter_update_without_a_request_id() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut dev, cluster) = start_dev(directory.path(), "--nodes 1 --base-port 0").await;
+    let address = &cluster.load_cluster_file().unwrap().nodes[0].resp;
+    let (mut socket, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
+    socket.write_all(b"INCR seats\r\n").unwrap();
+    BufReader::new(socket).read_line(&mut reply).unwrap();
+    assert!(reply.starts_with("-ERR") && reply.contains("ONCE"), "{reply}");
+    assert!(dev.stop(Signal::TERM).await.success());
     remove_markers(&cluster);
 }
 

@@ -3,7 +3,7 @@
 use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation};
-use epochkv_node::Request;
+use epochkv_node::{Request, Settings};
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
 use crate::scripts::*;
@@ -22,6 +22,22 @@ fn leader_frozen_with_its_clock_stopped_answers_no_stale_read() {
             .get_count("switch_recovery"),
         0
     );
+}
+
+/// Node 2 is the second clock, on another host.
+#[test]
+fn leader_frozen_with_its_second_clock_answers_no_stale_read_by_default() {
+    let script = [
+        send_reads(START_MS..3_000, 1),
+        inject_fault(3_000, &[1, 2], NodeFault::Freeze, 3_000),
+        cut_links(3_000, &[3, 4, 5], &[1, 2], 3_500),
+        send_puts(5_500, &[3], 1),
+        send_reads(6_000..6_100, 1),
+    ];
+    let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+    (scenario.delays_us[0][1], scenario.delays_us[1][0]) = (1_000, 1_000);
+    scenario.settings = Settings::default();
+    assert_ne!(assert_passes(scenario).get_count("switch_recovery"), 0);
 }
 
 /// Freezes the host of the leader's `region`, which has two nodes, and reads a key that was written meanwhile.

@@ -1,14 +1,14 @@
 //! Requests and the configuration log's messages, between nodes without a link.
 
 use epochkv_consensus::PinnedProtocol;
-use epochkv_node::Settings;
+use epochkv_node::{ReadMode, Settings};
 use epochkv_simulator::{NodeFault, Scenario, run_scenario};
 
 use crate::scripts::*;
 
 /// Returns a scenario whose regions are square grids of `node_count` nodes.
 fn create_grid_scenario(node_count: usize, scenario: Scenario) -> Scenario {
-    let settings = Settings { overlay_width: 1, ..Settings::default() };
+    let settings = Settings { overlay_width: 1, reads: ReadMode::Lease, ..Settings::default() };
     Scenario { settings, ..scenario.with_delmora_regions(node_count) }
 }
 
