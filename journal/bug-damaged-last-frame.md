@@ -21,11 +21,27 @@ between two such nodes, so `--accept-dropped-frames` lets the operator take the 
 **Rejected.** Treating every invalid last frame as damage makes an ordinary power loss of three machines permanent. Searching for one wrong
 bit by the checksum misjudges about one torn frame of 64 KiB in 8,000.
 
-**Still open.** With one replica, a damaged last frame above 512 bytes is dropped after a reboot with only the warning, because such a range
-must also recover from a torn one, and `salvage` reports it only [if another directory could tell](bug-salvage-truncated-segment.md). A last frame whose header is destroyed completely leaves no trace, and is an undetected
-rollback. Both need a checksum per sector or a second sync per batch.
+**Second fix.** The first left two cases: a last frame whose header is destroyed completely leaves no trace, and a range with one replica must serve after
+a torn frame, so it also served after a damaged one above 512 bytes. `salvage` exited with 0 in both. The log now writes the position of each frame to the file
+`synced-position`, after the frame's sync, and syncs that before the batch counts as durable. A log that ends before this position is damaged, for a start and
+for `salvage`, at every cluster version. The table above still applies to a frame beyond the position.
 
-**Tests.** `every_wrong_bit_in_the_last_frame_is_reported` in the storage tests, and
-`confirmation_does_not_trust_a_log_that_has_dropped_a_frame_even_after_a_restart` in the node's. Both fail without the fix.
+| Rejected | Why |
+|---|---|
+| A commit record behind the frame | The next frame overwrites it, and a cut or one erased region removes both. |
+| The position in the frame's own sync | After a power loss the position can be durable and the frame torn, which looks like damage again. |
+| A checksum per sector | A torn sector can hold garbage, as a damaged one does. |
+| A gate on cluster version 4 | Earlier releases ignore the file and only append, so its position stays a lower bound after a downgrade. |
 
-**Cost.** After a torn write, a range with only three running members needs a fourth, `declare-lost` or the option.
+**No fix is possible** for a log that an earlier release wrote last. Let frame F follow the log L in a zeroed segment. In one history the power fails after only
+F's first sector is written, and nothing is acknowledged. In the other F is synced and acknowledged, and the disk then zeroes its other sectors. The directories are equal,
+and one replica must serve after the first. The same holds if this release's `synced-position` is lost together with the frame.
+
+**Tests.** `every_wrong_bit_in_the_last_frame_is_reported` and `confirmation_does_not_trust_a_log_that_has_dropped_a_frame_even_after_a_restart` for the first fix; they now
+remove the file. For the second, `synced_last_frame_that_is_erased_in_part_or_whole_is_damage` and `crash_never_lowers_the_synced_position` in the storage tests, and
+`only_replica_does_not_serve_without_a_damaged_frame_of_several_sectors` in the node's. All fail without their fix.
+
+**Cost.** After a torn write, a range with only three running members needs a fourth, `declare-lost` or the option. Each batch takes two syncs in sequence instead of one,
+and one more sector. In two alternating runs of `log_latency -- 1 0 4` (dev profile, load average about 140), the median with reused segments rose from 0.9 and 0.4 ms to 2.0 and 1.4 ms.
+The first start of this release needs 8 KiB of disk. A file-by-file copy of a running node's
+directory can count as damaged.

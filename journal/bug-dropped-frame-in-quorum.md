@@ -22,7 +22,8 @@ The simulated operator now accepts dropped frames only after a plain confirmatio
 **Still open.** If all members have answered and the stricter rule leaves two conflicting commands unordered, the sealer judges those as before, and counts
 `closing_assumes_torn_frames`. The reports are the same whether either command has committed or neither has, so the alternative is that an ordinary power loss
 needs an operator. A write is then lost if two of its three holders have lost it. `conflicting_command_survives_two_damaged_frames` is expected to fail.
-Below cluster version 4, the answers cannot carry the flag.
+Below cluster version 4, the answers cannot carry the flag. Since [the log records its synced position](bug-damaged-last-frame.md), a frame that anything
+depends on is never dropped. Both cases now need logs that an earlier release wrote last, or the loss of that file too.
 
 **Tests.** The script `two_replicas_with_dropped_frames_wait_for_the_fifth`, `command_is_carried_if_its_commit_and_one_vote_may_be_lost`, and the mutant
 `dropped-frame-counts-as-unverified`. The model checker has no dropped frames.

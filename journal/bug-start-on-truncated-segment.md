@@ -9,7 +9,7 @@ acknowledged additions. The start extended the file, so `salvage` then called th
 
 **Fix.** The first pass over the log, which both share, reports the cut as damage from cluster version 4. The start sets the log aside, and its replicas are unusable.
 
-**Still open.** Below version 4 an intact file can end at its last frame, so a cut is an undetected rollback.
+Below version 4 an intact file can end at its last frame. [The synced position](bug-truncation-before-upgrade-record.md) exposes a cut there.
 
 **Test.** `start_treats_a_truncated_segment_as_damage`.
 

@@ -59,7 +59,7 @@ pub enum FileChange {
     CorruptFirstBatch,
     /// Flips a bit in the last batch that lists the nodes: that of a checkpoint, a start, or an image of the configuration.
     CorruptLastMetadata,
-    /// Flips a bit in the last batch of the log, whose frame then looks torn if it has several sectors.
+    /// Flips a bit in the last batch of the log. Without the file `synced-position`, a frame of several sectors then looks torn.
     CorruptLastBatch,
 }
 

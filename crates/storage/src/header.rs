@@ -32,11 +32,20 @@ pub(crate) fn read_header<const N: usize>(
     file: &impl FileHandle,
     magic: &[u8; 8],
 ) -> Result<Option<[u64; N]>> {
-    if file.get_size()? < HEADER_SIZE as u64 {
+    read_header_at(file, 0, magic)
+}
+
+/// Like [`read_header`], for a header at `offset`.
+pub(crate) fn read_header_at<const N: usize>(
+    file: &impl FileHandle,
+    offset: u64,
+    magic: &[u8; 8],
+) -> Result<Option<[u64; N]>> {
+    if file.get_size()? < offset + HEADER_SIZE as u64 {
         return Ok(None);
     }
     let mut header = [0; HEADER_SIZE];
-    file.read_at(0, &mut header)?;
+    file.read_at(offset, &mut header)?;
     let (content, mut checksum) = header.split_at(CHECKSUM_OFFSET);
     let is_intact = crc32c::crc32c(content) == checksum.get_u32_le();
     let Some(mut input) = content.strip_prefix(magic).filter(|_| is_intact) else {

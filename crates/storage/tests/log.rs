@@ -9,6 +9,8 @@ use epochkv_storage::{
 };
 use fastrand::Rng;
 
+const SYNCED_POSITION_NAME: &str = "synced-position";
+
 type Batches = BTreeMap<u64, Vec<u8>>;
 
 fn recover_log<F: FileSystem>(file_system: &F) -> Result<(Log<F>, u64, Batches), StorageError> {
@@ -107,18 +109,16 @@ fn a_segment_is_not_reused_before_its_truncation_is_durable() {
 }
 
 #[test]
-fn corruption_is_reported_unless_it_hits_the_last_frame_or_unused_bytes() {
+fn corruption_is_reported_unless_the_log_is_complete() {
     let original = MemoryFileSystem::new();
     let expected = write_batches(&mut recover_log(&original).unwrap().0, 1..60);
-    let (mut damage_count, mut torn_count) = (0, 0);
+    let mut damage_count = 0;
     for seed in 0..3000 {
         let disk = original.create_deep_copy();
         disk.corrupt(seed).unwrap();
         match recover_log(&disk) {
             Ok((_, last_position, batches)) => {
-                assert!(last_position >= 58, "seed {seed}: last_position {last_position}");
-                assert!(batches.iter().eq(expected.range(..=last_position)), "seed {seed}");
-                torn_count += 59 - last_position;
+                assert!(last_position == 59 && batches == expected, "seed {seed}");
             }
             Err(error) => {
                 assert!(error.is_damage(), "seed {seed}: {error}");
@@ -126,10 +126,61 @@ fn corruption_is_reported_unless_it_hits_the_last_frame_or_unused_bytes() {
             }
         }
     }
-    assert!(damage_count > 2000 && torn_count > 0, "{damage_count} damaged, {torn_count} torn");
+    assert!(damage_count > 2000, "damage_count {damage_count}");
 }
 
-/// A frame has 48 bytes besides its batch, and a sector 64. Only a frame of several sectors can be torn.
+fn write_zeros(disk: &MemoryFileSystem, name: &str, offset: u64, size: usize) {
+    disk.open_file(name, Caching::Buffered).unwrap().write_at(offset, &vec![0; size]).unwrap();
+}
+
+/// Each frame has 3 sectors of 64 bytes, so the last one starts at offset 256.
+#[test]
+fn synced_last_frame_that_is_erased_in_part_or_whole_is_damage() {
+    for (offset, size) in [(256, 32), (256, 192), (320, 64), (64, 384)] {
+        let disk = MemoryFileSystem::new();
+        let mut log = recover_log(&disk).unwrap().0;
+        for position in 1..=2 {
+            log.append(position, &[7; 144]).unwrap();
+            log.sync().unwrap();
+        }
+        write_zeros(&disk, "0.segment", offset, size);
+        assert!(recover_log(&disk).is_err_and(|error| error.is_damage()), "offset {offset}");
+        assert!(read_log(&disk).unwrap().last().unwrap().is_err(), "offset {offset}");
+    }
+}
+
+#[test]
+fn crash_never_lowers_the_synced_position() {
+    for seed in 0..500 {
+        let disk = MemoryFileSystem::new();
+        let mut log = recover_log(&disk).unwrap().0;
+        log.append(1, &[7; 144]).unwrap();
+        log.sync().unwrap();
+        disk.fail_after(Some(seed % 16));
+        _ = log.append(2, &[7; 144]).and_then(|()| log.sync());
+        _ = Log::open(disk.clone());
+        disk.lose_power(seed);
+        write_zeros(&disk, "0.segment", 64, 384);
+        assert!(recover_log(&disk).is_err_and(|error| error.is_damage()), "seed {seed}");
+    }
+}
+
+#[test]
+fn opening_records_the_position_of_an_earlier_release_and_resets_that_of_a_removed_log() {
+    let disk = MemoryFileSystem::new();
+    write_batches(&mut recover_log(&disk).unwrap().0, 1..2);
+    disk.remove_file(SYNCED_POSITION_NAME).unwrap();
+    assert_eq!(recover_log(&disk).unwrap().1, 1);
+    write_zeros(&disk, "0.segment", 64, 32);
+    assert!(recover_log(&disk).is_err_and(|error| error.is_damage()));
+    for name in disk.list_files().unwrap().iter().filter(|name| name.ends_with(".segment")) {
+        disk.remove_file(name).unwrap();
+    }
+    assert_eq!(recover_log(&disk).unwrap().1, 0);
+}
+
+/// A frame has 48 bytes besides its batch, and a sector 64. Only a frame of several sectors can be torn. The log has no
+/// synced position, like that of an earlier release.
 #[test]
 fn every_wrong_bit_in_the_last_frame_is_reported() {
     for batch_size in [16, 100] {
@@ -137,6 +188,7 @@ fn every_wrong_bit_in_the_last_frame_is_reported() {
         let mut log = recover_log(&original).unwrap().0;
         log.append(1, &vec![7; batch_size]).unwrap();
         log.sync().unwrap();
+        original.remove_file(SYNCED_POSITION_NAME).unwrap();
         assert!(!read_log(&original).unwrap().get_outline().has_invalid_last_frame());
         for bit in 0..(48 + batch_size) * 8 {
             let (disk, offset) = (original.create_deep_copy(), 64 + bit as u64 / 8);
@@ -162,7 +214,7 @@ fn a_missing_or_headerless_segment_is_damage() {
     for name in original.list_files().unwrap() {
         let mut magic = [0; 8];
         original.open_file(&name, Caching::Buffered).unwrap().read_at(0, &mut magic).unwrap();
-        if magic == [0; 8] {
+        if magic != *b"EPOCHLOG" {
             continue;
         }
         segment_count += 1;

@@ -245,9 +245,12 @@ async fn salvage_needs_one_more_directory_beside_an_invalid_last_frame() {
     let paths = [1, 2, 3].map(|id| source.cluster.get_layout().get_data_directory(NodeId(id)));
     let data = OsFileSystem::open(&paths[0]).unwrap();
     let (mut log, recovered) = Log::open(data).unwrap();
+    let position_path = paths[0].join("synced-position");
+    let position_before_frame = fs::read(&position_path).unwrap();
     log.append(recovered.last_position + 1, &[0xee; 2000]).unwrap();
     log.sync().unwrap();
     drop((log, recovered));
+    fs::write(position_path, position_before_frame).unwrap();
     let content = fs::read(paths[0].join("0.segment")).unwrap();
     damage_log(&source, 1, content.windows(64).rposition(|bytes| bytes == [0xee; 64]).unwrap());
     let [first, second, third] = paths.each_ref().map(|path| path.display());

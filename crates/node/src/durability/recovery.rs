@@ -90,7 +90,8 @@ pub(crate) fn recover_node<F: FileSystem>(
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
     let dropped_frames = DroppedFrameFiles::read(&data, node.context.get_metadata())?;
-    let is_torn = outline.has_invalid_last_frame();
+    // An earlier release leaves no `synced-position`, and its intact segment can look like one that was cut short.
+    let is_torn = outline.has_invalid_last_frame() || outline.is_truncated();
     let marker = assess_boot(&mut node, marker, log_damage.is_some(), is_torn, &dropped_frames)?;
     DroppedFrameFiles::write(&data, node.context.get_metadata())?;
     if let Some(range) = unknown_range {

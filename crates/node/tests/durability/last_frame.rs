@@ -30,6 +30,12 @@ fn create_directory_at(version: ClusterVersion, is_damaged: bool) -> MemoryFileS
     data
 }
 
+/// Makes `data` a directory of an earlier release, in which a damaged last frame looks torn.
+fn remove_synced_position(data: MemoryFileSystem) -> MemoryFileSystem {
+    data.remove_file("synced-position").unwrap();
+    data
+}
+
 #[track_caller]
 fn assert_trust(process: &mut Process, expected: DiskTrust) {
     let statuses = process.node.get_replica_statuses();
@@ -56,7 +62,8 @@ fn restart_keeps_a_dropped_frame_below_cluster_version_4() {
 }
 
 fn check_confirmation_after_restart(version: ClusterVersion) {
-    let (data, marker) = (create_directory_at(version, true), MemoryFileSystem::new());
+    let data = remove_synced_position(create_directory_at(version, true));
+    let marker = MemoryFileSystem::new();
     let mut process = Process::start_at(version, 2, &data, &marker);
     process.storage.persist_batch(process.node.flush().batch.unwrap()).unwrap();
     assert!(!read_log(&data).unwrap().get_outline().has_invalid_last_frame());
@@ -70,10 +77,9 @@ fn check_confirmation_after_restart(version: ClusterVersion) {
     assert_trust(&mut process, DiskTrust::Trusted);
 }
 
-#[test]
-fn start_treats_a_truncated_segment_as_damage() {
-    let data = create_directory(false);
-    let (_, batch) = read_log(&data).unwrap().last().unwrap().unwrap();
+/// Cuts the segment of `data` at the start of its last frame.
+fn cut_last_frame(data: &MemoryFileSystem) {
+    let (_, batch) = read_log(data).unwrap().last().unwrap().unwrap();
     let file = data.open_file("0.segment", Caching::Buffered).unwrap();
     let mut content = vec![0; file.get_size().unwrap() as usize];
     file.read_at(0, &mut content).unwrap();
@@ -83,16 +89,41 @@ fn start_treats_a_truncated_segment_as_damage() {
     let mut file = data.create_file("0.segment", Caching::Buffered).unwrap();
     file.write_at(0, &content).unwrap();
     file.sync_data().unwrap();
-
-    let mut process = Process::start(2, &data, &MemoryFileSystem::new());
-    assert_eq!(process.get_counter("damaged_log_found"), 1);
-    assert_trust(&mut process, DiskTrust::Unusable);
-    assert!(!epochkv_storage::list_set_aside_files(&data).unwrap().is_empty());
 }
 
-/// Expected to fail: a range with one replica must recover from a torn frame, which looks the same.
+#[track_caller]
+fn assert_damaged_log(version: ClusterVersion, data: &MemoryFileSystem) {
+    let mut process = Process::start_at(version, 2, data, &MemoryFileSystem::new());
+    assert_eq!(process.get_counter("damaged_log_found"), 1);
+    assert_trust(&mut process, DiskTrust::Unusable);
+    assert!(!epochkv_storage::list_set_aside_files(data).unwrap().is_empty());
+}
+
 #[test]
-#[should_panic(expected = "the range serves without the synced write")]
+fn start_treats_a_truncated_segment_as_damage() {
+    let data = remove_synced_position(create_directory(false));
+    cut_last_frame(&data);
+    assert_damaged_log(ClusterVersion::LATEST, &data);
+}
+
+/// This is also what remains if a cut removes the record of the upgrade to version 4.
+#[test]
+fn start_treats_a_truncated_segment_as_damage_below_cluster_version_4() {
+    let data = create_directory_at(ClusterVersion::V3, false);
+    cut_last_frame(&data);
+    assert_damaged_log(ClusterVersion::V3, &data);
+}
+
+#[test]
+fn confirmation_does_not_trust_a_segment_of_an_earlier_release_that_may_be_truncated() {
+    let data = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
+    cut_last_frame(&data);
+    let mut process = Process::start(2, &data, &MemoryFileSystem::new());
+    process.node.confirm_directory(BootId(2), false).unwrap();
+    assert_trust(&mut process, DiskTrust::Unverified);
+}
+
+#[test]
 fn only_replica_does_not_serve_without_a_damaged_frame_of_several_sectors() {
     let mut process = Process::start(2, &create_directory(true), &MemoryFileSystem::new());
     (0..500).for_each(|_| drop(process.run_step([])));

@@ -37,7 +37,9 @@ fn two_replicas_with_dropped_frames_wait_for_the_fifth() {
         let damage_vote = |node| {
             let cut = Action::CutLinkAfterFrame(NodeId(1), NodeId(node), 2_000, 400_000);
             let damage = Action::DamageFile(NodeId(node), FileChange::CorruptLastBatch);
-            [create_script(START_MS, cut), create_script(START_MS + 150, damage)].concat()
+            let removal = Action::DamageFile(NodeId(node), FileChange::Remove("synced-position"));
+            let damages = [removal, damage].map(|action| create_script(START_MS + 150, action));
+            [create_script(START_MS, cut), damages.concat()].concat()
         };
         let script = [
             cut_links(START_MS, &[1, 2, 3], &[4, 5], 400),

@@ -5,6 +5,7 @@
 
 use bytes::{Buf, BufMut};
 
+use super::synced_position::SYNCED_POSITION_NAME;
 use crate::error::Result;
 use crate::file_system::{FileHandle, FileSystem, pad_to_sector};
 use crate::header::{encode_header, read_header};
@@ -31,7 +32,8 @@ pub(super) fn parse_name(name: &str) -> Option<u64> {
 
 /// Returns whether the file `name` belongs to the log.
 pub fn is_log_file(name: &str) -> bool {
-    [TEMPORARY_NAME, ERASURE_SENTINEL_NAME].contains(&name) || parse_name(name).is_some()
+    [TEMPORARY_NAME, ERASURE_SENTINEL_NAME, SYNCED_POSITION_NAME].contains(&name)
+        || parse_name(name).is_some()
 }
 
 #[derive(Clone, Copy)]

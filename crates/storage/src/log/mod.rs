@@ -1,9 +1,8 @@
 //! The write-ahead log: a chain of segments in reused files.
 //!
 //! A sync writes one frame to sectors that hold no synced data, so a torn write can destroy only
-//! that frame. Recovery drops an invalid last frame as torn; any other invalid frame and any missing
-//! segment are damage. Damage to the last frame looks like a torn write: the [`Marker`](crate::Marker)
-//! and the peers detect that.
+//! that frame. It then records the frame's position in a second file. Recovery drops an invalid last frame
+//! beyond that position as torn; any other invalid frame and any missing frame or segment are damage.
 
 mod format;
 mod header_repair;
@@ -11,6 +10,7 @@ mod outline;
 mod pool;
 mod reader;
 mod recovery;
+mod synced_position;
 
 use std::collections::VecDeque;
 
@@ -25,6 +25,7 @@ pub use pool::SpareSpace;
 use pool::{FilePool, SegmentFile, extend_file};
 use recovery::{Inventory, Tail, create_log_if_absent, read_inventory};
 pub use recovery::{RecoveredBatches, RecoveredLog, read_log};
+use synced_position::SyncedPositionFile;
 
 /// The frame buffer's capacity that is kept after a larger sync.
 const MAX_RETAINED_BUFFER_SIZE: usize = 4 << 20;
@@ -46,6 +47,7 @@ pub struct Log<F: FileSystem> {
     full_segments: VecDeque<Segment>,
     current: Segment,
     current_file: F::File,
+    position_file: SyncedPositionFile<F>,
     /// The synced end. Its `first_sequence` becomes durable with the next frame.
     tail: Tail,
     /// Room for a frame header, then the batches since the last sync.
@@ -83,30 +85,35 @@ impl<F: FileSystem> Log<F> {
             return Err(error);
         }
         let batches = RecoveredBatches::new(file_system.clone(), &mut inventory);
-        let Inventory { mut segments, unused_files, tail, .. } = inventory;
+        let Inventory { mut segments, unused_files, tail, position_slots, .. } = inventory;
         let files = segments.iter().map(|segment| &segment.file).chain(&unused_files);
         let next_number = files.map(|file| file.number + 1).max().unwrap_or(0);
         let current = segments.pop_back().expect("an inventory has at least 1 segment");
+        let mut current_file =
+            file_system.open_file(&format_name(current.file.number), Caching::Direct)?;
+        // A killed process may have left the last frame, or the segment's name, unsynced.
+        current_file.sync_data()?;
+        file_system.sync_directory()?;
+        let position_file =
+            SyncedPositionFile::open(&file_system, position_slots, tail.last_position)?;
         let mut log = Self {
             pool: FilePool::new(file_system.clone(), unused_files, next_number),
             full_segments: segments,
             current,
-            current_file: file_system
-                .open_file(&format_name(current.file.number), Caching::Direct)?,
+            current_file,
+            position_file,
             file_system,
             tail,
             frame: vec![0; FRAME_HEADER_SIZE],
             last_appended_position: tail.last_position,
             is_poisoned: false,
         };
-        log.sync_recovered_state()?;
+        log.complete_rotation()?;
         Ok((log, RecoveredLog { last_position: tail.last_position, batches }))
     }
 
-    /// Syncs what a killed process may have left unsynced, and completes an interrupted rotation.
-    fn sync_recovered_state(&mut self) -> Result<()> {
-        self.current_file.sync_data()?;
-        self.file_system.sync_directory()?;
+    /// Completes an interrupted rotation.
+    fn complete_rotation(&mut self) -> Result<()> {
         if let Some(previous) = self.full_segments.back().filter(|_| self.is_current_empty()) {
             let name = format_name(previous.file.number);
             let mut file = self.file_system.open_file(&name, Caching::Direct)?;
@@ -175,7 +182,7 @@ impl<F: FileSystem> Log<F> {
         self.current.file.size.saturating_sub(self.tail.offset + F::SECTOR_SIZE as u64)
     }
 
-    /// Writes and syncs the buffered frame, and returns its size.
+    /// Writes and syncs the buffered frame and then its position, and returns its size.
     fn write_frame(&mut self) -> Result<usize> {
         let size = self.frame.len().next_multiple_of(F::SECTOR_SIZE);
         if size as u64 > self.get_remaining_size() && !self.is_current_empty() {
@@ -187,6 +194,7 @@ impl<F: FileSystem> Log<F> {
         }
         let header = self.current.header;
         header.write_frame::<F>(&mut self.current_file, offset, first_sequence, &mut self.frame)?;
+        self.position_file.write_position(self.last_appended_position)?;
         self.tail.offset += size as u64;
         self.tail.last_position = self.last_appended_position;
         self.current.file.size = self.current.file.size.max(self.tail.offset);

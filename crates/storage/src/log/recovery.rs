@@ -10,6 +10,7 @@ use super::header_repair::repair_segment;
 use super::outline::LogOutline;
 use super::pool::{SegmentFile, create_zeroed_file};
 use super::reader::{SegmentReader, TailContent};
+use super::synced_position::{PositionSlots, SYNCED_POSITION_NAME};
 use crate::StorageError;
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem};
@@ -31,6 +32,7 @@ pub(super) struct Inventory {
     pub segments: VecDeque<Segment>,
     pub unused_files: Vec<SegmentFile>,
     pub tail: Tail,
+    pub position_slots: PositionSlots,
     /// A frame at `tail` is torn or damaged.
     pub has_invalid_last_frame: bool,
     /// The newest segment's file ends at or within its last frame.
@@ -87,6 +89,17 @@ impl Inventory {
         }
     }
 
+    /// Returns an error if the log ends before a batch that it has synced.
+    fn check_synced_position(&self) -> Result<()> {
+        let (actual, expected) = (self.tail.last_position, self.position_slots.get_position());
+        if actual >= expected {
+            return Ok(());
+        }
+        let reason =
+            format!("it ends at position {actual}, but was synced up to position {expected}");
+        Err(StorageError::from_damage(LOG_NAME, reason))
+    }
+
     /// Notes `error` if it is damage, and returns it otherwise.
     fn record_tail_damage(&mut self, error: StorageError) -> Result<()> {
         if !error.is_damage() {
@@ -129,6 +142,9 @@ pub(super) fn read_inventory<F: FileSystem>(file_system: &F) -> Result<Inventory
 fn list_segments<F: FileSystem>(file_system: &F, repairs_headers: bool) -> Result<Inventory> {
     let names = file_system.list_files()?;
     let (mut inventory, mut segments) = (Inventory::default(), Vec::new());
+    if names.iter().any(|name| name == SYNCED_POSITION_NAME) {
+        inventory.position_slots = PositionSlots::read(file_system)?;
+    }
     for number in names.iter().filter_map(|name| parse_name(name)) {
         let handle = file_system.open_file(&format_name(number), Caching::Buffered)?;
         // After a failed sync, the cache can hold frames that the device lacks. It can also hold a wrong earlier read.
@@ -146,7 +162,9 @@ fn list_segments<F: FileSystem>(file_system: &F, repairs_headers: bool) -> Resul
     }
     segments.sort_by_key(|segment| segment.header.sequence);
     let outcome = match segments.last() {
-        Some(newest) => inventory.find_tail(file_system, newest),
+        Some(newest) => inventory
+            .find_tail(file_system, newest)
+            .and_then(|()| inventory.check_synced_position()),
         None if inventory.unused_files.is_empty() => Ok(()),
         None => Err(StorageError::from_damage(LOG_NAME, "no segment has a valid header")),
     };
@@ -165,8 +183,14 @@ fn list_segments<F: FileSystem>(file_system: &F, repairs_headers: bool) -> Resul
 /// Creates the first segment under another name, so that segment files without any valid header are
 /// always damage and never an interrupted creation.
 pub(super) fn create_log_if_absent<F: FileSystem>(file_system: &F) -> Result<()> {
-    if file_system.list_files()?.iter().any(|name| parse_name(name).is_some()) {
+    let names = file_system.list_files()?;
+    if names.iter().any(|name| parse_name(name).is_some()) {
         return Ok(());
+    }
+    // The position of a log whose segments are gone says nothing about the new one.
+    if names.iter().any(|name| name == SYNCED_POSITION_NAME) {
+        file_system.remove_file(SYNCED_POSITION_NAME)?;
+        file_system.sync_directory()?;
     }
     let mut file = create_zeroed_file(file_system, TEMPORARY_NAME)?;
     let header = SegmentHeader {

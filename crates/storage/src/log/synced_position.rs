@@ -1,0 +1,73 @@
+//! The position of the last synced batch, in a file of its own.
+//!
+//! It becomes durable after the batch's frame and before [`Log::sync`](super::Log::sync) returns. So a log that ends
+//! before it is damaged, and an invalid frame beyond it was never reported as synced.
+//!
+//! The file has two slots of one sector each, which are written in turns, so a torn write leaves the previous position.
+//! Earlier releases ignore the file. They only append to the log, so its position remains a lower bound.
+
+use crate::error::Result;
+use crate::file_system::{Caching, FileHandle, FileSystem, pad_to_sector};
+use crate::header::{encode_header, read_header_at};
+
+pub(super) const SYNCED_POSITION_NAME: &str = "synced-position";
+const MAGIC: &[u8; 8] = b"EPOCHPOS";
+
+/// The position in each slot, or `None` if the slot is missing, torn or damaged.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PositionSlots([Option<u64>; 2]);
+
+impl PositionSlots {
+    /// Reads the file from the device. It must exist.
+    pub fn read<F: FileSystem>(file_system: &F) -> Result<Self> {
+        let read_slot = |index: usize| {
+            let file = file_system.open_file(SYNCED_POSITION_NAME, Caching::Buffered)?;
+            file.drop_cached_pages();
+            let fields = read_header_at(&file, (index * F::SECTOR_SIZE) as u64, MAGIC)?;
+            Ok(fields.map(|[position]| position))
+        };
+        let ignore_damage = |slot: Result<Option<u64>>| match slot {
+            Err(error) if error.is_damage() => Ok(None),
+            slot => slot,
+        };
+        Ok(Self([ignore_damage(read_slot(0))?, ignore_damage(read_slot(1))?]))
+    }
+
+    /// Returns the position that the log has reached at least.
+    pub fn get_position(self) -> u64 {
+        self.0[0].max(self.0[1]).unwrap_or(0)
+    }
+}
+
+/// Writes the slots in turns.
+pub(super) struct SyncedPositionFile<F: FileSystem> {
+    file: F::File,
+    next_slot_index: usize,
+}
+
+impl<F: FileSystem> SyncedPositionFile<F> {
+    /// Opens the file that has `slots`, or creates it, and records the synced `position`. It writes both
+    /// slots, the older one first, so that a later write needs no free space.
+    pub fn open(
+        file_system: &F,
+        PositionSlots(slots): PositionSlots,
+        position: u64,
+    ) -> Result<Self> {
+        let file = file_system.create_file(SYNCED_POSITION_NAME, Caching::Direct)?;
+        let mut file = Self { file, next_slot_index: usize::from(slots[1] < slots[0]) };
+        for _ in slots {
+            file.write_position(position)?;
+        }
+        file_system.sync_directory()?;
+        Ok(file)
+    }
+
+    /// Durably records `position`, whose frame must be synced.
+    pub fn write_position(&mut self, position: u64) -> Result<()> {
+        let mut sector = encode_header(MAGIC, &[position]).to_vec();
+        pad_to_sector::<F>(&mut sector);
+        self.file.write_at((self.next_slot_index * F::SECTOR_SIZE) as u64, &sector)?;
+        self.next_slot_index ^= 1;
+        self.file.sync_data()
+    }
+}
