@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, Epoch, NodeId, RangeId};
-use epochkv_control::{ClusterVersion, Directory, DirectoryDelta, NodeState, Route};
+use epochkv_control::{ClusterVersion, Directory, DirectoryDelta, IntervalMap, NodeState, Route};
 use epochkv_kv::MemoryUse;
 
 use crate::events::Events;
@@ -34,6 +34,8 @@ pub(crate) struct NodeContext {
     wall_clock: WallClock,
     metadata: Metadata,
     directory: Directory,
+    /// The routes that peers have reported since the directory last changed.
+    route_hints: IntervalMap<Route>,
     overlay: Overlay,
     capacity: Capacity,
     is_leaving: bool,
@@ -84,6 +86,12 @@ impl NodeContext {
 
     pub fn get_directory(&self) -> &Directory {
         &self.directory
+    }
+
+    /// Returns the latest known route of `key`: the directory's, or a peer's hint.
+    pub fn find_route(&self, key: &[u8]) -> Option<&Route> {
+        let routes = self.route_hints.find(key).into_iter().chain(self.directory.find_route(key));
+        routes.max_by_key(|route| route.number)
     }
 
     pub fn get_overlay(&self) -> &Overlay {
@@ -215,6 +223,7 @@ impl NodeContext {
             wall_clock: WallClock::default(),
             metadata,
             directory: Directory::default(),
+            route_hints: IntervalMap::default(),
             overlay: Overlay::default(),
             capacity: Capacity::default(),
             is_leaving: false,
@@ -283,7 +292,11 @@ impl NodeContext {
 
     /// Merges `delta` into the directory. Returns whether the node list or the configuration log's route has changed.
     pub fn apply_directory_delta(&mut self, delta: DirectoryDelta) -> bool {
+        let old_version = self.directory.get_version();
         self.directory.apply_delta(delta);
+        if self.directory.get_version() > old_version {
+            self.route_hints = IntervalMap::default();
+        }
         let (known, directory) = (&self.metadata.directory, &self.directory);
         let changed =
             directory.iter_nodes().filter(|entry| known.get_node(entry.info.id) != Some(entry));
@@ -298,6 +311,12 @@ impl NodeContext {
             self.rebuild_overlay();
         }
         has_changed
+    }
+
+    pub fn add_route_hints(&mut self, routes: Vec<Route>) {
+        for route in routes {
+            self.route_hints.insert(&route.interval.clone(), route.number.0, route);
+        }
     }
 
     fn rebuild_overlay(&mut self) {

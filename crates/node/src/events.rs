@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use epochkv_consensus::{Instance, NodeId, RangeId, Release};
 use epochkv_control::ConfigCommand;
 use smallvec::SmallVec;
@@ -11,6 +12,8 @@ use smallvec::SmallVec;
 const UNREACHABLE_REPORT_INTERVAL_US: u64 = 30_000_000;
 /// The most commands of the node's own that wait to be submitted. Their sources repeat the ones that are dropped.
 const MAX_INTERNAL_COMMANDS: usize = 10_000;
+/// The most keys whose routes one tick searches for. Their requests report the others again.
+const MAX_UNROUTED_KEYS: usize = 16;
 
 #[derive(Debug)]
 pub(crate) enum Work {
@@ -44,6 +47,8 @@ pub(crate) struct Events {
     commands: Vec<ConfigCommand>,
     unreachable_reported_at_us: BTreeMap<NodeId, u64>,
     is_directory_stale: bool,
+    /// One key for each known range, and one for all keys without a route.
+    unrouted_keys: BTreeMap<Option<RangeId>, Bytes>,
 }
 
 impl Events {
@@ -88,6 +93,17 @@ impl Events {
     /// Notes that something contradicts the directory, so that the next tick polls another node for a newer one.
     pub fn report_stale_directory(&mut self) {
         self.is_directory_stale = true;
+    }
+
+    /// Notes that `key` has no route, or that no member of its known `range` has served a request.
+    pub fn report_unrouted_key(&mut self, range: Option<RangeId>, key: &[u8]) {
+        if self.unrouted_keys.len() < MAX_UNROUTED_KEYS {
+            self.unrouted_keys.entry(range).or_insert_with(|| Bytes::copy_from_slice(key));
+        }
+    }
+
+    pub fn take_unrouted_keys(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.unrouted_keys).into_values().collect()
     }
 
     pub fn take_stale_directory_report(&mut self) -> bool {

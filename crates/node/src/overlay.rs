@@ -149,7 +149,10 @@ impl Grid {
         let nodes = &self.regions[region_index];
         let others = iter_others(own_index, nodes.len());
         let column = others.clone().filter(|index| index % width == own_index % width);
-        let row = others.filter(|index| index / width == own_index / width);
+        let row = others.filter(|&index| {
+            self.get_corner(own_index, index) == index
+                || self.get_corner(index, own_index) == own_index
+        });
         let counterparts =
             iter_others(region_index, self.regions.len()).map(|index| self.get_counterpart(index));
         column.chain(row).map(|index| nodes[index]).chain(counterparts).collect()
@@ -161,13 +164,20 @@ impl Grid {
         nodes[self.own_slot.index % nodes.len()]
     }
 
-    /// Iterates over the common neighbors of this node and the one at `index` in its region. One of the two may be
-    /// missing from the last row.
+    /// Iterates over the common neighbors of this node and the one at `index` in its region.
     fn iter_corners(&self, index: usize) -> impl Iterator<Item = NodeId> {
-        let get_corner = |row_of, column_of| row_of - row_of % self.width + column_of % self.width;
         let (own_index, nodes) = (self.own_slot.index, &self.regions[self.own_slot.region_index]);
-        let corners: [usize; 2] = [get_corner(own_index, index), get_corner(index, own_index)];
-        corners.into_iter().filter_map(|corner| nodes.get(corner).copied())
+        let corners = [self.get_corner(own_index, index), self.get_corner(index, own_index)];
+        corners.into_iter().map(|corner| nodes[corner])
+    }
+
+    /// Returns the index in this node's region that is in the row of `row_of` and the column of `column_of`. Where the last
+    /// row is short, a node of that column completes it. The nodes of the last row take theirs from different rows.
+    fn get_corner(&self, row_of: usize, column_of: usize) -> usize {
+        let (row, column) = (row_of / self.width, column_of % self.width);
+        let is_missing =
+            row * self.width + column >= self.regions[self.own_slot.region_index].len();
+        (if is_missing { row_of % self.width % row } else { row }) * self.width + column
     }
 }
 
@@ -213,10 +223,29 @@ mod tests {
     }
 
     #[test]
+    fn nodes_of_a_region_have_two_common_neighbors_whatever_the_length_of_the_last_row() {
+        for node_count in 17..=50 {
+            let overlays = create_overlays(&[node_count, 40]);
+            for (overlay, source) in overlays[..node_count].iter().zip((0..).map(NodeId)) {
+                let targets = (0..node_count).filter(|&index| index != source.0 as usize);
+                for index in targets.filter(|&index| !overlay.permits_link(NodeId(index as u32))) {
+                    let corners: Vec<_> =
+                        overlay.grid.as_ref().unwrap().iter_corners(index).collect();
+                    assert!(corners.len() == 2 && corners[0] != corners[1], "{node_count} nodes");
+                    for corner in corners {
+                        assert!(overlay.permits_link(corner));
+                        assert!(overlays[corner.0 as usize].permits_link(NodeId(index as u32)));
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
     fn every_path_uses_only_neighbors_and_leaves_a_hop_for_a_detour() {
         let links = Links::new(NodeId(u32::MAX), BootId(1), &Settings::default());
         let cases: [(&[usize], _, _); 4] =
-            [(&[9; 5], 44, 1), (&[200; 5], 31, 3), (&[70, 17, 1], 21, 3), (&[300], 33, 2)];
+            [(&[9; 5], 44, 1), (&[200; 5], 31, 3), (&[70, 17, 1], 22, 3), (&[300], 33, 2)];
         for (node_counts, max_neighbor_count, expected_hop_count) in cases {
             let overlays = create_overlays(node_counts);
             let neighbor_counts = overlays.iter().map(|overlay| overlay.neighbors.len());

@@ -7,6 +7,7 @@ mod directory;
 mod leader;
 mod recording;
 mod relay;
+mod route_search;
 mod version_survey;
 
 use epochkv_consensus::{NodeId, RangeId};
@@ -17,6 +18,7 @@ use self::address_hints::{AddressHints, apply_hints};
 use self::directory::{DirectorySync, send_directory_page};
 use self::leader::ConfigurationLeader;
 use self::recording::Recorder;
+use self::route_search::RouteSearch;
 use crate::context::NodeContext;
 use crate::format::{Envelope, RelayedMessage, VersionMessage};
 use crate::range::{Range, RangeTable};
@@ -27,6 +29,7 @@ use crate::range::{Range, RangeTable};
 #[derive(Debug, Default)]
 pub(crate) struct ConfigurationClient {
     directory_sync: DirectorySync,
+    route_search: RouteSearch,
     recorder: Recorder,
     address_probe: AddressProbe,
     address_hints: AddressHints,
@@ -49,6 +52,7 @@ impl ConfigurationClient {
         context: &mut NodeContext,
     ) {
         self.directory_sync.handle_tick(known_leader, ranges, context);
+        self.route_search.handle_tick(context);
     }
 
     /// Applies the first directory of a new cluster, whose genesis has reported this boot.
@@ -111,6 +115,10 @@ impl ConfigurationClient {
                 self.address_hints.handle_announcement(source, address, context)
             }
             RelayedMessage::AddressHints(hints) => apply_hints(hints, context),
+            RelayedMessage::FindRoutes { key, known_number } => {
+                route_search::answer_query(source, key, known_number, ranges, context)
+            }
+            RelayedMessage::RouteHints(routes) => context.add_route_hints(routes),
         }
     }
 

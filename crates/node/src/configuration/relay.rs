@@ -39,7 +39,7 @@ pub(super) fn forward_envelope(mut envelope: Envelope, context: &mut NodeContext
     }
 }
 
-/// Sends `message` in the form that every cluster version has.
+/// Sends `message` in the form of the lowest cluster version that has it.
 fn send_directly(node: NodeId, message: RelayedMessage, context: &mut NodeContext) {
     let message = match message {
         RelayedMessage::Plan(planned) => PeerMessage::Plan(planned),
@@ -52,6 +52,11 @@ fn send_directly(node: NodeId, message: RelayedMessage, context: &mut NodeContex
             let cluster_id = context.get_metadata().cluster_id;
             let frame = context.links.build_version_frame(cluster_id, node, &message);
             return context.outbox.push_frame(frame);
+        }
+        RelayedMessage::FindRoutes { .. } | RelayedMessage::RouteHints(_) => {
+            let path = RelayPath { target: node, remaining_hop_count: 0, rotation: 0 };
+            context.links.monitor_peer(node, context.get_time_us());
+            PeerMessage::Relay(Box::new(Envelope { source: context.get_own_id(), path, message }))
         }
         RelayedMessage::AnnounceAddress(_) | RelayedMessage::AddressHints(_) => {
             unreachable!("{message:?} is sent only in an envelope")

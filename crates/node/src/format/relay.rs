@@ -1,7 +1,8 @@
 //! The messages that cross the overlay.
 
-use epochkv_consensus::NodeId;
-use epochkv_control::{DirectoryDelta, PlannedChange};
+use bytes::Bytes;
+use epochkv_consensus::{EpochNumber, NodeId};
+use epochkv_control::{DirectoryDelta, PlannedChange, Route};
 use serde::{Deserialize, Serialize};
 
 use super::frame::VersionMessage;
@@ -37,4 +38,11 @@ pub(crate) enum RelayedMessage {
     AnnounceAddress(String),
     /// The seed's answer: the addresses that nodes have recently announced to it.
     AddressHints(Vec<(NodeId, String)>),
+    /// Asks for `RouteHints`, if the receiver has a replica of `key` whose route is later than `known_number`.
+    FindRoutes {
+        key: Bytes,
+        known_number: Option<EpochNumber>,
+    },
+    /// The routes of some of the source's replicas.
+    RouteHints(Vec<Route>),
 }

@@ -97,7 +97,10 @@ impl VersionedContent for RelayedMessage {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
             Self::Plan(planned) => planned.change.get_min_version().max(ClusterVersion::V3),
-            Self::AnnounceAddress(_) | Self::AddressHints(_) => ClusterVersion::V4,
+            Self::AnnounceAddress(_)
+            | Self::AddressHints(_)
+            | Self::FindRoutes { .. }
+            | Self::RouteHints(_) => ClusterVersion::V4,
             Self::FetchDirectory { .. } | Self::Directory(_) | Self::Version(_) => {
                 ClusterVersion::V3
             }

@@ -56,6 +56,14 @@ impl KeyIndex {
         Some(boundaries[index.checked_sub(1)?].1).filter(|&id| id != RangeId::CONFIGURATION)
     }
 
+    /// Iterates in key order over the ranges that have a key in `interval`.
+    pub fn iter_overlapping<'a>(
+        &'a self,
+        interval: &KeyInterval,
+    ) -> impl Iterator<Item = RangeId> + use<'a> {
+        self.map.iter_overlapping(interval).map(|(_, &id)| id)
+    }
+
     fn list_boundaries(&self) -> Vec<(Head, RangeId)> {
         let mut boundaries = Vec::<(Head, RangeId)>::new();
         for (interval, &id) in self.map.iter() {

@@ -279,6 +279,13 @@ impl RangeTable {
         self.by_key.find(key, self.ranges.len())
     }
 
+    /// Iterates in key order over the replicas that have a key from `start` on.
+    pub fn iter_from_key(&self, start: bytes::Bytes) -> impl Iterator<Item = &Range> {
+        self.by_key
+            .iter_overlapping(&KeyInterval { start, end: None })
+            .filter_map(|id| self.find(id))
+    }
+
     pub fn iter_ids(&self) -> impl Iterator<Item = RangeId> {
         self.ranges.keys().copied()
     }

@@ -58,12 +58,23 @@ fn find_members<'a>(
 ) -> Option<(&'a [NodeId], Option<&'a Range>)> {
     let route = find_routing_key(request).map_or_else(
         || context.get_directory().get_configuration_route(),
-        |key| context.get_directory().find_route(key),
+        |key| context.find_route(key),
     );
     let local = local
         .filter(|range| route.is_none_or(|route| route.number <= range.get_epoch().route_number));
     let nodes = local.map(|range| range.data.nodes.as_slice());
     Some((nodes.or(route.map(|route| route.nodes.as_slice()))?, local))
+}
+
+/// Starts a search for the route of `pending` once it has tried every known member, or has waited for an attempt's timeout.
+fn report_unrouted_request(pending: &PendingRequest, context: &mut NodeContext) {
+    let Some(key) = find_routing_key(&pending.request) else { return };
+    let route = context.find_route(key);
+    let has_waited = context.get_time_us() > pending.arrived_at_us + ATTEMPT_TIMEOUT_US;
+    if has_waited || route.is_some_and(|route| pending.tried.len() >= route.nodes.len()) {
+        let range = route.map(|route| route.range);
+        context.events.report_unrouted_key(range, key);
+    }
 }
 
 fn lacks_majority(members: &[NodeId], context: &NodeContext) -> bool {
@@ -227,6 +238,7 @@ impl RequestRouter {
             return reply_to_boot(node, boot, &redirect, Release::Immediately, &mut context.links);
         }
         pending.location = Location::Queued;
+        report_unrouted_request(&pending, context);
         let members = find_members(&pending.request, local, context);
         if let Some(hop) =
             members.and_then(|members| self.select_first_hop(&pending, members, context))

@@ -1,6 +1,7 @@
 //! Finding the configuration log.
 
 use epochkv_consensus::NodeId;
+use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
 use crate::scripts::*;
@@ -72,4 +73,41 @@ fn listed_member_without_a_replica_of_the_configuration_log_polls_the_directory(
         poll_count += assert_passes(scenario).get_count("listed_member_polled");
     }
     assert_ne!(poll_count, 0);
+}
+
+/// Runs `script` on 12 nodes, of which 1, 5 and 9 hold the configuration log and stop at `outage_ms`. Then it requires that
+/// a key on each side of `key-01` can be read through all other nodes, and returns the count of their queries for routes.
+fn assert_served_without_configuration_log(script: &[Script], outage_ms: u64) -> u64 {
+    let mut script = script.to_vec();
+    script.push(inject_fault(outage_ms, &[1, 5, 9], NodeFault::Kill, 14_000));
+    let nodes = [2, 3, 4, 6, 7, 8, 10, 11, 12].map(NodeId);
+    for (node, key) in nodes.iter().flat_map(|&node| [(node, "key-00"), (node, "key-02")]) {
+        let read = Action::Send(node, Request::Get(key.into()));
+        script.push(create_script(outage_ms + 8_000, read));
+    }
+    let report = run_passing_scenario(Scenario {
+        replica_count: 3,
+        machine_regions: (0..12).map(|index| index / 4).collect(),
+        initial_node_count: 12,
+        duration_us: (outage_ms + 15_000) * 1000,
+        ..create_idle_scenario(LEADER, &script)
+    });
+    for read in report.scripted_requests.iter().filter(|read| read.time_us > outage_ms * 1000) {
+        assert!(read.latency_us.is_some(), "Liveness at {} us: {read:?}", read.time_us);
+    }
+    report.counters.get_count("route_searched")
+}
+
+#[test]
+fn restarted_node_finds_another_copyset_without_the_configuration_log() {
+    let restart = inject_fault(5_100, &[2, 3, 4, 6, 7, 8, 10, 11, 12], NodeFault::Kill, 1_000);
+    assert_ne!(assert_served_without_configuration_log(&[restart], 5_000), 0);
+}
+
+#[test]
+fn move_that_the_configuration_log_has_not_recorded_is_found() {
+    let split = [send_command(3_000, 2, create_split("key-01"))];
+    let outages_ms = (3_500..8_000).step_by(250);
+    let counts = outages_ms.map(|time_ms| assert_served_without_configuration_log(&split, time_ms));
+    assert_ne!(counts.sum::<u64>(), 0);
 }

@@ -1,0 +1,30 @@
+# Healthy ranges were unreachable without the configuration log
+
+Row FB12. Found by an independent test of the core, by a model.
+
+## How it showed
+
+While the configuration log had no majority, requests failed through every node that was no member of the range: after a move that the log had not recorded, and
+after a simultaneous restart of the other nodes.
+
+## Cause
+
+Only the log produced key routes, and no node persisted them. The members knew their own routes, and told nobody.
+
+## Fix
+
+A request that has tried every known member, or has waited 1.3 s, makes its node ask for the route (`FindRoutes`): the known members, and for a key that the directory
+lacks, eight listed nodes per tick. A node answers only if it holds a later route. The answers are kept until the directory changes. It needs cluster version 4.
+
+## Rejected
+
+Persisting the routes with the checkpoint: it misses the routes since then, and the unrecorded ones.
+
+## Test
+
+`restarted_node_finds_another_copyset_without_the_configuration_log` and `move_that_the_configuration_log_has_not_recorded_is_found`. Both fail if the answers are ignored.
+
+## Cost
+
+At most 24 small messages per tick from a node with such requests. After a restart, the first request for each copyset takes 1.3 s and the search, which is up to 13 s with
+1,000 nodes. Such a node stays not ready until it has a directory.
