@@ -140,6 +140,13 @@ groups:
           summary: "Node {{ $labels.node }} has found damaged files"
           description: The node repairs them. Replace the disk if this recurs.
 
+      - alert: EpochkvConnectionLimit
+        expr: max by (node) (epochkv_problem{kind="connection-limit"})
+        labels: { severity: warning, kind: connection-limit }
+        annotations:
+          summary: "Node {{ $labels.node }} refuses connections above max_connections"
+          description: Close idle clients, or raise limits.max_connections.
+
       - alert: EpochkvDuplicateProcess
         expr: max by (node) (epochkv_problem{kind="duplicate-process"})
         for: 1m

@@ -105,6 +105,8 @@ define_problem_kinds! {
         "Correct the file that the node's log names, and send SIGHUP again. A restart would fail."),
     DamagedFiles("damaged-files", Healthy,
         "The node repairs the files from its memory or its peers. Replace the disk if this recurs."),
+    ConnectionLimit("connection-limit", Healthy,
+        "Close idle clients, or raise limits.max_connections and the limit of open files, and restart the node."),
     NoHost("no-host", Healthy,
         "For local reads, set host to the name of the physical machine, and restart the node."),
     /// A kind of a later release.

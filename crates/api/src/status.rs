@@ -150,6 +150,9 @@ pub struct ReplicaStatus {
     pub trust: DiskTrust,
     /// For a sealed replica, the members whose answer is missing.
     pub awaited_nodes: Vec<NodeId>,
+    /// At the coordinator of a running move, the nodes that it adds to the members.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub target_nodes: Vec<NodeId>,
     /// The count of present keys.
     pub key_count: u64,
     /// The memory that keys, values, tombstones and request records use.

@@ -49,6 +49,7 @@ pub struct RangeHealth {
 #[derive(Debug, Default)]
 pub struct Diagnosis {
     node_problems: Vec<Problem>,
+    draining_nodes: BTreeSet<NodeId>,
     /// The pairs of answering nodes, lower ID first, of which either cannot reach the other.
     broken_links: BTreeSet<(NodeId, NodeId)>,
     /// For each sender, the nodes that receive nothing from it, although it receives from them.
@@ -66,6 +67,9 @@ impl Diagnosis {
         let cluster_version = joined.map(|status| status.cluster_version).max().unwrap_or_default();
         for (entry, status) in nodes {
             let id = entry.info.id;
+            if entry.state == NodeState::Draining {
+                diagnosis.draining_nodes.insert(id);
+            }
             let (kind, symptom) = match status {
                 Err(error) => (ProblemKind::NodeDown, format!("is unreachable: {error}")),
                 Ok(NodeStatus { supported_version, .. })
@@ -150,6 +154,11 @@ impl Diagnosis {
         own_problem: Option<Problem>,
     ) -> Vec<Problem> {
         let mut problems = self.node_problems.clone();
+        let is_drained = |node: &NodeId| {
+            self.draining_nodes.contains(node)
+                && !ranges.clone().any(|(_, range)| range.awaited_nodes.contains(node))
+        };
+        problems.retain(|p| p.kind != ProblemKind::NodeDown || !p.nodes.iter().all(is_drained));
         problems.extend(self.describe_links().into_iter().chain(own_problem));
         if ranges.clone().all(|(id, _)| id == RangeId::CONFIGURATION) {
             let message = "no reachable node knows a key range";

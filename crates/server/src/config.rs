@@ -264,6 +264,26 @@ impl ServerConfig {
         })
     }
 
+    /// Checks, without changing them, that the directories are on writable file systems.
+    pub fn check_directories(&self) -> Result<(), ConfigError> {
+        let check_directory = |field, path: &Path| {
+            machine::check_writable(path).map_err(|error| ConfigError::Invalid {
+                field,
+                reason: format!("{path:?} is not writable: {error}"),
+            })
+        };
+        check_directory("data_directory", &self.data_directory)?;
+        match &self.marker_directory {
+            Some(path) => check_directory("marker_directory", path),
+            None => {
+                machine::check_default_marker_directory().map_err(|error| ConfigError::Invalid {
+                    field: "marker_directory",
+                    reason: format!("is not set, and its default is not writable: {error}"),
+                })
+            }
+        }
+    }
+
     /// Returns the memory that all client connections share. It has room for the largest message.
     pub fn get_client_buffer_bytes(&self) -> usize {
         self.settings.get_buffer_budget_bytes().max(4 * self.limits.max_message_bytes)

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use rustix::process::{Resource, Rlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+const SHARED_MEMORY_PATH: &str = "/dev/shm";
+
 /// Returns half of the memory that the process may use. The other half is for copy-on-write
 /// snapshots, state transfers, buffers and the page cache.
 pub fn get_default_data_limit() -> u64 {
@@ -83,7 +85,24 @@ pub fn create_default_marker_directory() -> io::Result<PathBuf> {
         }
         Ok(directory)
     };
-    create_directory("/dev/shm".into()).or_else(|_| create_directory(std::env::temp_dir()))
+    create_directory(SHARED_MEMORY_PATH.into()).or_else(|_| create_directory(std::env::temp_dir()))
+}
+
+/// Returns an error if no user could create files in `directory`, or create it. The node's user may be another than the caller.
+pub fn check_writable(directory: &Path) -> io::Result<()> {
+    for ancestor in directory.ancestors() {
+        match rustix::fs::access(ancestor.join("."), rustix::fs::Access::WRITE_OK) {
+            Err(rustix::io::Errno::NOENT) => {}
+            Ok(()) | Err(rustix::io::Errno::ACCESS) => break,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+/// Like [`check_writable`], for the directory of [`create_default_marker_directory`].
+pub fn check_default_marker_directory() -> io::Result<()> {
+    check_writable(Path::new(SHARED_MEMORY_PATH)).or_else(|_| check_writable(&std::env::temp_dir()))
 }
 
 /// Returns the name of the marker that release 1 wrote, which makes the restart of an upgrade a

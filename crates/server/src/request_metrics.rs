@@ -35,6 +35,8 @@ pub struct RequestTotals {
     pub sync_durations: Histogram<u64>,
     /// The exact sum of `sync_durations`.
     pub sync_sum_us: u64,
+    /// The count of connections that arrived above `max_connections`.
+    pub excess_connection_count: u64,
 }
 
 struct Windows {
@@ -58,6 +60,7 @@ impl Default for RequestMetrics {
                 failure_counts: [0; 6],
                 sync_durations: histogram.clone(),
                 sync_sum_us: 0,
+                excess_connection_count: 0,
             },
             current: histograms(),
             previous: histograms(),
@@ -86,6 +89,11 @@ impl RequestMetrics {
         let totals = &mut self.0.lock().totals;
         totals.sync_durations.saturating_record(duration_us);
         totals.sync_sum_us += duration_us;
+    }
+
+    /// Records a connection that has arrived above `max_connections`.
+    pub fn record_excess_connection(&self) {
+        self.0.lock().totals.excess_connection_count += 1;
     }
 
     /// Returns the requests since the node started.

@@ -44,6 +44,8 @@ pub struct RangeReport {
     pub replicas: BTreeMap<NodeId, ReplicaStatus>,
     /// The members that report no missing vote or majority in any range, and whose running boot the latest epoch names.
     ready_nodes: BTreeSet<NodeId>,
+    /// The nodes that a running move may make members at any time.
+    pub target_nodes: BTreeSet<NodeId>,
 }
 
 impl Survey {
@@ -54,7 +56,8 @@ impl Survey {
     }
 
     /// Returns whether a majority of `range` votes without `stopped_nodes`, and all of it reaches each other. A
-    /// replica that is cut off still reports that it votes, and so does one whose node is shutting down.
+    /// replica that is cut off still reports that it votes, and so does one whose node is shutting down. Each stopped target
+    /// of a move may replace a voter.
     pub fn has_connected_majority(&self, range: &RangeReport, stopped_nodes: &[NodeId]) -> bool {
         let mut voters = range.list_voters();
         let find_status = |id: NodeId| {
@@ -71,7 +74,9 @@ impl Survey {
             peers.any(|peer| peer.node == target && peer.is_reachable)
         };
         let is_connected = |first, second| reaches(first, second) && reaches(second, first);
-        find_largest_clique(&voters, is_connected).len() >= range.get_quorum_size()
+        let stopped_targets = range.target_nodes.iter().filter(|node| stopped_nodes.contains(node));
+        find_largest_clique(&voters, is_connected).len()
+            >= range.get_quorum_size() + stopped_targets.count()
     }
 
     /// Returns the diagnosis of the nodes, and the health of each of [`Self::ranges`].
@@ -231,9 +236,15 @@ fn group_replicas(
     let routes = configuration_routes.iter().chain(key_routes.iter()).map(|(_, route)| route);
     let create_report = |route: &Route| {
         let take_replica = |&node| Some((node, replicas.remove(&(route.range, node))?));
-        let replicas = route.nodes.iter().filter_map(take_replica).collect();
-        let mut report =
-            RangeReport { route: route.clone(), replicas, ready_nodes: BTreeSet::new() };
+        let members: BTreeMap<_, _> = route.nodes.iter().filter_map(take_replica).collect();
+        let target_nodes =
+            members.values().flat_map(|replica| replica.target_nodes.clone()).collect();
+        let mut report = RangeReport {
+            route: route.clone(),
+            replicas: members,
+            ready_nodes: BTreeSet::new(),
+            target_nodes,
+        };
         // A route without a reported epoch was recorded after the members had answered.
         let epoch = report.get_latest_epoch().filter(|epoch| epoch.number >= route.number);
         let is_ready = |node: &NodeId| {
@@ -271,6 +282,7 @@ mod tests {
                 state,
                 trust: DiskTrust::Trusted,
                 awaited_nodes: Vec::new(),
+                target_nodes: Vec::new(),
                 key_count: 0,
                 data_bytes: 0,
                 permanent_id_count: 0,

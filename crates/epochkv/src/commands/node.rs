@@ -24,7 +24,7 @@ pub struct Arguments {
     /// Allow listeners outside loopback without TLS and tokens
     #[arg(long)]
     insecure: bool,
-    /// Check the configuration file and the certificates and tokens that it names, and exit
+    /// Check the configuration file and the certificates, tokens and directories that it names, and exit
     #[arg(long)]
     check: bool,
     /// Exit when the owner of the local cluster releases this file's lock
@@ -50,6 +50,7 @@ pub async fn run_node(arguments: Arguments) -> Result<ExitStatus> {
         Credentials::load(&config).map_err(|error| {
             ExitStatus::Usage.into_error(format!("{}: {error}", arguments.config.display()))
         })?;
+        config.check_directories().map_err(convert_error)?;
         return Ok(ExitStatus::Success);
     }
     let log_output = LogOutput::start_thread().context("cannot start a thread")?;

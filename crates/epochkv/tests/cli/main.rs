@@ -9,6 +9,7 @@ mod common;
 mod data;
 mod import_export;
 mod membership_guards;
+mod problem_reports;
 mod range;
 mod runner;
 mod salvage;

@@ -141,6 +141,17 @@ fn check_refuses_what_a_node_cannot_use() {
     }
 }
 
+#[test]
+fn check_refuses_a_directory_that_no_user_can_write() {
+    for (name, field) in [("data", "data_directory"), ("markers", "marker_directory")] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = create_node_command(directory.path(), 7000, "");
+        assert!(command.arg("--check").status().unwrap().success());
+        std::fs::write(directory.path().join(name), "").unwrap();
+        check_failure(&mut command, 2, field);
+    }
+}
+
 #[tokio::test]
 async fn commands_skip_an_emptied_endpoint() {
     let cluster = common::start_cluster(3).await;

@@ -295,7 +295,11 @@ impl<'a> TrustAssessor<'a> {
         let (Some(named_boot), held_boot) = (named_boot, self.find_named_boot(id)) else {
             return trust;
         };
-        match metadata.find_trust(named_boot) {
+        let named_trust = metadata.find_trust(named_boot);
+        if named_trust.is_none() && held_boot.is_none() {
+            self.context.count_event("unknown_boot_named");
+        }
+        match named_trust {
             Some(trust) => trust,
             None if trust == DiskTrust::Unusable || held_boot == Some(named_boot) => trust,
             // That boot may have given a write its third vote, and this replica would report that it lacks the write.

@@ -372,6 +372,7 @@ impl Node {
                 .iter_other_nodes(epoch.get_all_members())
                 .filter(is_awaited)
                 .collect(),
+            target_nodes: range.iter_learners().collect(),
             key_count: stats.key_count,
             data_bytes: range.data.durable.state.get_memory_use().stored_bytes,
             permanent_id_count: permanent.record_count,

@@ -71,10 +71,16 @@ impl CoordinatorState {
 
 impl Range {
     pub fn has_member_or_learner(&self, node: NodeId) -> bool {
-        let change =
-            self.data.volatile.coordination.planned.as_ref().map(|planned| &planned.change);
-        self.data.nodes.contains(&node)
-            || matches!(change, Some(Change::Move { nodes }) if nodes.contains(&node))
+        self.data.nodes.contains(&node) || self.iter_learners().any(|learner| learner == node)
+    }
+
+    /// Iterates over the nodes that the planned move adds to the members.
+    pub fn iter_learners(&self) -> impl Iterator<Item = NodeId> {
+        let nodes = match &self.data.volatile.coordination.planned {
+            Some(PlannedChange { change: Change::Move { nodes }, .. }) => nodes.as_slice(),
+            _ => &[],
+        };
+        nodes.iter().copied().filter(|node| !self.data.nodes.contains(node))
     }
 
     /// Returns the intent of the planned change once it can start, and abandons a change that cannot.

@@ -56,6 +56,9 @@ impl FrontendContext {
             let budget = DescriptorBudget::read_current();
             let max_connections = self.limits.max_connections.min(budget.get_max_client_count());
             let has_slot = connections.free_slot(max_connections).await;
+            if !has_slot {
+                self.node.get_request_metrics().record_excess_connection();
+            }
             if !has_slot && !refusals.free_slot(budget.get_max_refusal_count()).await {
                 continue;
             }

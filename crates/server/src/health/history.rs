@@ -11,6 +11,8 @@ use crate::runtime::PacketCounts;
 const REQUEST_CHECK_COUNT: usize = 3;
 /// The count of checks that the mean duration of syncs covers.
 const SYNC_CHECK_COUNT: usize = 10;
+/// The count of checks for which a connection above the limit is reported.
+const CONNECTION_CHECK_COUNT: usize = 30;
 /// The count of checks that a loss rate covers. An idle link carries only about ten packets per second.
 const LOSS_CHECK_COUNT: usize = 30;
 /// The count of checks after a peer's return that still count the retransmissions of its outage.
@@ -27,6 +29,7 @@ pub struct Sample {
     pub sync_count: u64,
     pub sync_sum_us: u64,
     pub damage_count: u64,
+    pub excess_connection_count: u64,
     /// Only of the reachable peers.
     pub packet_counts: BTreeMap<NodeId, PacketCounts>,
 }
@@ -77,6 +80,12 @@ impl History {
                 - old.result_count
                 - old.failure_count,
         }
+    }
+
+    /// Returns the count of the recent connections that arrived above `max_connections`.
+    pub fn get_excess_connection_count(&self) -> u64 {
+        let (old, new) = self.get_window(CONNECTION_CHECK_COUNT);
+        new.excess_connection_count - old.excess_connection_count
     }
 
     /// Returns the mean duration of the recent syncs, if there were at least `min_count`.

@@ -77,6 +77,16 @@ fn take_sample(status: &NodeStatus, context: &FrontendContext) -> Sample {
     let is_reachable =
         |node| status.peers.iter().any(|peer| peer.node == node && peer.is_reachable);
     let damage_events = ["damaged_snapshot_found", "damaged_log_found", "replica_lost"];
+    // Each replica may find the same lost or outdated directory, also much later.
+    let replacement_events = [
+        "boot_rolled_back",
+        "marker_distrusted",
+        "rollback_detected_by_peer",
+        "unknown_boot_named",
+    ];
+    let is_replaced = replacement_events.iter().any(|&name| status.counters.contains_key(name));
+    let damage_count: u64 =
+        damage_events.iter().filter_map(|&name| status.counters.get(name)).sum();
     Sample {
         time: Instant::now(),
         result_count: totals.latencies.iter().map(|histogram| histogram.len()).sum(),
@@ -84,7 +94,8 @@ fn take_sample(status: &NodeStatus, context: &FrontendContext) -> Sample {
         overloaded_count: sum_failures(|name| name == "overloaded"),
         sync_count: totals.sync_durations.len(),
         sync_sum_us: totals.sync_sum_us,
-        damage_count: damage_events.iter().filter_map(|&name| status.counters.get(name)).sum(),
+        damage_count: damage_count + u64::from(is_replaced),
+        excess_connection_count: totals.excess_connection_count,
         packet_counts: packet_counts.filter(|&(peer, _)| is_reachable(peer)).collect(),
     }
 }

@@ -49,6 +49,7 @@ pub fn list_problems(
         (ProblemKind::CertificateExpiry, describe_expiry(credentials)),
         (ProblemKind::ReloadFailed, describe_failed_reload(credentials)),
         (ProblemKind::DamagedFiles, describe_damage(history)),
+        (ProblemKind::ConnectionLimit, describe_connection_limit(history)),
         (ProblemKind::NoHost, describe_missing_host(status)),
     ];
     let id = status.info.id;
@@ -202,8 +203,17 @@ fn describe_failed_reload(credentials: &CredentialState) -> Option<String> {
 }
 
 fn describe_damage(history: &History) -> Option<String> {
-    (history.find_damage_age()? < DAMAGE_WARNING_DURATION)
-        .then(|| "has found damaged files within the last hour".to_owned())
+    (history.find_damage_age()? < DAMAGE_WARNING_DURATION).then(|| {
+        "has found damaged files, or a lost or outdated data directory, within the last hour"
+            .to_owned()
+    })
+}
+
+fn describe_connection_limit(history: &History) -> Option<String> {
+    let count = history.get_excess_connection_count();
+    (count > 0).then(|| {
+        format!("has recently had {} above max_connections", format_count(count, "connection"))
+    })
 }
 
 /// A node without peers is its own majority.
@@ -231,6 +241,7 @@ mod tests {
             sync_count: 0,
             sync_sum_us: 0,
             damage_count: 0,
+            excess_connection_count: 0,
             packet_counts: Default::default(),
         };
         for index in 0..check_count {

@@ -272,13 +272,13 @@ pub(super) async fn run_can_stop(
     Ok(ExitStatus::from_check(ranges.is_empty()))
 }
 
-/// Returns the ranges that have a member in `nodes`, and no voting majority without them.
+/// Returns the ranges that have a member or a move's target in `nodes`, and no voting majority without them.
 fn list_endangered_ranges<'a>(
     assessment: &'a Assessment,
     nodes: &[NodeId],
 ) -> Vec<(&'a RangeReport, &'a RangeHealth)> {
     let is_endangered = |range: &RangeReport| {
-        range.route.nodes.iter().any(|node| nodes.contains(node))
+        range.route.nodes.iter().chain(&range.target_nodes).any(|node| nodes.contains(node))
             && !assessment.survey.has_connected_majority(range, nodes)
     };
     assessment.iter_ranges().filter(|(range, _)| is_endangered(range)).collect()
