@@ -1,11 +1,34 @@
 # Writes to a contended key time out under a strict `leaderless` pin
 
-Row FB15. Open. [The earlier entry](contended-dependencies.md) has the cause and the first hold, which `1856e39` removed. Two further attempts ran on code that was never released:
+Row FB15, found by an independent stress test, by a model. Five regions wrote one key at 200 writes/s without a fault, and about 920 of 1,600 writes timed out.
 
-| Attempt | Failed, of about 1,500 writes to one key with two nodes killed and two slow disks; one run each |
+## Cause
+
+A slow path commits the union of a majority's conflicts, which has later commands. The key's component therefore never closed; see
+[the earlier entry](contended-dependencies.md).
+
+## Fix
+
+An origin holds its writes to a key while the first unexecuted command of every lane is committed and its dependencies have arrived. Those commands
+wait only for later ones, so a pause closes the component. A key that has been held continues in rounds: an origin proposes its next batch when its previous
+one has executed. A held write is in no log, so no safety rule and no format changes.
+
+The first hold, which `1856e39` removed, also paused behind the command of a cut-off origin, where a pause gains nothing. That kept the large-switch tests from filling their logs.
+The narrower hold does not apply to them.
+
+## Tests
+
+In `crates/simulator/tests/regressions/contention.rs`. Both fail without the hold.
+
+| Test | Result |
 |---|---|
-| No hold | 1,319 |
-| Hold an origin's writes only while the first unexecuted command of every lane is committed, and its dependencies have arrived | 734, and 424 in a longer run. The deleted simulator test passed, and the large switches filled their logs unchanged. |
-| The same, and a key that has been held continues in rounds: an origin proposes its next batch when its previous one has executed | 124 |
+| `writes_to_one_key_execute_while_a_majority_has_slow_disks`, restored unchanged | No write fails. |
+| `writes_to_one_key_from_five_regions_execute_in_rounds` | The median is 0.84 s and the maximum 1.17 s. Without the rounds they are 1.04 s and 1.65 s. |
 
-The expected failure is `tests/known_issues/stress/contended_key_times_out.py`.
+The reproduction on real processes passes.
+
+## Cost and limit
+
+A write to a contended key waits for the open round and for its own, so it takes up to two slow-path commits. If one commit takes over half of
+`request_timeout_ms`, writes can still time out although the key makes progress. An earlier run of this design, with two nodes killed and two disks of 300 ms per sync,
+failed 124 of about 1,500 writes, against 1,319 without a hold. That run was not repeated.

@@ -4,8 +4,8 @@ use crate::leaderless::{DependencyOrder, TimestampOrder};
 use crate::multi_paxos::MultiPaxos;
 use crate::voter::Votes;
 use crate::{
-    DependencyMessage, EpochLog, Frontier, Host, Instance, InstanceId, MemberIndex, Order,
-    ProtocolKind, Release, Status, Timestamp,
+    DependencyMessage, EpochLog, Frontier, Host, Instance, InstanceId, MemberIndex, MemberSet,
+    Order, ProtocolKind, Release, Status, Timestamp,
 };
 
 /// The instances that one poll executes. A buffer on the heap would add a cache miss to most polls.
@@ -31,6 +31,16 @@ pub(crate) struct ReadPosition {
 pub(crate) trait Protocol {
     /// Returns the ordering data of this replica's next proposal.
     fn order_proposal(&mut self, key_hash: u64, context: &mut Context) -> Order;
+
+    /// Returns whether a proposal on the key must wait for an execution.
+    fn must_hold_proposal(&self, _key_hash: u64) -> bool {
+        false
+    }
+
+    /// Returns the lanes with an unexecuted command on a key whose proposals have been held.
+    fn get_waiting_lanes(&self, _key_hash: u64) -> MemberSet {
+        MemberSet::default()
+    }
 
     /// Votes on an instance, own or received, that is about to be appended.
     fn vote_on_instance(

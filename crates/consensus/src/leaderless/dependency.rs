@@ -82,6 +82,16 @@ impl Protocol for DependencyOrder {
         )
     }
 
+    /// A slow path can depend on later commands, and those on still later ones, so that a contended key never executes. If
+    /// each origin pauses until the component has closed, that chain ends.
+    fn must_hold_proposal(&self, key_hash: u64) -> bool {
+        self.graph.has_growing_component(key_hash)
+    }
+
+    fn get_waiting_lanes(&self, key_hash: u64) -> MemberSet {
+        self.graph.get_waiting_lanes(key_hash)
+    }
+
     fn vote_on_instance(
         &mut self,
         id: InstanceId,

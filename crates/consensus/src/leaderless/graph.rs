@@ -38,6 +38,8 @@ struct KeyState {
     last: Frontier,
     /// The blocked walks, by the lane of their head. Allocated only for a contended key.
     walks: Option<Box<[Walk; MAX_MEMBERS]>>,
+    /// Whether [`Self::awaits_later_instances`] has been true since the key's last execution.
+    has_growing_component: bool,
 }
 
 /// The vertices above `base`.
@@ -123,6 +125,17 @@ impl KeyState {
         smallest.map(|(_, reached)| reached)
     }
 
+    /// Returns whether every head is committed and its dependencies have arrived. If none can execute, they wait for
+    /// instances behind the heads, and not for a slow or lost origin of a head.
+    fn awaits_later_instances(&self, vertices: &Vertices) -> bool {
+        let lanes = self.get_covered_heads(self.heads);
+        !lanes.is_empty()
+            && lanes.iter().all(|lane| {
+                let dependencies = vertices.get(lane, self.heads[lane]).dependencies;
+                dependencies.is_some_and(|dependencies| vertices.end.covers_all(&dependencies))
+            })
+    }
+
     /// Moves the instances up to `component` to `ready`, by (index, lane).
     fn take_component(
         &mut self,
@@ -131,6 +144,7 @@ impl KeyState {
         ready: &mut Vec<InstanceId>,
     ) {
         let start = ready.len();
+        self.has_growing_component = false;
         for lane in self.get_covered_heads(component).iter() {
             while self.heads[lane] != NONE && self.heads[lane] <= component[lane] {
                 ready.push(InstanceId { lane, index: self.heads[lane] });
@@ -163,6 +177,16 @@ impl Graph {
     /// Returns the last uncollected instance of each lane on the key.
     pub fn get_conflicts(&self, key_hash: u64) -> Frontier {
         self.keys.get(&key_hash).map_or_else(Frontier::default, |key| key.last)
+    }
+
+    /// Returns whether the key's first component has grown beyond its heads, and has yet to close.
+    pub fn has_growing_component(&self, key_hash: u64) -> bool {
+        self.keys.get(&key_hash).is_some_and(|key| key.has_growing_component)
+    }
+
+    /// Returns the lanes that have an unexecuted instance on the key.
+    pub fn get_waiting_lanes(&self, key_hash: u64) -> MemberSet {
+        self.keys.get(&key_hash).map(|key| key.get_covered_heads(key.heads)).unwrap_or_default()
     }
 
     /// Returns the last unexecuted instance up to `frontier` of some lane on the key, or an earlier one.
@@ -208,6 +232,7 @@ impl Graph {
         while let Some(component) = key.find_first_component(&self.vertices) {
             key.take_component(component, &self.vertices, ready);
         }
+        key.has_growing_component |= key.awaits_later_instances(&self.vertices);
     }
 
     /// Removes the instances up to `prefix`, which have all executed.

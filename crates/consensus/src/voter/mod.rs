@@ -5,6 +5,8 @@ mod progress;
 mod reads;
 mod votes;
 
+use std::collections::BTreeMap;
+
 use epochkv_types::prefetch::prefetch_whole;
 
 use self::own_votes::OwnVotes;
@@ -43,6 +45,8 @@ pub(crate) struct Voter {
     opening_position: LogPosition,
     /// The commands that get their timestamps once that position is synced, in order of arrival.
     unstamped: Vec<Proposal>,
+    /// The commands that the protocol holds back, by key hash and in order of arrival. A key in rounds may have none.
+    held: BTreeMap<u64, Vec<Proposal>>,
 }
 
 impl Voter {
@@ -62,6 +66,7 @@ impl Voter {
             ready,
             opening_position,
             unstamped: Vec::new(),
+            held: BTreeMap::new(),
         }
     }
 
@@ -107,6 +112,12 @@ impl Voter {
         let must_wait = !self.is_opening_synced(host) || !self.unstamped.is_empty();
         if is_stamped && must_wait {
             return self.unstamped.push(proposal);
+        }
+        let key_hash = proposal.key_hash;
+        if self.held.contains_key(&key_hash) || self.protocol.get_mut().must_hold_proposal(key_hash)
+        {
+            host.count_event("proposal_held");
+            return self.held.entry(key_hash).or_default().push(proposal);
         }
         self.append_proposal(proposal, log, host);
     }
@@ -216,6 +227,7 @@ impl Voter {
         }
         self.count_synced_votes(log, host);
         self.execute_ready(log, host);
+        self.release_held_proposals(log, host);
 
         let protocol = self.protocol.get_mut();
         let report_at_us = self.progress.send_report(log, &self.votes, host);
@@ -238,6 +250,28 @@ impl Voter {
         if self.is_opening_synced(host) {
             self.count_synced_votes(log, host);
             self.execute_ready(log, host);
+        }
+    }
+
+    /// A key that was held continues in rounds, with one batch per origin, while several origins write it. Otherwise each
+    /// component would first grow for a whole commit again.
+    fn release_held_proposals(&mut self, log: &mut EpochLog, host: &mut dyn Host) {
+        if self.held.is_empty() {
+            return;
+        }
+        let (protocol, own_index) = (self.protocol.get_mut(), self.votes.own_index);
+        let mut released = Vec::new();
+        self.held.retain(|&key_hash, proposals| {
+            let lanes = protocol.get_waiting_lanes(key_hash);
+            let is_active = !proposals.is_empty() || lanes.contains(own_index);
+            let has_open_round = lanes.contains(own_index) && lanes.len() > 1;
+            if !has_open_round && !protocol.must_hold_proposal(key_hash) {
+                released.append(proposals);
+            }
+            is_active
+        });
+        for proposal in released {
+            self.append_proposal(proposal, log, host);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod abandoned_moves;
 mod closed_epochs;
+mod contention;
 mod damaged_files;
 mod directory;
 mod disks;
