@@ -26,8 +26,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "scale/packet_loss_fails_nodes.py",
     "stress/switches_sustain_overload.py",
     "stress/overload_after_majority_returns.py",
-    "stress/contended_key_times_out.py",
-    "core/distant_member_flaps.py",
     "core/future_records_other_lifetimes.py",
     "core/unrecorded_move_unreachable.py",
     "core/routes_lost_at_restart.py",

@@ -280,6 +280,32 @@ fn three_members_serve_beside_a_mute_one_and_a_distant_one() {
     }
 }
 
+/// Only the member outside `near` has short round trips to `distant` and to `cut`, so the members' candidates differ.
+#[test]
+fn member_that_is_near_only_to_a_cut_off_one_stays_unnamed() {
+    for (distant, cut, near) in [(7, 10, [6, 8]), (6, 9, [7, 10]), (10, 8, [6, 7]), (8, 6, [7, 9])]
+    {
+        let mut trial = Trial::new(&[distant, cut], 20_000);
+        trial.cut_links(&[cut], &near, 20_100);
+        trial.cut_links(&near, &[cut], 20_100);
+        trial.delay_links(0, distant, &near, 500);
+        trial.delay_links(20_100, distant, &near, 0);
+        let outcome = trial.run_trial();
+        let case = format!("distant node {distant}, cut node {cut}");
+        outcome.assert_cost(2_500, 3, 3, &case);
+        assert!(outcome.get_max_latency_ms(FAULT_MS + 8_000..u64::MAX) < 800, "{case}");
+    }
+}
+
+#[test]
+fn member_that_is_repeatedly_distant_returns_after_a_hold() {
+    let mut trial = Trial::new(&[7], 60_000);
+    for (offset_ms, delay_ms) in (0..60_000).step_by(5_000).zip([600, 0].into_iter().cycle()) {
+        trial.delay_links(offset_ms, 7, &MEMBERS, delay_ms);
+    }
+    trial.run_trial().assert_cost(2_500, 3, 4, "repeatedly distant");
+}
+
 #[test]
 fn member_with_short_stalls_stays_named() {
     let mut trial = Trial::new(&[], 6_000);

@@ -29,6 +29,8 @@ pub(super) struct Selection {
     pub members: MemberSet,
     /// Those that are left out although they work, because they are slow or distant.
     pub impaired: MemberSet,
+    /// Those of `impaired` that are distant.
+    pub distant: MemberSet,
     /// The members that have been silent for most of the failure timeout.
     pub silent: MemberSet,
 }
@@ -92,46 +94,89 @@ impl RangeData {
         epoch.get_named_members().iter().filter(is_running).collect()
     }
 
-    /// Returns those of `candidates` that are slow or distant.
-    fn find_impaired_members(
+    fn find_slow_members(&self, candidates: MemberSet, context: &NodeContext) -> MemberSet {
+        let is_slow = |&index: &MemberIndex| {
+            let node = self.nodes[usize::from(index)];
+            let peer = context.links.find_peer(node);
+            peer.map_or(node == context.get_own_id() && context.is_slow(), |peer| {
+                peer.get_assessment().is_slow
+            })
+        };
+        candidates.iter().filter(is_slow).collect()
+    }
+
+    /// Returns the round trip from the member `index` to its nearest `quorum_size` of `members`, which has that many.
+    fn get_majority_round_trip_us(
         &self,
-        candidates: MemberSet,
+        index: MemberIndex,
+        members: MemberSet,
+        quorum_size: usize,
+        context: &NodeContext,
+    ) -> u32 {
+        let node = self.nodes[usize::from(index)];
+        // The gossip of a distant member may be old, so the higher measurement of the two ends counts.
+        let get_round_trip_us = |other: MemberIndex| {
+            let (other, links) = (self.nodes[usize::from(other)], &context.links);
+            links
+                .find_round_trip_us(node, other)
+                .max(links.find_round_trip_us(other, node))
+                .unwrap_or(0)
+        };
+        let mut round_trips_us: SmallVec<[_; MAX_MEMBERS]> =
+            members.iter().map(get_round_trip_us).collect();
+        round_trips_us.sort_unstable();
+        round_trips_us[quorum_size - 1]
+    }
+
+    /// Returns the distant members of `clique`.
+    ///
+    /// A round trip counts only if its other end stays too. So the result does not depend on the members that are left
+    /// out, which some nodes do not reach, and which hold each new epoch later than the others.
+    fn find_distant_members(
+        &self,
+        clique: MemberSet,
         quorum_size: usize,
         context: &NodeContext,
     ) -> MemberSet {
-        let (mut impaired, mut distant, mut near_count) =
-            (MemberSet::default(), MemberSet::default(), 0);
-        for index in candidates.iter() {
-            let node = self.nodes[usize::from(index)];
-            // The gossip of a distant member may be old, so the higher measurement of the two ends counts.
-            let get_round_trip_us = |other: MemberIndex| {
-                let (other, links) = (self.nodes[usize::from(other)], &context.links);
-                links
-                    .find_round_trip_us(node, other)
-                    .max(links.find_round_trip_us(other, node))
-                    .unwrap_or(0)
-            };
-            let mut round_trips_us: SmallVec<[_; MAX_MEMBERS]> =
-                candidates.iter().map(get_round_trip_us).collect();
-            round_trips_us.sort_unstable();
-            let Some(&majority_us) = round_trips_us.get(quorum_size - 1) else { break };
-            let is_named = self.named_members.contains(index);
-            if majority_us > if is_named { DISTANT_ROUND_TRIP_US } else { RETURN_ROUND_TRIP_US } {
-                distant.insert(index);
+        let mut remaining = clique;
+        while remaining.len() >= quorum_size {
+            let (members, mut near_count) = (remaining, 0);
+            for index in members.iter() {
+                let majority_us =
+                    self.get_majority_round_trip_us(index, members, quorum_size, context);
+                let max_us = match self.named_members.contains(index) {
+                    true => DISTANT_ROUND_TRIP_US,
+                    false => RETURN_ROUND_TRIP_US,
+                };
+                if majority_us > max_us {
+                    remaining.remove(index);
+                }
+                near_count += usize::from(majority_us < NEAR_ROUND_TRIP_US);
             }
-            near_count += usize::from(majority_us < NEAR_ROUND_TRIP_US);
-            let peer = context.links.find_peer(node);
-            if peer.map_or(node == context.get_own_id() && context.is_slow(), |peer| {
-                peer.get_assessment().is_slow
-            }) {
-                impaired.insert(index);
+            if near_count < quorum_size {
+                break;
+            }
+            if remaining == members {
+                return clique.subtract(remaining);
             }
         }
-        if near_count >= quorum_size {
-            impaired.iter().chain(distant.iter()).collect()
-        } else {
-            impaired
+        MemberSet::default()
+    }
+
+    /// Starts or extends the hold of each `distant` member.
+    pub(super) fn hold_distant_members(&mut self, distant: MemberSet, now_us: u64) {
+        for index in distant.iter() {
+            let (node, is_named) =
+                (self.nodes[usize::from(index)], self.named_members.contains(index));
+            self.volatile.distant_holds.record_distant_node(node, is_named, now_us);
         }
+    }
+
+    /// Returns the members whose return is no reason for a switch yet.
+    pub(super) fn get_held_members(&self, now_us: u64) -> MemberSet {
+        let is_held =
+            |&(_, &node): &(_, &NodeId)| self.volatile.distant_holds.is_held(node, now_us);
+        (0..).zip(&self.nodes).filter(is_held).map(|(index, _)| index).collect()
     }
 
     /// Returns the largest set of members that hold the epoch and all reach each other. It has no slow or distant member
@@ -176,24 +221,32 @@ impl RangeData {
         let get_merit = |set: &MemberSet| {
             (set.len(), Reverse(set.intersect(silent).len()), set.intersect(running).len())
         };
-        let find_clique = |members: MemberSet| {
-            if is_clique(&members) {
-                return members;
-            }
-            let subsets = (0..=members.0).map(MemberSet).filter(|set| members.contains_all(*set));
-            subsets.filter(is_clique).max_by_key(get_merit).unwrap_or_default()
-        };
         let quorum_size = epoch.get_quorum_size();
-        let impaired = self.find_impaired_members(candidates, quorum_size, context);
-        let preferred = find_clique(candidates.subtract(impaired));
-        match preferred.len() >= quorum_size {
-            true => Selection { members: preferred, impaired, silent },
-            false => Selection {
-                members: find_clique(candidates),
-                impaired: MemberSet::default(),
-                silent,
-            },
+        // Returns the best clique of `members` without its distant members, and those.
+        let find_clique = |members: MemberSet| {
+            let split_clique = |clique: MemberSet| {
+                let distant = self.find_distant_members(clique, quorum_size, context);
+                (clique.subtract(distant), distant)
+            };
+            if is_clique(&members) {
+                return split_clique(members);
+            }
+            // A part of a clique may lack the near majority against which a member is distant.
+            let is_maximal = |set: &MemberSet| {
+                let mut others = members.subtract(*set).iter();
+                !others.any(|index| is_clique(&MemberSet(set.0 | 1 << index)))
+            };
+            let subsets = (0..=members.0).map(MemberSet).filter(|set| members.contains_all(*set));
+            let cliques = subsets.filter(is_clique).filter(is_maximal);
+            cliques.map(split_clique).max_by_key(|(set, _)| get_merit(set)).unwrap_or_default()
+        };
+        let mut slow = self.find_slow_members(candidates, context);
+        let (mut members, mut distant) = find_clique(candidates.subtract(slow));
+        if members.len() < quorum_size {
+            (slow, (members, distant)) = (MemberSet::default(), find_clique(candidates));
         }
+        let impaired = slow.iter().chain(distant.iter()).collect();
+        Selection { members, impaired, distant, silent }
     }
 
     /// Returns the round trips between the members, and whether all those between `members` were measured.

@@ -5,6 +5,7 @@ mod commands;
 mod coordinator;
 mod copies;
 mod cutover;
+mod distant_holds;
 mod followers;
 mod horizon;
 mod host;
@@ -76,6 +77,7 @@ pub(crate) struct VolatileState {
     pub policy: RangePolicy,
     pub sampler: LoadSampler,
     pub coordination: CoordinatorState,
+    pub distant_holds: distant_holds::DistantHolds,
     pub streams: Vec<OutgoingStream>,
     pub digest: Option<StateDigest>,
     pub last_request_us: u64,
@@ -125,11 +127,12 @@ pub(crate) struct Range {
 
 impl VolatileState {
     pub fn new(now_us: u64) -> Self {
-        let (sampler, coordination, streams) = Default::default();
+        let (sampler, coordination, distant_holds, streams) = Default::default();
         Self {
             policy: RangePolicy::new(now_us),
             sampler,
             coordination,
+            distant_holds,
             streams,
             digest: None,
             last_request_us: 0,

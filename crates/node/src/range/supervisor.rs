@@ -117,6 +117,7 @@ impl Range {
         let epoch = self.replica.get_log().get_epoch();
         let selection = self.data.select_members(epoch, MemberSet::default(), context);
         let selected = selection.members;
+        self.data.hold_distant_members(selection.distant, context.get_time_us());
         let suspected_count = self
             .iter_other_nodes(epoch.get_named_members())
             .filter(|&node| context.links.is_suspected(node))
@@ -322,7 +323,9 @@ impl Range {
         {
             working = working.intersect(self.replica.get_connected_members());
         }
-        let (failed, returned) = (named.subtract(working), selected.subtract(named));
+        let failed = named.subtract(working);
+        let returned =
+            selected.subtract(named).subtract(self.data.get_held_members(context.get_time_us()));
         if self.replica.is_switching() {
             return Some(self.plan_takeover(failed, context));
         }
