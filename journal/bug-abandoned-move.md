@@ -20,6 +20,13 @@ another coordinator has started.
 | Configuration log, from version 4 | It keeps the nodes of an abandoned move until a recorded epoch has a `last_change_id` at or above the move's. They count as replicas for a drain and a removal. For a node that is not active, it plans a verification to get that epoch. This alone keeps the promise. |
 | Members, at every version | Only the coordinator stores a move. It ignores plans below the highest ID that it has seen, answers a repeated abandoned plan by abandoning it again, and never moves to a node that its directory lists as removed. |
 
+Below version 4 the log cannot keep the move, because all releases must execute it alike. There `cluster remove` requests a verification of every range after the drain,
+and waits until all changes are recorded. Their IDs are above that of any abandoned move. A refusal until the upgrade has finished was rejected, because removing a
+node that is down is one way to finish it.
+
+Still open: the command line of an earlier release does not do this. A move that was abandoned before the rise is also forgotten after it, so a removal at version 4 has only the
+members' checks if that move's switch is still undecided then.
+
 Rejected: an expiry of stored plans, and a refusal by the removed node. Both depend on timing or on a current directory, and neither covers
 a closing that is already accepted. Making every abandonment a switch needs no new state, but costs a switch per refused range every 10 s.
 
@@ -29,7 +36,7 @@ a closing that is already accepted. Making every abandonment a switch needs no n
 - `moves::target_of_an_abandoned_move_is_removed_only_after_a_later_change_is_recorded` and
   `moves::abandoned_move_that_is_recorded_during_the_drain_of_its_target_is_reversed` in `crates/control/tests/state`
 
-All three fail without the fix.
+All three fail without the fix, and so does `removal_below_version_4_first_records_a_later_change_of_every_range` in the upgrade suite.
 
 The simulator had missed this (FD4), because it never removed a node. It now fails any run in which a removed node is a member of a current epoch. The
 family `abandoned-moves` refuses and interrupts moves, abandons them late, and removes their targets. Of its first 300 seeds, 45 fail with the mutant
@@ -39,4 +46,4 @@ family `abandoned-moves` refuses and interrupts moves, abandons them late, and r
 ## Cost
 
 A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority. A new
-coordinator continues a move up to 2 s later. Below cluster version 4, only the members' checks apply.
+coordinator continues a move up to 2 s later. Below cluster version 4, a removal switches every range once, and needs the majority of each.

@@ -160,3 +160,20 @@ async fn previous_release_is_refused_after_the_rise(old_release: Release) {
     Current.start_nodes(&cluster, &[node]).await;
     cluster.finish_load(load).await;
 }
+
+/// Only an epoch with a later change ID excludes a move that the configuration log has forgotten.
+#[tokio::test]
+async fn removal_below_version_4_first_records_a_later_change_of_every_range() {
+    let cluster = Release::Previous.start_cluster(4, &[]).await;
+    split_at_group(&cluster, 1).await;
+    Current.run_line(&cluster, "cluster drain 4").await;
+    cluster.admin.wait_until_settled(common::TIMEOUT).await.unwrap();
+    let list_change_ids = async || {
+        let epochs = cluster.admin.list_ranges().await.unwrap();
+        Vec::from_iter(epochs.iter().map(|epoch| epoch.last_change_id))
+    };
+    let earlier_ids = list_change_ids().await;
+    Current.run_line(&cluster, "cluster remove 4").await;
+    let later_ids = list_change_ids().await;
+    assert!(later_ids.iter().min() > earlier_ids.iter().max(), "{earlier_ids:?}, {later_ids:?}");
+}

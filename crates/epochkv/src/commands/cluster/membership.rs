@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use epochkv_api::{
-    ClusterSummary, DiskTrust, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus, OperatorCommand,
-    ReplicaState,
+    ClusterSummary, ClusterVersion, DiskTrust, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus,
+    OperatorCommand, ReplicaState,
 };
 use epochkv_client::{AdminClient, Error, NodeClient, Survey};
 use epochkv_local_cluster::{initialize_cluster_with, retry_call, wait_until_ready};
@@ -111,7 +111,7 @@ pub(super) async fn run_add(
         if let Some(id) = status.previous_cluster_id.filter(|&id| id != summary.cluster_id) {
             return Err(ExitStatus::Refused.into_error(format!(
                 "{address} belonged to cluster {id}, and its data directory is now empty. If that is intended, stop it, \
-                 delete the file node-{}-cluster-* with that ID from its marker_directory, and start it again",
+                 delete the file node-{}-cluster-* with that ID from its marker_directory and its state directory, and start it again",
                 info.id
             )));
         }
@@ -167,14 +167,40 @@ pub(super) async fn run_remove(
     admin: &AdminClient,
     is_json: bool,
 ) -> Result<ExitStatus> {
+    let wait = arguments.wait;
     let remove_nodes = async |changes: &mut ExecutedChanges| {
         let nodes = drain_nodes(arguments, admin, changes).await?;
+        exclude_abandoned_moves(&nodes, wait, admin).await?;
         for &node in &nodes {
             changes.set_state(node, NodeState::Removed).await?;
         }
         Ok(nodes)
     };
     print_change("removed", ExecutedChanges::run_steps(admin, remove_nodes).await?, is_json)
+}
+
+/// Waits until no abandoned move can give one of the drained `nodes` a replica.
+///
+/// Below cluster version 4 the configuration log forgets such a move, although its closing may still be chosen. A recorded
+/// verification has a later change ID, which excludes the move.
+async fn exclude_abandoned_moves(
+    nodes: &[NodeId],
+    wait: WaitArguments,
+    admin: &AdminClient,
+) -> Result<()> {
+    let survey = admin.survey_cluster().await?;
+    let has_draining_node = (survey.nodes.iter())
+        .any(|node| nodes.contains(&node.entry.info.id) && node.entry.state != NodeState::Lost);
+    let joined =
+        survey.nodes.iter().flat_map(|node| &node.status).filter(|s| s.cluster_id.is_some());
+    let version = joined.map(|status| status.cluster_version).max();
+    if !has_draining_node || version >= Some(ClusterVersion::V4) {
+        return Ok(());
+    }
+    admin.configure(&OperatorCommand::Verify).await?;
+    wait.run_with_progress("switching ranges", async |wait| admin.wait_until_settled(wait).await)
+        .await?;
+    Ok(())
 }
 
 /// Refuses the whole list of `nodes` for the reasons for which the configuration log would refuse a later one of them.
