@@ -18,14 +18,19 @@ A node records its cluster's ID in `marker_directory`. An empty node with a reco
 without a record joins only the cluster of a seed that answers it. `cluster init` refuses an empty node with a record unless forced, and
 `cluster add` refuses one with the record of another cluster.
 
-The default `marker_directory` is in memory. After a reboot of every machine without its volume, nothing is left that distinguishes the
-nodes from new ones, and `cluster init` succeeds. The command line makes the check, so one of an earlier release does not.
+The default `marker_directory` is in memory, so `cluster init` still succeeded after a reboot of every machine without its volume. A node now keeps
+a copy of the record in its user's state directory, which the systemd unit places outside the volume. The command line makes the check, so one of an earlier
+release does not.
+
+A node with its own `marker_directory` keeps the copy only if `XDG_STATE_HOME` is set, as in the unit. Test clusters isolate themselves with that field, and
+reuse names and paths. No fix is possible if every file of every node is gone, as in new containers without their volumes: the processes then have exactly the inputs of a first installation.
 
 ## Test
 
 `crates/node/tests/cluster_choice.rs`, where two tests replace the one that required the fallback, and
 `init_of_nodes_that_started_without_their_volumes_needs_force` in `crates/epochkv/tests/cli/cluster_identity.rs`.
+`init_is_refused_after_a_reboot_without_the_volume` in the runtime tests fails without the copy.
 
 ## Cost
 
-An empty node without a record waits until a seed with data runs. A new cluster with the old name, IDs and paths needs `--force`.
+An empty node without a record waits until a seed with data runs. A new cluster with the old name, IDs and paths needs `--force`, also after a reboot.

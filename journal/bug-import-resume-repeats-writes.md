@@ -20,5 +20,10 @@ The failed deletion has no test in CI; a sweep of failing system calls covered i
 
 **Cost.** Request records of an import stay for 10 minutes instead of 1. The pipeline drains between blocks; the loss of speed was not measured.
 
-**Limits.** An import of standard input, or in a directory that is not writable, has no checkpoint, so a rerun is a new import. A checkpoint of
+**Second fix.** An import of standard input, or in a directory that is not writable, had no checkpoint, so its rerun still undid deletes. Its checkpoint is now in the user's state
+directory, under a name from the cluster, the records' hash and the mode. An import that can save no checkpoint is refused before its first write.
+`import_without_a_checkpoint_beside_its_input_resumes_from_the_state_directory` fails without that.
+
+**Limits.** A rerun without the checkpoint, as on another machine, or after the first run has finished, is a new import: it is the same input as a deliberate second import.
+So the test's script also shows the symptom if SIGINT is ignored, as in a background job of a shell script, because the first run then finishes. A checkpoint of
 an earlier release has no ID. The checkpoint's file has mode 0600.

@@ -72,20 +72,49 @@ pub fn raise_open_file_limit() -> u64 {
 /// Creates the user's private directory for markers, in memory where the machine allows it. The
 /// marker is written in every cycle, and on a disk its timestamps would add to each `fdatasync`.
 pub fn create_default_marker_directory() -> io::Result<PathBuf> {
+    create_user_directory(Path::new(SHARED_MEMORY_PATH))
+        .or_else(|_| create_user_directory(&std::env::temp_dir()))
+}
+
+/// Creates the user's private directory in `parent`, which all users can write.
+fn create_user_directory(parent: &Path) -> io::Result<PathBuf> {
     let user_id = rustix::process::geteuid().as_raw();
+    let directory = parent.join(format!("epochkv-{user_id}"));
+    match fs::DirBuilder::new().mode(0o700).create(&directory) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        _ => {}
+    }
+    let metadata = fs::symlink_metadata(&directory)?;
+    if !metadata.is_dir() || metadata.uid() != user_id {
+        return Err(io::Error::other(format!("{directory:?} belongs to another user")));
+    }
+    Ok(directory)
+}
+
+/// The environment variable that names the parent of the [state directory](create_state_directory).
+pub const STATE_HOME_VARIABLE: &str = "XDG_STATE_HOME";
+
+/// Returns the value of [`STATE_HOME_VARIABLE`], if that is an absolute path.
+pub fn find_state_home() -> Option<PathBuf> {
+    std::env::var_os(STATE_HOME_VARIABLE).map(PathBuf::from).filter(|path| path.is_absolute())
+}
+
+/// Creates the user's directory for small files that must survive a reboot. A home directory that is not writable, or is
+/// inside the canonical `data_directory`, is replaced by `/var/tmp`.
+pub fn create_state_directory(data_directory: Option<&Path>) -> io::Result<PathBuf> {
     let create_directory = |parent: PathBuf| {
-        let directory = parent.join(format!("epochkv-{user_id}"));
-        match fs::DirBuilder::new().mode(0o700).create(&directory) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-            _ => {}
-        }
-        let metadata = fs::symlink_metadata(&directory)?;
-        if !metadata.is_dir() || metadata.uid() != user_id {
-            return Err(io::Error::other(format!("{directory:?} belongs to another user")));
-        }
+        let directory = parent.join("epochkv");
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+        rustix::fs::access(&directory, rustix::fs::Access::WRITE_OK)?;
         Ok(directory)
     };
-    create_directory(SHARED_MEMORY_PATH.into()).or_else(|_| create_directory(std::env::temp_dir()))
+    if let Some(parent) = find_state_home() {
+        return create_directory(parent);
+    }
+    let home = std::env::home_dir().and_then(|home| home.canonicalize().ok());
+    home.filter(|home| data_directory.is_none_or(|data| !home.starts_with(data)))
+        .and_then(|home| create_directory(home.join(".local/state")).ok())
+        .map_or_else(|| create_user_directory(Path::new("/var/tmp")), Ok)
 }
 
 /// Returns an error if no user could create files in `directory`, or create it. The node's user may be another than the caller.

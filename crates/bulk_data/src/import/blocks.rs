@@ -55,7 +55,7 @@ pub(super) struct BlockWriter<'a> {
     pub client: Client,
     pub options: &'a ImportOptions,
     pub progress: &'a dyn ProgressReporter,
-    pub checkpoint: Option<Checkpoint>,
+    pub checkpoint: Checkpoint,
     pub summary: ImportSummary,
     /// Whether this run, or the one that it resumes, may have written a record.
     pub may_have_effect: bool,
@@ -90,27 +90,18 @@ impl BlockWriter<'_> {
         }
     }
 
-    /// Saves the checkpoint, and returns the block's request ID. Without a checkpoint that is
-    /// empty, so that each put gets a generated ID.
+    /// Saves the checkpoint, and returns the block's request ID.
     fn start_block(&mut self, record_count: usize) -> Result<Bytes> {
-        let Some(checkpoint) = &self.checkpoint else { return Ok(Bytes::new()) };
         let request_id = self.client.create_request_id(REQUEST_ID_LIFETIME_S);
         let block =
             StartedBlock { record_count, request_id: String::from_utf8_lossy(&request_id).into() };
         let finished_count = self.summary.get_finished_count();
-        match checkpoint.save(ImportPosition { finished_count, started_block: Some(block) }) {
-            Ok(()) => Ok(request_id),
-            // A rerun would trust the outdated file.
-            Err(error) if self.may_have_effect => Err(error),
-            Err(error) => {
-                // The file exists if only the sync of its directory has failed.
-                _ = checkpoint.remove_file();
-                self.progress
-                    .report_notice(&format!("{error}; a rerun starts at the first record"));
-                self.checkpoint = None;
-                Ok(Bytes::new())
-            }
+        let position = ImportPosition { finished_count, started_block: Some(block) };
+        match self.may_have_effect {
+            true => self.checkpoint.save(position)?,
+            false => self.checkpoint.create_file(position)?,
         }
+        Ok(request_id)
     }
 
     async fn write_block(&mut self, block: &[Record], request_id: Bytes) -> Result<()> {
@@ -118,7 +109,7 @@ impl BlockWriter<'_> {
             block.iter().map(|record| create_put(record, self.get_condition(), &request_id));
         let initial_summary = self.summary;
         let mut has_expired_id = self.write_puts(commands.collect()).await?;
-        if has_expired_id && !request_id.is_empty() {
+        if has_expired_id {
             self.summary = initial_summary;
             let commands = self.select_unwritten_records(block).await?;
             has_expired_id = self.write_puts(commands).await?;

@@ -1,13 +1,14 @@
 //! The file that records how far an import has come.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use fs_err as fs;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Result;
+use super::ImportOptions;
+use crate::{Error, Result};
 
 /// A checkpoint applies only to a run with an equal identity.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,41 +52,83 @@ impl Content {
 }
 
 pub(super) struct Checkpoint {
-    path: PathBuf,
+    /// The possible paths, the preferred one first. Only one remains once a position is loaded or saved.
+    paths: Vec<PathBuf>,
     identity: ImportIdentity,
 }
 
 impl Checkpoint {
-    pub fn new(path: PathBuf, identity: ImportIdentity) -> Self {
-        Self { path, identity }
+    pub fn new(options: &ImportOptions, identity: ImportIdentity) -> Self {
+        let ImportIdentity { cluster_id, content_hash, overwrites } = &identity;
+        let mode = if *overwrites { "overwrite" } else { "keep" };
+        let name = format!("import-{cluster_id}-{content_hash}-{mode}.progress");
+        let state_path = options.state_directory.as_ref().map(|directory| directory.join(name));
+        Self {
+            paths: options.checkpoint_path.iter().cloned().chain(state_path).collect(),
+            identity,
+        }
+    }
+
+    /// Returns the path that is in use, or else the preferred one.
+    pub fn find_path(&self) -> Option<&Path> {
+        self.paths.first().map(PathBuf::as_path)
+    }
+
+    /// Returns the position in the first file that has this import's identity.
+    pub fn load_position(&mut self) -> Result<Option<ImportPosition>> {
+        for path in self.paths.clone() {
+            if let Some(position) = self.read_position(&path)? {
+                self.paths = vec![path];
+                return Ok(Some(position));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns `None` for a missing or foreign file. An unreadable one is an error, because
     /// starting again would repeat writes.
-    pub fn load_position(&self) -> Result<Option<ImportPosition>> {
-        let text = match fs::read(&self.path) {
+    fn read_position(&self, path: &Path) -> Result<Option<ImportPosition>> {
+        let text = match fs::read(path) {
             Err(error) if is_absent(&error) => return Ok(None),
             text => text?,
         };
         let content = serde_json::from_slice::<Content>(&text).ok();
         let Some(content) = content.filter(|c| c.checksum == c.compute_checksum()) else {
-            let path = self.path.display();
+            let path = path.display();
             let message = format!("{path} is damaged; delete it to import every record again");
             return Err(io::Error::other(message).into());
         };
         Ok((content.identity == self.identity).then_some(content.position))
     }
 
-    /// Replaces the file atomically and durably.
+    /// Creates the file at the first writable path. Call it before the import's first write.
+    pub fn create_file(&mut self, position: ImportPosition) -> Result<()> {
+        let mut causes = String::new();
+        while !self.paths.is_empty() {
+            let Err(error) = self.save(position.clone()) else {
+                self.paths.truncate(1);
+                return Ok(());
+            };
+            causes += &format!("{error}; ");
+            // The file exists if only the sync of its directory has failed.
+            _ = self.remove_file();
+            self.paths.remove(0);
+        }
+        Err(Error::Precondition(format!(
+            "{causes}an import needs a checkpoint file, so set XDG_STATE_HOME to a writable directory"
+        )))
+    }
+
+    /// Replaces the loaded or created file atomically and durably.
     pub fn save(&self, position: ImportPosition) -> Result<()> {
         let mut content = Content { identity: self.identity.clone(), position, checksum: None };
         content.checksum = content.compute_checksum();
         let text = serde_json::to_vec(&content).expect("the content has only JSON types");
-        Ok(epochkv_storage::replace_file(&self.path, &text)?)
+        Ok(epochkv_storage::replace_file(&self.paths[0], &text)?)
     }
 
     pub fn remove_file(&self) -> Result<()> {
-        match fs::remove_file(&self.path) {
+        match self.find_path().map_or(Ok(()), fs::remove_file) {
             Err(error) if !is_absent(&error) => Err(error.into()),
             _ => Ok(()),
         }

@@ -45,6 +45,8 @@ pub struct ImportOptions {
     pub max_rate: Option<NonZeroU64>,
     /// The file that lets an interrupted import skip the records that it has written.
     pub checkpoint_path: Option<PathBuf>,
+    /// The directory for that file if `checkpoint_path` is `None` or not writable.
+    pub state_directory: Option<PathBuf>,
     /// `None` stops the import at such a record.
     pub uncertain_record_action: Option<UncertainRecordAction>,
 }
@@ -155,13 +157,16 @@ pub async fn import_records(
         content_hash: format!("{content_hash:032x}"),
         overwrites: options.overwrites,
     };
-    let checkpoint = options.checkpoint_path.clone().map(|path| Checkpoint::new(path, identity));
-    let position = checkpoint.as_ref().map_or(Ok(None), Checkpoint::load_position)?;
+    let mut checkpoint = Checkpoint::new(options, identity);
+    let position = checkpoint.load_position()?;
     let is_resumed = position.is_some();
     let position = position.unwrap_or_default();
     let (record_count, resumed_count) = (record_hashes.len() as u64, position.finished_count);
-    if is_resumed {
-        progress.report_notice(&format!("resuming after {resumed_count} finished records"));
+    if let Some(path) = checkpoint.find_path().filter(|_| is_resumed) {
+        let path = path.display();
+        progress.report_notice(&format!(
+            "resuming after {resumed_count} finished records, from {path}"
+        ));
     }
     split_ranges(admin, sample, progress).await;
     let mut records = source.read_checked_records(record_hashes)?;
@@ -181,7 +186,7 @@ pub async fn import_records(
         Err(error) if writer.may_have_effect => return Err(Error::Incomplete(Box::new(error))),
         outcome => outcome,
     };
-    if let Some(Err(error)) = writer.checkpoint.as_ref().map(Checkpoint::remove_file) {
+    if let Err(error) = writer.checkpoint.remove_file() {
         progress.report_notice(&format!("{error}; delete it before importing the file again"));
     }
     outcome?;

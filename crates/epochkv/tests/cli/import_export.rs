@@ -121,6 +121,36 @@ async fn interrupt_import(options: &str) -> Runner {
     runner
 }
 
+/// The long name leaves no room for the extension `.progress`, so that file cannot be created, even by root.
+#[tokio::test]
+async fn import_without_a_checkpoint_beside_its_input_resumes_from_the_state_directory() {
+    let long_name = "a".repeat(250);
+    for input in ["-", &long_name] {
+        let runner = Runner::start(1).await;
+        runner.write_file(&long_name, create_counter_csv(1_000));
+        let create_command = |options| {
+            let mut command = runner.create_command(format!("import {input} {options}"));
+            command.stdin(File::open(runner.get_path(&long_name)).unwrap());
+            command
+        };
+        run_command(create_command("").env("XDG_STATE_HOME", "/dev/null"), 3)
+            .assert_error_contains("set XDG_STATE_HOME");
+        assert_eq!(runner.run_json("scan", 0), json!([]));
+
+        let mut import = create_command("--max-rate 10").spawn().unwrap();
+        let is_written =
+            async || runner.create_command("get cap/000000").output().unwrap().status.success();
+        common::wait_until("the first record is written", is_written).await;
+        import.kill().unwrap();
+        import.wait().unwrap();
+        runner.run_line("del cap/000000", 0);
+        run_command(&mut create_command(""), 0);
+        runner.run_line("get cap/000000", 1);
+        assert_eq!(runner.run_line("scan", 0).get_text().lines().count(), 999);
+        assert_eq!(runner.get_path("state/epochkv").read_dir().unwrap().count(), 0);
+    }
+}
+
 #[tokio::test]
 async fn resumed_import_does_not_undo_a_delete() {
     for options in ["", "--overwrite"] {

@@ -65,6 +65,7 @@ impl Runner {
     /// Returns a command whose arguments are the words of `line`.
     pub fn create_command(&self, line: impl AsRef<str>) -> Command {
         let mut command = common::create_client_command(&self.cluster);
+        command.env("XDG_STATE_HOME", self.get_path("state"));
         command.current_dir(&self.directory).args(line.as_ref().split_whitespace());
         command
     }

@@ -57,6 +57,24 @@ async fn node_keeps_its_data_across_sigterm_and_refuses_growth_on_a_full_disk() 
     client.delete("key").await.unwrap();
 }
 
+#[tokio::test]
+async fn init_is_refused_after_a_reboot_without_the_volume() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let mut command = create_node_command(directory.path(), ports.get_base_port(), "");
+    command.env("XDG_STATE_HOME", directory.path().join("state")).stderr(Stdio::null());
+    let options = create_client_options(ports.get_base_port());
+    let mut node = Process::spawn(&mut command);
+    initialize_cluster(&AdminClient::new(options.clone()).unwrap(), None).await.unwrap();
+    Client::connect(options.clone()).await.unwrap().put("key", "value").await.unwrap();
+    assert!(node.stop(Signal::TERM).await.success());
+    for name in ["data", "markers"] {
+        std::fs::remove_dir_all(directory.path().join(name)).unwrap();
+    }
+    let _node = Process::spawn(&mut command);
+    let error = initialize_cluster(&AdminClient::new(options).unwrap(), None).await.unwrap_err();
+    assert!(error.to_string().contains("volume is mounted"), "{error}");
+}
+
 #[test]
 fn failed_init_is_refused_only_if_no_node_took_the_genesis() {
     const TOKEN: &str = "0123456789abcdef";

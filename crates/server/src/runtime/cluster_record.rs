@@ -9,6 +9,8 @@ use epochkv_consensus::NodeId;
 pub struct ClusterRecord {
     path: PathBuf,
     cluster_id: Option<u64>,
+    /// The record in the state directory. The marker directory is normally in memory, and empty after a reboot.
+    durable_copy: Option<Box<Self>>,
 }
 
 impl ClusterRecord {
@@ -31,11 +33,15 @@ impl ClusterRecord {
         let cluster_id = cluster_id
             .or_else(|error| if has_cluster { Ok(None) } else { Err(error) })
             .map_err(|error| io::Error::other(format!("{path:?}: {error}")))?;
-        Ok(Self { path, cluster_id })
+        Ok(Self { path, cluster_id, durable_copy: None })
+    }
+
+    pub fn set_durable_copy(&mut self, copy: Self) {
+        self.durable_copy = Some(Box::new(copy));
     }
 
     pub fn get_cluster_id(&self) -> Option<u64> {
-        self.cluster_id
+        self.cluster_id.or_else(|| self.durable_copy.as_ref()?.cluster_id)
     }
 
     /// Writes the running node's `cluster_id`, if it has one and the record differs.
@@ -43,6 +49,13 @@ impl ClusterRecord {
         if let Some(id) = cluster_id.filter(|_| cluster_id != self.cluster_id) {
             epochkv_storage::replace_file(&self.path, format!("{id}\n").as_bytes())?;
             self.cluster_id = cluster_id;
+        }
+        // A full or read-only system disk must not stop a node whose data is elsewhere.
+        if let Some(Err(error)) =
+            self.durable_copy.as_mut().map(|copy| copy.update_file(cluster_id))
+        {
+            tracing::warn!(%error, "the record of the cluster ID will not survive a reboot");
+            self.durable_copy = None;
         }
         Ok(())
     }

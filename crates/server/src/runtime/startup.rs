@@ -119,8 +119,20 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
     let (mut node, storage, worker) =
         epochkv_node::open_node(config.get_node_config(), boot, data, marker, clock::get_time())?;
     let has_cluster = node.get_status().cluster_id.is_some();
-    let record = ClusterRecord::read(&marker_directory, config.id, &name, has_cluster)
-        .map_err(convert_error)?;
+    let read_record = |directory: &std::path::Path| {
+        ClusterRecord::read(directory, config.id, &name, has_cluster).map_err(convert_error)
+    };
+    let mut record = read_record(&marker_directory)?;
+    // A node with its own `marker_directory` writes to no other place unless its environment names one.
+    if config.marker_directory.is_none() || machine::find_state_home().is_some() {
+        match &machine::create_state_directory(Some(&data_directory)) {
+            Ok(directory) => record.set_durable_copy(read_record(directory)?),
+            Err(error) => tracing::warn!(
+                %error,
+                "the record of the cluster ID will not survive a reboot; set XDG_STATE_HOME to a writable directory"
+            ),
+        }
+    }
     node.set_previous_cluster_id(record.get_cluster_id());
     Ok((node, storage, worker, record))
 }
