@@ -12,5 +12,13 @@ FA26, the import half of FC10, and two later finds, all by independent tests of 
 
 **Cost.** The check takes 24 bytes per record instead of 16. A title that fills both the key and the value column must be removed.
 
-**Limits.** A record with an empty value above the header looks like a title. A file that is cut at a line end, or inside the last column of
-a header without `encoding`, looks complete.
+**No fix is possible** for three cases. In each, one sequence of bytes is both a faulty file and one that must import, and the import has no other input.
+
+| Bytes | The faulty file | The valid file |
+|---|---|---|
+| `key,value⏎seats,50` | `seats,5000⏎`, cut in its value | The value 50 without a final line end, which RFC 4180 permits and editors save |
+| `key,value⏎a,1⏎` | Two records, cut at the line end | One record |
+| `booking,⏎key,value⏎seats,5⏎` | The record `booking` with an empty value, sorted above the header | The title "booking" in a spreadsheet's first cell, padded to two columns |
+
+An export could end with a row that counts its records, but other programs and earlier releases would read that row as a record, and its absence proves nothing about a file from elsewhere.
+Rejecting a title if the rows are sorted would reject `Capacity` above keys that start with `port/`.

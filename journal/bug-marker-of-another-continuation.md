@@ -20,6 +20,10 @@ backup from the upgrade would match it.
 **Still open.** A copy that keeps the cluster's name and its peer addresses cannot be distinguished from the cluster itself. A marker is also read and
 written without the new fields by earlier releases. Give such a copy a `marker_directory` of its own.
 
+No fix is possible, because two histories give a start the same directory, configuration and marker. In both, the directory at path P is copied to Q, and the node runs on Q
+and acknowledges writes. It then starts on P. If Q was a test, P is right. If Q was a move to a new disk, P is a rollback, and trusting it loses those writes.
+Calling P unverified would lose them too if a second node did the same. The node refuses, and `salvage` can still read P.
+
 **Tests.** `copy_of_the_cluster_does_not_reject_the_original` and `right_volume_is_not_rejected_after_an_older_copy_has_outgrown_it`, in
 the node's tests. Both fail without the fix, and both check that a real rollback is still found.
 

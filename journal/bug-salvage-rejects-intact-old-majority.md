@@ -16,6 +16,9 @@
 | The other directory of the majority | It need not have a write that the cut log and the absent member acknowledged. |
 | Counting only a cut within a frame or a sector | An interrupted copy usually ends at a sector, and most frames have one sector. It would give status 0 without acknowledged writes again. |
 
+So no fix is possible. Nodes 1 and 2 end at a frame boundary in both of two histories. In the first, all nodes stopped there. In the second, nodes 1 and 3 then acknowledged a write
+in one more frame, and node 1's copy was cut before that frame. `salvage` of nodes 1 and 2 reads the same bytes, and status 0 is wrong in the second. Logs of this release do not have the problem.
+
 The check stays, because the earlier bug, a silent loss, was worse than a false status 1. One more member's directory gives status 0.
 
 **Test.** `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` in the upgrade suite is expected to fail.

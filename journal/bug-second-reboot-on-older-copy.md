@@ -13,6 +13,9 @@ Found by a third independent test of the trust levels, by a model. It is a gap o
 **Still open.** If no peer and no operator has proved the rollback, as when all machines rebooted both times, the copy cannot be distinguished from the right log. Reboot
 before the first start on the right volume.
 
+No fix is possible. Let A and B be two continuations of one log, where B is longer, ran last and has the marker, and the node now starts on A. In one history B began as an older copy by mistake, and A is right.
+In the other the operator restored B deliberately, clients have had writes acknowledged on it, and A is the stale volume. Every file and marker is the same in both, and serving from A loses writes in the second.
+
 **Test.** `right_volume_is_not_rejected_after_a_second_reboot_on_a_rejected_copy`.
 
 **Cost.** None.

@@ -17,3 +17,5 @@ the directory unverified, like a possible rollback, so it cannot prove that a wr
 **Cost.** About 11 bytes per file in each checkpoint. A version 1 node that was stopped during a checkpoint starts as after a reboot.
 
 **Limit.** The checkpoint of an earlier version has no boots. Until its first checkpoint at version 4, a node accepts a wrong file of its own, or a version 1 file of a peer, that has exactly the listed position.
+An earlier release's checkpoint holds only that position, so it is the same for both files. Rejecting a file whose boot the metadata does not list was considered. It would also discard the sound files that a start
+keeps after damage to the log, whose boots are lost, and it misses a copy that was taken while its boot ran. A separate file with the boots would cover only this release's checkpoints below version 4, and was not built.
