@@ -205,3 +205,20 @@ fn process_resumed_from_an_older_image_rejects_its_peers_echoes() {
     let result = image.nodes[*index].handle_frame(frame);
     assert!(matches!(result, Err(epochkv_node::FrameError::ResumedImage { .. })), "{result:?}");
 }
+
+/// The image's clock continues at the true time, so no echo of its later life is in its future.
+#[test]
+fn process_resumed_with_a_corrected_clock_is_stopped_by_a_peer_that_knows_a_later_position() {
+    let (mut image, mut cluster) = (start_busy_cluster(4), start_busy_cluster(40));
+    std::mem::swap(&mut cluster.nodes[0], &mut image.nodes[0]);
+    std::mem::swap(&mut cluster.storages[0], &mut image.storages[0]);
+    // The connections of the later life are lost.
+    cluster.frames.clear();
+    cluster.now_us += 1_000_000;
+    let error = (0..100).find_map(|_| {
+        cluster.run_step();
+        let mut frames = cluster.frames.extract_if(.., |(index, _)| *index == 0);
+        frames.find_map(|(_, frame)| cluster.nodes[0].handle_frame(&frame).err())
+    });
+    assert!(matches!(error, Some(epochkv_node::FrameError::ResumedImage { .. })), "{error:?}");
+}

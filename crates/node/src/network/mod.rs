@@ -391,6 +391,9 @@ impl Links {
         now_us: u64,
     ) -> Arrival {
         let peer = self.peers.entry(sender).or_default();
+        if self.cluster_version >= ClusterVersion::V4 && peer.detect_resumed_image(header) {
+            return Arrival::default();
+        }
         let handshake = peer.handle_endpoint(header.source);
         if handshake == Handshake::Stale {
             return Arrival::default();

@@ -23,6 +23,10 @@ const LOCAL_ECHO_TIMEOUT_US: u64 = 150_000;
 /// The time after an echo before a forwarded request asks for another one.
 const LOCAL_ECHO_INTERVAL_US: u64 = 20_000;
 
+/// The echo to a resumed memory image. No process has reached this time, so it exits with
+/// [`crate::FrameError::ResumedImage`].
+const RESUMED_IMAGE_ECHO_US: u64 = u64::MAX;
+
 /// Buffers above their limit must shrink, or be acknowledged completely, within this time.
 const DRAIN_INTERVAL_US: u64 = 1_500_000;
 
@@ -54,6 +58,8 @@ pub(crate) struct Peer {
     overflow: Option<BufferSample>,
     pub(super) log_position: LogPosition,
     previous_positions: PreviousPositions,
+    /// Whether the peer's current boot has been resumed from an older memory image.
+    is_resumed_image: bool,
     processing_delay_ms: u16,
     pub(super) monitored_until_us: u64,
     pub(super) echoes_until_us: u64,
@@ -256,6 +262,20 @@ impl Peer {
         self.previous_positions.send_positions(&mut self.channels[Channel::Control as usize]);
     }
 
+    /// Returns whether `header` is from a boot that has sent a lower log position at a later time. That boot has forgotten
+    /// records and perhaps votes, so none of its frames may count.
+    pub(super) fn detect_resumed_image(&mut self, header: &LinkHeader) -> bool {
+        if self.get_boot() != Some(header.source.boot) {
+            return false;
+        }
+        self.is_resumed_image |= header.heartbeat.is_some_and(|heartbeat| {
+            heartbeat.log_position < self.log_position
+                && self.received.is_some_and(|(sent_at_us, _)| sent_at_us < heartbeat.sent_at_us)
+        });
+        self.channels[Channel::Control as usize].must_send |= self.is_resumed_image;
+        self.is_resumed_image
+    }
+
     pub(super) fn handle_endpoint(&mut self, source: Endpoint) -> Handshake {
         let Some(remote) = self.remote else {
             // No body has been sent yet, so the buffered ones are the start of this link.
@@ -274,6 +294,7 @@ impl Peer {
         // Boots are unordered, so a late frame can bring back a dead one. The new generation ensures that the live boot
         // then starts a new link too, rather than repeat messages that were already delivered.
         self.reset_channels();
+        self.is_resumed_image = false;
         self.previous_positions.add_position(remote.boot, std::mem::take(&mut self.log_position));
         (self.path, self.received, self.gossip, self.is_reachable, self.latest_echo_us) =
             Default::default();
@@ -337,7 +358,7 @@ impl Peer {
             let needs_promises = std::mem::take(&mut self.needs_promises);
             Heartbeat {
                 sent_at_us: now_us,
-                echo_us,
+                echo_us: if self.is_resumed_image { RESUMED_IMAGE_ECHO_US } else { echo_us },
                 hold_us,
                 promise,
                 log_position,

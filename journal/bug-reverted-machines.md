@@ -1,0 +1,37 @@
+# Reverted machines and two rollbacks can lose acknowledged writes
+
+FA31. Found by a review of the manual's admitted limits, by a model. One case is fixed.
+
+## A resumed memory image whose clock jumps forward
+
+**Symptom.** The process kept its boot ID, had forgotten its later votes, and was counted again. The only check was for an echo of a time that the process had not reached, and a
+guest clock that continues at the true time passes it.
+
+**Fix.** A heartbeat has its boot's log position, which only rises. A peer that gets a lower position with a later time ignores all further link frames of that boot. It answers with the highest possible
+echo, at which the process exits (cluster version 4). The peer keeps the later position, so its report makes the restarted node's replicas unusable.
+
+**Test.** `process_resumed_with_a_corrected_clock_is_stopped_by_a_peer_that_knows_a_later_position` in `crates/node/tests/malformed_frames.rs`. No test resumes a real virtual machine.
+
+**Limit.** The image is exposed only if a peer that knows a later position hears it before its log has grown to that position again. Until then it can vote among the other peers.
+
+**Cost.** One comparison per frame.
+
+## What no rule of the nodes can fix
+
+A range has the members A, B and C, and the value `old`. C is down, and B's machine is saved. In each pair of executions, every running node has the same disk, memory, marker and
+messages. So it answers alike in both: either with `old`, which is wrong in the first, or not at all, which stalls the second.
+
+| Case | First execution | Second execution | A stall in the second means |
+|---|---|---|---|
+| A reverted machine, or a resumed image | A and B acknowledge `new`. A fails. B is reverted with its memory. C starts. | Nothing is written. B is frozen from the save until the time of the revert. A fails. C starts. | The loss of one replica stops a range whose other two are intact. |
+| Two rollbacks | A and B acknowledge `new`, and both reboot on copies from before it. C starts. | A and B are off for the same time, and reboot. C starts. | No cluster serves after a power loss. |
+
+In the first row `new` is only on A, and in the second it exists nowhere. Both are the loss of a majority of the range's copies of that write, which the durability promise excludes.
+
+| Further evidence | Verdict |
+|---|---|
+| Peers' records of positions on disk | Only A saw the later position, and it is down or rolled back itself. |
+| A step between the wall clock and the boot clock, or against the peers' clocks | The frozen machine of the second execution has the same step. Distrusting it would make a bare majority wait after any freeze or clock step, which the fault model allows. Not built. |
+| The VM generation ID, or a counter in a TPM | It would tell the first row's executions apart, on platforms that have one. Not built: it needs access to a device, and no test here can revert a virtual machine. |
+
+The expected failures are `machine_reverted_with_marker.py` and `two_undetected_rollbacks.py` in `tests/known_issues/tools/`.
