@@ -18,7 +18,8 @@ The floor and the sets go to the ranges that the replicas confirm before and aft
 found by reading, and no test shows it.
 
 **Not recoverable.** An existing backup by `9e211bb` does not show that permanent IDs were removed. One without sets does not show IDs that were
-created and expired under clocks that were ahead of the target's.
+created and expired under clocks that were ahead of the target's. Such a backup has only keys and remaining records. It is equal whether `booking-1` wrote a key and was removed, or an ID that has
+since expired made that write, so a restore cannot tell whether *cancelled* is true for `booking-1`. `request-id remove --repeat-version-2` on the restored cluster supplies that fact.
 
 **Tests.** `request_ids/restores.rs`, and in `upgrade/stored_data.rs` `backup_that_would_lack_the_removed_ids_is_refused` and
 `backup_of_the_previous_release_expires_the_earlier_ids_that_it_lacks`. The script that showed the older client's loss requires its `backup` to

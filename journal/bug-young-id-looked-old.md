@@ -9,13 +9,15 @@ restarted during a backward jump.
 
 **Fix.** No sample of clocks short of all of them excludes every minority, and a starting node has nothing to compare with. But the error shows when it is
 corrected. Until then the removal uses the earliest time of any node, which is the slow one. Each node now stores the forward jumps of its time in its
-metadata (cluster version 4), and the removal lowers its cutoff for permanent IDs by the jumps since that cutoff. A restart counts as a jump if the previous
-process gave stamps under clocks that never settled.
+metadata (cluster version 4), and the removal lowers its cutoff for permanent IDs by the jumps since that cutoff. A correction while the nodes are down cannot be told from a
+downtime, so a restart counts as a jump too, from the last time that the previous process stored. At first that held only for clocks that had never settled, and settled slow clocks
+that were corrected during a restart still aged an ID by a day.
 
-**Limit.** The evidence is on the nodes that saw the correction, so one of them must answer the command. Clocks that were behind until they settled, and
-that are corrected while all nodes of a copyset are down, look like a downtime.
+**Limit.** The evidence is in the directories of the nodes that had the slow time, so one of them must answer the command. Before its clocks first settle, only a node that
+gave a stamp stores its time.
 
-**Tests.** `correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart` and `restart_that_corrects_unsettled_clocks_does_not_age_an_id` in
+**Tests.** `correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart`, `restart_that_corrects_unsettled_clocks_does_not_age_an_id` and
+`restart_that_corrects_settled_clocks_does_not_age_an_id` in
 `crates/epochkv/tests/request_ids/removal.rs`, and those of `crates/api/src/clock_jumps.rs`.
 
-**Cost.** After a forward jump, removals keep IDs for longer by its size. Until its clocks have settled, a node that takes permanent IDs logs its metadata every 5 s.
+**Cost.** After a forward jump, removals keep IDs for longer by its size, and after a restart by the node's downtime plus up to a minute. A node logs its metadata once a minute. Until its clocks have settled, a node that takes permanent IDs logs its metadata every 5 s.

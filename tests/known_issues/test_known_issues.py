@@ -39,7 +39,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/init_after_reboot_without_volumes.py",
     "tools/machine_reverted_with_marker.py",
     "tools/remnants_need_disk_space.py",
-    "tools/removal_after_offline_clock_correction.py",
     "tools/resent_write_without_id.py",
     "tools/salvage_damaged_last_frame.py",
     "tools/salvage_older_copy.py",

@@ -1,8 +1,8 @@
 //! What a node remembers about the times that it gave to permanent request IDs, so that none looks older than it is.
 //!
 //! Clocks that are behind cannot be recognized until they are corrected. So the node stores each forward jump of its time,
-//! and a removal counts no jump as a part of an ID's age. A restart can hide the correction, so it counts as a jump if the
-//! previous process gave stamps under clocks that never settled.
+//! and a removal counts no jump as a part of an ID's age. A restart can hide the correction, which then looks like a downtime.
+//! So the time since the previous process last stored its own counts as a jump too.
 
 use std::ops::Range;
 
@@ -11,8 +11,10 @@ use serde::{Deserialize, Serialize};
 
 /// The time has jumped if it differs from the monotonic clock's prediction by more than this.
 const MAX_DRIFT_S: u32 = 15;
-/// How far [`StampHistory::unsettled_stamp_s`] may be behind the latest stamp.
+/// How far [`StampHistory::last_time_s`] may be behind the latest stamp under unsettled clocks.
 const MAX_STAMP_LAG_S: u32 = 5;
+/// How far it may be behind the node's time. A restart adds the lag to its jump, which only keeps IDs for longer.
+const MAX_TIME_LAG_S: u32 = 60;
 
 /// Above this count, the oldest of [`StampHistory::abandoned_times`] is forgotten.
 const MAX_ABANDONED_COUNT: usize = 8;
@@ -21,9 +23,9 @@ const MAX_ABANDONED_COUNT: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StampHistory {
     pub jumps: ClockJumps,
-    /// The time of the latest stamp that the clocks have not confirmed by settling.
-    unsettled_stamp_s: Option<u32>,
-    /// The Unix seconds that the clocks showed during forward jumps that ended before they settled. IDs were generated at them.
+    /// A recent stamp time, from the node's first stamp or first settled clocks on.
+    last_time_s: Option<u32>,
+    /// The Unix seconds that the clocks showed during forward jumps, or before backward jumps, without having settled. IDs were generated at them.
     pub abandoned_times: Vec<Range<u32>>,
 }
 
@@ -50,18 +52,16 @@ impl StampHistory {
     pub fn advance_time(&self, now: StampTime) -> Option<Self> {
         let mut next = self.clone();
         if now.has_jumped() {
-            let from_s = now.predicted_s.or(self.unsettled_stamp_s);
+            let from_s = now.predicted_s.or(self.last_time_s);
             let from_s = from_s.filter(|from_s| from_s.abs_diff(now.time_s) > MAX_DRIFT_S);
             next.jumps.record_jump(from_s.unwrap_or(now.time_s), now.time_s);
             // A jump that is dated earlier depends on these clocks like a stamp, so their correction must be stored too.
-            let has_stamp =
-                self.unsettled_stamp_s.is_some() || self.jumps.has_jump_after(now.time_s);
-            next.unsettled_stamp_s = has_stamp.then_some(now.time_s);
+            let has_stamp = self.last_time_s.is_some() || self.jumps.has_jump_after(now.time_s);
+            next.last_time_s = has_stamp.then_some(now.time_s);
         }
-        if now.is_settled {
-            next.unsettled_stamp_s = None;
-        } else if now.is_behind {
-            next.unsettled_stamp_s.get_or_insert(now.time_s);
+        let is_outdated = |time_s: u32| time_s.abs_diff(now.time_s) > MAX_TIME_LAG_S;
+        if next.last_time_s.map_or(now.is_settled || now.is_behind, is_outdated) {
+            next.last_time_s = Some(now.time_s);
         }
         (next != *self).then_some(next)
     }
@@ -69,8 +69,8 @@ impl StampHistory {
     /// Returns the history after a stamp at `now`, if it changes.
     pub fn record_stamp(&self, now: StampTime) -> Option<Self> {
         let is_recent = |stamp_s: u32| stamp_s.abs_diff(now.time_s) <= MAX_STAMP_LAG_S;
-        (!now.is_settled && !self.unsettled_stamp_s.is_some_and(is_recent))
-            .then(|| Self { unsettled_stamp_s: Some(now.time_s), ..self.clone() })
+        (!now.is_settled && !self.last_time_s.is_some_and(is_recent))
+            .then(|| Self { last_time_s: Some(now.time_s), ..self.clone() })
     }
 
     /// Returns the history with `times` among its abandoned times.
@@ -79,5 +79,23 @@ impl StampHistory {
         next.abandoned_times.insert(0, times);
         next.abandoned_times.truncate(MAX_ABANDONED_COUNT);
         next
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restart_counts_as_a_jump_of_the_downtime_and_not_of_the_uptime() {
+        let mut history = StampHistory::default();
+        let running = (10_000..=20_000).map(|time_s| (time_s, Some(time_s)));
+        for (time_s, predicted_s) in running.chain([(50_000, None)]) {
+            let is_settled = predicted_s.is_some();
+            let now = StampTime { time_s, predicted_s, is_settled, is_behind: false };
+            history = history.advance_time(now).unwrap_or(history);
+        }
+        let stamp_s = history.jumps.get_lowest_stamp_s(50_000);
+        assert!((20_000 - MAX_TIME_LAG_S..=20_000).contains(&stamp_s), "stamp_s {stamp_s}");
     }
 }

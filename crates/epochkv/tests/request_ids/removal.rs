@@ -199,6 +199,16 @@ async fn restart_that_corrects_unsettled_clocks_does_not_age_an_id() {
 }
 
 #[tokio::test]
+async fn restart_that_corrects_settled_clocks_does_not_age_an_id() {
+    let cluster = TestCluster::start(1, &["clock_settling_ms=1"]).await;
+    // The clocks settle at the node's second tick, and the switch of a verification starts at a tick.
+    cluster.run_successfully("cluster verify");
+    let result = cluster.run_successfully("add seats 1 --request-id booking-1");
+    cluster.restart_with_offset(3_600).await;
+    assert_young_id_stays(&cluster, result).await;
+}
+
+#[tokio::test]
 async fn second_start_with_slow_clocks_does_not_age_an_id() {
     let cluster = TestCluster::start(1, &[]).await;
     let result = cluster.run_successfully("add seats 1 --request-id booking-1");
