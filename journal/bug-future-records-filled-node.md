@@ -13,7 +13,7 @@ and their IDs never execute.
 **Rejected.** Generating IDs from the trusted time removes the cause. But when a forward jump is the correction, nodes follow it at different moments, up to ten minutes
 apart after a restart, and would answer each other's generated IDs as expired.
 
-**Limit.** The coordinator must have seen the jump and its end in one process. Nodes that start with fast clocks trust them, and their records stay.
+**Limit.** The coordinator must have seen the jump and its end in one process. A [later fix](bug-future-records-other-lifetimes.md) covers nodes that start with fast clocks.
 
 **Tests.** `records_from_a_forward_jump_do_not_keep_a_node_full` in `crates/epochkv/tests/request_ids/clock_jumps.rs`, and
 `abandoned_times_lose_their_records_and_stay_expired` in `crates/kv/tests/retention.rs`.

@@ -1,9 +1,18 @@
-# Records of a forward jump with many or long lifetimes keep a cluster full
+# Records of fast clocks with many or long lifetimes, or from a start, kept a cluster full
 
-Open; a remainder of row FB6. Found by an independent test of the fixes, by a model.
+A remainder of row FB6. Found by independent tests of the fixes, by models.
 
-After a jump of 3 s, writes were still refused 166 s later if the IDs had nine lifetimes, or one of a day. [The fix](bug-other-future-records-filled-node.md) adds one expired interval
-per lifetime of up to an hour, and at most eight. By reading, those eight then also prevent a later abandonment. No further fix has been tried. One would abandon by creation time,
-with one interval per jump.
+**Symptom.** After a jump of 3 s, writes were still refused 166 s later if the IDs had nine lifetimes, or one of a day. The same happened if the nodes had started with the fast clocks.
 
-The expected failure is `tests/known_issues/core/future_records_other_lifetimes.py`.
+**Cause.** [The earlier fix](bug-other-future-records-filled-node.md) spent a range's seven free intervals on the shortest lifetimes, and on none above an hour. A node stored only the times
+after a forward jump that it had seen.
+
+**Fix.** A full range abandons the most frequent lifetime first, of any length. A node also stores the times since its start if a backward step ends them before they have settled.
+
+**Tests.** `records_with_a_long_lifetime_from_a_forward_jump_do_not_keep_a_node_full`, `records_with_many_lifetimes_from_a_forward_jump_do_not_keep_a_node_full` and
+`records_from_a_start_with_fast_clocks_do_not_keep_a_node_full` in `crates/epochkv/tests/request_ids/clock_jumps.rs`.
+
+**Cost.** Each search reads up to 20,000 further records. If right clocks wrongly jump back by over an hour soon after a start and settle there, a full range gives up the results of the IDs since that start.
+
+**Open.** The records stay if they are spread over more than seven distant lifetimes, or if the fast clocks settle or are corrected while the nodes are down. Abandoning by creation time
+would fix the first, and needs a new field in stores and backups. The expected failures are `future_records_other_lifetimes.py` and `fast_clocks_at_start_fill_node.py` in `tests/known_issues/core/`.

@@ -47,8 +47,10 @@ pub(crate) struct WallClock {
     stamp_offset_ms: Option<i64>,
     /// The monotonic time since which [`Self::get_request_id_time_ms`] has a result.
     has_time_since_us: Option<u64>,
-    /// The Unix seconds that the clocks have shown since a forward jump that has not settled.
+    /// The Unix seconds that the clocks have shown since a start or a jump that has not settled.
     unsettled_times: Option<Range<u32>>,
+    /// Whether those follow a forward jump.
+    has_jumped_forward: bool,
     pub expired_times: ExpiredTimes,
 }
 
@@ -102,13 +104,16 @@ impl WallClock {
     }
 
     /// Runs at each tick. Returns the Unix seconds that the clocks showed during a forward jump, when a step in either
-    /// direction, or a gap in the readings, has ended it before it settled.
+    /// direction, or a gap in the readings, has ended it before it settled. A node trusts the clocks that it starts with,
+    /// so their times count only if a backward step ends them.
     pub fn take_abandoned_times(&mut self, now_us: u64) -> Option<Range<u32>> {
         let time_s = convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?);
         let max_drift_s = (MAX_DRIFT_MS / 1000) as u32;
         let ended = self.unsettled_times.take_if(|times| times.end.abs_diff(time_s) > max_drift_s);
         let start_s = self.unsettled_times.take().map_or(time_s, |times| times.start);
-        if self.get_stamp_time(now_us)?.is_behind {
+        let ended = ended.filter(|times| self.has_jumped_forward || times.end > time_s);
+        self.has_jumped_forward = self.get_stamp_time(now_us)?.is_behind;
+        if !self.is_settled {
             self.unsettled_times = Some(start_s..time_s);
         }
         ended
@@ -139,6 +144,13 @@ impl WallClock {
     /// limits it, because the peers' readings show a correction up to a second late.
     pub fn get_command_time_s(&self, wall_ms: u64, now_us: u64) -> u32 {
         self.get_trusted_s(now_us).unwrap_or(0).min(convert_to_unix_s(wall_ms, 0))
+    }
+
+    /// Returns the Unix seconds that have passed by the trusted time and not by this node's `wall_ms`. Either its clock is
+    /// behind, or the peers' readings are from before a correction, so it cannot judge an ID that expires at those times.
+    pub fn find_disputed_times(&self, wall_ms: u64, now_us: u64) -> Option<Range<u32>> {
+        Some(convert_to_unix_s(wall_ms, 0)..self.get_trusted_s(now_us)?)
+            .filter(|times| !times.is_empty())
     }
 
     /// Takes the offsets of the clocks that have reported. Fewer than `min_quorum_size` decide nothing.
@@ -285,6 +297,20 @@ mod tests {
         assert_eq!(clock.find_steady_time_s(duration_us, 30_000_000), Some(1_800_000_032));
         clock.record_offsets(vec![TRUE_OFFSET_MS - 14_000], 1, 31_000, SETTLING_MS);
         assert_eq!(clock.find_steady_time_s(duration_us, 60_000_000), None);
+    }
+
+    #[test]
+    fn times_of_a_start_are_abandoned_only_by_a_backward_step_before_they_settle() {
+        let find_abandoned_times = |step_ms: i64, settling_ms| {
+            let mut clock = WallClock::default();
+            [(0, 0), (5_000, 0), (6_000, step_ms)].into_iter().find_map(|(now_ms, error_ms)| {
+                clock.record_offsets(vec![TRUE_OFFSET_MS + error_ms], 1, now_ms, settling_ms);
+                clock.take_abandoned_times(now_ms * 1000)
+            })
+        };
+        assert_eq!(find_abandoned_times(-HOUR_MS, SETTLING_MS), Some(1_800_000_000..1_800_000_005));
+        assert_eq!(find_abandoned_times(HOUR_MS, SETTLING_MS), None);
+        assert_eq!(find_abandoned_times(-HOUR_MS, 1_000), None);
     }
 
     #[test]

@@ -1,6 +1,6 @@
-"""Request records from nodes that started with fast clocks stay after the correction, so the nodes remain full.
+"""Request records from nodes that started with fast clocks stay if the clocks are corrected during a restart.
 
---control lets the running nodes see the forward jump.
+--control corrects the clocks while the nodes run.
 """
 
 import time
@@ -20,17 +20,19 @@ def test_future_records(cluster):
     cluster.create_nodes(1)
     cluster.initialize_cluster(1)
     node = cluster.nodes[1]
-    if not IS_CONTROL:
-        node.stop_process()
+    node.stop_process()
     node.set_wall_offset(YEAR_S)
-    if not IS_CONTROL:
-        node.start_process()
+    node.start_process()
     time.sleep(2)
     commands = [("SET", f"key-{index}", "1") for index in range(500)]
     assert wait_until(lambda: any(map(is_full, node.run_pipeline(commands))), 15, 0), (
         "the node was not full within 15 s"
     )
+    if not IS_CONTROL:
+        node.stop_process()
     node.set_wall_offset(0)
+    if not IS_CONTROL:
+        node.start_process()
     write_log("the node is full, and its clock is corrected")
     wait_until(lambda: node.run_redis("SET", "key-0", "2") == "OK", 35, 1)
     reply = node.run_redis("SET", "key-0", "2")

@@ -1,18 +1,14 @@
-"""Request records from a short forward clock jump still keep the cluster full.
+"""Request records from a short forward clock jump keep the cluster full if their IDs have many distant lifetimes.
 
-Usage: future_records_other_lifetimes.py [--control] [--day]
-By default, 1 write each has an ID with one of 8 lifetimes below an hour, and the others have the default of an hour.
-  --day      all IDs have a lifetime of one day
-  --control  leaves out the 8 writes; with --day, the clocks stay right, and the same removal frees the records
+--control gives all IDs one lifetime.
 """
 
-import sys
 import time
 
 from harness import IS_CONTROL, RedisError, create_uuid7, run_test, wait_until, write_log
 
-YEAR_S, RECOVERY_TIMEOUT_S, USES_DAY = 365 * 86400, 150, "--day" in sys.argv
-OTHER_LIFETIMES_S = [30, 180, 300, 600, 900, 1200, 1800, 2700]
+YEAR_S, RECOVERY_TIMEOUT_S = 365 * 86400, 150
+LIFETIMES_S = [3600 if IS_CONTROL else 300 * (index + 1) for index in range(500)]
 
 
 def is_full(reply):
@@ -24,7 +20,7 @@ def test_future_records(cluster):
     cluster.settings.update(max_data_bytes=1 << 20, horizon_interval_ms=1000)
     cluster.create_nodes(3, 3)
     cluster.initialize_cluster(3)
-    node, offset_s = cluster.nodes[1], 0 if IS_CONTROL and USES_DAY else YEAR_S
+    node, offset_s = cluster.nodes[1], YEAR_S
 
     def create_write(index, lifetime_s):
         return (
@@ -41,13 +37,10 @@ def test_future_records(cluster):
         member.set_wall_offset(offset_s)
     start_time, write_count = time.monotonic(), 0
     time.sleep(2)
-    if not IS_CONTROL and not USES_DAY:
-        replies = node.run_pipeline([create_write(0, lifetime_s) for lifetime_s in OTHER_LIFETIMES_S])
-        assert set(replies) == {"OK"}, replies
     while not any(
         map(
             is_full,
-            replies := node.run_pipeline([create_write(index, 86400 if USES_DAY else 3600) for index in range(500)]),
+            replies := node.run_pipeline([create_write(index, LIFETIMES_S[index]) for index in range(500)]),
         )
     ):
         write_count += replies.count("OK")
@@ -61,7 +54,7 @@ def test_future_records(cluster):
     def is_writable():
         return node.run_redis("SET", "key-0", "2") == "OK"
 
-    if wait_until(is_writable, 5 if IS_CONTROL and USES_DAY else RECOVERY_TIMEOUT_S, 2):
+    if wait_until(is_writable, RECOVERY_TIMEOUT_S, 2):
         write_log("writes work again")
         return False
     write_log(

@@ -156,6 +156,25 @@ async fn records_with_other_lifetimes_from_a_forward_jump_do_not_keep_a_node_ful
 }
 
 #[tokio::test]
+async fn records_with_a_long_lifetime_from_a_forward_jump_do_not_keep_a_node_full() {
+    assert_full_node_recovers(&[86_400], None).await;
+}
+
+/// The rare lifetimes are the shortest, and more than a range has intervals.
+#[tokio::test]
+async fn records_with_many_lifetimes_from_a_forward_jump_do_not_keep_a_node_full() {
+    let rare_lifetimes_s = (1..=9).map(|index| 300 * index);
+    assert_full_node_recovers(&Vec::from_iter(rare_lifetimes_s.chain([3_600; 991])), None).await;
+}
+
+#[tokio::test]
+async fn records_from_a_start_with_fast_clocks_do_not_keep_a_node_full() {
+    let cluster = TestCluster::start(1, &["max_data_bytes=20000"]).await;
+    cluster.restart_with_offset(YEAR_S).await;
+    fill_node_and_assert_recovery(cluster, &[60], None).await;
+}
+
+#[tokio::test]
 async fn records_from_before_a_second_forward_jump_do_not_keep_a_node_full() {
     assert_full_node_recovers(&[60], Some(2 * YEAR_S)).await;
 }
@@ -165,6 +184,15 @@ async fn assert_full_node_recovers(lifetimes_s: &[u32], second_offset_s: Option<
     let cluster = TestCluster::start(1, &["max_data_bytes=20000"]).await;
     cluster.run_successfully("put key value");
     cluster.set_all_offsets(YEAR_S);
+    fill_node_and_assert_recovery(cluster, lifetimes_s, second_offset_s).await;
+}
+
+/// Continues [`assert_full_node_recovers`] with clocks that are a year ahead.
+async fn fill_node_and_assert_recovery(
+    cluster: TestCluster,
+    lifetimes_s: &[u32],
+    second_offset_s: Option<i64>,
+) {
     wait_for_request_id_time(&cluster, YEAR_S).await;
     let client = connect_client(&cluster.local, None).await;
     let deletions = lifetimes_s.iter().cycle().take(1000).map(|&lifetime_s| {

@@ -4,6 +4,7 @@
 //! so new records land in the map's buffer and expiry drops the first pages. A record never
 //! changes once it is stored.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -14,6 +15,9 @@ use crate::codec::{Reader, Scratch};
 use crate::packed_map::{BufferedMap, BufferedPosition, Entry, KeyBuffer};
 use crate::records::RequestRecord;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY, find_case_variants};
+
+/// The most records with a longer lifetime than the default that one search for a lifetime reads. A full range repeats it.
+const MAX_LONG_LIVED_SAMPLE_COUNT: usize = 20_000;
 
 #[derive(Clone, Default)]
 pub(super) struct RequestTable {
@@ -194,16 +198,23 @@ impl RequestTable {
         }
     }
 
-    /// Returns the lifetime, up to the default one, of a record whose ID has an embedded time in `times`.
-    pub fn find_short_lifetime_s(&self, times: Range<u32>) -> Option<u32> {
+    /// Returns the most frequent lifetime of the records whose IDs have an embedded time in `times`.
+    pub fn find_most_frequent_lifetime_s(&self, times: Range<u32>) -> Option<u32> {
         let end_s = times.end.saturating_add(DEFAULT_LIFETIME_S);
-        let entries = self.map.iter_entries_from(&times.start.to_be_bytes());
-        entries.take_while(|&entry| get_expiry_s(entry) < end_s).find_map(|entry| {
+        let iter_entries = |start_s: u32, end_s: u32| {
+            let entries = self.map.iter_entries_from(&start_s.to_be_bytes());
+            entries.take_while(move |&entry| get_expiry_s(entry) < end_s)
+        };
+        let later = iter_entries(end_s, NO_EXPIRY).take(MAX_LONG_LIVED_SAMPLE_COUNT);
+        let mut record_counts = BTreeMap::<u32, u64>::new();
+        for entry in iter_entries(times.start, end_s).chain(later) {
             let request_key = entry.copy_key();
             let (id, _) = split_stored_key(&request_key);
-            (!id.has_long_lifetime() && times.contains(&id.get_created_s()))
-                .then(|| id.expiry_s - id.get_created_s())
-        })
+            if times.contains(&id.get_created_s()) {
+                *record_counts.entry(id.expiry_s - id.get_created_s()).or_default() += 1;
+            }
+        }
+        Some(record_counts.into_iter().max_by_key(|&(_, record_count)| record_count)?.0)
     }
 
     /// Examines up to `max_count` records from `cursor` on, and removes those for whose ID, key and bytes `is_selected`

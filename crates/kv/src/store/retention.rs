@@ -244,9 +244,9 @@ impl Store {
         (expiry_s < before_s).then_some(expiry_s)
     }
 
-    /// Returns the lifetime, up to the default one, of a request record whose ID has an embedded time in `times`.
-    pub fn find_short_lifetime_s(&self, times: std::ops::Range<u32>) -> Option<u32> {
-        self.requests.find_short_lifetime_s(times)
+    /// Returns the most frequent lifetime of the request records whose IDs have an embedded time in `times`.
+    pub fn find_most_frequent_lifetime_s(&self, times: std::ops::Range<u32>) -> Option<u32> {
+        self.requests.find_most_frequent_lifetime_s(times)
     }
 
     /// Returns whether an [`ExpiryChange::Abandon`] of `times` would free a record, and needs no join of intervals.

@@ -120,7 +120,8 @@ fn plan_abandonment(store: &Store, now_s: u32, context: &NodeContext) -> Option<
         }
         let created_s =
             times.start - MAX_MISALIGNMENT_S..times.end.saturating_add(MAX_MISALIGNMENT_S);
-        let lifetime_s = store.find_short_lifetime_s(created_s.clone())?;
+        // Each lifetime takes one of the range's few intervals.
+        let lifetime_s = store.find_most_frequent_lifetime_s(created_s.clone())?;
         let [start_s, end_s] =
             [created_s.start, created_s.end].map(|time_s| time_s.saturating_add(lifetime_s));
         store.can_abandon(start_s..end_s).then_some(ExpiryChange::Abandon { start_s, end_s })

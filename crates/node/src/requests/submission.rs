@@ -2,7 +2,8 @@
 
 use epochkv_control::ClusterVersion;
 use epochkv_kv::{
-    Command, Operation, RemovalStep, RestoredRecord, WriteResult, WriteStatus, is_permanent_id,
+    Command, Operation, RemovalStep, RestoredRecord, WriteResult, WriteStatus,
+    get_request_expiry_s, is_permanent_id,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -232,8 +233,15 @@ pub(super) fn find_carried_result(
 
 /// Returns whether this node knows enough clocks to propose `request`. Otherwise another replica must, or this one later.
 pub(super) fn has_command_time(request: &Request, context: &NodeContext) -> bool {
-    context.get_wall_clock().get_latest_time_s(context.get_time_us()).is_some()
-        || !matches!(request, Request::Write(command) if is_permanent_id(&command.request_id))
+    let Request::Write(command) = request else { return true };
+    let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
+    if clock.get_latest_time_s(now_us).is_none() && is_permanent_id(&command.request_id) {
+        return false;
+    }
+    let disputed_times = clock.find_disputed_times(context.get_wall_ms(), now_us);
+    disputed_times.is_none_or(|times| {
+        get_request_expiry_s(&command.request_id).is_none_or(|expiry_s| !times.contains(&expiry_s))
+    })
 }
 
 /// A command's time expires an ID with a lifetime, so it must not be ahead. It is the start of a permanent ID's age, so

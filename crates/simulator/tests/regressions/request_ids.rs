@@ -118,3 +118,17 @@ fn id_from_the_slow_clock_of_a_starting_node_is_not_answered_as_expired() {
     let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
     assert_eq!(counters.get_count("local_time_refused"), 1);
 }
+
+/// The ID has expired 10 s ago, and the range's expiry time has not reached it.
+#[test]
+fn node_with_a_slow_clock_executes_no_id_that_has_expired_by_the_majority() {
+    let request_id = format_request_id(START_WALL_MS + 5_000 - 70_000, 1);
+    let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+    let command = Command { key: "key-00/removed".into(), request_id, operation };
+    let script = [
+        create_script(1_000, Action::SetWallOffset(NodeId(1), -300_000)),
+        create_script(5_000, Action::SendOnce(NodeId(1), Request::Write(command))),
+    ];
+    let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
+    assert_eq!(counters.get_count("sim_response_write_expired"), 1, "{counters:?}");
+}

@@ -1,0 +1,25 @@
+# An ID executed once after its lifetime under slow clocks
+
+FA31. Found by a review of the manual's admitted limits, by a model. Fixed for a minority of slow clocks.
+
+**Symptom.** A node whose clock was 5 minutes behind executed an ID that had expired by all other clocks.
+
+**Cause.** A command's time is the earlier of the trusted time and the proposer's own clock, because the peers' readings show a correction late.
+
+**Fix.** A node proposes no write whose ID expires between those two times. It forwards the write to another replica, or waits until the readings are fresh.
+
+**Test.** `node_with_a_slow_clock_executes_no_id_that_has_expired_by_the_majority` in the simulator's regressions.
+
+**Cost.** Such a write takes a further hop. Right after fast clocks are stepped back, writes can wait until the peers' next readings, about a second.
+
+**No fix exists while most clocks are behind.** Take two executions in which every node's clock shows T, and an ID arrives that was created at T + 300 s and lives for 60 s.
+
+1. The true time is T + 900 s. The ID expired 540 s ago.
+2. The true time is T, and the client's clock is 300 s ahead, which is allowed. The write must execute.
+
+No node has an input that differs. Refusing IDs from the future does not help: let the ID be from T in both. The ID still executes at most once.
+
+After the correction, the nodes keep the old time until the jump has settled. During that time their inputs equal those of right clocks that have wrongly jumped forward, under which
+the IDs of right clocks must work. `clock_settling_ms` chooses between the two.
+
+The expected failure is `tests/known_issues/tools/slow_clocks_execute_expired_id.py`.
