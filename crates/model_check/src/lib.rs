@@ -14,6 +14,8 @@ mod scenario;
 mod search;
 mod sites;
 mod staged;
+#[cfg(test)]
+mod undecidable;
 
 pub use bounds::{Bound, list_bounds};
 

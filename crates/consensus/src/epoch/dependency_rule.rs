@@ -107,8 +107,12 @@ impl Rule {
         if !is_complete {
             return None;
         }
+        if report_count > self.quorum_size {
+            count_event("closing_undecidable");
+            return None;
+        }
         if !self.with_dropped_frame.is_empty() {
-            // An ordinary power loss tears frames, and must need no operator. One damaged frame still counts as the rollback.
+            // With the unusable and lost members, a damaged frame would be the loss of a majority.
             count_event("closing_assumes_torn_frames");
             self.with_dropped_frame = MemberSet::default();
             let (mut carried, unordered) =
@@ -122,10 +126,6 @@ impl Rule {
                 )?);
             }
             return Some(carried);
-        }
-        if report_count > self.quorum_size {
-            count_event("closing_undecidable");
-            return None;
         }
         // If the unusable and lost members have lost their votes, the fault model leaves no rollback for a reporter. If they
         // merely never opened the epoch, a commit had the vote of every reporter, and is ordered with all other instances.

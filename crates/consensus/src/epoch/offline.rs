@@ -22,15 +22,17 @@ impl Closing {
             return Some(Self::clone(closing));
         }
         // No marker vouches for a copied directory. The recorded trust levels decide only what is ambiguous otherwise.
-        let mut unverified = reports.to_vec();
-        for (member, report) in &mut unverified {
-            report.trust = match with_dropped_frame.contains(*member) {
-                true => DiskTrust::DroppedFrame,
-                false => DiskTrust::Unverified,
-            };
-        }
-        let apply_rule = |reports| Self::from_reports(epoch, reports, true, &mut |_| {});
-        apply_rule(&unverified).or_else(|| apply_rule(reports))
+        let apply_rule = |best_trust: DiskTrust| {
+            let mut reports = reports.to_vec();
+            for (member, report) in &mut reports {
+                report.trust = match with_dropped_frame.contains(*member) {
+                    true => DiskTrust::DroppedFrame,
+                    false => report.trust.max(best_trust),
+                };
+            }
+            Self::from_reports(epoch, &reports, true, &mut |_| {})
+        };
+        apply_rule(DiskTrust::Unverified).or_else(|| apply_rule(DiskTrust::Trusted))
     }
 
     /// Returns a closing that carries every instance of `log`, for an epoch without a quorum of reports.
