@@ -50,6 +50,34 @@ fn confirmation_trusts_a_complete_log() {
     assert_eq!(process.get_counter("log_frame_dropped"), 0);
 }
 
+/// The write's frame is invalid, and the power has failed before its position was recorded.
+#[test]
+fn torn_frame_beyond_the_synced_position_does_not_count_as_dropped() {
+    let data = create_directory(true);
+    let mut file = data.open_file("synced-position", Caching::Buffered).unwrap();
+    let mut content = [0; 2 * MemoryFileSystem::SECTOR_SIZE];
+    file.read_at(0, &mut content).unwrap();
+    let slots = content.chunks(MemoryFileSystem::SECTOR_SIZE);
+    let get_position = |slot: &&[u8]| u64::from_le_bytes(slot[12..20].try_into().unwrap());
+    file.write_at(0, &slots.min_by_key(get_position).unwrap().repeat(2)).unwrap();
+    file.sync_data().unwrap();
+
+    let mut process = Process::start(2, &data, &MemoryFileSystem::new());
+    assert_eq!(process.get_counter("log_frame_dropped"), 0);
+    process.node.confirm_directory(BootId(2), false).unwrap();
+    assert_trust(&mut process, DiskTrust::Trusted);
+}
+
+/// The first start creates `synced-position`, and ends before its first batch.
+#[test]
+fn new_synced_position_does_not_show_an_earlier_invalid_frame_as_torn() {
+    let data = remove_synced_position(create_directory(true));
+    for boot in [2, 3] {
+        let process = Process::start(boot, &data, &MemoryFileSystem::new());
+        assert_eq!(process.get_counter("log_frame_dropped"), 1, "boot {boot}");
+    }
+}
+
 /// The first start overwrites the frame.
 #[test]
 fn confirmation_does_not_trust_a_log_that_has_dropped_a_frame_even_after_a_restart() {

@@ -59,7 +59,8 @@ impl LogOutline {
         Self { layout: Layout::from_inventory(inventory), is_truncated, ..Self::default() }
     }
 
-    /// Returns whether the log ends in a frame that was either torn before its sync or damaged after it.
+    /// Returns whether the log ends in a frame that was either torn before its sync or damaged after it. It is false if
+    /// `synced-position` shows that the frame is torn.
     pub fn has_invalid_last_frame(&self) -> bool {
         self.layout.has_invalid_last_frame
     }
