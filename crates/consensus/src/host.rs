@@ -106,6 +106,11 @@ pub trait Application {
     fn permits_successors(&self, _successors: &[Epoch]) -> bool {
         true
     }
+    /// Returns whether evidence from outside the members permits a closing whose reports may all have forgotten an earlier
+    /// one. While it is false the sealer proposes nothing, and the host polls the replica when that changes.
+    fn check_recorded_epoch(&mut self) -> bool {
+        true
+    }
     /// Observes reads that `member` has started.
     fn observe_reads(&mut self, _member: MemberIndex, _read_count: u32) {}
 }

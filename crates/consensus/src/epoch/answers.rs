@@ -31,10 +31,21 @@ impl Answers {
     /// At most one unverified disk is rolled back, so one more than a majority suffices. Each member with a dropped frame
     /// may have forgotten in addition. Once every member has answered or is declared lost, waiting cannot reveal more.
     pub fn is_quorum(&self, epoch: &Epoch, lost: MemberSet) -> bool {
+        self.tolerates_rollback(epoch)
+            || (self.usable.len() >= epoch.get_quorum_size() && self.is_complete(epoch, lost))
+    }
+
+    fn tolerates_rollback(&self, epoch: &Epoch) -> bool {
         let quorum_size = epoch.get_quorum_size();
         self.trusted.len() >= quorum_size
             || self.usable.subtract(self.with_dropped_frame).len() > quorum_size
-            || (self.usable.len() >= quorum_size && self.is_complete(epoch, lost))
+    }
+
+    /// Returns whether a quorum of these answers assumes that no disk is rolled back, since the fault model is used up by
+    /// its unusable and lost members. A single member always assumes that.
+    pub fn assumes_no_rollback(&self, epoch: &Epoch) -> bool {
+        let has_all_members = self.usable == epoch.get_all_members() && epoch.members.len() > 1;
+        !has_all_members && !self.tolerates_rollback(epoch)
     }
 
     /// Returns whether every member has answered or is declared lost.

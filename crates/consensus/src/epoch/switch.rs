@@ -288,6 +288,11 @@ impl Switch {
         {
             return;
         }
+        if sealer.answers.assumes_no_rollback(context.log.get_epoch())
+            && !context.host.check_recorded_epoch()
+        {
+            return;
+        }
         sealer.examined = sealer.answers;
         let accepted = sealer.reports.iter().filter_map(|(_, report)| report.accepted.as_ref());
         let closing = match accepted.max_by_key(|(ballot, _)| ballot) {

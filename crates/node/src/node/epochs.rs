@@ -220,6 +220,7 @@ impl Node {
 
     /// Polls the replicas that do not vote, opens their successors, and restarts the requests that waited for that.
     pub(super) fn advance_switches(&mut self) {
+        self.advance_epoch_checks();
         loop {
             let mut has_closed = false;
             for id in self.ranges.take_scheduled(|range| !range.get_role().is_voter()) {
@@ -229,6 +230,9 @@ impl Node {
                     continue;
                 };
                 let wakeup = range.run(&mut self.context, |replica, host| replica.poll(host));
+                if range.data.supervision.epoch_check.take_request() {
+                    self.epoch_queries.request_check(range.get_epoch());
+                }
                 let closing = range.replica.get_executable_closing();
                 if let Some(closing) = closing.filter(|_| !range.data.is_quarantined).cloned() {
                     self.log_and_apply_closing(id, closing);

@@ -6,11 +6,13 @@
 //! | `tick` | The timer |
 //! | `streams` | The proposals of streams, and the work that their votes make due |
 //! | `epochs` | Consensus messages and closings |
+//! | `epoch_checks` | The configuration log's answers to sealers |
 //! | `admin` | Operators and the runtime |
 //! | `identity` | The runtime's checks of the cluster and the region |
 //! | `vote_audit` | The simulator's check of the votes |
 
 mod admin;
+mod epoch_checks;
 mod epochs;
 mod identity;
 mod inbound;
@@ -21,6 +23,7 @@ mod vote_audit;
 use epochkv_consensus::{BootId, LogPosition, RangeId};
 use epochkv_storage::FileSystem;
 
+use self::epoch_checks::EpochQueries;
 use self::tick::TICK_US;
 use crate::background_budget::BackgroundBudget;
 use crate::cluster_choice::ClusterChoice;
@@ -64,6 +67,7 @@ pub struct Node {
     set_aside_files: SetAsideFiles,
     digest_jobs: DigestJobs,
     configuration: ConfigurationClient,
+    epoch_queries: EpochQueries,
     /// The last log position that this boot found on its disk.
     recovered_position: LogPosition,
     duplicate_processes: Vec<crate::DuplicateProcess>,
@@ -120,6 +124,7 @@ impl Node {
             set_aside_files,
             digest_jobs: Default::default(),
             configuration,
+            epoch_queries: Default::default(),
             recovered_position,
             duplicate_processes: Vec::new(),
             next_tick_us: 0,

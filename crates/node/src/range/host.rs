@@ -213,6 +213,10 @@ impl Application for RangeHost<'_> {
         super::agrees_with_later_epochs(successors, later_epoch, self.context)
     }
 
+    fn check_recorded_epoch(&mut self) -> bool {
+        self.data.check_recorded_epoch(self.context)
+    }
+
     fn observe_reads(&mut self, member: MemberIndex, read_count: u32) {
         if read_count > 0 {
             self.data.volatile.last_request_us = self.context.get_time_us();

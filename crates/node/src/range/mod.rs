@@ -44,7 +44,7 @@ pub(crate) use self::adjacent_epochs::{AdjacentEpochs, EpochInput, ReplayedClosi
 use self::coordinator::CoordinatorState;
 pub(crate) use self::followers::{OutgoingStream, send_item};
 pub(crate) use self::host::RangeHost;
-pub(crate) use self::later_epochs::agrees_with_later_epochs;
+pub(crate) use self::later_epochs::{EpochCheck, PeerBoots, agrees_with_later_epochs};
 pub(crate) use self::role::Role;
 pub(crate) use self::snapshot::*;
 use self::table::TableMarks;

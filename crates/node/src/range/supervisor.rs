@@ -8,6 +8,7 @@ use epochkv_control::Change;
 
 use super::Range;
 use super::copies::PointCopies;
+use super::later_epochs::EpochCheck;
 use super::membership::{OPENING_GRACE_US, Selection};
 use super::ready_learners::ReadyLearners;
 use super::stall::StallTimer;
@@ -53,6 +54,7 @@ pub(crate) struct Supervision {
     pub is_superseded: bool,
     /// The earliest known epoch after this one, of this range or of a part of its split.
     pub later_epoch: Option<Box<Epoch>>,
+    pub epoch_check: EpochCheck,
     pub stall_timer: StallTimer,
     pub last_switch_message_us: u64,
     pub intent: Option<Intent>,

@@ -19,11 +19,11 @@ use smallvec::SmallVec;
 use self::configuration_entries::ConfigurationEntries;
 use self::pending::PendingTable;
 use self::redirecting_peers::RedirectingPeers;
-use crate::Request;
 use crate::admission::{Admission, Cycle, Intake, PendingLoad};
 use crate::context::NodeContext;
 use crate::format::RelayPath;
 use crate::memory::{Recipient, ResponseBudget, WriteCharge};
+use crate::{Request, Response};
 
 /// Who waits for the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +98,8 @@ pub(crate) struct RequestRouter {
     configuration_leader: Option<NodeId>,
     /// The node's own commands that have ended, and whether they executed.
     finished_commands: Vec<(ConfigCommand, bool)>,
+    /// The response to the node's own query. At most one is in flight.
+    query_response: Option<Response>,
 }
 
 impl RequestRouter {
@@ -136,6 +138,10 @@ impl RequestRouter {
     /// Returns the node's own commands that have ended since the last call, and whether each has executed.
     pub fn take_finished_commands(&mut self) -> Vec<(ConfigCommand, bool)> {
         std::mem::take(&mut self.finished_commands)
+    }
+
+    pub fn take_query_response(&mut self) -> Option<Response> {
+        self.query_response.take()
     }
 
     /// Renews the budgets for the next flush. `log_bytes` is what the logs of all replicas retain.

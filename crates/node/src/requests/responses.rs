@@ -83,6 +83,8 @@ impl RequestRouter {
                 if let Request::Configure(command) = pending.request {
                     self.finished_commands
                         .push((command, matches!(response, Response::Configure(_))));
+                } else {
+                    self.query_response = Some(response);
                 }
             }
         }

@@ -40,7 +40,49 @@ fn lost_former_member_does_not_complete_a_ballot_of_an_epoch_that_the_directory_
         initial_node_count: 6,
         ..create_idle_scenario(LEADER, &script)
     });
+    assert_ne!(counters.get_count("closing_of_recorded_epoch_refused"), 0);
+}
+
+/// Node 5 or 7 replaces node 2 in the configuration log, which cannot be asked about its own epoch.
+#[test]
+fn lost_former_member_does_not_complete_a_ballot_of_a_closed_epoch_of_the_configuration_log() {
+    let script = [
+        create_move_script(1, 3, 2),
+        create_script(11_000, Action::DeclareLost(NodeId(2))),
+        // The restarts erase the log position of node 1 that its peers have seen.
+        inject_fault(15_000, &[4, 6], NodeFault::Kill, 100),
+        inject_fault(17_500, &[5, 7], NodeFault::Kill, 20_000),
+        cut_links(15_000, &[1, 3], &[1, 3], 10_000),
+    ];
+    let counters = assert_passes(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0, 1, 2, 1],
+        initial_node_count: 6,
+        ..create_idle_scenario(LEADER, &script)
+    });
     assert_ne!(counters.get_count("closing_of_closed_epoch_refused"), 0);
+}
+
+/// The keys move from node 4, and node 5 is emptied. Until 28 s, nodes 4 to 6 reach no node that knows of the move.
+#[test]
+fn emptied_member_does_not_complete_a_ballot_before_the_configuration_log_confirms_the_epoch() {
+    let (members, others) = ([4, 5, 6], [1, 2, 3, 7]);
+    let script = [
+        create_move_script(4, 6, 4),
+        // The restarts erase the log position of node 4 that its peers have seen.
+        inject_fault(15_000, &others, NodeFault::Kill, 100),
+        cut_links(15_000, &members, &others, 13_000),
+        cut_links(15_000, &others, &members, 13_000),
+        inject_fault(17_000, &[5], NodeFault::Wipe, 1_000),
+        send_reads(26_000..26_020, 6),
+    ];
+    let counters = assert_passes(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0, 1, 2, 0],
+        initial_node_count: 6,
+        ..create_idle_scenario(LEADER, &script)
+    });
+    assert_ne!(counters.get_count("recorded_epochs_requested"), 0);
 }
 
 /// The range moves from nodes 1, 2 and 3 to nodes 4, 2 and 3. Nodes 1 and 3 cannot fetch a directory from node 2, whose
@@ -65,8 +107,8 @@ fn quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_its_move() {
     assert_ne!(assert_passes(scenario).get_count("closing_of_closed_epoch_refused"), 0);
 }
 
-/// An open bug. Node 2 is emptied instead, so no running node knows of the move or of node 4. See "Outside the model" in
-/// `docs/guarantees.md`.
+/// An open bug. Node 2 is emptied instead, and the configuration log is on the same nodes. So no running node knows of the
+/// move or of node 4. See `journal/bug-closed-epoch-closed-again.md`.
 #[test]
 #[should_panic(expected = "two epochs have the same number")]
 fn emptied_member_does_not_complete_a_ballot_of_an_epoch_before_its_move() {

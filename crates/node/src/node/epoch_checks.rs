@@ -1,0 +1,117 @@
+//! Reads the recorded epochs from the configuration log, for the sealers that need an [`EpochCheck`].
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochkv_consensus::{Epoch, KeyInterval, RangeId};
+use epochkv_control::{ConfigAnswer, ConfigQuery};
+
+use crate::range::{EpochCheck, PeerBoots};
+use crate::requests::Caller;
+use crate::{Node, Request, Response};
+
+/// The node has one query in flight. Its page answers for every local range that it covers.
+#[derive(Debug, Default)]
+pub(super) struct EpochQueries {
+    /// The first key and the ID of each range that waits for a query.
+    waiting: BTreeSet<(Bytes, RangeId)>,
+    /// The range at which the query starts, and the peers' boots before it was sent.
+    in_flight: Option<((Bytes, RangeId), Arc<PeerBoots>)>,
+}
+
+impl EpochQueries {
+    pub fn request_check(&mut self, epoch: &Epoch) {
+        self.waiting.insert((epoch.interval.start.clone(), epoch.range));
+    }
+}
+
+/// Returns the epochs of `page` that overlap `interval`, unless the page, which was read from `start`, may lack some.
+///
+/// The interval at `start` always has a result. If it exceeds the page, the page already shows that it was split.
+fn find_overlapping_epochs<'a>(
+    page: &'a [Epoch],
+    start: &Bytes,
+    interval: &KeyInterval,
+) -> Option<&'a [Epoch]> {
+    let first_index = page.partition_point(|epoch| !epoch.interval.ends_after(&interval.start));
+    let end_index = page.partition_point(|epoch| interval.ends_after(&epoch.interval.start));
+    let exceeds_page =
+        page.last()?.interval.end.as_ref().is_some_and(|end| interval.ends_after(end));
+    let is_covered = interval.start == *start || (interval.start > *start && !exceeds_page);
+    is_covered.then(|| &page[first_index..end_index])
+}
+
+impl Node {
+    /// Runs before the polls of a flush. After a failed query, the range's next ballot requests its check again.
+    pub(super) fn advance_epoch_checks(&mut self) {
+        if let Some(response) = self.requests.take_query_response()
+            && let Some((first, boots)) = self.epoch_queries.in_flight.take()
+            && let Response::Query(answer) = response
+            && let ConfigAnswer::Ranges(page) = *answer
+        {
+            self.apply_epoch_page(&page, first, &boots);
+        }
+        if self.epoch_queries.in_flight.is_none()
+            && let Some(first) = self.epoch_queries.waiting.pop_first()
+        {
+            let peers = self.context.links.iter_range_peers();
+            let boots = peers.filter_map(|(node, peer)| Some((node, peer.get_boot()?))).collect();
+            let query = ConfigQuery::RangePage(first.0.clone());
+            self.epoch_queries.in_flight = Some((first, Arc::new(boots)));
+            self.context.count_event("recorded_epochs_requested");
+            self.start_request(Request::Query(query), Caller::Internal);
+        }
+    }
+
+    fn apply_epoch_page(
+        &mut self,
+        page: &[Epoch],
+        (start, first_id): (Bytes, RangeId),
+        boots: &Arc<PeerBoots>,
+    ) {
+        let waiting = &mut self.epoch_queries.waiting;
+        let ids: BTreeSet<_> = (waiting.iter().map(|&(_, id)| id))
+            .chain(page.iter().map(|epoch| epoch.range))
+            .chain([first_id])
+            .collect();
+        for id in ids {
+            if let Some(range) = self.ranges.find(id).filter(|range| !range.replica.is_voting())
+                && let Some(recorded) = find_overlapping_epochs(page, &start, &range.data.interval)
+            {
+                waiting.remove(&(range.data.interval.start.clone(), id));
+                let check = EpochCheck::new(range.get_epoch(), recorded, boots.clone());
+                let range = self.ranges.schedule(id).expect("the range was just found");
+                range.data.supervision.epoch_check = check;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::{Member, NodeId, ProtocolKind};
+
+    use super::*;
+
+    fn create_interval(start: &'static str, end: Option<&'static str>) -> KeyInterval {
+        KeyInterval { start: start.into(), end: end.map(Bytes::from) }
+    }
+
+    #[test]
+    fn page_answers_only_for_the_intervals_that_it_covers() {
+        let page = [("b", "d"), ("d", "f"), ("f", "h")].map(|(start, end)| {
+            let members = vec![Member { node: NodeId(1), boot: None }];
+            let epoch = Epoch::create_initial(RangeId(1), members, ProtocolKind::Dependency);
+            Epoch { interval: create_interval(start, Some(end)), ..epoch }
+        });
+        let find_epochs =
+            |start, end| find_overlapping_epochs(&page, &"c".into(), &create_interval(start, end));
+        assert_eq!(find_epochs("c", None), Some(&page[..]));
+        assert_eq!(find_epochs("d", Some("f")), Some(&page[1..2]));
+        assert_eq!(find_epochs("e", Some("h")), Some(&page[1..]));
+        assert_eq!(find_epochs("a", Some("d")), None);
+        assert_eq!(find_epochs("f", Some("i")), None);
+        assert_eq!(find_epochs("h", None), None);
+    }
+}
