@@ -1,6 +1,6 @@
 //! Makes the copy of a backup one point of its range's history.
 //!
-//! Multi-Paxos and timestamp order execute one sequence, so every state of a replica is such a point. In dependency order a
+//! Multi-Paxos executes one sequence, so every state of a replica is such a point. In the leaderless protocols a
 //! replica can execute a write before an earlier one to another key. There, two states are known to be points: one that
 //! stays unchanged during a read of all keys, and the one at a closing.
 
@@ -24,7 +24,7 @@ fn count_executed(log: &EpochLog) -> u64 {
 impl Range {
     /// Notes that the read of the copy `request_number` starts now.
     pub fn start_point_copy(&mut self, request_number: u64) {
-        if self.get_epoch().protocol == ProtocolKind::Dependency {
+        if !matches!(self.get_epoch().protocol, ProtocolKind::MultiPaxos { .. }) {
             let executed_count = count_executed(self.replica.get_log());
             self.data.supervision.copies.reading.push((request_number, executed_count));
         }

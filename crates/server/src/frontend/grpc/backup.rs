@@ -57,8 +57,8 @@ pub async fn start_backup(
 ) -> Result<ChunkStream, Refusal> {
     let mut copy = request_copy(node, CopyRequest { range, is_point: false }).await?;
     let permit = budget.reserve_store(&copy.store)?;
-    // In dependency order a point can cost a switch, so it is requested only after the reservation, which can fail.
-    if selection.is_none() && copy.epoch.protocol == ProtocolKind::Dependency {
+    // Without a leader a point can cost a switch, so it is requested only after the reservation, which can fail.
+    if selection.is_none() && !matches!(copy.epoch.protocol, ProtocolKind::MultiPaxos { .. }) {
         copy = request_copy(node, CopyRequest { range, is_point: true }).await?;
     }
     if selection.is_none() && !keeps_id_sets && needs_id_sets(&copy) {
