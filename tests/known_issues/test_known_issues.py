@@ -22,7 +22,6 @@ NAMESPACE_PREFIX = [
 ]
 # The outcome of these depends on the machine's speed, so none fails the suite. A failed setup is a skip.
 TIMING_DEPENDENT_SCRIPTS = [
-    "scale/delay_swings_flap.py",
     "scale/packet_loss_fails_nodes.py",
     "stress/switches_sustain_overload.py",
     "stress/overload_after_majority_returns.py",
@@ -70,7 +69,6 @@ def test_bug_does_not_show(script, tmp_path):
     environment = {name: value for name, value in os.environ.items() if not name.startswith("EPOCHKV_")}
     environment |= {
         "EPOCHKV_BINARY": os.environ["EPOCHKV"],
-        "EPOCHKV_CHECKOUT": str(DIRECTORY.parent.parent),
         "BASE_PORT": "20000",
         "TMPDIR": str(tmp_path),
     }

@@ -9,6 +9,13 @@ use super::network::WINDOW_US;
 /// A return to the previous protocol within this time is a reversal. Each such time without a switch forgives one.
 const REVERSAL_WINDOW_US: u64 = 120_000_000;
 
+/// Each such time without a switch forgives one repetition. It exceeds the longest dwell time, so that a range that
+/// switches whenever it may stays at the maximum.
+const REPETITION_WINDOW_US: u64 = 900_000_000;
+
+/// A repetition doubles the dwell time at the same demand this often.
+const REVERSALS_PER_REPETITION: u64 = 2;
+
 /// The dwell time doubles at most this often.
 const MAX_REVERSAL_COUNT: u64 = 4;
 
@@ -22,6 +29,8 @@ struct Switch {
     previous_protocol: ProtocolKind,
     demand: Demand,
     reversal_count: u64,
+    /// The count of recent improvements that followed a switch at the same demand. Only the delays can have caused them.
+    repetition_count: u64,
 }
 
 /// The state that keeps one range from oscillating. Every replica has it, so it survives a change of coordinator.
@@ -50,7 +59,14 @@ impl Damping {
                     .saturating_sub(forgiven_count)
                     .min(MAX_REVERSAL_COUNT)
             });
-            Switch { time_us: now_us, previous_protocol, demand, reversal_count }
+            let repeated = self.last_switch.filter(|last| !demand.differs_from(&last.demand));
+            let repetition_count = repeated.map_or(0, |last| {
+                let forgiven_count = now_us.saturating_sub(last.time_us) / REPETITION_WINDOW_US;
+                (last.repetition_count + u64::from(epoch.cause == Cause::Improvement))
+                    .saturating_sub(forgiven_count)
+                    .min(MAX_REVERSAL_COUNT / REVERSALS_PER_REPETITION)
+            });
+            Switch { time_us: now_us, previous_protocol, demand, reversal_count, repetition_count }
         });
         true
     }
@@ -77,11 +93,13 @@ impl Damping {
         self.last_switch.is_some_and(|last| {
             let min_dwell_us = u64::from(settings.min_dwell_ms) * 1_000;
             let dwell_us = if has_demand_changed(&last.demand) {
-                min_dwell_us
+                min_dwell_us << last.reversal_count
             } else {
-                min_dwell_us.max(WINDOW_US)
+                let exponent =
+                    last.reversal_count.max(REVERSALS_PER_REPETITION * last.repetition_count);
+                min_dwell_us.max(WINDOW_US) << exponent
             };
-            now_us < last.time_us + (dwell_us << last.reversal_count)
+            now_us < last.time_us + dwell_us
         })
     }
 }

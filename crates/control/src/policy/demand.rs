@@ -16,6 +16,12 @@ const IDLE_RETENTION: f32 = 0.97;
 /// About 2.5 s of memory, and more where that has fewer than 25 requests.
 const ORIGIN_MEMORY: Memory = Memory { sample_count: 25.0, max_period_weight: 0.4 };
 
+/// The weight that the long-term counts keep per period, which is about 5 minutes of memory.
+const LONG_TERM_RETENTION: f32 = 0.997;
+
+/// The G-test statistic above which the recent requests contradict the long-term counts. Sampling noise has a mean below 9.
+const MAX_G_STATISTIC: f32 = 20.0;
+
 /// About 8 s of memory, and more where that has fewer than 200 writes: the shares that matter are near 1%.
 const CONFLICT_MEMORY: Memory = Memory { sample_count: 200.0, max_period_weight: 0.12 };
 
@@ -112,6 +118,9 @@ pub(super) struct DemandEstimator {
     counts: Counts,
     /// The writes of each origin, then the reads of each origin.
     requests: Mix<{ 2 * MAX_MEMBERS }>,
+    /// The same since the demand last changed. The recent mix of a read-mostly range has about one write, so its noise
+    /// alone would change the ranking of the protocols.
+    long_term_counts: [f32; 2 * MAX_MEMBERS],
     /// Conflicting and other writes.
     conflicts: Mix<2>,
     missing_conflict_count: f32,
@@ -160,9 +169,11 @@ impl DemandEstimator {
 
     /// Returns the demand on `named`. Without requests it is uniform.
     pub fn get_demand(&self, named: MemberSet) -> Demand {
-        let (writes, reads) = self.requests.0.split_at(MAX_MEMBERS);
-        let kind_shares = normalize_counts([writes.iter().sum(), reads.iter().sum()]);
-        let [write_weight, read_weight] = kind_shares.map(|share| share.min(FULL_WEIGHT_SHARE));
+        let counts = self.find_long_term_counts().unwrap_or(&self.requests.0);
+        let (writes, reads) = counts.split_at(MAX_MEMBERS);
+        let [write_weight, read_weight] =
+            get_kind_shares(counts).map(|share| share.min(FULL_WEIGHT_SHARE));
+        let [writes_per_s, reads_per_s] = self.estimate_rates();
         let get_shares = |get_count: &dyn Fn(usize) -> f32| -> [f32; MAX_MEMBERS] {
             let is_named = |index: usize| named.contains(index as MemberIndex);
             normalize_counts(array::from_fn(|index| {
@@ -177,10 +188,48 @@ impl DemandEstimator {
             })
         };
         Demand {
-            write_shares: estimate_shares(writes, self.writes_per_s),
-            read_shares: estimate_shares(reads, self.reads_per_s),
+            write_shares: estimate_shares(writes, writes_per_s),
+            read_shares: estimate_shares(reads, reads_per_s),
             write_weight: write_weight / (write_weight + read_weight),
             conflict_share: self.get_conflict_share(),
+        }
+    }
+
+    /// Returns the writes and the reads per second, with the long-term proportion if there is one.
+    pub fn estimate_rates(&self) -> [f32; 2] {
+        let (writes_per_s, reads_per_s) = (self.writes_per_s, self.reads_per_s);
+        self.find_long_term_counts().map_or([writes_per_s, reads_per_s], |counts| {
+            get_kind_shares(counts).map(|share| share * (writes_per_s + reads_per_s))
+        })
+    }
+
+    /// Returns the count of requests behind the recent mix.
+    fn get_recent_count(&self) -> f32 {
+        let memory_count = (self.writes_per_s + self.reads_per_s) / ORIGIN_MEMORY.max_period_weight;
+        memory_count.max(self.requests.0.iter().sum())
+    }
+
+    /// Returns the long-term counts if they are a clearly larger sample than the recent mix.
+    fn find_long_term_counts(&self) -> Option<&[f32; 2 * MAX_MEMBERS]> {
+        let count: f32 = self.long_term_counts.iter().sum();
+        (count > 2.0 * self.get_recent_count()).then_some(&self.long_term_counts)
+    }
+
+    /// Adds one period to the long-term counts, and discards them if the recent mix differs by more than its noise.
+    fn update_long_term_counts(&mut self, counts: [f32; 2 * MAX_MEMBERS], idle_count: i32) {
+        for (total, count) in self.long_term_counts.iter_mut().zip(counts) {
+            *total = (*total * LONG_TERM_RETENTION + count) * IDLE_RETENTION.powi(idle_count);
+        }
+        // Half a request of each kind keeps the logarithm finite.
+        let expected_shares = normalize_counts(self.long_term_counts.map(|count| count + 0.5));
+        let shares = normalize_counts(self.requests.0).into_iter().zip(expected_shares);
+        let divergence: f32 = shares
+            .filter(|&(share, _)| share > 0.0)
+            .map(|(share, expected)| share * (share / expected).ln())
+            .sum();
+        let sample_count = self.get_recent_count().min(self.long_term_counts.iter().sum());
+        if 2.0 * sample_count * divergence > MAX_G_STATISTIC {
+            self.long_term_counts = Default::default();
         }
     }
 
@@ -228,7 +277,14 @@ impl DemandEstimator {
             *rate = (*rate * RATE_RETENTION + count * (1.0 - RATE_RETENTION))
                 * RATE_RETENTION.powi(idle_count);
         }
+        self.update_long_term_counts(requests, idle_count);
     }
+}
+
+/// Returns the shares of the writes and of the reads in `counts`.
+fn get_kind_shares(counts: &[f32; 2 * MAX_MEMBERS]) -> [f32; 2] {
+    let (writes, reads) = counts.split_at(MAX_MEMBERS);
+    normalize_counts([writes.iter().sum(), reads.iter().sum()])
 }
 
 /// Scales `counts` to the sum 1. Counts that are all zero give equal shares.

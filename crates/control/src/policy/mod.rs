@@ -322,9 +322,10 @@ impl RangePolicy {
         let estimator = self.demand.get_advanced_copy(now_us);
         let demand = estimator.get_demand(named);
         let other_share = 1.0 - demand.get_top_write_share();
+        let [writes_per_s, _] = estimator.estimate_rates();
         let contention_risk =
             match settings.allows_timestamp_order && settings.anticipates_conflicts {
-                true => (estimator.writes_per_s * other_share / FULL_RISK_WRITES_PER_S).min(1.0),
+                true => (writes_per_s * other_share / FULL_RISK_WRITES_PER_S).min(1.0),
                 false => 0.0,
             };
         CostModel {

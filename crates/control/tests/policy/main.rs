@@ -5,5 +5,6 @@
 mod load;
 mod range;
 mod rules;
+mod steady_demand;
 mod trace;
 mod workloads;
