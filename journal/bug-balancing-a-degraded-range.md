@@ -23,6 +23,22 @@ one failure timeout, the fault model still applies to the old and the new member
 
 Rejected: no balancing while any member is unnamed. One distant member, or a region's outage, would then keep added nodes empty.
 
+## The drain
+
+A drain of a range with a bare majority still stalls it if the target fails just before the switch (`tests/known_issues/moves/drain_target_loss_stalls_range.py`).
+No protocol can both finish such a drain and avoid that. Let R and S be the running members, D the one that is down, and T the target that replaces S.
+
+| Execution | T | R and S must |
+|---|---|---|
+| 1 | Keeps running | Finish the drain. R then serves with T alone, so it stops relying on S at some step. |
+| 2 | Loses its disk after it has sent the last message that R receives before that step | Keep serving |
+
+R receives the same messages in both until that step, so it takes it in execution 2 as well. The members are then R, T and D. R cannot return to S by itself, because T and D
+may have closed the new epoch and acknowledged writes. A vote of T on the closing, or a second switch, would only shorten the window to one message delay.
+
+The other choice is a drain that waits for D's return or replacement. The range then depends on S, which the operator wants to give up, exactly as it would depend on T.
+It would also end a documented behavior of the previous release, on which the scripts of `closed_epochs.rs` rely. It was not applied.
+
 ## Tests
 
 `abandoned_moves::balancing_waits_while_a_range_has_a_bare_majority` in the simulator's regressions fails without the fix.

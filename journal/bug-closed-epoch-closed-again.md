@@ -11,7 +11,8 @@ move. They closed the old epoch again, served an overwritten value, and acknowle
 |---|---|---|
 | Was drained, and then declared lost | The directory, and the new member if it ran | Fixed |
 | Had a damaged log, and answered from quarantine | That member | Fixed |
-| Was emptied, and the new member was down | No running node | **Open** |
+| Was emptied or lost, and the ballot preceded the directory, or the members were cut off | The configuration log | Fixed by the second fix |
+| Was emptied, the new member was down, and the same three nodes were the configuration log | No running node | **Open** |
 
 ## Cause
 
@@ -31,19 +32,44 @@ every member that is not lost, so one informed member prevents it.
 
 The rule only withholds messages, so the model check of the switch, which loses messages, covers it.
 
+## Second fix
+
+A node keeps no routes across a restart, so the first fix depended on the directory arriving before the ballot. Now a sealer whose quorum tolerates no rollback
+first reads the recorded epochs from the configuration log (`node/epoch_checks.rs`). That is a bare majority with an unverified disk whose other members are
+unusable or lost, or a single unverified replica. The read is linearizable, uses an existing query, and counts only if it started after every member's current boot.
+
+| The configuration log shows | The sealer |
+|---|---|
+| No later epoch | Closes the epoch. |
+| A later epoch of the range | Proposes nothing, and counts `closing_of_recorded_epoch_refused`. A majority has held that epoch, so this also detects a rollback without a move. |
+| A part of a split | Waits until its directory shows that part, and then follows the table above. |
+| No answer | Waits. |
+
+Only phase 1 needs this: a quorum of reports that tolerates a rollback includes the chosen closing. A sealer of an earlier release does not ask.
+
 ## The open variant
 
-The three running nodes are in exactly the state of a cluster that never had a move, after one reboot and one emptied disk. Their directories do not
-even list the new member. That cluster is promised to serve, so no rule can both keep that promise and prevent the fork.
+The configuration log cannot be asked about its own epoch, and shows no move that it has not recorded. For the first case no rule exists. Three nodes hold the log and the keys:
 
-The sound alternative is to drop that quorum, and to require `cluster confirm-disks` whenever a bare majority has an unverified disk. A trial stalled eight
-existing scripts, and it contradicts the fault test `rebooted_majority_serves_once_the_others_are_declared_lost`. It was not applied.
+| Time | Execution 1 | Execution 2 |
+|---|---|---|
+| 1 | Node 3 is killed. Node 1 loses power. | Node 3 is killed. Node 1's disk is copied. |
+| 2 | Nothing | Node 4 is added and replaces node 1. Nodes 2 and 4 acknowledge a write. Node 4 stops. |
+| 3 | Node 2 is emptied. Nodes 1 to 3 start. | Node 2 is emptied. Node 1 is restored from the copy and rebooted. Nodes 1 to 3 start. |
+
+The three running nodes have the same disks and markers in both, and none lists node 4. The documented fault model requires them to serve in execution 1, and
+to acknowledge the write in execution 2. They then return the old value in execution 2. The argument needs no move: nodes 1 and 2 can acknowledge the write instead.
+So "no wrong answer" and "a rebooted majority serves once the others answer, even empty" exclude each other when the log's own members lose a majority of their disks.
+
+The sound alternative is to drop that quorum for the configuration log, and to require `cluster confirm-disks` whenever its bare majority has an unverified disk.
+A trial for all ranges stalled eight existing scripts, and it contradicts the fault test `rebooted_majority_serves_once_the_others_are_declared_lost`. It was not applied.
 
 ## Tests
 
-`closed_epochs.rs` in the simulator's regressions has one script per row. The first two fork the range with the mutant `closing-ignores-every-later-epoch`, and
-the first also with `closing-ignores-the-directory`. The third is marked as expected to fail.
+`closed_epochs.rs` in the simulator's regressions has scripts for each row. They catch the mutants `closing-ignores-every-later-epoch`, `closing-ignores-the-directory` and
+`closing-ignores-the-recorded-epoch`. That of the last row is marked as expected to fail. The simulator does not inject the variant without a move, which is the loss of a majority.
 
 ## Cost
 
-Such members wait for a holder of the later epoch.
+Such members wait for a holder of the later epoch. A bare unverified majority, and a rebooted range with one replica, also wait for the configuration log, or for
+`cluster confirm-disks`. Each such node reads pages of up to 8,192 epochs from the log's leader.

@@ -24,7 +24,7 @@ bit by the checksum misjudges about one torn frame of 64 KiB in 8,000.
 **Second fix.** The first left two cases: a last frame whose header is destroyed completely leaves no trace, and a range with one replica must serve after
 a torn frame, so it also served after a damaged one above 512 bytes. `salvage` exited with 0 in both. The log now writes the position of each frame to the file
 `synced-position`, after the frame's sync, and syncs that before the batch counts as durable. A log that ends before this position is damaged, for a start and
-for `salvage`, at every cluster version. The table above still applies to a frame beyond the position.
+for `salvage`, at every cluster version. A frame directly beyond the position [counts as torn](bug-dropped-frame-in-quorum.md), and the table above applies to the others.
 
 | Rejected | Why |
 |---|---|
@@ -41,7 +41,7 @@ and one replica must serve after the first. The same holds if this release's `sy
 remove the file. For the second, `synced_last_frame_that_is_erased_in_part_or_whole_is_damage` and `crash_never_lowers_the_synced_position` in the storage tests, and
 `only_replica_does_not_serve_without_a_damaged_frame_of_several_sectors` in the node's. All fail without their fix.
 
-**Cost.** After a torn write, a range with only three running members needs a fourth, `declare-lost` or the option. Each batch takes two syncs in sequence instead of one,
+**Cost.** After a torn write without that file, a range with only three running members needs a fourth, `declare-lost` or the option. Each batch takes two syncs in sequence instead of one,
 and one more sector. In two alternating runs of `log_latency -- 1 0 4` (dev profile, load average about 140), the median with reused segments rose from 0.9 and 0.4 ms to 2.0 and 1.4 ms.
 The first start of this release needs 8 KiB of disk. A file-by-file copy of a running node's
 directory can count as damaged.

@@ -19,14 +19,19 @@ The closing rule of dependency order made the same assumption, even with five re
 
 The simulated operator now accepts dropped frames only after a plain confirmation has left a range stalled for 2 s.
 
-**Still open.** If all members have answered and the stricter rule leaves two conflicting commands unordered, the sealer judges those as before, and counts
-`closing_assumes_torn_frames`. The reports are the same whether either command has committed or neither has, so the alternative is that an ordinary power loss
-needs an operator. A write is then lost if two of its three holders have lost it. `conflicting_command_survives_two_damaged_frames` is expected to fail.
-Below cluster version 4, the answers cannot carry the flag. Since [the log records its synced position](bug-damaged-last-frame.md), a frame that anything
-depends on is never dropped. Both cases now need logs that an earlier release wrote last, or the loss of that file too.
+**Second fix.** If all members had answered and the stricter rule left two conflicting commands unordered, the sealer assumed that the frames were torn, because otherwise
+an ordinary power loss would have needed an operator. That dropped an acknowledged write whose commit and one vote were damaged. The reports are the same whether either command has
+committed or neither has, as in [the undecidable closing](bug-undecidable-closing.md), so the sealer now waits for `confirm-disks`. Only a bare majority still assumes torn frames.
+`salvage` keeps the dropped frames when it falls back to the recorded trust levels.
 
-**Tests.** The script `two_replicas_with_dropped_frames_wait_for_the_fifth`, `command_is_carried_if_its_commit_and_one_vote_may_be_lost`, and the mutant
-`dropped-frame-counts-as-unverified`. The model checker has no dropped frames.
+An ordinary power loss does not reach that refusal. A start counts a frame as dropped only if [`synced-position`](bug-damaged-last-frame.md) cannot show that it is torn: the file is
+missing, has an invalid slot, or is behind the log. Such a start records a lower position until its first batch, so that a second start draws the same conclusion.
 
-**Cost.** After a power loss that tore a frame, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks`. `DiskTrust` has a
+**Still open.** Below cluster version 4, the answers cannot carry the flag. That matters only for logs that an earlier release wrote last, or that have lost `synced-position` too.
+
+**Tests.** The script `two_replicas_with_dropped_frames_wait_for_the_fifth`, `consensus/tests/dropped_frames.rs`, and the mutant `dropped-frame-counts-as-unverified`.
+`five_reports_with_a_dropped_frame_do_not_show_which_write_has_executed` runs the executions on production replicas, and fails without the second fix. The node's tests have
+`torn_frame_beyond_the_synced_position_does_not_count_as_dropped`. The model checker's bounds have no dropped frames.
+
+**Cost.** With such a log, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks`, and conflicting commands can make all five wait. `DiskTrust` has a
 fourth variant, which no status reports.

@@ -16,14 +16,20 @@ or need a note; they judged the others as strict or stricter.
 | The simulator's removals | They did not send the command line's new step. | Weaker in effect | Restored |
 | `copy_in_dependency_order_is_one_point_of_the_history`, `node_that_only_its_peers_reach_is_not_declared_lost` | A shorter delay; a shorter expected text | Weaker | Restored |
 
+## Leads that were examined
+
+| Lead | Result | Evidence |
+|---|---|---|
+| `awaits_parent_removal` assumes that running peers reach each other | A stall, [now fixed](bug-parent-beside-its-parts.md) | A script |
+| A directory page has a lost member, but not yet the route that closed its epoch | The quorum that counts lost members now [asks the configuration log](bug-closed-epoch-closed-again.md), whatever the directory has. The log's own route is in every page. | Reading |
+| A stale accepted split and one rollback pass `is_within_part` | They can, but only with a quorum that tolerates no rollback, and while some part is unrecorded or on its first route. That part has then lost a majority of its disks. A part that has moved does not fork: the stale closing names the earlier boots, so no majority votes in it, and its own closing is refused. | Reading only |
+| A replica whose rollback is found at run time still donates | It does, until its next start. Its image is a state that the node really had, like that of a paused donor. The receiver keeps its own trust level and votes, and refuses an image that lacks a command that it has executed. No loss was found. | Reading; peers detected 348 rollbacks in 1,000 passing seeds of `damage-catch-up` |
+
 ## Leads that nobody has tried
 
-- `d344d04` has no test that a wrong closing of a split is refused. A stale accepted split and one rollback might pass `is_within_part`.
-- A replica whose rollback is found at run time is not quarantined. A restore to a new path and a new address escapes the marker.
-- A directory page carries all node states but only some routes, so a node can briefly know that a former member is lost, and not the route that closed its epoch.
+- A restore to a new path and a new address escapes the marker.
 - A node that misses `cluster init --force` keeps its old record, and may never join. Two duplicate processes that cannot reach each other may keep replacing each other.
 - A node that restarts on a stalled disk answers no health check, and a SIGTERM during a stall took 15.04 s.
-- `awaits_parent_removal` assumes that running peers reach each other, so an unrecorded split and a partial partition may stall.
 - A rebuild near `min_free_disk_bytes` might restart repeatedly. An unread reflection stream holds undercharged memory.
 - A node now opens, renames and removes its files through its directory's descriptor with raw system calls. A fault shim in `LD_PRELOAD` sees those only in a build with
   `--features rustix/use-libc`, and must intercept the `*at` calls.
