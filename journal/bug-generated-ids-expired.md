@@ -11,7 +11,7 @@ FB7, in part. Found by independent tests of the core and of the clients, by mode
 | An unsettled forward jump took 15 s off every lifetime. | The trusted time followed the jump by the tolerated drift. | It ignores the whole jump. | The two tests in `crates/node/src/wall_clock.rs`, which expected the 15 s |
 
 **Open.** If most clocks of one copyset are over 60 s behind, its nodes generate IDs that other copysets answer as expired, because each node counts only its own peers'
-clocks. Counting the overlay's neighbors too needs gossip on links that are otherwise idle. A node without a replica of any affected range knows only the expired times of
+clocks. Counting the overlay's neighbors too needs gossip on links that are otherwise idle; asking for a clock also suspends a node's reports of round trips, which the policy needs. A node without a replica of any affected range knows only the expired times of
 the next 90 s.
 
 **Cost.** None measured.

@@ -29,6 +29,8 @@ pub(crate) struct WallClock {
     upper_offset_ms: Option<i64>,
     /// This node's own offset if it is near the majority's, and otherwise the nearest that is.
     cluster_offset_ms: Option<i64>,
+    /// The value of `cluster_offset_ms` before its last forward step, and the monotonic time of that step in microseconds.
+    replaced_offset: Option<(i64, u64)>,
     /// This node's own offset at the last tick.
     own_offset_ms: Option<i64>,
     /// The monotonic time of the last step of the own clock, until the readings of a majority from after it have counted.
@@ -88,8 +90,12 @@ impl WallClock {
         if let Some((lower_ms, upper_ms)) = self.agreed_offset_ms.zip(self.upper_offset_ms) {
             // The peers' readings are late by the time of their delivery, so the own clock is more precise.
             let nearest_ms = own_offset_ms.clamp(lower_ms, upper_ms);
-            self.cluster_offset_ms =
-                Some(if is_far(nearest_ms) { nearest_ms } else { own_offset_ms });
+            let offset_ms = if is_far(nearest_ms) { nearest_ms } else { own_offset_ms };
+            if let Some(previous_ms) = self.cluster_offset_ms.replace(offset_ms)
+                && offset_ms > previous_ms.saturating_add(MAX_DRIFT_MS)
+            {
+                self.replaced_offset = Some((previous_ms, now_us));
+            }
             self.has_time_since_us.get_or_insert(now_us);
             self.own_step_at_ms.take_if(|at_ms| *at_ms + STALE_READING_MS < now_us / 1000);
         } else if self.own_step_at_ms.is_some() && self.cluster_offset_ms.is_some_and(is_far) {
@@ -101,6 +107,19 @@ impl WallClock {
     /// Returns whether the node knew the cluster's time at the monotonic time `time_us`.
     pub fn had_cluster_time(&self, time_us: u64) -> bool {
         self.has_time_since_us.is_some_and(|since_us| since_us < time_us)
+    }
+
+    /// Iterates over the offsets that new IDs may have got since the monotonic time `since_us`, and that a later cluster
+    /// time or the node's `own_offset_ms` contradicts.
+    pub fn iter_outdated_offsets_ms(
+        &self,
+        since_us: u64,
+        own_offset_ms: i64,
+    ) -> impl Iterator<Item = i64> {
+        let replaced = self.replaced_offset.filter(|&(_, at_us)| at_us >= since_us);
+        let is_behind = |offset_ms: &i64| offset_ms.saturating_add(MAX_DRIFT_MS) < own_offset_ms;
+        let current_ms = self.cluster_offset_ms.filter(is_behind);
+        replaced.map(|(offset_ms, _)| offset_ms).into_iter().chain(current_ms)
     }
 
     /// Runs at each tick. Returns the Unix seconds that the clocks showed during a forward jump, when a step in either

@@ -132,3 +132,24 @@ fn node_with_a_slow_clock_executes_no_id_that_has_expired_by_the_majority() {
     let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
     assert_eq!(counters.get_count("sim_response_write_expired"), 1, "{counters:?}");
 }
+
+/// The frontend has the slow time until the node has its peers' next readings, and a request can be older than that.
+#[test]
+fn id_that_was_generated_during_a_correction_of_slow_clocks_is_not_answered_as_expired() {
+    const OFFSET_MS: i64 = -400_000;
+    let send_write = |time_ms: u64| {
+        let unix_ms = (START_WALL_MS + time_ms).saturating_add_signed(OFFSET_MS);
+        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        let request_id = format_request_id(unix_ms, time_ms.into());
+        let command = Command { key: "key-00/removed".into(), request_id, operation };
+        (time_ms * 1000, Action::SendOnce(NodeId(1), Request::Write(command)))
+    };
+    let script = [
+        set_wall_offsets(3_000, OFFSET_MS),
+        set_wall_offsets(6_500, 0),
+        (6_550..7_500).step_by(50).map(send_write).collect(),
+    ];
+    let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
+    assert_eq!(counters.get_count("sim_response_write_expired"), 0);
+    assert_ne!(counters.get_count("local_time_refused"), 0);
+}
