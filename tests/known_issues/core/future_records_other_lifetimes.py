@@ -51,24 +51,10 @@ def test_future_records(cluster):
         member.set_wall_offset(0)
     write_log(f"full after {write_count} writes; all clocks are right after {time.monotonic() - start_time:.0f} s")
 
-    def is_writable():
-        return node.run_redis("SET", "key-0", "2") == "OK"
-
-    if wait_until(is_writable, RECOVERY_TIMEOUT_S, 2):
-        write_log("writes work again")
-        return False
-    write_log(
-        "removal:",
-        cluster.run_cli("request-id", "remove", "--all", "--any-age", "--include-cancelled", "--yes")
-        if "--yes" in cluster.run_cli("request-id", "remove", "--help")[1]
-        else cluster.run_cli("request-id", "remove", "--all", "--any-age", "--include-cancelled"),
-    )
-    write_log("deletes:", set(node.run_pipeline([("DEL", f"key-{index}") for index in range(1, 500)])))
-    wait_until(is_writable, 15, 2)
-    reply = node.run_redis("SET", "key-0", "2")
-    write_log("SET:", repr(reply))
-    assert reply == "OK" or is_full(reply), f"unexpected reply {reply!r}"
-    return is_full(reply)
+    # The seven lifetimes that a range abandons make room for a few hundred writes.
+    assert wait_until(lambda: node.run_redis("SET", "key-0", "2") == "OK", RECOVERY_TIMEOUT_S, 2), "no room is freed"
+    time.sleep(20)
+    return any(map(is_full, node.run_pipeline([("SET", f"key-{index}", "2") for index in range(500)] * 10)))
 
 
 run_test(test_future_records)
