@@ -13,4 +13,7 @@ version 4 removes it.
 
 **Test.** `restart_keeps_a_dropped_frame_below_cluster_version_4`.
 
+Since [the log records its synced position](bug-damaged-last-frame.md), the node in the tester's script finds damage and is unusable. The script then stops, because it waits for
+`confirm-disks` to list that node as unverified. The test above removes `synced-position`, and so still covers this fix.
+
 **Cost.** Below version 4, a restart withdraws `--accept-dropped-frames` for the replicas that have not switched since.
