@@ -14,7 +14,7 @@ Each trusted one answer, or the lack of one: the ID that a process claims, a fai
 ## Fix
 
 An address must lead to the listed process, for `add`, `drain` and `remove`. `declare-lost` also refuses a node that a peer reaches, after waiting up
-to `--timeout` for that to end, one none of whose range peers answers, and one with a trusted, sealed replica.
+to `--timeout` for that to end, one none of whose range peers answers, and one with a trusted replica. A later reading by a model found that this first missed a replica that was catching up.
 A node reports `is_leaving`, which `can-stop` and the status use. A node of
 an earlier release counts as leaving while it is not ready.
 

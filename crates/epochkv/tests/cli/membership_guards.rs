@@ -3,8 +3,9 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
-use epochkv_api::{ClusterVersion, DuplicateProcess, NodeId, NodeStatus};
+use epochkv_api::{ClusterVersion, DuplicateProcess, NodeId, NodeStatus, ReplicaState};
 use epochkv_client::Survey;
 use epochkv_local_cluster::{ClusterOptions, PortBlock};
 use epochkv_server::config::{ListenAddresses, ServerConfig};
@@ -182,6 +183,36 @@ async fn isolated_node_without_replicas_is_not_ready() {
     .await;
     runner.run_line("fault heal", 0);
     wait_until("node 4 is ready", async || get_status().await.is_ready).await;
+}
+
+/// At this transfer rate, a node that has missed a switch stays behind.
+#[tokio::test]
+async fn intact_node_is_not_declared_lost_while_it_catches_up() {
+    let overrides = vec!["transfer_bytes_per_s=1".into()];
+    let runner =
+        Runner::start_with(ClusterOptions { overrides, ..common::create_options(3) }).await;
+    let admin = runner.cluster.create_admin_client().unwrap();
+    let list_replicas = async |index: usize| {
+        let statuses = admin.get_endpoints()[index].get_statuses(Duration::from_secs(10)).await;
+        statuses.map_or(Vec::new(), |(_, replicas)| replicas)
+    };
+    runner.run_line("cluster status --wait 1m", 0);
+    runner.run_line("fault kill 3", 0);
+    wait_until("no epoch names node 3", async || {
+        let replicas = list_replicas(0).await;
+        !replicas.is_empty()
+            && replicas.iter().all(|replica| replica.epoch.get_named_members().len() == 2)
+    })
+    .await;
+    runner.run_line("fault start 3", 0);
+    wait_until("every replica of node 3 catches up", async || {
+        let replicas = list_replicas(2).await;
+        !replicas.is_empty()
+            && replicas.iter().all(|replica| replica.state == ReplicaState::CatchingUp)
+    })
+    .await;
+    runner.run_line("cluster declare-lost 3", 3).assert_error_contains("node 3 is running");
+    assert_eq!(list_states(&runner).await, "Active Active Active");
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use epochkv_api::{
     ClusterSummary, ClusterVersion, DiskTrust, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus,
-    OperatorCommand, ReplicaState,
+    OperatorCommand,
 };
 use epochkv_client::{AdminClient, Error, NodeClient, Survey};
 use epochkv_local_cluster::{initialize_cluster_with, retry_call, wait_until_ready};
@@ -299,11 +299,10 @@ pub(super) async fn run_declare_lost(
     )))
 }
 
-/// Returns whether the node of `status` votes, or would with an intact disk once a switch or a stall has ended.
+/// Returns whether the node of `status` votes, or would with an intact disk once a switch, a catch-up or a stall has ended.
 fn is_voter(status: &NodeStatus, survey: &Survey) -> bool {
     let mut replicas = survey.ranges.iter().filter_map(|range| range.replicas.get(&status.info.id));
-    status.voting_replica_count > 0
-        || replicas.any(|r| r.state == ReplicaState::Sealed && r.trust == DiskTrust::Trusted)
+    status.voting_replica_count > 0 || replicas.any(|r| r.trust == DiskTrust::Trusted)
 }
 
 /// Returns the nodes that have recently completed a round trip to `node`.
