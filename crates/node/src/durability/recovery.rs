@@ -91,7 +91,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     node.context.links.set_clock_source(&host, marker.2);
     let dropped_frames = DroppedFrameFiles::read(&data, node.context.get_metadata())?;
     // An earlier release leaves no `synced-position`, and its intact segment can look like one that was cut short.
-    let is_torn = outline.has_invalid_last_frame() || outline.is_truncated();
+    let is_torn = outline.may_lack_synced_frame() || outline.is_truncated();
     let marker = assess_boot(&mut node, marker, log_damage.is_some(), is_torn, &dropped_frames)?;
     DroppedFrameFiles::write(&data, node.context.get_metadata())?;
     if let Some(range) = unknown_range {

@@ -85,14 +85,8 @@ impl<F: FileSystem> Log<F> {
             return Err(error);
         }
         let batches = RecoveredBatches::new(file_system.clone(), &mut inventory);
-        let Inventory {
-            mut segments,
-            unused_files,
-            tail,
-            position_slots,
-            has_invalid_last_frame,
-            ..
-        } = inventory;
+        let may_lack_synced_frame = inventory.may_lack_synced_frame();
+        let Inventory { mut segments, unused_files, tail, position_slots, .. } = inventory;
         let files = segments.iter().map(|segment| &segment.file).chain(&unused_files);
         let next_number = files.map(|file| file.number + 1).max().unwrap_or(0);
         let current = segments.pop_back().expect("an inventory has at least 1 segment");
@@ -102,7 +96,7 @@ impl<F: FileSystem> Log<F> {
         current_file.sync_data()?;
         file_system.sync_directory()?;
         // Until the next frame overwrites the invalid one, the file must not show it as torn.
-        let position = tail.last_position.saturating_sub(u64::from(has_invalid_last_frame));
+        let position = tail.last_position.saturating_sub(u64::from(may_lack_synced_frame));
         let position_file = SyncedPositionFile::open(&file_system, position_slots, position)?;
         let mut log = Self {
             pool: FilePool::new(file_system.clone(), unused_files, next_number),

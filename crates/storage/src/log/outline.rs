@@ -14,6 +14,7 @@ pub(super) struct Layout {
     file_numbers: Vec<u64>,
     tail: Tail,
     has_invalid_last_frame: bool,
+    may_lack_synced_frame: bool,
 }
 
 impl Layout {
@@ -23,6 +24,7 @@ impl Layout {
             file_numbers,
             tail: inventory.tail,
             has_invalid_last_frame: inventory.has_invalid_last_frame,
+            may_lack_synced_frame: inventory.may_lack_synced_frame(),
         }
     }
 
@@ -59,10 +61,14 @@ impl LogOutline {
         Self { layout: Layout::from_inventory(inventory), is_truncated, ..Self::default() }
     }
 
-    /// Returns whether the log ends in a frame that was either torn before its sync or damaged after it. It is false if
-    /// `synced-position` shows that the frame is torn.
+    /// Returns whether the log ends in a frame that was either torn before its sync or damaged after it.
     pub fn has_invalid_last_frame(&self) -> bool {
         self.layout.has_invalid_last_frame
+    }
+
+    /// Returns whether the last frame is invalid, and `synced-position` does not show that it is torn.
+    pub fn may_lack_synced_frame(&self) -> bool {
+        self.layout.may_lack_synced_frame
     }
 
     /// Returns whether the newest segment's file ends at or within its last frame. Only releases before cluster version 4

@@ -33,7 +33,7 @@ pub(super) struct Inventory {
     pub unused_files: Vec<SegmentFile>,
     pub tail: Tail,
     pub position_slots: PositionSlots,
-    /// A frame at `tail` is torn or damaged, and `position_slots` do not show which.
+    /// A frame at `tail` is torn or damaged.
     pub has_invalid_last_frame: bool,
     /// The newest segment's file ends at or within its last frame.
     pub is_truncated: bool,
@@ -80,14 +80,18 @@ impl Inventory {
             } else {
                 let content = reader.inspect_tail()?;
                 self.is_truncated = reader.is_truncated()?;
-                self.has_invalid_last_frame = content == TailContent::TornOrDamagedFrame
-                    && !self.position_slots.is_synced_end(self.tail.last_position);
+                self.has_invalid_last_frame = content == TailContent::TornOrDamagedFrame;
                 return match content {
                     TailContent::DamagedFrame => Err(reader.describe_damage("corrupt")),
                     TailContent::Unused | TailContent::TornOrDamagedFrame => Ok(()),
                 };
             }
         }
+    }
+
+    /// Returns whether the last frame is invalid, and `position_slots` do not show that it is torn.
+    pub fn may_lack_synced_frame(&self) -> bool {
+        self.has_invalid_last_frame && !self.position_slots.is_synced_end(self.tail.last_position)
     }
 
     /// Returns an error if the log ends before a batch that it has synced.
