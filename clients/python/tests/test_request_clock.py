@@ -81,3 +81,18 @@ def test_reading_of_the_time_counts_toward_the_timeout(cluster: Cluster, prefix:
         client._clock = RequestClock(read_directories)
         with pytest.raises(RefusedError, match="UNAVAILABLE"):
             client.add(prefix, 1)
+
+
+def test_outdated_time_is_used_only_without_another() -> None:
+    outdated = proto.GetDirectoryResponse(request_id_time_ms=1_000_000, is_time_outdated=True)
+    for others, expected_s in [([encode_time(5_000)], 5_000), ([encode_time(None)], 1_000)]:
+        clock = RequestClock(iter([iter([outdated.SerializeToString(), *others])]).__next__)
+        assert clock.get_time_s() == pytest.approx(expected_s, abs=60)
+
+
+def test_reading_is_not_used_again_after_an_expired_id(client: Client, prefix: str) -> None:
+    offsets_s = iter([-120, 0])
+    client._clock = RequestClock(lambda: iter([encode_time(int(time.time()) + next(offsets_s))]))
+    with pytest.raises(IdExpiredError):
+        client.add(prefix, 1)
+    assert client.add(prefix, 1).counter == 1

@@ -25,6 +25,7 @@ struct Reading {
     sent_at: LocalTime,
     /// The ascending Unix seconds at which no new ID may expire.
     expired_times: Vec<Range<u64>>,
+    is_outdated: bool,
 }
 
 /// Clones share the latest reading.
@@ -32,14 +33,17 @@ struct Reading {
 pub(crate) struct RequestClock(Arc<Mutex<Option<Reading>>>);
 
 impl RequestClock {
-    /// Stores the time of `answer`, if the node knew one.
+    /// Stores the time of `answer`, if the node knew one. An outdated time replaces no confirmed one.
     pub fn record_reading(&self, answer: &proto::GetDirectoryResponse, sent_at: LocalTime) {
         if let Some(cluster_ms) = answer.request_id_time_ms {
             let intervals = answer.expired_times.iter();
             let expired_times =
                 intervals.map(|times| times.start_s.into()..times.end_s.into()).collect();
-            let reading = Reading { cluster_ms, sent_at, expired_times };
-            *self.0.lock().expect("no holder of the lock panics") = Some(reading);
+            let is_outdated = answer.is_time_outdated;
+            let mut reading = self.0.lock().expect("no holder of the lock panics");
+            if !is_outdated || reading.as_ref().is_none_or(|old| old.is_outdated) {
+                *reading = Some(Reading { cluster_ms, sent_at, expired_times, is_outdated });
+            }
         }
     }
 

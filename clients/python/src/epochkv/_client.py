@@ -211,6 +211,8 @@ class Client:
         )
         response = proto.WriteResponse.FromString(encoded)
         if response.status == proto.WRITE_STATUS_ID_EXPIRED:
+            # The nodes' clocks may have gone forward after the reading.
+            self._clock.expire_reading()
             raise IdExpiredError(request.request_id)
         if response.status == proto.WRITE_STATUS_ID_MISMATCH:
             raise IdMismatchError(request.request_id)

@@ -86,12 +86,15 @@ class RequestClock:
         return format_request_id(time_s, lifetime_s + added_s)
 
     def _read_time(self) -> _Reading | None:
-        """Asks the nodes until one knows the cluster's time."""
+        """Asks the nodes until one has a confirmed time. Otherwise takes an outdated one."""
         wall_s, monotonic_s = time.time(), time.monotonic()
+        reading = None
         for encoded in self._read_directories():
             response = proto.GetDirectoryResponse.FromString(encoded)
             if response.HasField("request_id_time_ms"):
                 time_s = response.request_id_time_ms / 1000
                 expired_times = [range(t.start_s, t.end_s) for t in response.expired_times]
-                return _Reading(time_s, wall_s, monotonic_s, expired_times)
-        return None
+                reading = _Reading(time_s, wall_s, monotonic_s, expired_times)
+                if not response.is_time_outdated:
+                    break
+        return reading

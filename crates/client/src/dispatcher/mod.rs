@@ -111,10 +111,13 @@ impl Dispatcher {
             return Err(Refusal::invalid(message).into());
         }
         let connector = Connector::new(options)?;
-        let admin = AdminClient::from_connector(connector.clone());
+        let mut admin = AdminClient::from_connector(connector.clone());
         let answer = admin.get_directory_delta(0).await?;
         let mut directory = Directory::default();
         directory.apply_delta(decode_json(&answer.delta)?);
+        if answer.is_time_outdated {
+            admin = directory::find_time_source(&connector, &directory).await.unwrap_or(admin);
+        }
         // The first endpoint may be restarting. The region of the one that answered would then stay for good.
         let first_endpoint = connector.options.endpoints.first();
         let first_node =

@@ -4,8 +4,11 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use epochkv_client::{AdminClient, Client, ClientOptions, get_unix_ms};
+use epochkv_kv::get_request_expiry_s;
+
 use crate::cluster::{TestCluster, YEAR_S, create_request_id};
-use crate::common::{connect_client, wait_until_ready};
+use crate::common::{connect_client, wait_until, wait_until_ready};
 
 /// How far [`start_aged_cluster`] advances every clock.
 const AGE_S: i64 = 144;
@@ -130,4 +133,33 @@ async fn command_line_writes_after_clocks_that_were_an_hour_ahead() {
     cluster.set_all_offsets(LEAD_S + AGE_S / 2 - 3_600);
     wait_for_clock_readings().await;
     cluster.run_successfully("add a 1");
+}
+
+#[tokio::test]
+async fn clients_do_not_keep_the_time_of_an_isolated_first_endpoint() {
+    let cluster = TestCluster::start(3, &[]).await;
+    let admin = cluster.local.create_admin_client().unwrap();
+    let wait_for_offset = async |index: usize, offset_s: i64| {
+        let options = ClientOptions::new([admin.get_endpoints()[index].get_address()]);
+        let node = AdminClient::new(options).unwrap();
+        let has_offset = async || {
+            let time_ms = node.get_cluster_time_ms().await.unwrap();
+            (time_ms as i64 - get_unix_ms() as i64 - offset_s * 1000).abs() < 30_000
+        };
+        wait_until("the node has the offset", has_offset).await;
+    };
+    cluster.set_all_offsets(-7_200);
+    wait_for_offset(0, -7_200).await;
+    let open_client = connect_client(&cluster.local, None).await;
+    cluster.local.isolate_nodes(&cluster.nodes[..1]).await.unwrap();
+    cluster.set_node_offsets(&cluster.nodes[1..], 0);
+    wait_for_offset(1, 0).await;
+    let has_right_time = |client: &Client| {
+        let expiry_s = get_request_expiry_s(&client.create_request_id(60)).unwrap();
+        u64::from(expiry_s) > get_unix_ms() / 1000
+    };
+    wait_until("the open client has the time", async || has_right_time(&open_client)).await;
+    wait_for_offset(2, 0).await;
+    let new_client = connect_client(&cluster.local, None).await;
+    assert!(has_right_time(&new_client));
 }

@@ -209,6 +209,11 @@ impl Node {
         self.context.get_wall_clock().get_request_id_time_ms(self.context.get_time_us())
     }
 
+    /// Returns whether too few clocks have reported lately to confirm the cluster's time.
+    pub fn is_time_outdated(&self) -> bool {
+        self.context.get_wall_clock().get_agreed_ms(self.context.get_time_us()).is_none()
+    }
+
     /// Returns the Unix seconds after [`Self::get_request_id_time_ms`] at which some range treats request IDs as expired.
     pub fn list_future_expired_times(&self) -> Vec<std::ops::Range<u32>> {
         let now_s = self.get_request_id_time_ms().map_or(0, |time_ms| time_ms / 1000);

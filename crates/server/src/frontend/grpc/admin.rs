@@ -77,9 +77,14 @@ impl Admin for AdminService {
         let since_version = self.admit_call(request, Role::Read).await?.since_version;
         let cluster_id = self.get_node().get_cluster_id().await;
         // A client that is up to date, or only asks for the cluster's ID, must not wait behind whole directories.
-        let read_state =
-            |node: &mut Node| (node.get_directory().get_version(), node.get_cluster_time_ms());
-        let (version, unix_ms) = self.get_node().call(read_state).await;
+        let read_state = |node: &mut Node| {
+            (
+                node.get_directory().get_version(),
+                node.get_cluster_time_ms(),
+                node.is_time_outdated(),
+            )
+        };
+        let (version, unix_ms, is_time_outdated) = self.get_node().call(read_state).await;
         let permit = match since_version < version {
             true => Some(self.directory_budget.reserve_listing(self.get_node()).await),
             false => None,
@@ -97,6 +102,7 @@ impl Admin for AdminService {
             unix_ms,
             request_id_time_ms: self.get_node().find_request_id_time_ms(),
             expired_times,
+            is_time_outdated,
             max_batch_requests: self.gate.context.limits.max_batch_requests as u64,
             max_message_bytes: self.gate.context.limits.max_message_bytes as u64,
             max_requests_per_connection: self.gate.context.limits.max_requests_per_connection

@@ -1,0 +1,31 @@
+# Clients kept a time that the cluster had corrected
+
+Found by an independent test of the clients, by a model.
+
+## How it showed
+
+After slow clocks were corrected, every write of the Rust client and the command line was answered as expired while their first endpoint was isolated. Without any
+isolation, a Python client's writes were expired for 10 s.
+
+## Cause
+
+`GetDirectory` needs no majority, so the clients never left an isolated node, which announced its old time. Python kept its reading after an expired ID.
+
+## Fix
+
+A node that hears no majority of the clocks sets `is_time_outdated`. The Rust client then asks up to eight other nodes, at its start and at most every 5 s, and Python asks its
+other endpoints. Python reads the time again after an expired ID.
+
+The writes that already have an ID from before the correction are still answered as expired: up to 1 s of them in Rust, and the next one of each thread in Python.
+
+## Rejected
+
+Sending an expired write again with a new ID: a client cannot know that the node made only one attempt, so the write could apply twice.
+
+## Test
+
+`clients_do_not_keep_the_time_of_an_isolated_first_endpoint`, `test_outdated_time_is_used_only_without_another` and `test_reading_is_not_used_again_after_an_expired_id`.
+
+## Cost
+
+Connecting through a node without a majority takes up to a quarter of the timeout longer.
