@@ -21,24 +21,30 @@ the client's answer to the error is not refused. If the connection is at its lim
 The generated ID of an unknown write goes to `UnresolvedIds`. The connection's next command on the key waits for its resolution, and is refused if that fails.
 
 RESP has no way to tell whether a client has read a reply. A client that pauses for 100 ms inside a pipeline, or sends for over a second with moments of empty input,
-and does not read meanwhile, still looks like one that has seen the error.
+and does not read meanwhile, still looks like one that has seen the error. No rule on the node can separate the two: a client that read the error and gave up on the
+command sends the same bytes at the same times, and it must be able to use the key again.
 
 ## Failed attempts
 
-Two independent tests of the fixes, by models, found these:
+Three independent tests of the fixes, by models, found these:
 
 | Attempt | Fault | Now |
 |---|---|---|
 | Release a key once its last error can leave | On a shared connection, a busy key always had a refusal behind an unanswered command, and stayed refused indefinitely. | If a key's errors cannot leave together, the connection refuses all commands until the admitted ones are answered, and then releases every key. The test is `refusal_behind_an_unanswered_command_drains_the_pipeline_before_its_key_is_released`. |
 | Release it with its first error | A new write overtook a refusal that was still held. | The same |
 | At most 32,768 unresolved IDs | All writes were refused for minutes after an outage. | They only count as the connection's memory. The test is `many_unknown_writes_stop_no_later_one`. |
-| That memory counted as a stall | An idle connection was closed after 60 s. | It stays open. Only the tester's script has checked that. |
+| That memory counted as a stall | An idle connection was closed after 60 s. | It stays open. The test is `idle_connection_with_many_unknown_writes_stays_open`. |
+| Hold errors for up to 1 s during a drain too | With the request timeout that made 5 s without a reply, so redis-py sent the whole pipeline again, up to ten times. | A drain holds no error, so a client that has sent its pipeline waits at most 100 ms for one. The test is `error_is_not_held_while_the_pipeline_of_a_silent_client_drains`. |
+| Take a pending read for a silent client | After a pause of the node, Tokio fired the timer before it saw the input, and a `DEL` ran behind a failed `GET`. | The connection asks the kernel before it releases a key. The test is `pause_of_the_node_does_not_end_the_pipeline`. |
+| Run a command after a resolution of any duration | By reading, the two could take 8 s without a reply. | After a resolution of over 0.8 s the command gets `TRYAGAIN`. The test is `command_is_refused_after_a_slow_resolution_and_its_repetition_runs`. |
+| Ask twice for the connection's capacity | By reading, memory that another thread freed in between let a reply pass those of refused commands. | It asks once. No test can place that race. |
 
 ## Rejected
 
 | Option | Why not |
 |---|---|
 | Release the key when the error is written and the socket is empty | A client's pipeline arrives in pieces, and a quick resend would be refused |
+| Close the connection after an error | redis-py and ioredis then send the whole pipeline again |
 | Refuse the key for a fixed time | A resent pipeline can straddle the end of that time, and is then reordered in the same way |
 | Refuse the key until the failed command is sent again | A client that gives up on the command could never use the key on a pooled connection |
 

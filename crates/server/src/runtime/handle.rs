@@ -390,6 +390,29 @@ impl NodeHandle {
 }
 
 #[cfg(test)]
+impl NodeHandle {
+    /// Creates the handle of an initialized node whose requests the test answers.
+    pub(crate) fn create_without_core() -> Self {
+        let poll = mio::Poll::new().unwrap();
+        let waker = mio::Waker::new(poll.registry(), mio::Token(0)).unwrap();
+        let handle = Self::new(Arc::new(waker), None, 1 << 30);
+        handle.0.cluster_id.set(1).unwrap();
+        handle
+    }
+
+    /// Returns the queued requests, each with its tag and its sink.
+    pub(crate) fn take_requests(&self) -> Vec<(Request, u64, ResponseSink)> {
+        let mut inputs = Inputs::default();
+        while self.take_inputs(&mut inputs, Intake::default()) > 0 {}
+        inputs
+            .requests
+            .into_iter()
+            .map(|(request, caller)| (request, caller.tag, caller.sink))
+            .collect()
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

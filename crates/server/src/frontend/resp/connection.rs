@@ -80,7 +80,7 @@ pub async fn serve_connection(
     let mut connection = Connection::new(listener_state, activity, cluster_id, memory);
     let mut needs_flush = false;
     loop {
-        let now = Instant::now();
+        let now = tokio::time::Instant::now().into_std();
         let needs_input = connection.process_commands(now);
         let pause_deadline = connection.update_pause_timer(needs_input, now);
         let needs_admission = submitter.submit_requests(now, || {
@@ -115,9 +115,14 @@ pub async fn serve_connection(
                 connection.is_closing = result? == 0;
                 connection.pause_timer.record_input();
             }
-            // It follows the read, so the socket has no input.
             () = async { sleep_until(pause_deadline.unwrap_or(now).into()).await }, if pause_deadline.is_some() => {
-                if connection.is_between_commands() {
+                let stream = reader.unsplit(writer);
+                let has_input = has_unread_input(&stream)?;
+                (reader, writer) = tokio::io::split(stream);
+                if has_input {
+                    connection.pause_timer.record_input();
+                    tokio::task::yield_now().await;
+                } else if connection.is_between_commands() {
                     connection.pipeline.release_failures();
                     connection.pause_timer.record_release();
                 }
@@ -140,6 +145,16 @@ pub async fn serve_connection(
         tokio::io::copy(&mut reader, &mut tokio::io::sink()).await.map(drop)
     };
     timeout(LINGER_TIMEOUT, linger).await?
+}
+
+/// Asks the kernel whether the socket has input. After a pause of the process, the runtime fires its timers before it
+/// updates a socket's readiness, so a pending read does not show that the client was silent.
+fn has_unread_input(stream: &ClientConnection) -> io::Result<bool> {
+    let socket = match stream {
+        ClientConnection::Left(socket) => socket,
+        ClientConnection::Right(session) => session.get_ref().0,
+    };
+    Ok(rustix::io::ioctl_fionread(socket)? > 0)
 }
 
 impl<'a> Connection<'a> {
@@ -178,7 +193,9 @@ impl<'a> Connection<'a> {
         loop {
             self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2, holds_failures);
             self.update_charge();
-            if self.refused_count > 0 && self.has_capacity() {
+            // Other threads change the result, and a second call could admit a command ahead of the refused ones.
+            let has_capacity = self.has_capacity();
+            if self.refused_count > 0 && has_capacity {
                 self.refused_count -= 1;
                 let reply = Reply::from_error(
                     "TRYAGAIN not executed: the connection has too many unread replies",
@@ -186,7 +203,7 @@ impl<'a> Connection<'a> {
                 self.pipeline.push_discarded(&[], reply, self.session.get_version());
                 continue;
             }
-            if self.is_closing || !self.has_capacity() {
+            if self.is_closing || !has_capacity {
                 // The input cannot end before these replies have made room for it.
                 if std::mem::take(&mut holds_failures) {
                     continue;
@@ -245,8 +262,8 @@ impl<'a> Connection<'a> {
         self.pause_timer.update_state(is_reading, self.pipeline.has_releasable_failure(), now);
         match is_reading && self.is_between_commands() {
             true if self.pipeline.has_drained() => Some(now),
-            true if !self.pipeline.is_draining() => self.pause_timer.find_release_time(),
-            _ => self.pause_timer.find_error_deadline().filter(|&deadline| now < deadline),
+            true => self.pause_timer.find_release_time(),
+            false => self.pause_timer.find_error_deadline().filter(|&deadline| now < deadline),
         }
     }
 
@@ -291,8 +308,10 @@ impl<'a> Connection<'a> {
     fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
         let available_size = self.pipeline.get_size() + self.memory.get_room_bytes();
         let max_size = available_size.max(CONNECTION_ALLOWANCE);
+        let ListenerState { context, cursors, .. } = self.listener_state;
+        let unix_ms = context.node.get_request_id_time_ms();
         for (tag, response) in responses {
-            self.pipeline.handle_response(tag, response, &self.listener_state.cursors, max_size);
+            self.pipeline.handle_response(tag, response, cursors, max_size, unix_ms);
         }
     }
 
@@ -325,3 +344,6 @@ impl<'a> Connection<'a> {
         self.transfer_charge.set_size(transfer_size);
     }
 }
+
+#[cfg(test)]
+mod tests;

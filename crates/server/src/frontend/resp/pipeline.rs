@@ -26,6 +26,9 @@ use crate::runtime::{CONNECTION_ALLOWANCE, REQUEST_OVERHEAD};
 const INITIAL_VALUE_ESTIMATE: usize = 256 << 10;
 /// The least size that is reserved for an unanswered read.
 const MIN_VALUE_ESTIMATE: usize = 8 << 10;
+/// The longest resolution of an unknown write after which the waiting commands still run. Their own request timeout
+/// follows it, and together they must stay below the 5 s without a reply after which redis-py sends a pipeline again.
+const MAX_RESOLUTION_MS: u64 = 800;
 const BEHIND_FAILURE: &str = "TRYAGAIN not executed: an earlier command on this key has no result";
 
 #[derive(Debug)]
@@ -50,6 +53,8 @@ struct KeyQueue {
     submitted_count: usize,
     /// The ID of that request, if it is a write and the client gave it none.
     generated_id: Option<Bytes>,
+    /// The `unix_ms` at which that request was taken.
+    submitted_at_ms: u64,
 }
 
 /// The commands whose replies have not been encoded.
@@ -152,6 +157,7 @@ impl Pipeline {
             };
             let queue = self.key_queues.entry(key).or_default();
             (queue.submitted_count, queue.generated_id) = (submitted_count, generated_id);
+            queue.submitted_at_ms = unix_ms;
             requests.push((tag, request));
         }
         if let Some((sequence, false)) = self.scan
@@ -163,7 +169,7 @@ impl Pipeline {
         requests
     }
 
-    /// Handles the response to the request with `tag`.
+    /// Handles the response to the request with `tag`. `unix_ms` is from the clock of [`Self::take_requests`].
     ///
     /// A large reply that would take the pipeline above `max_size` is replaced by an error.
     pub fn handle_response(
@@ -172,6 +178,7 @@ impl Pipeline {
         response: Response,
         cursors: &CursorTable,
         max_size: usize,
+        unix_ms: u64,
     ) {
         let Some(key) = self.get_task(tag).get_key().cloned() else {
             self.scan = None;
@@ -181,7 +188,10 @@ impl Pipeline {
         let mut queue = self.key_queues.remove(&key).expect("a key task has a queue");
         let mut has_failed = false;
         match (queue.submitted_count, &response, queue.generated_id.take()) {
-            (0, Response::Write(_), _) => self.unresolved_ids.remove_id(&key),
+            (0, Response::Write(_), _) => {
+                self.unresolved_ids.remove_id(&key);
+                has_failed = unix_ms.saturating_sub(queue.submitted_at_ms) > MAX_RESOLUTION_MS;
+            }
             (0, ..) => has_failed = true,
             (_, Response::Unknown, Some(request_id)) => {
                 self.unresolved_ids.insert_id(&key, request_id)
@@ -208,7 +218,7 @@ impl Pipeline {
 
     /// Returns whether [`Self::release_failures`] would let an error leave, or release the key of one that has left.
     pub fn has_releasable_failure(&self) -> bool {
-        self.has_encoded_failure || self.is_next_reply_unreleased()
+        !self.is_draining() && (self.has_encoded_failure || self.is_next_reply_unreleased())
     }
 
     /// Lets the errors leave that no unanswered command precedes, and admits commands on their keys again.
@@ -234,9 +244,9 @@ impl Pipeline {
         self.is_draining && !self.has_unanswered_commands()
     }
 
-    /// Returns whether the pipeline refuses all commands.
-    pub fn is_draining(&self) -> bool {
-        self.is_draining
+    /// Returns whether the pipeline refuses all commands, and waits for admitted ones.
+    fn is_draining(&self) -> bool {
+        self.is_draining && self.has_unanswered_commands()
     }
 
     /// Forgets the unknown writes that can no longer execute.
@@ -245,7 +255,7 @@ impl Pipeline {
     }
 
     /// Encodes the leading replies until `output` has `max_output_size` bytes. With `holds_failures` it stops at an
-    /// error that is not released.
+    /// error that is not released, except during a drain: that can last longer than the client's timeout.
     pub fn encode_replies(
         &mut self,
         output: &mut BytesMut,
@@ -257,7 +267,7 @@ impl Pipeline {
                 self.entries.front()
         {
             if self.is_next_reply_unreleased() {
-                if holds_failures {
+                if holds_failures && !self.is_draining() {
                     break;
                 }
                 self.has_encoded_failure = true;

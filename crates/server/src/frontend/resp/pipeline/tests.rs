@@ -45,7 +45,7 @@ fn take_tags(pipeline: &mut Pipeline) -> Vec<u64> {
 
 /// Delivers a response, and returns the replies that it releases.
 fn deliver_response(pipeline: &mut Pipeline, tag: u64, response: Response) -> String {
-    pipeline.handle_response(tag, response, &CursorTable::new(), 100_000);
+    pipeline.handle_response(tag, response, &CursorTable::new(), 100_000, 0);
     let mut output = BytesMut::new();
     pipeline.encode_replies(&mut output, usize::MAX, false);
     String::from_utf8(output.to_vec()).unwrap()
@@ -174,6 +174,25 @@ fn generated_id_of_an_unknown_write_is_resolved_before_the_next_command() {
     }
     assert!(matches!(take_command(&mut pipeline).operation, Operation::Put { .. }));
     assert_eq!(deliver_response(&mut pipeline, 2, APPLIED), "+OK\r\n");
+}
+
+#[test]
+fn command_is_refused_after_a_slow_resolution_and_its_repetition_runs() {
+    let mut pipeline = create_pipeline("set:a");
+    take_tags(&mut pipeline);
+    deliver_response(&mut pipeline, 0, Response::Unknown);
+    pipeline.release_failures();
+    push_write(&mut pipeline, "a");
+    take_tags(&mut pipeline);
+    pipeline.handle_response(1, APPLIED, &CursorTable::new(), 100_000, MAX_RESOLUTION_MS + 1);
+    assert!(!pipeline.has_unanswered_commands());
+    pipeline.release_failures();
+    push_write(&mut pipeline, "a");
+    take_tags(&mut pipeline);
+    assert_eq!(
+        deliver_response(&mut pipeline, 2, APPLIED),
+        format!("-{BEHIND_FAILURE}\r\n+OK\r\n")
+    );
 }
 
 #[test]

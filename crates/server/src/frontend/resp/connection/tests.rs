@@ -1,0 +1,157 @@
+//! Polls one connection step by step, on a paused clock. The test supplies the node's responses.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+
+use epochkv_consensus::NodeId;
+use epochkv_control::NodeInfo;
+use epochkv_node::{Refusal, Request};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+
+use super::super::cursors::CursorTable;
+use super::*;
+use crate::frontend::FrontendThreads;
+use crate::frontend::connection_table::ConnectionTable;
+use crate::{FrontendContext, ResponseSink};
+
+const SOCKET_TIMEOUT: Duration = Duration::from_secs(30);
+
+struct TestConnection {
+    node: NodeHandle,
+    future: LocalBoxFuture<'static, io::Result<()>>,
+    client: BufReader<TcpStream>,
+    /// A second descriptor of the node's socket.
+    server_socket: TcpStream,
+}
+
+impl TestConnection {
+    fn new() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (server_socket, _) = listener.accept().unwrap();
+        client.set_read_timeout(Some(SOCKET_TIMEOUT)).unwrap();
+        client.set_nodelay(true).unwrap();
+        server_socket.set_nodelay(true).unwrap();
+        server_socket.set_nonblocking(true).unwrap();
+        let stream = tokio::net::TcpStream::from_std(server_socket.try_clone().unwrap()).unwrap();
+        let node = NodeHandle::create_without_core();
+        let context = FrontendContext {
+            node: node.clone(),
+            threads: FrontendThreads::new(1),
+            info: Arc::new(NodeInfo {
+                id: NodeId(1),
+                region: String::new(),
+                host: String::new(),
+                peer_address: String::new(),
+                grpc_address: String::new(),
+            }),
+            authenticator: Default::default(),
+            tls: None,
+            reloads: Arc::default(),
+            health: Arc::default(),
+            http_port: 0,
+            limits: Default::default(),
+            allows_counters_without_id: false,
+            max_data_bytes: 0,
+            shutdown: Default::default(),
+        };
+        let state = ListenerState { context, cursors: CursorTable::new(), client_ids: 1.into() };
+        let mut activity = None;
+        ConnectionTable::default().spawn_connection(SOCKET_TIMEOUT, None, |created| {
+            activity = Some(created);
+            async {}
+        });
+        let future = async move {
+            let memory = state.context.node.get_memory_budget().create_account();
+            serve_connection(ClientConnection::Left(stream), &state, activity.unwrap(), &memory)
+                .await
+        };
+        Self { node, future: future.boxed_local(), client: BufReader::new(client), server_socket }
+    }
+
+    /// Returns once the node's socket has all of `commands`. The runtime has not seen them.
+    fn send_commands(&mut self, commands: &str) {
+        self.client.get_mut().write_all(commands.as_bytes()).unwrap();
+        let deadline = Instant::now() + SOCKET_TIMEOUT;
+        while rustix::io::ioctl_fionread(&self.server_socket).unwrap() < commands.len() as u64 {
+            assert!(Instant::now() < deadline, "{} bytes have not arrived", commands.len());
+            std::thread::yield_now();
+        }
+    }
+
+    /// Advances the clock by `duration` in 100 steps, and polls the connection before each.
+    async fn run_connection(&mut self, duration: Duration) {
+        for _ in 0..100 {
+            let result = futures::poll!(&mut self.future);
+            assert!(result.is_pending(), "the connection has ended: {result:?}");
+            tokio::time::advance(duration / 100).await;
+        }
+    }
+
+    /// Sends `commands`, and returns the requests that reach the node within 10 ms.
+    async fn submit_commands(&mut self, commands: &str) -> Vec<(Request, u64, ResponseSink)> {
+        self.send_commands(commands);
+        self.run_connection(Duration::from_millis(10)).await;
+        self.node.take_requests()
+    }
+
+    fn read_error_code(&mut self) -> String {
+        let mut line = String::new();
+        self.client.read_line(&mut line).expect("the connection has sent a reply");
+        line.split(' ').next().unwrap().to_owned()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn error_is_not_held_while_the_pipeline_of_a_silent_client_drains() {
+    let mut connection = TestConnection::new();
+    let requests = connection.submit_commands("SET a 1\r\nSET b 1\r\nSET a 2\r\n").await;
+    connection.run_connection(Duration::from_secs(4)).await;
+    let (_, tag, sink) = &requests[0];
+    sink.send(*tag, Response::Unknown);
+    connection.run_connection(Duration::from_millis(10)).await;
+    assert_eq!(connection.read_error_code(), "-UNKNOWN");
+    assert!(connection.submit_commands("SET a 3\r\n").await.is_empty());
+
+    connection.run_connection(Duration::from_secs(2)).await;
+    let (_, tag, sink) = &requests[1];
+    sink.send(*tag, Response::Refused(Refusal::Unavailable));
+    connection.run_connection(Duration::from_millis(10)).await;
+    assert_eq!([(); 3].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 3]);
+    assert_eq!(connection.submit_commands("SET a 2\r\n").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pause_of_the_node_does_not_end_the_pipeline() {
+    let mut connection = TestConnection::new();
+    for (_, tag, sink) in connection.submit_commands("GET a\r\n").await {
+        sink.send(tag, Response::Refused(Refusal::Overloaded));
+    }
+    connection.run_connection(Duration::from_millis(10)).await;
+    // The timer fires, and the next poll precedes the socket's readiness event.
+    tokio::time::advance(Duration::from_millis(150)).await;
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    assert!(connection.submit_commands("DEL a\r\n").await.is_empty());
+    connection.run_connection(Duration::from_millis(200)).await;
+    assert_eq!([(); 2].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 2]);
+    assert_eq!(connection.submit_commands("GET a\r\n").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_connection_with_many_unknown_writes_stays_open() {
+    const WRITE_COUNT: usize = 600;
+    let mut connection = TestConnection::new();
+    let commands: String = (0..WRITE_COUNT).map(|index| format!("SET {index} 1\r\n")).collect();
+    let requests = connection.submit_commands(&commands).await;
+    assert_eq!(requests.len(), WRITE_COUNT);
+    // One reply at a time fits into any socket buffer.
+    for (_, tag, sink) in requests {
+        sink.send(tag, Response::Unknown);
+        connection.run_connection(Duration::from_millis(if tag == 0 { 200 } else { 10 })).await;
+        assert_eq!(connection.read_error_code(), "-UNKNOWN");
+    }
+    connection.run_connection(3 * STALL_TIMEOUT).await;
+    assert_eq!(connection.submit_commands("GET a\r\n").await.len(), 1);
+}
