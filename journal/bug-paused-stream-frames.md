@@ -14,6 +14,13 @@ The test then still failed 3 of 24 runs: the connection read 1 MiB, which is 47,
 did copying before each yield of the call. The connection woke itself directly, and so ran up to 31 times before a call that the core thread had woken. It now yields
 behind every ready task.
 
+A later independent test of the clients, by a model, lost the connection in two more ways, each after a pause of the node:
+
+- With unary calls beside the stream. The socket returned `Pending` once, and the task polled it again after each call that it accepted, without a yield. The socket now stays
+  pending until the scheduler has woken it. The test is `repeated_polls_read_nothing_until_other_tasks_have_run`.
+- With 21 calls whose deadlines had passed. h2 permits 20 cancelled calls that wait for their acceptance. The limit is now 8,192, more than fit into the input between two
+  yields. The test is `calls_that_are_cancelled_before_their_acceptance_leave_the_connection_open`.
+
 **Not changed.** A reflection stream whose client does not read still leaves its frames in h2.
 
 **Test.** `paused_stream_of_small_frames_keeps_its_connection` in `grpc`. No test in CI measures the memory.

@@ -30,6 +30,10 @@ const MAX_HEADER_LIST_SIZE: u32 = 16 << 10;
 /// The unsent bytes of a call above which no further frame of its response is taken.
 const MAX_SEND_BUFFER_SIZE: usize = 400 << 10;
 
+/// The most calls that a client has cancelled before their acceptance. It exceeds the count that fits into the input
+/// between two yields of the socket, which bounds them already.
+const MAX_UNACCEPTED_RESET_COUNT: usize = 8 * MAX_CALLS_PER_CONNECTION as usize;
+
 /// Why a connection has ended early.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -50,6 +54,7 @@ pub async fn serve_calls<F: Future<Output = http::Response<Body>> + Send + 'stat
     let socket = InspectReader::new(socket, |_| *last_read_at.lock() = Instant::now());
     let handshake = Builder::new()
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(MAX_UNACCEPTED_RESET_COUNT)
         .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
         .initial_window_size(STREAM_WINDOW_SIZE)
         .max_frame_size(MAX_FRAME_SIZE)
@@ -150,7 +155,32 @@ async fn wait_for_capacity(stream: &mut SendStream<Bytes>) -> Result<(), h2::Err
 
 #[cfg(test)]
 mod tests {
+    use super::super::YieldingSocket;
     use super::*;
+    use crate::frontend::FrontendThreads;
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_are_cancelled_before_their_acceptance_leave_the_connection_open() {
+        let (client_socket, server_socket) = tokio::io::duplex(16 << 20);
+        let (mut client, client_connection) = h2::client::handshake(client_socket).await.unwrap();
+        tokio::spawn(client_connection);
+        let create_request = || http::Request::post("http://node/").body(()).unwrap();
+        for _ in 0..2 * MAX_UNACCEPTED_RESET_COUNT {
+            client = client.ready().await.unwrap();
+            let (_response, mut stream) = client.send_request(create_request(), false).unwrap();
+            // The paused clock advances once the client has written its frame.
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            stream.send_reset(Reason::CANCEL);
+        }
+        let (response, _) = client.send_request(create_request(), true).unwrap();
+        tokio::spawn(serve_calls(
+            YieldingSocket::new(server_socket),
+            FrontendThreads::new(1).create_placement(),
+            CancellationToken::new(),
+            |_| async { http::Response::new(Body::empty()) },
+        ));
+        assert_eq!(response.await.unwrap().status(), http::StatusCode::OK);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn connection_ends_only_when_the_client_stops_answering_pings() {
