@@ -167,7 +167,15 @@ impl BlockWriter<'_> {
                 (uncertain_records.iter())
                     .map(|record| create_put(record, self.get_condition(), &Bytes::new())),
             ),
-            _ => self.summary.resumed_count += uncertain_records.len() as u64,
+            (_, None) => {}
+            (Some(UncertainRecordAction::Skip), Some(first)) => {
+                self.progress.report_notice(&format!(
+                    "skipped {} uncertain records; the first is on line {}",
+                    uncertain_records.len(),
+                    first.line_number
+                ));
+                self.summary.resumed_count += uncertain_records.len() as u64;
+            }
         }
         Ok(commands)
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ImportOptions;
+use super::lock::ImportLock;
 use crate::{Error, Result};
 
 /// A checkpoint applies only to a run with an equal identity.
@@ -55,18 +56,41 @@ pub(super) struct Checkpoint {
     /// The possible paths, the preferred one first. Only one remains once a position is loaded or saved.
     paths: Vec<PathBuf>,
     identity: ImportIdentity,
+    locks: Vec<ImportLock>,
 }
 
 impl Checkpoint {
-    pub fn new(options: &ImportOptions, identity: ImportIdentity) -> Self {
+    /// Fails if the same import is running. The lock of the file at `input_path` stands for `options.checkpoint_path`, and
+    /// one in the state directory for the `identity`.
+    pub fn open(
+        input_path: &Path,
+        options: &ImportOptions,
+        identity: ImportIdentity,
+    ) -> Result<Self> {
         let ImportIdentity { cluster_id, content_hash, overwrites } = &identity;
         let mode = if *overwrites { "overwrite" } else { "keep" };
         let name = format!("import-{cluster_id}-{content_hash}-{mode}.progress");
         let state_path = options.state_directory.as_ref().map(|directory| directory.join(name));
-        Self {
-            paths: options.checkpoint_path.iter().cloned().chain(state_path).collect(),
-            identity,
+        let mut checkpoint = Self { paths: Vec::new(), identity, locks: Vec::new() };
+        if let Some(path) = &options.checkpoint_path {
+            match ImportLock::lock_input(input_path) {
+                Ok(lock) => {
+                    checkpoint.locks.extend(lock);
+                    checkpoint.paths.push(path.clone());
+                }
+                Err(_) if checkpoint.read_position(path)?.is_some() => {
+                    return Err(create_running_error());
+                }
+                // The holder imports the file into another cluster, or in another mode.
+                Err(_) => {}
+            }
         }
+        if let Some(path) = state_path {
+            let lock = ImportLock::create_file(path.with_extension("lock"));
+            checkpoint.locks.extend(lock.map_err(|_| create_running_error())?);
+            checkpoint.paths.push(path);
+        }
+        Ok(checkpoint)
     }
 
     /// Returns the path that is in use, or else the preferred one.
@@ -133,6 +157,12 @@ impl Checkpoint {
             _ => Ok(()),
         }
     }
+}
+
+fn create_running_error() -> Error {
+    let message =
+        "another process is running this import, or is suspended in it; wait for it or end it";
+    Error::Precondition(message.into())
 }
 
 fn is_absent(error: &io::Error) -> bool {

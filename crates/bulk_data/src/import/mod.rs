@@ -2,6 +2,7 @@
 
 mod blocks;
 mod checkpoint;
+mod lock;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
@@ -157,7 +158,7 @@ pub async fn import_records(
         content_hash: format!("{content_hash:032x}"),
         overwrites: options.overwrites,
     };
-    let mut checkpoint = Checkpoint::new(options, identity);
+    let mut checkpoint = Checkpoint::open(&source.path, options, identity)?;
     let position = checkpoint.load_position()?;
     let is_resumed = position.is_some();
     let position = position.unwrap_or_default();

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use epochkv_api::KeyInterval;
-use epochkv_bulk_data::{SalvageReport, SalvagedInterval, salvage_backup};
+use epochkv_bulk_data::{Error, SalvageReport, SalvagedInterval, salvage_backup};
 use serde_json::{Value, json, to_value};
 
 use super::bulk::{convert_error, describe_backup};
@@ -32,7 +32,13 @@ pub struct SalvageArguments {
 /// Writes the backup. The status is a failure if it may lack an acknowledged write.
 pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitStatus> {
     let report = salvage_backup(&arguments.data_directories, &arguments.output, &Progress::start())
-        .map_err(convert_error)?;
+        .map_err(|error| match error {
+            // Status 1 means that there is a backup.
+            Error::Io(_) => {
+                ExitStatus::Refused.into_error(format!("the backup is not usable: {error}"))
+            }
+            error => convert_error(error),
+        })?;
     note_output_error(match is_json {
         true => print_json(&create_json(&report)?),
         false => format_report(&report).into_iter().try_for_each(print_line),

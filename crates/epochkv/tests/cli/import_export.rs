@@ -152,6 +152,23 @@ async fn import_without_a_checkpoint_beside_its_input_resumes_from_the_state_dir
 }
 
 #[tokio::test]
+async fn running_import_refuses_a_second_one_only_in_the_same_cluster() {
+    let (runner, other) = (Runner::start(1).await, Runner::start(1).await);
+    runner.write_file("a.csv", create_counter_csv(1_000));
+    let path = runner.get_path("a.csv");
+    let mut import = start_import(&runner, "--max-rate 1").await;
+    let from_pipe = runner.create_command("import -").stdin(File::open(&path).unwrap()).output();
+    let mut command = runner.create_command("import a.csv");
+    let from_other_user = command.env("XDG_STATE_HOME", runner.get_path("other")).output();
+    let into_other_cluster = other.create_command("import").arg(&path).output();
+    import.kill().unwrap();
+    import.wait().unwrap();
+    let outputs = [from_pipe, from_other_user, into_other_cluster];
+    assert_eq!(outputs.map(|output| output.unwrap().status.code()), [3, 3, 0].map(Some));
+    runner.run_line("import a.csv", 0).assert_error_contains("resuming");
+}
+
+#[tokio::test]
 async fn resumed_import_does_not_undo_a_delete() {
     for options in ["", "--overwrite"] {
         let runner = interrupt_import(options).await;
@@ -180,7 +197,8 @@ async fn import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_reco
         runner.write_file("a.csv.progress", checkpoint.to_string());
         runner.run_line("import a.csv", 4).assert_error_contains("key \"cap/000000\" on line 2");
         runner.run_line("get cap/000000", 1);
-        runner.run_line(format!("import a.csv --uncertain-records {action}"), 0);
+        let output = runner.run_line(format!("import a.csv --uncertain-records {action}"), 0);
+        assert_eq!(output.stderr.contains("skipped 1 uncertain records"), action == "skip");
         assert_eq!(runner.run_line("scan", 0).get_text().lines().count(), key_count);
     }
 }

@@ -80,6 +80,9 @@ async fn salvage_combines_directories_and_takes_the_newest_state_of_each_range()
         999
     );
     assert!(files == directories.each_ref().map(|path| read_files(path)));
+    source
+        .run_line(format!("salvage {current} -o /dev/null/backup"), 3)
+        .assert_error_contains("not usable");
     source.run_line("salvage absent -o empty", 2).assert_error_contains("absent");
     source.run_line("salvage backup -o empty", 3).assert_error_contains("no readable key range");
 
