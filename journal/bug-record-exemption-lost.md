@@ -7,10 +7,14 @@ FB8. An independent test of the operator's tools, by a model, found it.
 **Cause.** The exemption was granted only by the start that raised the directory to version 2, and stored only from version 3 on. An emptied node never got one.
 
 **Fix.** The exemption is stored at version 2 too. A donor that has one sends `PeerMessage::ExemptRecords` (version 4) to a member that requests a replica which it lacks.
+Below version 4 the donor remembers the member, and sends the message at the rise.
 That member exempts all of its records until its catch-ups have ended. From then on the exemption shrinks and ends as on any other node.
 
-**Tests.** `request_records_of_an_import_stop_no_write_after_a_restart_at_version_2` and `request_records_of_an_import_stop_no_write_after_a_rebuild`
-(`crates/epochkv/tests/upgrade/stored_data.rs`). Both fail without the fix.
+**Tests.** `request_records_of_an_import_stop_no_write_after_a_restart_at_version_2`, `request_records_of_an_import_stop_no_write_after_a_rebuild` and
+`request_records_of_an_import_stop_no_write_after_a_rebuild_at_version_2` (`crates/epochkv/tests/upgrade/stored_data.rs`). Each fails without the fix.
 
 **Cost.** Commit `9e211bb` cannot read a directory that this release has raised from version 1 and that has an exemption. A rebuilt node also exempts the records that were
-written since the upgrade. A node that is rebuilt before all nodes are upgraded gets no exemption.
+written since the upgrade.
+
+**Remaining case.** A node that is rebuilt below version 4 is full until the rise, because no earlier message can tell it that its records are exempt. It stays full if
+each of its donors restarts in between. Emptying it once more ends that.

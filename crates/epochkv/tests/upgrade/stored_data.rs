@@ -250,6 +250,30 @@ async fn request_records_of_an_import_stop_no_write_after_a_rebuild() {
     }
 }
 
+#[tokio::test]
+async fn request_records_of_an_import_stop_no_write_after_a_rebuild_at_version_2() {
+    let cluster = Release::First.start_cluster(5, &["max_data_bytes=800000"]).await;
+    import_rows(Release::First, &cluster).await;
+    let nodes = cluster.list_nodes();
+    cluster.terminate_nodes(&nodes).await.unwrap();
+    cluster.wipe_nodes(&nodes[..1]).await.unwrap();
+    cluster.set_binary(&Current.get_binary()).await.unwrap();
+    // The version cannot rise without the last node.
+    cluster.start_nodes(&nodes[..4]).await.unwrap();
+    common::wait_until("the emptied node has its replica", async || {
+        let status = cluster.get_node(nodes[0]).get_status().await;
+        status.is_ok_and(|status| status.data_bytes > 800_000)
+    })
+    .await;
+    cluster.start_nodes(&nodes[4..]).await.unwrap();
+    wait_for_rise(&cluster, &nodes).await;
+    common::wait_until("the emptied node is below its limit", async || {
+        let status = cluster.get_node(nodes[0]).get_status().await.unwrap();
+        status.data_bytes < status.max_data_bytes
+    })
+    .await;
+}
+
 /// Makes each segment in `directory` end at its last frame, as a cut at a frame boundary does.
 fn remove_unused_space(directory: &std::path::Path) {
     for entry in std::fs::read_dir(directory).unwrap() {

@@ -90,6 +90,8 @@ impl Capacity {
 
     pub fn set_receiving_exempt_records(&mut self, is_receiving: bool) {
         self.is_receiving_exempt_records = is_receiving;
+        // The records may have arrived already, so that the state ends before the next count.
+        self.exempt_record_bytes = self.get_restart_exemption_bytes();
     }
 
     /// Returns the exemption that a restart must begin with. It is `u64::MAX` while the exemption still grows.

@@ -1,6 +1,6 @@
 //! The sending side of catch-up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_consensus::{EpochNumber, NodeId, RangeId};
 use rustc_hash::FxHashMap;
@@ -64,6 +64,8 @@ impl SnapshotQueue {
 #[derive(Default)]
 pub(crate) struct Donor {
     queues: BTreeMap<NodeId, SnapshotQueue>,
+    /// The members that have requested exempt records, until the cluster version permits the message that says so.
+    nodes_to_exempt: BTreeSet<NodeId>,
     request_count: u64,
     budget_bytes: i64,
     refilled_at_us: u64,
@@ -130,9 +132,8 @@ impl Donor {
                 if held.is_none()
                     && local.data.nodes.contains(&node)
                     && context.get_capacity().get_exempt_record_bytes() > 0
-                    && context.get_cluster_version() >= ClusterVersion::V4
                 {
-                    context.links.send_message(node, &PeerMessage::ExemptRecords);
+                    self.nodes_to_exempt.insert(node);
                 }
                 self.request_count += 1;
                 let queue = self.queues.entry(node).or_default();
@@ -173,6 +174,11 @@ impl Donor {
 
     /// Continues the queued snapshots, oldest first, as far as the rate limit and the links permit.
     pub fn send_snapshots(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
+        if context.get_cluster_version() >= ClusterVersion::V4 {
+            while let Some(node) = self.nodes_to_exempt.pop_first() {
+                context.links.send_message(node, &PeerMessage::ExemptRecords);
+            }
+        }
         let now_us = context.get_time_us();
         let elapsed_us =
             (now_us - std::mem::replace(&mut self.refilled_at_us, now_us)).min(1_000_000);
