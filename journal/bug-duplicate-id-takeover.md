@@ -17,7 +17,15 @@ A process whose peer address differs from its entry first connects to the listed
 both report the duplicate. The start is reported after 5 s without a rejection. A running node whose entry was replaced does the same, so it gets
 its entry back when the other process stops.
 
-A first process that is unreachable for those 5 s, or runs an earlier release, looks like a replaced machine, and is still displaced.
+## The remaining case
+
+A first process that is unreachable for those 5 s, or runs an earlier release, is still displaced. No rule can prevent that and keep the replacement of a machine:
+
+1. An operator replaces a machine by starting the same configuration, with an empty directory, at a new address. The cluster must list that address without a command.
+2. A copy that starts while the real node is down sends the same messages, and the listed address is equally silent. So it is listed too.
+3. When the real node returns, the cluster sees the same as when a replaced machine is powered on again. That one must not take the entry from its running replacement.
+
+So the running process keeps the entry, both report the duplicate, and the operator stops one. `tests/known_issues/tools/duplicate_id_displaces_stopped_node.py` shows it.
 
 ## Rejected
 

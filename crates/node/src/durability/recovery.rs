@@ -35,6 +35,18 @@ pub enum OpenError {
     /// The data passes its checksums, but this release cannot read it. It is left untouched.
     #[error("this release cannot read the data directory: {0}")]
     Format(String),
+    /// The disk has no room for the records that the start must save before it stops using a damaged file.
+    #[error(
+        "the data directory is damaged, and its disk has no room to save the readable records ({0}); enlarge the disk, or empty the directory if `cluster status` shows a majority for every range"
+    )]
+    DamagedAndFull(StorageError),
+}
+
+impl OpenError {
+    /// Converts an `error` of a write that saves the records of a damaged directory.
+    fn from_save_error(error: StorageError) -> Self {
+        if error.is_disk_full() { Self::DamagedAndFull(error) } else { error.into() }
+    }
 }
 
 impl From<postcard::Error> for OpenError {
@@ -71,7 +83,8 @@ pub(crate) fn recover_node<F: FileSystem>(
     Snapshots::new(data.clone()).remove_temporary_files()?;
     // A crash before the first batch is synced leaves these files missing, which the next start treats alike.
     if !lost.is_empty() || !rejected_files.is_empty() {
-        remnants.into_iter().try_for_each(|remnant| remnant.write_file(&data))?;
+        (remnants.into_iter().try_for_each(|remnant| remnant.write_file(&data)))
+            .map_err(OpenError::from_save_error)?;
         set_aside_snapshots(&rejected_files, &data, &mut node)?;
     }
     let (mut salvage_position, mut outline) = (None, summary.outline);
@@ -80,7 +93,8 @@ pub(crate) fn recover_node<F: FileSystem>(
             reason,
             "the log is damaged; every replica is unusable until it has caught up"
         );
-        salvage_position = Some(save_replicas(&mut node, &mut files, &data)?);
+        let position = save_replicas(&mut node, &mut files, &data);
+        salvage_position = Some(position.map_err(OpenError::from_save_error)?);
         if summary.damage.is_some() {
             epochkv_storage::set_aside_log(&data, boot.0)?;
             outline = LogOutline::default();

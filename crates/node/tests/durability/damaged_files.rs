@@ -284,6 +284,19 @@ fn start_with_a_damaged_log_needs_no_room_for_a_second_copy_of_all_snapshots() {
     assert_eq!(process.get_counter("damaged_log_found"), 1);
 }
 
+#[test]
+fn start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more() {
+    let mut fixture = Fixture::with_large_ranges();
+    fixture.process.run_step([create_sized_put("a0", 0, 1)]);
+    fixture.data.create_file("erasure-in-progress", Caching::Buffered).unwrap();
+    fixture.data.set_capacity(fixture.data.get_used_size() + (1 << 20));
+    let error = Process::try_start(2, &fixture.data, &fixture.marker).err().unwrap();
+    assert!(error.to_string().contains("no room to save the readable records"), "{error}");
+    fixture.data.set_capacity(u64::MAX);
+    let process = Process::start(3, &fixture.data, &fixture.marker);
+    assert_eq!(process.get_counter("damaged_log_found"), 1);
+}
+
 /// Returns a node with 12 ranges of 2 MiB that have split since their snapshots. Its disk has room for one such range
 /// beside the `log_bytes` that the log may gain, and so far less than a second copy.
 fn split_all_ranges(log_bytes: u64) -> Fixture {
