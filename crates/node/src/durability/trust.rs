@@ -418,10 +418,10 @@ impl<'a> TrustAssessor<'a> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn create_metadata() -> Metadata {
+    pub fn create_metadata() -> Metadata {
         Metadata {
             format_version: Default::default(),
             node: NodeId(1),

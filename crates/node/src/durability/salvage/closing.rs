@@ -42,8 +42,11 @@ pub(super) fn close_epoch(replicas: &EpochReplicas, surveys: &[DirectorySurvey])
             .find(|(_, log)| log.holds_closing(&closing))
             .ok_or("no intact directory has the state of the latest epoch")?;
         let defect = closing.successors.iter().find_map(|epoch| {
-            let members = collect_reports(epoch, &[], surveys).into_keys().collect();
-            check_quorum(epoch, members).err()
+            let reports = collect_reports(epoch, &[], surveys);
+            let with_dropped_frame = list_members_with_dropped_frame(epoch, surveys);
+            check_quorum(epoch, reports.keys().copied().collect())
+                .and_then(|()| check_log_ends(epoch, &reports, with_dropped_frame, surveys))
+                .err()
         });
         Ok::<_, String>(ClosedEpoch { directory_index, log, closing, defect })
     };
@@ -73,13 +76,17 @@ fn select_closing(
     let epoch = replicas[0].1.log.get_epoch();
     let reports = collect_reports(epoch, replicas, surveys);
     check_quorum(epoch, reports.keys().copied().collect())?;
-    let with_dropped_frame = (surveys.iter().filter(|survey| survey.may_lack_frame(epoch)))
-        .filter_map(|survey| epoch.find_member(survey.find_node()?))
-        .collect();
+    let with_dropped_frame = list_members_with_dropped_frame(epoch, surveys);
     check_log_ends(epoch, &reports, with_dropped_frame, surveys)?;
     Closing::from_stopped_members(epoch, &Vec::from_iter(reports), with_dropped_frame).ok_or_else(
         || "the directories do not show which of two conflicting writes committed".into(),
     )
+}
+
+fn list_members_with_dropped_frame(epoch: &Epoch, surveys: &[DirectorySurvey]) -> MemberSet {
+    (surveys.iter().filter(|survey| survey.may_lack_frame(epoch)))
+        .filter_map(|survey| epoch.find_member(survey.find_node()?))
+        .collect()
 }
 
 /// Returns the usable report of each member of `epoch`. A member that has not reached the epoch reports an empty log.

@@ -217,3 +217,43 @@ impl DirectorySurvey {
         (trust != DiskTrust::Unusable).then_some(trust)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::{Ballot, Closing, Member, ProtocolKind, Record};
+
+    use super::*;
+    use crate::durability::salvage::closing::close_epoch;
+    use crate::durability::trust::tests::create_metadata;
+
+    /// Nodes 1 and 2 have accepted a move to nodes 4, 5 and 3. The lost end of node 4 may have opened that epoch.
+    #[test]
+    fn uncertain_end_of_a_move_target_leaves_the_range_incomplete() {
+        let create_epoch = |nodes: [u32; 3]| {
+            let members = nodes.map(|node| Member { node: NodeId(node), boot: Some(BootId(1)) });
+            Epoch::create_initial(
+                RangeId(1),
+                members.into(),
+                ProtocolKind::MultiPaxos { leader: 0 },
+            )
+        };
+        let mut log = EpochLog::new(create_epoch([1, 2, 3]), 0);
+        let successors = vec![Epoch { number: EpochNumber(2), ..create_epoch([4, 5, 3]) }];
+        let closing = Closing { successors, ..Closing::from_all_instances(&log, &[]) };
+        log.apply(Record::Accept(Ballot { round: 1, member: 0, boot: BootId(1) }, closing.into()));
+        let replica = SurveyedReplica { log, trust: DiskTrust::Trusted };
+        for has_uncertain_end in [false, true] {
+            let surveys = [1, 2, 4, 5].map(|node| DirectorySurvey {
+                metadata: Some(Metadata {
+                    node: NodeId(node),
+                    boots: vec![(BootId(1), DiskTrust::Trusted)],
+                    ..create_metadata()
+                }),
+                has_uncertain_end: has_uncertain_end && node == 4,
+                ..DirectorySurvey::default()
+            });
+            let defect = close_epoch(&[(0, &replica), (1, &replica)], &surveys).defect;
+            assert_eq!(defect.is_some(), has_uncertain_end, "{defect:?}");
+        }
+    }
+}
