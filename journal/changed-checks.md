@@ -20,7 +20,7 @@ or need a note; they judged the others as strict or stricter.
 
 | Lead | Result | Evidence |
 |---|---|---|
-| `awaits_parent_removal` assumes that running peers reach each other | A stall, [now fixed](bug-parent-beside-its-parts.md) | A script |
+| `awaits_parent_removal` assumes that running peers reach each other | It stalls [a split that a node has missed](bug-parent-beside-its-parts.md), if every connected majority includes that node. | A script |
 | A directory page has a lost member, but not yet the route that closed its epoch | The quorum that counts lost members now [asks the configuration log](bug-closed-epoch-closed-again.md), whatever the directory has. The log's own route is in every page. | Reading |
 | A stale accepted split and one rollback pass `is_within_part` | They can, but only with a quorum that tolerates no rollback, and while some part is unrecorded or on its first route. That part has then lost a majority of its disks. A part that has moved does not fork: the stale closing names the earlier boots, so no majority votes in it, and its own closing is refused. | Reading only |
 | A replica whose rollback is found at run time still donates | It does, until its next start. Its image is a state that the node really had, like that of a paused donor. The receiver keeps its own trust level and votes, and refuses an image that lacks a command that it has executed. No loss was found. | Reading; peers detected 348 rollbacks in 1,000 passing seeds of `damage-catch-up` |
