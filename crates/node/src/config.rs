@@ -84,7 +84,7 @@ impl Default for Settings {
             reads: ReadMode::Quorum,
             request_timeout_ms: 4_000,
             heartbeat_interval_ms: 200,
-            failure_timeout_ms: 800,
+            failure_timeout_ms: DEFAULT_FAILURE_TIMEOUT_MS,
             replacement_timeout_ms: 300_000,
             horizon_interval_ms: 10_000,
             clock_settling_ms: 600_000,
@@ -112,7 +112,17 @@ const MIN_BUFFER_BUDGET_BYTES: u64 = 64 << 20;
 /// The least room for records above `max_data_bytes`.
 const MIN_RESERVE_BYTES: u64 = 64 << 10;
 
+/// The limits on a node's stalls are stated for this `failure_timeout_ms`.
+const DEFAULT_FAILURE_TIMEOUT_MS: u64 = 800;
+
 impl Settings {
+    /// Returns what `duration_us` counts as in the limits on a node's stalls, which grow with a raised
+    /// `failure_timeout_ms`. Otherwise a node would stop voting for pauses that its peers are configured to tolerate.
+    pub(crate) fn normalize_stall_us(&self, duration_us: u64) -> u64 {
+        duration_us.saturating_mul(DEFAULT_FAILURE_TIMEOUT_MS)
+            / self.failure_timeout_ms.max(DEFAULT_FAILURE_TIMEOUT_MS)
+    }
+
     /// Returns the size from which all limits on requests and responses in flight derive.
     pub fn get_buffer_budget_bytes(&self) -> usize {
         let bytes = (self.max_data_bytes / 8).max(MIN_BUFFER_BUDGET_BYTES);

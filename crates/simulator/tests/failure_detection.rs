@@ -19,6 +19,7 @@ struct Trial {
     protocol: PinnedProtocol,
     writers: Vec<u32>,
     end_ms: u64,
+    failure_timeout_ms: Option<u64>,
     script: Vec<(u64, Action)>,
 }
 
@@ -29,6 +30,7 @@ impl Trial {
             protocol: PinnedProtocol::Timestamp,
             writers: MEMBERS.into_iter().filter(|node| !affected.contains(node)).collect(),
             end_ms: FAULT_MS + duration_ms,
+            failure_timeout_ms: None,
             script: Vec::new(),
         }
     }
@@ -65,10 +67,13 @@ impl Trial {
         }
         self.add_action(0, Action::RecordEpoch);
         self.add_action(self.end_ms - FAULT_MS, Action::RecordEpoch);
-        let scenario = Scenario {
+        let mut scenario = Scenario {
             operation_interval_us: u64::from(u32::MAX),
             ..Scenario::from_script(self.protocol, self.script)
         };
+        if let Some(timeout_ms) = self.failure_timeout_ms {
+            scenario.settings.failure_timeout_ms = timeout_ms;
+        }
 
         let report = run_scenario(scenario.with_delmora_regions(2), false);
         assert_eq!(report.failure, None);
@@ -331,6 +336,26 @@ fn slow_member_stays_unnamed_until_it_has_recovered() {
         assert!(outcome.get_max_latency_ms(FAULT_MS + 5_000..FAULT_MS + 18_000) < 300, "{case}");
         assert_eq!(outcome.0.counters.get_count("node_slow"), 1, "{case}");
     }
+}
+
+#[test]
+fn stalls_far_below_a_raised_failure_timeout_cause_no_switch() {
+    let stall_disk = Action::Fault(NodeId(8), NodeFault::DiskStall, 900_000);
+    for action in [Action::Stop(NodeId(8), 300_000), stall_disk] {
+        let mut trial = Trial { failure_timeout_ms: Some(8_000), ..Trial::new(&[8], 4_000) };
+        for offset_ms in (0..4_000).step_by(400) {
+            trial.add_action(offset_ms, action.clone());
+        }
+        let counters = trial.run_trial().0.counters;
+        assert_eq!(counters.get_count("node_slow"), 0, "{action:?}");
+    }
+}
+
+#[test]
+fn command_is_not_stuck_before_its_silent_proposer_could_be_suspected() {
+    let mut trial = Trial { failure_timeout_ms: Some(40_000), ..Trial::new(&[8], 14_000) };
+    trial.cut_links(&[8], &MEMBERS, 12_000);
+    trial.run_trial().assert_cost(u64::MAX, 0, 5, "silent proposer");
 }
 
 #[test]

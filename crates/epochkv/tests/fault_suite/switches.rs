@@ -8,10 +8,9 @@ use crate::large_switch::{Plan, run_large_switch};
 use crate::scenario::load::create_add;
 use crate::scenario::{NODES, Protocol, REGIONS, TestCluster, test_each_protocol};
 
-/// The time to put the commands in flight before a recovery starts.
-const LARGE_SWITCH_SETUP_MS: u64 = 9_000;
-/// A node is suspected after half of `failure_timeout_ms` if other regions report the same silence.
-const LARGE_SWITCH_FAILURE_TIMEOUT_MS: u64 = 2 * LARGE_SWITCH_SETUP_MS;
+/// No recovery may seal the epoch before the commands are in flight, however long that takes. So the nodes suspect no peer
+/// and judge no stall within any wait of the test, and the survivors must recover without that help.
+const LARGE_SWITCH_FAILURE_TIMEOUT_MS: u64 = 600_000;
 
 async fn check_large_switch(source: Protocol, target: Protocol, kills_sealer: bool) {
     let failure_timeout_ms = Some(LARGE_SWITCH_FAILURE_TIMEOUT_MS);

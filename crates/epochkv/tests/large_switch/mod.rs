@@ -88,11 +88,12 @@ impl fmt::Display for Outcome {
             formatter,
             "serves {:.2?} after the kill and {:.2?} after the first cut; {in_flight_count} in flight, \
              {sealer_backlog_count} at the sealer, {carried} carried, {dropped} dropped, \
-             {applied_count} applied, {lost_count} lost; {:?} opened {}",
+             {applied_count} applied, {lost_count} lost; {:?} opened {}: {}",
             self.recovery_duration,
             self.cut_duration + self.recovery_duration,
             self.successor.cause,
             self.successor.protocol.get_name(),
+            self.successor.reason,
         )
     }
 }

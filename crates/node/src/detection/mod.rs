@@ -202,12 +202,13 @@ impl FailureDetector {
         // A node that is busy for long is overloaded, which admission handles. Its ranges would be no faster elsewhere.
         let stall_us = lateness_us.saturating_sub(std::mem::take(&mut self.processor_time_us));
         let is_measuring = read_at_us < self.active_until_us || context.is_slow();
+        let normalize = |duration_us| context.get_settings().normalize_stall_us(duration_us);
         self.stall_meter.record_interval(
-            now_us - read_at_us,
-            if is_measuring { stall_us } else { 0 },
-            is_measuring && state.sync_age_us > MAX_SYNC_US,
+            normalize(now_us - read_at_us),
+            if is_measuring { normalize(stall_us) } else { 0 },
+            is_measuring && normalize(state.sync_age_us) > MAX_SYNC_US,
         );
-        if is_measuring && state.sync_age_us > STALLED_SYNC_US {
+        if is_measuring && normalize(state.sync_age_us) > STALLED_SYNC_US {
             self.stall_meter.record_stalled_sync();
         }
         let mut has_changed = self.update_own_speed(context);

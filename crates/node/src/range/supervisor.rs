@@ -412,7 +412,9 @@ impl Range {
     /// Returns a trigger if the log exceeds [`MAX_BACKLOG_AGE_US`] or [`MAX_LANE_INDEX`].
     fn check_log_limits(&self, context: &NodeContext) -> Option<RecoveryTrigger> {
         let backlog_age_us = self.get_backlog_age_us(context.get_time_us());
-        if backlog_age_us > MAX_BACKLOG_AGE_US {
+        // A silent member counts as reachable for up to three failure timeouts.
+        let max_silence_us = 3_000 * context.get_settings().failure_timeout_ms;
+        if backlog_age_us > MAX_BACKLOG_AGE_US.max(max_silence_us) {
             return Some(RecoveryTrigger::new(
                 0,
                 format!("a command was stuck for {} ms", backlog_age_us / 1000),
