@@ -10,9 +10,11 @@ FB19. Found by independent tests of the core and of review leads, by models.
 taken, reads are refused and writes are unknown, and the node's later response is dropped. Health races its call against the timeout of `/readyz` and the
 shutdown. Two other waits preceded data requests: the cluster ID is now cached by the periodic health check, and a scan's list of range starts has the timeout.
 
-**Not changed.** The admin calls that read the node directly, such as the status, wait until their client's deadline. The refusal has the text of any
+The admin calls that read the node directly, such as the status, at first still waited until their client's deadline. The wait now reports a stall after 3 s, which refuses them.
+
+**Not changed.** `Initialize`, `DeclareLost` and `ConfirmDisk` wait, because they take effect when the sync ends. The refusal of a data request has the text of any
 request timeout, which names a missing majority.
 
-**Tests.** `requests_time_out_during_a_stalled_sync` and `health_is_not_serving_during_a_stalled_sync` in `runtime`, and `expired_request_gets_one_response`.
+**Tests.** `requests_time_out_during_a_stalled_sync`, `status_names_the_disk_during_a_stalled_sync` and `health_is_not_serving_during_a_stalled_sync` in `runtime`, and `expired_request_gets_one_response`.
 
 **Cost.** A request that a sync delays beyond its timeout now fails.

@@ -28,7 +28,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "core/future_records_other_lifetimes.py",
     "core/generated_ids_copyset_clocks.py",
     "moves/drain_target_loss_stalls_range.py",
-    "tools/slow_disk_misreported.py",
     "tools/removal_after_future_init.py",
     "core/fast_clocks_at_start_fill_node.py",
     "tools/copy_with_same_name_rejects_original.py",
@@ -41,7 +40,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/two_undetected_rollbacks.py",
     "tools/undecidable_closing_after_reboots.py",
     "disks/full_disk_blocks_repair.py",
-    "clients/timeout_restarts_after_stall.py",
+    "clients/redis_client_pauses_in_pipeline.py",
 ]
 # These must show their bug.
 DETERMINISTIC_SCRIPTS = [

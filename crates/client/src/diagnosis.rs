@@ -11,7 +11,17 @@ use epochkv_api::{
 };
 use serde::Serialize;
 
+use crate::{Refusal, RefusalReason};
+
 const MAX_LISTED_RANGE_COUNT: usize = 8;
+const STALL_MESSAGE: &str = "the process answers, but its disk or its core thread has stalled";
+
+impl Refusal {
+    /// Returns the refusal by a node whose process runs, and cannot read its state. [`Diagnosis`] reports it as `slow-disk`.
+    pub fn from_stall() -> Self {
+        Self::new(RefusalReason::Unavailable, STALL_MESSAGE)
+    }
+}
 
 /// What one member reports about its replica.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +81,9 @@ impl Diagnosis {
                 diagnosis.draining_nodes.insert(id);
             }
             let (kind, symptom) = match status {
+                Err(error) if error.contains(STALL_MESSAGE) => {
+                    (ProblemKind::SlowDisk, format!("gives no status: {STALL_MESSAGE}"))
+                }
                 Err(error) => (ProblemKind::NodeDown, format!("is unreachable: {error}")),
                 Ok(NodeStatus { supported_version, .. })
                     if *supported_version < cluster_version =>

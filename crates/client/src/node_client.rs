@@ -73,16 +73,39 @@ impl NodeClient {
         &self,
         timeout: Duration,
     ) -> Result<(NodeStatus, Vec<ReplicaStatus>), Error> {
-        let create_error = |timeout| {
-            Refusal::new(crate::RefusalReason::Unavailable, format!("no answer within {timeout:?}"))
-        };
-        let status = tokio::time::timeout(timeout, self.get_status()).await;
-        let status = status.map_err(|_| create_error(timeout))??;
+        let status = self.wait_for_status(timeout, self.get_status()).await?;
         let timeout = timeout.saturating_add(TIMEOUT_PER_REPLICA * status.replica_count);
         let mut client = self.clone();
         Arc::make_mut(&mut client.connector.options).timeout = timeout;
-        let replicas = tokio::time::timeout(timeout, client.get_replica_statuses()).await;
-        Ok((status, replicas.map_err(|_| create_error(timeout))??))
+        Ok((status, self.wait_for_status(timeout, client.get_replica_statuses()).await?))
+    }
+
+    /// Awaits `call` for `timeout`. In its second half, a call that needs no disk tells a stalled node from a stopped one.
+    async fn wait_for_status<T>(
+        &self,
+        timeout: Duration,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let mut is_running = false;
+        let probe = async {
+            tokio::time::sleep(timeout / 2).await;
+            is_running = self.get_process_usage().await.is_ok();
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            // It is first, because `call` may have a timeout of the same length, whose error names no cause.
+            () = tokio::time::sleep(timeout) => {}
+            result = call => return result,
+            () = probe => {}
+        }
+        Err(Error::from(match is_running {
+            true => Refusal::from_stall(),
+            false => Refusal::new(
+                crate::RefusalReason::Unavailable,
+                format!("no answer within {timeout:?}"),
+            ),
+        }))
     }
 
     /// Returns the latency of the requests that the node answered in the last few seconds.

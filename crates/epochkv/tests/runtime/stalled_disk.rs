@@ -1,7 +1,8 @@
 //! A node whose log sync does not end.
 
 use epochkv_client::proto::{self, key_value_client::KeyValueClient};
-use epochkv_client::{Error, RefusalReason};
+use epochkv_client::{Diagnosis, Error, RefusalReason};
+use epochkv_control::{NodeEntry, NodeInfo, NodeState};
 use epochkv_local_cluster::ClusterOptions;
 use tokio::time::timeout;
 use tonic::transport::Channel;
@@ -58,4 +59,24 @@ async fn health_is_not_serving_during_a_stalled_sync() {
         while watch.message().await.unwrap().unwrap().status() != ServingStatus::NotServing {}
     };
     timeout(common::TIMEOUT, check_health).await.expect("Watch did not report NOT_SERVING");
+}
+
+#[tokio::test]
+async fn status_names_the_disk_during_a_stalled_sync() {
+    let (cluster, channel) = start_cluster_with_stalling_disk().await;
+    KeyValueClient::new(channel).put(create_put(1)).await.unwrap_err();
+    let admin = cluster.create_admin_client().unwrap();
+    let error = admin.get_endpoints()[0].get_status().await.unwrap_err().to_string();
+    let info = NodeInfo {
+        id: NodeId(1),
+        region: String::new(),
+        host: String::new(),
+        peer_address: String::new(),
+        grpc_address: String::new(),
+    };
+    let entry = NodeEntry { info, state: NodeState::Active };
+    let diagnosis = Diagnosis::new([(&entry, Err(error))].into_iter());
+    let problems = diagnosis.list_problems(std::iter::empty(), None);
+    let kinds = Vec::from_iter(problems.iter().map(|problem| problem.kind.get_name()));
+    assert!(kinds.contains(&"slow-disk") && !kinds.contains(&"node-down"), "{problems:?}");
 }

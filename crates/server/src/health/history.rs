@@ -53,6 +53,7 @@ pub struct History {
     /// Newest first.
     samples: VecDeque<Sample>,
     damaged_at: Option<Instant>,
+    latest_sync_us: u64,
 }
 
 impl History {
@@ -63,6 +64,10 @@ impl History {
         }
         self.samples.truncate(LOSS_CHECK_COUNT + RETURN_CHECK_COUNT);
         self.samples.push_front(sample);
+        let (old, new) = self.get_window(1);
+        let mean_us =
+            (new.sync_sum_us - old.sync_sum_us).checked_div(new.sync_count - old.sync_count);
+        self.latest_sync_us = mean_us.unwrap_or(self.latest_sync_us);
     }
 
     pub fn get_failures_per_s(&self) -> f64 {
@@ -93,6 +98,11 @@ impl History {
         let (old, new) = self.get_window(SYNC_CHECK_COUNT);
         let count = new.sync_count - old.sync_count;
         (count >= min_count).then(|| (new.sync_sum_us - old.sync_sum_us) / count)
+    }
+
+    /// Returns the mean duration of the syncs between the latest two checks that had any, however long ago.
+    pub fn get_latest_sync_us(&self) -> u64 {
+        self.latest_sync_us
     }
 
     /// Iterates over the peers, each with the share of the recent packets that were lost.

@@ -13,6 +13,8 @@ use crate::security::Expiry;
 const SLOW_SYNC_US: u64 = 100_000;
 /// A single long sync is no slow disk.
 const MIN_SYNC_COUNT: u64 = 3;
+/// One sync of this duration explains why a node is slow.
+const STALLING_SYNC_US: u64 = 1_000_000;
 const MIN_OVERLOADED_PERCENT: f64 = 1.0;
 /// No route between two regions is this long.
 const SLOW_ROUND_TRIP_US: u64 = 600_000;
@@ -44,7 +46,10 @@ pub fn list_problems(
         (ProblemKind::DataLimit, describe_data_limit(status)),
         (ProblemKind::Overloaded, describe_overload(history)),
         (ProblemKind::SlowNode, describe_slow_node(status)),
-        (ProblemKind::SlowDisk, describe_slow_disk(history)),
+        (
+            ProblemKind::SlowDisk,
+            describe_slow_disk(history).or(describe_stalling_disk(status.is_slow, history)),
+        ),
         (ProblemKind::WrongClock, describe_wrong_clock(&status.peers)),
         (ProblemKind::CertificateExpiry, describe_expiry(credentials)),
         (ProblemKind::ReloadFailed, describe_failed_reload(credentials)),
@@ -171,6 +176,13 @@ fn describe_slow_disk(history: &History) -> Option<String> {
     (mean_us >= SLOW_SYNC_US).then(|| format!("takes {} ms per disk sync", mean_us / 1000))
 }
 
+/// The ranges of a slow node serve without it, so it makes too few syncs for [`describe_slow_disk`].
+fn describe_stalling_disk(is_slow: bool, history: &History) -> Option<String> {
+    let sync_us = history.get_latest_sync_us();
+    (is_slow && sync_us >= STALLING_SYNC_US)
+        .then(|| format!("took {} ms for its latest disk sync", sync_us / 1000))
+}
+
 /// The clock is wrong unless it agrees with a majority of the clocks, which includes itself.
 fn describe_wrong_clock(peers: &[PeerStatus]) -> Option<String> {
     let offsets_ms: Vec<_> = peers.iter().filter_map(|peer| peer.clock_offset_ms).collect();
@@ -263,6 +275,19 @@ mod tests {
         assert_eq!(describe_after(5, 1..3), None);
         assert_eq!(describe_after(5, 1..4).as_deref(), Some("takes 400 ms per disk sync"));
         assert_eq!(describe_after(15, 1..4), None);
+    }
+
+    #[test]
+    fn slow_node_names_its_disk_until_a_sync_is_fast() {
+        let describe_after = |is_slow, check_count| {
+            let history = create_history(check_count, |index, sample| {
+                sample.sync_count += u64::from(index == 1 || index == 50);
+                sample.sync_sum_us = index.min(1) * 2_000_000;
+            });
+            describe_stalling_disk(is_slow, &history)
+        };
+        assert_eq!(describe_after(true, 50).unwrap(), "took 2000 ms for its latest disk sync");
+        assert_eq!([describe_after(false, 50), describe_after(true, 51)], [None, None]);
     }
 
     #[test]

@@ -23,20 +23,20 @@ use super::memory_purger::MemoryPurger;
 use super::peer_sockets::{Command, Inbox, PeerSockets};
 use super::responses::PendingRequests;
 use super::schedule::Schedule;
+use super::stall_expiry::{EXPIRY_INTERVAL, StallExpiry};
 use super::thread_policy::{ThreadPlan, ThreadPolicy};
+use crate::health::CORE_TIMEOUT;
 use crate::{ServerError, machine};
 
 /// The count of requests between the one that the node handles and the one that is prefetched.
 const PREFETCH_DISTANCE: usize = 4;
-
-/// The time between two searches for expired requests while the node waits for its disk.
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the loop holds between taking an input and answering it.
 #[derive(Default)]
 pub struct Cycle {
     inputs: Inputs,
     pending: PendingRequests,
+    stall_expiry: StallExpiry,
     /// What the node is told after the flush.
     measurements: epochkv_node::Cycle,
     /// The results of calls, each with the log position whose sync it waits for.
@@ -92,7 +92,11 @@ impl CoreLoop {
                 }
                 // The wait ends early if the log thread has failed. That thread reports it, and the process exits.
                 std::thread::sleep(expiry_at.saturating_duration_since(Instant::now()));
+                self.cycle.stall_expiry.record_stall(Instant::now());
                 self.expire_requests();
+                if Duration::from_micros(get_monotonic_us() - start_us) >= CORE_TIMEOUT {
+                    self.handle.report_stall();
+                }
             };
             self.finish_sync(batch);
             let outputs = self.node.flush_early();
@@ -101,10 +105,10 @@ impl CoreLoop {
         }
     }
 
-    /// Answers the requests that would pass their timeout in the next interval. The node's own timer does not run.
+    /// Answers the requests that have waited for a sync, and would pass their timeout in the next interval.
     fn expire_requests(&mut self) {
-        let max_age = self.request_timeout.saturating_sub(EXPIRY_INTERVAL);
-        if let Some(cutoff) = Instant::now().checked_sub(max_age) {
+        let (expiry, now) = (&mut self.cycle.stall_expiry, Instant::now());
+        if let Some(cutoff) = expiry.take_cutoff(now, self.request_timeout) {
             self.handle.expire_requests(cutoff);
             self.cycle.pending.expire_requests(cutoff, self.handle.get_request_metrics());
         }
@@ -176,6 +180,7 @@ impl CoreLoop {
         let plan = self.thread_policy.plan_cycle(start_us, machine::get_cpu_time_us);
         self.apply_thread_plan(plan, start_us)?;
         self.schedule.set_round_trip(self.node.find_max_round_trip_us());
+        self.expire_requests();
         let has_backlog = self.handle_inputs()?;
         self.node.add_processor_time(take_thread_cpu_us());
         let was_syncing = self.log_writer.is_syncing();
@@ -245,7 +250,7 @@ impl CoreLoop {
         self.memory_purger.record_cycle(sizes, self.node.get_large_record_bytes(), now_us);
         // A lease read is safe only if the clock is read after the request has arrived.
         self.deliver_frames()?;
-        let Cycle { inputs, pending, call_replies, measurements } = &mut self.cycle;
+        let Cycle { inputs, pending, call_replies, measurements, .. } = &mut self.cycle;
         let mut requests = inputs.requests.drain(..);
         while let Some((request, caller)) = requests.next() {
             if let Some((later_request, _)) = requests.as_slice().get(PREFETCH_DISTANCE) {

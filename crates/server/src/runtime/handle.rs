@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use epochkv_node::{Intake, JobResult, Node, Refusal, Request, Response};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::faults::FaultInjector;
 use super::large_writes::LargeWrites;
@@ -128,6 +128,7 @@ struct HandleState {
     metrics: RequestMetrics,
     transport_counters: Arc<super::TransportCounters>,
     call_permits: Arc<Semaphore>,
+    stall_report: Notify,
     /// Set by any call, such as the periodic health check, so that no request waits for a stalled disk to read it.
     cluster_id: Arc<OnceLock<u64>>,
     /// [`Node::get_request_id_offset_ms`], or [`NO_OFFSET`].
@@ -154,6 +155,7 @@ impl NodeHandle {
             metrics: RequestMetrics::default(),
             transport_counters: Arc::default(),
             call_permits: Arc::new(Semaphore::new(MAX_QUEUED_CALLS)),
+            stall_report: Notify::new(),
             cluster_id: Arc::default(),
             request_id_offset_ms: AtomicI64::new(NO_OFFSET),
             memory_budget: MemoryBudget::new(buffer_bytes),
@@ -197,7 +199,7 @@ impl NodeHandle {
         caller.send_response(Response::Refused(refusal), now, &self.0.metrics);
     }
 
-    /// For the core thread while the node takes no input: refuses the requests that were queued before `cutoff`.
+    /// For the core thread after a wait for its disk: refuses the requests that were queued before `cutoff`.
     pub(super) fn expire_requests(&self, cutoff: Instant) {
         let now = Instant::now();
         let is_expired = |caller: &Caller| caller.submitted_at < cutoff;
@@ -285,6 +287,20 @@ impl NodeHandle {
         function: impl FnOnce(&mut Node) -> R + Send + 'static,
     ) -> Option<R> {
         tokio::time::timeout(CORE_TIMEOUT, self.call(function)).await.ok()
+    }
+
+    /// Runs `future`, and returns `None` instead if the core thread reports meanwhile that its disk has stalled.
+    pub async fn run_unless_stalled<R>(&self, future: impl Future<Output = R>) -> Option<R> {
+        tokio::select! {
+            biased;
+            result = future => Some(result),
+            () = self.0.stall_report.notified() => None,
+        }
+    }
+
+    /// For the core thread, at intervals while it has waited for one sync for over [`CORE_TIMEOUT`].
+    pub(super) fn report_stall(&self) {
+        self.0.stall_report.notify_waiters();
     }
 
     /// Returns the cluster's identity, which never changes once the node has one.

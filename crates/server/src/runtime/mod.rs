@@ -29,6 +29,7 @@ mod memory_purger;
 mod peer_sockets;
 mod responses;
 mod schedule;
+mod stall_expiry;
 mod startup;
 mod submitter;
 mod thread_policy;

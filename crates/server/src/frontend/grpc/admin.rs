@@ -56,6 +56,11 @@ impl AdminService {
         self.admit_call(request, required).await
     }
 
+    /// Awaits `read`, which needs the core thread and has no effect. It is refused during a stall of the disk.
+    async fn read_node<T>(&self, read: impl Future<Output = T>) -> Result<T, Refusal> {
+        self.get_node().run_unless_stalled(read).await.ok_or_else(Refusal::from_stall)
+    }
+
     fn get_node(&self) -> &NodeHandle {
         &self.gate.context.node
     }
@@ -84,14 +89,18 @@ impl Admin for AdminService {
                 node.is_time_outdated(),
             )
         };
-        let (version, unix_ms, is_time_outdated) = self.get_node().call(read_state).await;
+        let (version, unix_ms, is_time_outdated) =
+            self.read_node(self.get_node().call(read_state)).await?;
         let permit = match since_version < version {
-            true => Some(self.directory_budget.reserve_listing(self.get_node()).await),
+            true => {
+                Some(self.read_node(self.directory_budget.reserve_listing(self.get_node())).await?)
+            }
             false => None,
         };
-        let delta = self.get_node().get_directory_delta(since_version).await;
+        let delta = self.read_node(self.get_node().get_directory_delta(since_version)).await?;
         let delta = encode_listing(delta.iter_routes().count(), delta, permit, call).await.text;
-        let expired_times = (self.get_node().list_future_expired_times().await.into_iter())
+        let expired_times = self.read_node(self.get_node().list_future_expired_times()).await?;
+        let expired_times = (expired_times.into_iter())
             .map(|times| proto::ExpiredTimes { start_s: times.start, end_s: times.end })
             .collect();
         Ok(Response::new(proto::GetDirectoryResponse {
@@ -117,7 +126,9 @@ impl Admin for AdminService {
         let call = CallMemory::from_request(&request);
         let query = self.admit_call(request, Role::Read).await?.parse_value()?;
         let permit = match query {
-            ConfigQuery::Ranges => Some(self.query_budget.reserve_listing(self.get_node()).await),
+            ConfigQuery::Ranges => {
+                Some(self.read_node(self.query_budget.reserve_listing(self.get_node())).await?)
+            }
             _ => None,
         };
         match self.get_node().query_configuration(query).await {
@@ -137,7 +148,8 @@ impl Admin for AdminService {
         let ticket = request.metadata().get(proto::TICKET_METADATA_KEY).cloned();
         let command = self.admit_call(request, Role::Admin).await?.parse_value()?;
         let ticket = ticket.map(|text| proto::decode_json(text.to_str().unwrap_or_default()));
-        let version = self.get_node().call(|node| node.get_cluster_version()).await;
+        let version =
+            self.read_node(self.get_node().call(|node| node.get_cluster_version())).await?;
         let command = match ticket.transpose()? {
             Some(ticket) if version >= ClusterVersion::V3 => {
                 ConfigCommand::Ticketed(ticket, command)
@@ -153,7 +165,7 @@ impl Admin for AdminService {
 
     async fn get_node_status(&self, request: Request<Empty>) -> CallResult<Document<NodeStatus>> {
         self.admit_node_call(request, Role::Read).await?;
-        let status = self.get_node().call(|node| node.get_status()).await;
+        let status = self.read_node(self.get_node().call(|node| node.get_status())).await?;
         let context = &self.gate.context;
         let (health, http_port) = (context.health.get_health(), Some(context.http_port));
         Ok(Response::new(Document::from_value(&NodeStatus { health, http_port, ..status })))
@@ -165,8 +177,8 @@ impl Admin for AdminService {
     ) -> CallResult<Document<Vec<ReplicaStatus>>> {
         let call = CallMemory::from_request(&request);
         self.admit_node_call(request, Role::Read).await?;
-        let permit = self.status_budget.reserve_listing(self.get_node()).await;
-        let statuses = self.get_node().list_replica_statuses().await;
+        let permit = self.read_node(self.status_budget.reserve_listing(self.get_node())).await?;
+        let statuses = self.read_node(self.get_node().list_replica_statuses()).await?;
         Ok(Response::new(encode_listing(statuses.len(), statuses, Some(permit), call).await))
     }
 
