@@ -39,7 +39,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/slow_clocks_execute_expired_id.py",
     "tools/two_undetected_rollbacks.py",
     "tools/undecidable_closing_after_reboots.py",
-    "disks/full_disk_blocks_repair.py",
     "clients/redis_client_pauses_in_pipeline.py",
 ]
 # These must show their bug.

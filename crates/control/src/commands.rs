@@ -122,6 +122,15 @@ pub enum ConfigCommand {
     RaiseClusterVersion(ClusterVersion),
     /// An operator's command that takes effect at most once, and never after a later one.
     Ticketed(CommandTicket, OperatorCommand),
+    /// From a range: like [`Self::AbandonChange`], for a move whose target has no room for the replica.
+    AbandonRefusedMove {
+        /// The range.
+        range: RangeId,
+        /// [`PlannedChange::id`].
+        change_id: u64,
+        /// The target that has refused the replica.
+        node: NodeId,
+    },
 }
 
 impl From<OperatorCommand> for ConfigCommand {

@@ -235,7 +235,7 @@ impl Placement {
     }
 
     /// Counts the pairs of nodes in `copyset` that are in the same region.
-    fn count_region_pairs(&self, copyset: &Copyset) -> usize {
+    pub(super) fn count_region_pairs(&self, copyset: &Copyset) -> usize {
         let regions: smallvec::SmallVec<[usize; 8]> =
             copyset.iter().map(|node| self.nodes[node].region).collect();
         let count_earlier = |index: usize| {

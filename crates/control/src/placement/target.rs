@@ -5,6 +5,7 @@
 
 use epochkv_consensus::{NodeId, RangeId};
 
+use super::membership::swap_node;
 use super::{COPYSETS_PER_NODE, Copyset, Placement};
 
 impl Placement {
@@ -87,8 +88,36 @@ impl Placement {
         let following = self.available_nodes.range((region, absent)..(region + 1, NodeId(0)));
         let preceding = self.available_nodes.range((region, NodeId(0))..(region, absent));
         let candidates = following.chain(preceding).map(|&(_, node)| node);
-        let spares: Vec<NodeId> = candidates.filter(is_spare).take(2 * COPYSETS_PER_NODE).collect();
-        let hash = xxhash_rust::xxh3::xxh3_64(&range.0.to_le_bytes());
-        hash.checked_rem(spares.len() as u64).map(|index| spares[index as usize])
+        select_spare(range, candidates.filter(is_spare))
     }
+
+    /// Returns an available node that `is_eligible`, and can replace `target[index]` without reducing the spread of
+    /// `target` over regions. It is in the same region if possible.
+    pub fn find_fallback_node(
+        &self,
+        range: RangeId,
+        target: &[NodeId],
+        index: usize,
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let (copyset, replaced) = (Copyset::from_slice(target), target[index]);
+        let start = (self.get_region(replaced)?, replaced);
+        let max_pair_count = self.count_region_pairs(&copyset);
+        let nodes = self.available_nodes.range(start..).chain(self.available_nodes.range(..start));
+        let candidates = nodes.filter(|&&(_, node)| {
+            is_eligible(node)
+                && !target.contains(&node)
+                && self.count_region_pairs(&swap_node(&copyset, replaced, node)) <= max_pair_count
+        });
+        let same_region = candidates.clone().filter(|(region, _)| *region == start.0);
+        select_spare(range, same_region.map(|&(_, node)| node))
+            .or_else(|| select_spare(range, candidates.map(|&(_, node)| node)))
+    }
+}
+
+/// Returns one of the first few `candidates`, by the hash of `range`.
+fn select_spare(range: RangeId, candidates: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+    let spares: Vec<NodeId> = candidates.take(2 * COPYSETS_PER_NODE).collect();
+    let hash = xxhash_rust::xxh3::xxh3_64(&range.0.to_le_bytes());
+    hash.checked_rem(spares.len() as u64).map(|index| spares[index as usize])
 }

@@ -14,7 +14,7 @@ mod queries;
 mod queue;
 mod records;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
@@ -107,6 +107,8 @@ struct ConfigExtension {
     executed_commands: ExecutedCommands,
     /// Since version 4.
     abandoned_moves: BTreeMap<RangeId, AbandonedMoves>,
+    /// Since version 4. The nodes that have had no room for each range since its last move.
+    refusing_nodes: BTreeMap<RangeId, BTreeSet<NodeId>>,
 }
 
 impl ConfigState {
@@ -219,6 +221,9 @@ impl ConfigState {
             }
             ConfigCommand::AbandonChange { range, change_id } => {
                 self.abandon_change(*range, *change_id)
+            }
+            ConfigCommand::AbandonRefusedMove { range, change_id, node } => {
+                self.abandon_refused_move(*range, *change_id, *node)
             }
             ConfigCommand::ReportUnreachable { node, .. } => self.report_unreachable(*node)?,
             ConfigCommand::ReportStarted(info) => self.report_started(info)?,

@@ -105,6 +105,14 @@ impl ConfigState {
         }
     }
 
+    /// Abandons the move `change_id`, and records that `node` has no room for a replica of `range`.
+    pub(super) fn abandon_refused_move(&mut self, range: RangeId, change_id: u64, node: NodeId) {
+        if self.planned.get(&range).is_some_and(|planned| planned.id == change_id) {
+            self.extension.refusing_nodes.entry(range).or_default().insert(node);
+        }
+        self.abandon_change(range, change_id);
+    }
+
     /// Plans a change for every idle range that has one waiting, until the rate limit is reached.
     pub(super) fn plan_changes(&mut self) {
         // Balancing would undo the division of the copysets among wide splits. Their records cause further entries.
@@ -147,7 +155,10 @@ impl ConfigState {
         let epoch = self.get_epoch(range).filter(|_| !self.split_parents.contains_key(&range));
         match epoch.and_then(|epoch| self.placement.find_target(range, &get_member_nodes(epoch))) {
             Some(nodes) => self.move_targets.insert(range, nodes),
-            None => self.move_targets.remove(&range),
+            None => {
+                self.extension.refusing_nodes.remove(&range);
+                self.move_targets.remove(&range)
+            }
         };
     }
 
@@ -175,6 +186,11 @@ impl ConfigState {
             .filter(|_| !self.move_retry_times_ms.contains_key(&range));
         let Some(target) = target else { return false };
         let nodes = self.select_urgent_replacements(range, target);
+        let nodes = self.select_move_after_refusal(range, &nodes).unwrap_or_else(|| {
+            // No candidate is left, and those that have refused may have room by now.
+            self.extension.refusing_nodes.remove(&range);
+            nodes
+        });
         let current = self.epochs[&range].members.iter().map(|member| member.node);
         let replacements = current.zip(nodes.iter().copied()).filter(|(old, new)| old != new);
         if replacements.clone().any(|(_, new)| learners.counts.get(&new) >= Some(&learners.limit)) {
@@ -203,6 +219,30 @@ impl ConfigState {
         let select_node =
             |(old, new)| if Some(self.classify_departure(old)) == highest { new } else { old };
         pairs.map(select_node).collect()
+    }
+
+    /// Returns the members of `range` with one replacement of `target`, by a node that has not refused the range. Returns
+    /// `None` if there is no such node, or no refusal.
+    ///
+    /// Targets that each have room for one replica could reserve it for different ranges, so that no move to both of them
+    /// ends. A repair or a drain also accepts a node outside the range's copyset.
+    fn select_move_after_refusal(&self, range: RangeId, target: &[NodeId]) -> Option<Vec<NodeId>> {
+        let refusing_nodes = self.extension.refusing_nodes.get(&range)?;
+        let mut nodes = get_member_nodes(&self.epochs[&range]);
+        let mut indexes = (0..nodes.len()).filter(|&index| nodes[index] != target[index]);
+        let untried_index = indexes.clone().find(|&index| !refusing_nodes.contains(&target[index]));
+        let (index, node) = untried_index.map(|index| (index, target[index])).or_else(|| {
+            let is_eligible = |node| !refusing_nodes.contains(&node) && !nodes.contains(&node);
+            indexes.find_map(|index| {
+                if self.classify_departure(nodes[index]) == MoveUrgency::Balance {
+                    return None;
+                }
+                let node = self.placement.find_fallback_node(range, target, index, is_eligible)?;
+                Some((index, node))
+            })
+        })?;
+        nodes[index] = node;
+        Some(nodes)
     }
 
     fn classify_departure(&self, node: NodeId) -> MoveUrgency {

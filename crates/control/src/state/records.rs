@@ -45,6 +45,7 @@ impl ConfigState {
         self.replace_epoch(range, Some(epoch));
         if has_new_route {
             self.move_retry_times_ms.remove(&range);
+            self.extension.refusing_nodes.remove(&range);
             self.update_move_target(range);
         }
     }
@@ -112,6 +113,7 @@ impl ConfigState {
         self.split_parents.insert(parent, self.epochs[&parent].interval.start.clone());
         self.move_targets.remove(&parent);
         self.move_retry_times_ms.remove(&parent);
+        self.extension.refusing_nodes.remove(&parent);
         let Some(planned) = self.planned.remove(&parent) else { return };
         match &planned.change {
             Change::Split { keys, first_range } if planned.id <= change_id => {

@@ -86,3 +86,65 @@ fn repair_is_planned_without_the_balancing_that_a_full_node_refuses() {
     cluster.finish_changes();
     assert_ne!(cluster.get_replica_count(6), 0);
 }
+
+/// Runs the planned moves for 100 entries. A move is refused by its first new node for which `is_refusing` is true, given
+/// that node and all new nodes.
+fn run_moves(cluster: &mut Cluster, is_refusing: impl Fn(NodeId, &[NodeId]) -> bool) {
+    for _ in 0..100 {
+        let (mut commands, mut records) = (Vec::new(), Vec::new());
+        for (planned, epoch) in cluster.state.iter_planned_changes() {
+            let mut learners = match &planned.change {
+                Change::Move { nodes } => nodes.clone(),
+                _ => Vec::new(),
+            };
+            learners.retain(|&node| epoch.find_member(node).is_none());
+            let (range, change_id) = (planned.range, planned.id);
+            match learners.iter().find(|&&node| is_refusing(node, &learners)) {
+                Some(&node) => {
+                    commands.push(ConfigCommand::AbandonRefusedMove { range, change_id, node })
+                }
+                None => records.extend(carry_out_change(planned, epoch)),
+            }
+        }
+        commands.push(ConfigCommand::RecordEpochs(records));
+        cluster.execute_entry(&commands);
+        cluster.state = ConfigState::decode(&cluster.state.encode()).unwrap();
+    }
+}
+
+fn count_memberships(cluster: &Cluster, node: NodeId) -> usize {
+    cluster.get_ranges().iter().filter(|epoch| epoch.find_member(node).is_some()).count()
+}
+
+fn create_latest_cluster(region_sizes: &[usize], replica_count: u8) -> Cluster {
+    let genesis = make_genesis(region_sizes, replica_count);
+    Cluster::from_genesis(&Genesis { cluster_version: ClusterVersion::LATEST, ..genesis }, 40)
+}
+
+#[test]
+fn repair_and_drain_use_another_node_if_the_target_is_full() {
+    // The node with room is in the region of the full one, or in a region that the range does not use.
+    for region_sizes in [&[3, 1, 1][..], &[2, 1, 1, 1]] {
+        for state in [NodeState::Lost, NodeState::Draining] {
+            let mut cluster = create_latest_cluster(region_sizes, 3);
+            let get_region = |id| &cluster.state.get_directory().get_node(id).unwrap().info.region;
+            let mut others = (2..=5).map(NodeId);
+            let full_node = others.find(|&id| get_region(id) == get_region(NodeId(1))).unwrap();
+            cluster.set_node_state(1, state).unwrap();
+            run_moves(&mut cluster, |node, _| node == full_node);
+            assert_eq!(count_memberships(&cluster, NodeId(1)), 0, "{region_sizes:?}, {state:?}");
+            cluster.finish_changes();
+            cluster.assert_valid_placement();
+        }
+    }
+}
+
+/// Each of two targets has reserved its last room for a range that the other refuses.
+#[test]
+fn refused_move_to_two_nodes_is_planned_for_one_node_at_a_time() {
+    let mut cluster = create_latest_cluster(&[1; 5], 5);
+    cluster.execute_entry(&[6, 7].map(|id| ConfigCommand::AddNode(make_node(id, id as usize - 6))));
+    [1, 2].into_iter().for_each(|id| cluster.set_node_state(id, NodeState::Lost).unwrap());
+    run_moves(&mut cluster, |_, learners| learners.len() > 1);
+    assert_eq!([1, 2].map(|id| count_memberships(&cluster, NodeId(id))), [0, 0]);
+}

@@ -336,6 +336,7 @@ impl VersionedContent for ConfigCommand {
             Self::Pin { pin: Some(pin), .. } => pin.protocol.get_min_version(),
             Self::RaiseClusterVersion(version) => V2.max(*version),
             Self::Ticketed(..) => ClusterVersion::V3,
+            Self::AbandonRefusedMove { .. } => ClusterVersion::V4,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! How the coordinator starts, delays or abandons the change that the configuration log has approved.
 
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::{Change, ConfigCommand, NodeState, PlannedChange};
+use epochkv_control::{Change, ClusterVersion, ConfigCommand, NodeState, PlannedChange};
 
 use super::Range;
 use super::coordinator::CoordinatorState;
@@ -58,14 +58,24 @@ impl CoordinatorState {
     }
 
     /// Tells the configuration log that `planned` will not run. A repetition of the plan only repeats that command.
-    fn abandon_change(&mut self, planned: &PlannedChange, context: &mut NodeContext) {
+    /// `refusing_node` is the target that has no room, if that is the cause.
+    fn abandon_change(
+        &mut self,
+        planned: &PlannedChange,
+        refusing_node: Option<NodeId>,
+        context: &mut NodeContext,
+    ) {
         if !std::mem::replace(&mut self.latest_change.is_abandoned, true) {
             context.count_event("change_abandoned");
         }
-        context.events.queue_command(ConfigCommand::AbandonChange {
-            range: planned.range,
-            change_id: planned.id,
-        });
+        let (range, change_id) = (planned.range, planned.id);
+        let command = match refusing_node {
+            Some(node) if context.get_cluster_version() >= ClusterVersion::V4 => {
+                ConfigCommand::AbandonRefusedMove { range, change_id, node }
+            }
+            _ => ConfigCommand::AbandonChange { range, change_id },
+        };
+        context.events.queue_command(command);
     }
 }
 
@@ -100,7 +110,7 @@ impl Range {
         match readiness {
             Readiness::Ready => return Some(Intent::from_planned(planned)),
             Readiness::Waiting => coordination.planned = Some(planned),
-            Readiness::Impossible => coordination.abandon_change(&planned, context),
+            Readiness::Impossible => coordination.abandon_change(&planned, None, context),
         }
         None
     }
@@ -109,7 +119,7 @@ impl Range {
     pub fn abandon_move_to(&mut self, learner: NodeId, context: &mut NodeContext) {
         let is_refused = |planned: &mut PlannedChange| matches!(&planned.change, Change::Move { nodes } if nodes.contains(&learner));
         if let Some(planned) = self.data.volatile.coordination.planned.take_if(is_refused) {
-            self.data.volatile.coordination.abandon_change(&planned, context);
+            self.data.volatile.coordination.abandon_change(&planned, Some(learner), context);
         }
     }
 
