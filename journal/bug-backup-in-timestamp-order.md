@@ -13,7 +13,12 @@ third vote, and that vote can be late if it comes from a member that does not pr
 
 ## Fix
 
-Every protocol but Multi-Paxos takes a busy range's copy at a closing.
+A copy's read waits until no stable command is blocked, and meanwhile no further command becomes stable. The state then has exactly the commands up to one
+timestamp. The node checks that when it takes the copy, and otherwise waits for a closing, as in dependency order.
+
+## Failed attempt
+
+Taking every busy range's copy at a closing was safe, but its switches failed `three_times_the_capacity_keeps_the_goodput_and_causes_no_recovery`.
 
 ## Test
 
@@ -21,4 +26,4 @@ Every protocol but Multi-Paxos takes a busy range's copy at a closing.
 
 ## Cost
 
-One switch per busy range in timestamp order and backup.
+The copying replica executes no new command of the range until the missing votes have arrived.

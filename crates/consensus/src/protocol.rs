@@ -95,6 +95,14 @@ pub(crate) trait Protocol {
         log: &EpochLog,
     ) -> Option<InstanceId>;
 
+    /// Returns an unexecuted instance that may precede an executed one on another key, in a protocol with one order of all.
+    fn find_overtaken(&self) -> Option<InstanceId> {
+        None
+    }
+
+    /// While paused, only the instances that [`Self::find_overtaken`] could return become ready.
+    fn set_paused(&mut self, _is_paused: bool) {}
+
     /// Forgets the instances up to `prefix`, which are about to be collected.
     fn forget_instances(&mut self, _prefix: Frontier) {}
 

@@ -220,6 +220,17 @@ impl Replica {
         );
     }
 
+    /// In timestamp order, lets the read that has just started finish only at [`Self::has_executed_timestamp_prefix`].
+    pub fn mark_last_read_as_point(&mut self) {
+        self.role.find_voter_mut().expect("only a voter takes reads").mark_last_read_as_point();
+    }
+
+    /// Returns whether this voter has executed exactly the instances up to some timestamp.
+    pub fn has_executed_timestamp_prefix(&mut self) -> bool {
+        matches!(self.log.get_epoch().protocol, crate::ProtocolKind::Timestamp { .. })
+            && self.role.find_voter_mut().is_some_and(|voter| !voter.has_overtaken_instance())
+    }
+
     /// Notes that messages from `member` were lost. Its later votes and promises no longer count in this epoch.
     pub fn disconnect_member(&mut self, member: MemberIndex) {
         if let Some(voter) = self.role.find_voter_mut() {

@@ -20,7 +20,7 @@ use crate::{Failure, FailureKind, Scenario};
 
 /// The share of the runs that restore their last backup. A restore is a second, short run.
 const RESTORE_PROBABILITY: f64 = 0.1;
-/// One in this many seeds asks for points. Without a leader those cause so many switches that no epoch grows old.
+/// One in this many seeds asks for points. In dependency order those cause so many switches that no epoch grows old.
 const POINT_SEED_INTERVAL: u64 = 8;
 /// The most copies in flight. One that waits at a paused node must not stop the backup.
 const MAX_COPY_COUNT: usize = 8;

@@ -38,6 +38,8 @@ pub(crate) struct TimestampOrder {
     committed: Frontier,
     /// The stable, unexecuted instances of each key, in order. The first one is not committed.
     blocked: FxHashMap<u64, KeyQueue>,
+    /// Whether `stable_timestamp` stays, so that `blocked` empties.
+    is_paused: bool,
 }
 
 impl TimestampOrder {
@@ -52,6 +54,7 @@ impl TimestampOrder {
             pending,
             committed,
             blocked: FxHashMap::default(),
+            is_paused: false,
         }
     }
 
@@ -84,7 +87,7 @@ impl TimestampOrder {
 
     fn advance_stable(&mut self, ready: &mut Ready, context: &Context) {
         // The promise of a member that is sealed, or whose messages have a gap, says nothing about this epoch.
-        if context.votes.connected.contains_all(self.proposers) {
+        if context.votes.connected.contains_all(self.proposers) && !self.is_paused {
             let promises = self.proposers.iter().map(|member| match member == self.own_index {
                 true => context.host.get_clock(),
                 false => context.host.get_link(member).promise,
@@ -157,6 +160,14 @@ impl Protocol for TimestampOrder {
     fn take_ready(&mut self, ready: &mut Ready, context: &mut Context) {
         self.advance_committed(ready, context);
         self.advance_stable(ready, context);
+    }
+
+    fn find_overtaken(&self) -> Option<InstanceId> {
+        self.blocked.values().filter_map(|queue| queue.last()).max().map(|&(_, id)| id)
+    }
+
+    fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
     }
 
     fn forget_instances(&mut self, _prefix: Frontier) {

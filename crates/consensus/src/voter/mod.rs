@@ -161,6 +161,14 @@ impl Voter {
             && log.get_executed().covers_all(&self.own_votes.get_end())
     }
 
+    pub fn mark_last_read_as_point(&mut self) {
+        self.reads.mark_last_as_point();
+    }
+
+    pub fn has_overtaken_instance(&mut self) -> bool {
+        self.protocol.get_mut().find_overtaken().is_some()
+    }
+
     pub fn start_read(
         &mut self,
         request_number: u64,
@@ -285,6 +293,7 @@ impl Voter {
         let context = &mut Context { log, votes: &self.votes, host };
         // A single replica chooses a closing alone, so the state that it opens with may rest on unsynced records.
         let release = if is_opening_synced { protocol.get_release() } else { Release::AfterSync };
+        protocol.set_paused(self.reads.has_blocked_point());
         protocol.take_ready(&mut self.ready, context);
         self.ready.iter().for_each(|&id| prefetch_whole(context.log.get_entry(id)));
         for &id in &self.ready {

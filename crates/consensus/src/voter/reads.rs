@@ -19,6 +19,8 @@ struct Read {
     key_hash: Option<u64>,
     arrived_at_us: u64,
     position: ReadPosition,
+    /// Whether it also waits until no executed instance has overtaken another.
+    is_point: bool,
 }
 
 /// The unanswered reads of one voter.
@@ -29,6 +31,7 @@ pub(super) struct Reads {
     confirmed_count: usize,
     blocked: FxHashMap<InstanceId, Vec<Read>>,
     blocked_count: usize,
+    blocked_point_count: usize,
     /// The arrival of the first unconfirmed read. Most polls confirm none, and read no element of the queue.
     unconfirmed_since_us: Option<u64>,
 }
@@ -61,7 +64,21 @@ impl Reads {
         self.unconfirmed_since_us.get_or_insert(arrived_at_us);
         let position =
             ReadPosition { frontier: context.log.get_end(), clock: context.host.get_clock() };
-        self.queue.push_back(Read { request_number, key_hash, arrived_at_us, position });
+        self.queue.push_back(Read {
+            request_number,
+            key_hash,
+            arrived_at_us,
+            position,
+            is_point: false,
+        });
+    }
+
+    pub fn mark_last_as_point(&mut self) {
+        self.queue.back_mut().expect("a read has just started").is_point = true;
+    }
+
+    pub fn has_blocked_point(&self) -> bool {
+        self.blocked_point_count > 0
     }
 
     /// Answers the reads that need nothing but the instances executed so far, `executed` included.
@@ -76,6 +93,7 @@ impl Reads {
             for id in executed {
                 for read in self.blocked.remove(id).into_iter().flatten() {
                     self.blocked_count -= 1;
+                    self.blocked_point_count -= usize::from(read.is_point);
                     self.finish_or_block(read, release, protocol, context);
                 }
             }
@@ -138,10 +156,12 @@ impl Reads {
         protocol: &dyn Protocol,
         context: &mut Context,
     ) {
-        match protocol.find_read_blocker(&read.position, read.key_hash, context.log) {
+        let blocker = protocol.find_read_blocker(&read.position, read.key_hash, context.log);
+        match blocker.or_else(|| read.is_point.then(|| protocol.find_overtaken())?) {
             Some(id) => {
                 self.blocked.entry(id).or_default().push(read);
                 self.blocked_count += 1;
+                self.blocked_point_count += usize::from(read.is_point);
             }
             None => context.host.finish_read(read.request_number, release),
         }

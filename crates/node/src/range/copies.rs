@@ -2,7 +2,8 @@
 //!
 //! Multi-Paxos executes one sequence, so every state of a replica is such a point. In the leaderless protocols a
 //! replica can execute a write before an earlier one to another key. There, two states are known to be points: one that
-//! stays unchanged during a read of all keys, and the one at a closing.
+//! stays unchanged during a read of all keys, and the one at a closing. Timestamp order has a third, for which a replica
+//! pauses its execution: the state with exactly the commands up to some timestamp.
 
 use epochkv_consensus::{EpochLog, Frontier, ProtocolKind};
 
@@ -25,6 +26,7 @@ impl Range {
     /// Notes that the read of the copy `request_number` starts now.
     pub fn start_point_copy(&mut self, request_number: u64) {
         if !matches!(self.get_epoch().protocol, ProtocolKind::MultiPaxos { .. }) {
+            self.replica.mark_last_read_as_point();
             let executed_count = count_executed(self.replica.get_log());
             self.data.supervision.copies.reading.push((request_number, executed_count));
         }
@@ -36,7 +38,8 @@ impl Range {
         let Some(index) = copies.reading.iter().position(|copy| copy.0 == request_number) else {
             return false;
         };
-        let has_changed = copies.reading.remove(index).1 != count_executed(self.replica.get_log());
+        let has_changed = copies.reading.remove(index).1 != count_executed(self.replica.get_log())
+            && !self.replica.has_executed_timestamp_prefix();
         copies.awaiting_closing.extend(has_changed.then_some(request_number));
         has_changed
     }
