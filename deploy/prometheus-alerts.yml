@@ -178,7 +178,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} refuses writes because a replica is at its memory or disk limit"
-          description: Add nodes, free disk space or raise max_data_bytes. Reads and deletes still work.
+          description: Add nodes, free disk space or raise max_data_bytes. Reads still work, and deletes within a memory reserve.
 
       - alert: EpochkvDataNearLimit
         expr: epochkv_data_bytes > 0.8 * epochkv_max_data_bytes

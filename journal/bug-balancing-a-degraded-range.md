@@ -39,6 +39,9 @@ may have closed the new epoch and acknowledged writes. A vote of T on the closin
 The other choice is a drain that waits for D's return or replacement. The range then depends on S, which the operator wants to give up, exactly as it would depend on T.
 It would also end a documented behavior of the previous release, on which the scripts of `closed_epochs.rs` rely. It was not applied.
 
+An independent check, by a model that read the code, found the argument sound only for a drain that must finish, so the drain that waits is a fix left to try: let `keeps_majority`
+treat a draining member like an active one, after which the loss of a target never stalls a range and the drain resumes once D has returned or is replaced.
+
 ## Tests
 
 `abandoned_moves::balancing_waits_while_a_range_has_a_bare_majority` in the simulator's regressions fails without the fix.

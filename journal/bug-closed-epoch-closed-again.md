@@ -64,6 +64,9 @@ So "no wrong answer" and "a rebooted majority serves once the others answer, eve
 The sound alternative is to drop that quorum for the configuration log, and to require `cluster confirm-disks` whenever its bare majority has an unverified disk.
 A trial for all ranges stalled eight existing scripts, and it contradicts the fault test `rebooted_majority_serves_once_the_others_are_declared_lost`. It was not applied.
 
+An independent check, by a model that read the code, found the argument sound but a fix left to try: in `Answers::is_quorum`, let only lost members, and no emptied ones, complete
+a bare unverified majority of the configuration log, which refuses both executions until `confirm-disks` and leaves that fault test's schedule unaffected.
+
 ## Tests
 
 `closed_epochs.rs` in the simulator's regressions has scripts for each row. They catch the mutants `closing-ignores-every-later-epoch`, `closing-ignores-the-directory` and
