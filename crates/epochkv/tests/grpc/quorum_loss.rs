@@ -1,5 +1,7 @@
 //! Unknown outcomes and shutdown at a node that cannot finish a write or a handover.
 
+use epochkv_client::RefusalReason;
+use epochkv_client::proto::admin_client::AdminClient;
 use epochkv_client::proto::{self, admin_server, key_value_server};
 use epochkv_consensus::NodeId;
 use epochkv_local_cluster::{ClusterOptions, LocalCluster, ProcessState};
@@ -10,7 +12,7 @@ use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
 use crate::common::{TIMEOUT, connect_client, create_options, start_cluster_with, wait_until};
-use crate::{connect_channel, connect_stub};
+use crate::{assert_refused, connect_channel, connect_stub};
 
 const PEERS: [NodeId; 2] = [NodeId(2), NodeId(3)];
 
@@ -68,4 +70,23 @@ async fn sigterm_reports_not_serving_and_a_second_signal_ends_the_handover() {
     wait_until("node 1 exits", async || has_exited()).await;
     let log = std::fs::read_to_string(cluster.get_layout().get_log_path(NodeId(1))).unwrap();
     assert!(!log.contains("is_handed_over"), "the handover ended by itself: {log}");
+}
+
+#[tokio::test]
+async fn handover_refuses_data_requests_and_answers_status_calls() {
+    let cluster = start_cluster_without_quorum().await;
+    let pid = cluster.load_cluster_file().unwrap().nodes[0].pid.unwrap();
+    let mut health = HealthClient::new(connect_channel(&cluster).await);
+    let request = HealthCheckRequest { service: admin_server::SERVICE_NAME.into() };
+    let mut watch = health.watch(request).await.unwrap().into_inner();
+    kill_process(Pid::from_raw(pid.try_into().unwrap()).unwrap(), Signal::TERM).unwrap();
+    while watch.message().await.unwrap().unwrap().status() != ServingStatus::NotServing {}
+
+    let mut stub = connect_stub(&cluster).await;
+    let read = stub.get(proto::GetRequest { key: "key".into() }).await;
+    assert_refused(read, RefusalReason::ShuttingDown, "shutting down");
+    let write = stub.put(proto::PutRequest { key: "key".into(), ..Default::default() }).await;
+    assert_refused(write, RefusalReason::ShuttingDown, "shutting down");
+    let mut admin = AdminClient::new(connect_channel(&cluster).await);
+    admin.get_node_status(proto::Empty {}).await.unwrap();
 }

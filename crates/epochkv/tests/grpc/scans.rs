@@ -58,6 +58,21 @@ async fn scan_crosses_empty_ranges_in_few_pages() {
     assert!(page_count <= 5, "{page_count} pages");
 }
 
+/// The ranges have 3, 17 and 1 values of 100 KiB. The eleventh value of a range reaches 1 MiB.
+#[tokio::test]
+async fn page_ends_at_1_mib_within_a_range_and_from_256_kib_at_its_end() {
+    let cluster = start_cluster(1).await;
+    split_ranges(&cluster, [3, 20].into_iter()).await;
+    let client = connect_client(&cluster, None).await;
+    for index in 0..21 {
+        client.put(format_key(index), vec![0; 100 << 10]).await.unwrap();
+    }
+    for (start, end) in [(0, 3), (3, 14), (14, 20)] {
+        let page = client.scan(Scan { start: format_key(start), ..create_scan(0) }).await.unwrap();
+        assert_eq!((page.entries.len(), page.next_start), (end - start, Some(format_key(end))));
+    }
+}
+
 #[tokio::test]
 async fn redis_scan_crosses_sparse_ranges_and_returns_each_key_once() {
     let cluster = start_cluster(1).await;

@@ -61,7 +61,7 @@ fn parse_node_name(text: &str) -> Result<NodeName, &'static str> {
 pub struct DeclareLostArguments {
     /// The node's ID
     node: u32,
-    /// Fence the node even though it is running and votes
+    /// Fence the node even though it votes, holds a trusted replica, or may still be running
     #[arg(long)]
     force: bool,
 }
