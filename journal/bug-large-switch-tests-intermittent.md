@@ -26,7 +26,8 @@ The limits on distance do not grow, because they follow from the time that an ep
 ## Tests
 
 `stalls_far_below_a_raised_failure_timeout_cause_no_switch` and `command_is_not_stuck_before_its_silent_proposer_could_be_suspected`, in
-`crates/simulator/tests/failure_detection.rs`. Both fail without the fix.
+`crates/simulator/tests/failure_detection.rs`. Both fail without the fix. The 12 large-switch tests then passed 20 runs in a row, all at once on three shared
+cores, in a debug build and at load averages of 69 to 440 on 32 cores.
 
 ## Cost
 
