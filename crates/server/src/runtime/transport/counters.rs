@@ -48,6 +48,13 @@ pub struct PacketCounts {
     pub lost_count: u64,
 }
 
+impl std::ops::AddAssign for PacketCounts {
+    fn add_assign(&mut self, added: Self) {
+        self.sent_count += added.sent_count;
+        self.lost_count += added.lost_count;
+    }
+}
+
 /// The totals since the start of the process.
 #[derive(Debug, Default)]
 pub struct TransportCounters {
@@ -55,6 +62,8 @@ pub struct TransportCounters {
     fallback_link_count: AtomicU64,
     event_counts: [AtomicU64; EVENT_NAMES.len()],
     packet_counts: Mutex<BTreeMap<NodeId, PacketCounts>>,
+    /// The TCP segments from each peer with an injected loss rate, since [`Self::take_injected_counts`].
+    injected_counts: Mutex<BTreeMap<NodeId, PacketCounts>>,
 }
 
 impl TransportCounters {
@@ -87,10 +96,19 @@ impl TransportCounters {
     }
 
     pub(super) fn add_packets(&self, peer: NodeId, added: PacketCounts) {
-        let mut packet_counts = self.packet_counts.lock();
-        let counts = packet_counts.entry(peer).or_default();
-        counts.sent_count += added.sent_count;
-        counts.lost_count += added.lost_count;
+        *self.packet_counts.lock().entry(peer).or_default() += added;
+    }
+
+    /// Counts `segment_count` TCP segments from `peer`, and the `lost_count` transmissions that a fault rule has dropped.
+    pub(super) fn add_injected_losses(&self, peer: NodeId, segment_count: u64, lost_count: u64) {
+        self.add_packets(peer, PacketCounts { sent_count: 0, lost_count });
+        *self.injected_counts.lock().entry(peer).or_default() +=
+            PacketCounts { sent_count: segment_count + lost_count, lost_count };
+    }
+
+    /// Returns what stands in for the kernel's counts of the connection to `peer`, which injected loss does not change.
+    pub(super) fn take_injected_counts(&self, peer: NodeId) -> Option<PacketCounts> {
+        self.injected_counts.lock().remove(&peer)
     }
 
     pub(super) fn add_inter_region_bytes(&self, size: usize) {

@@ -7,7 +7,7 @@ use epochkv_consensus::NodeId;
 use epochkv_node::Channel;
 use rustc_hash::FxHashMap;
 
-use super::counters::{PacketCounts, TransportCounters};
+use super::counters::TransportCounters;
 use super::datagram::{Datagram, SessionId, expand_time_us};
 use super::framing::{Frame, Hello};
 use crate::runtime::{FaultInjector, FaultRules};
@@ -104,7 +104,7 @@ impl DeliveryQueue {
             |_| (0..MAX_RETRANSMISSION_COUNT).take_while(|_| draw_loss(loss_ppm)).count();
         let loss_counts: Vec<_> = (0..size.div_ceil(SEGMENT_SIZE)).map(draw_loss_count).collect();
         let lost_count = loss_counts.iter().sum::<usize>() as u64;
-        self.counters.add_packets(*sender, PacketCounts { sent_count: 0, lost_count });
+        self.counters.add_injected_losses(*sender, loss_counts.len() as u64, lost_count);
         let loss_count = loss_counts.into_iter().max().unwrap_or(0);
         (delay_us as f64 * (1.0 + loss_count as f64 * RETRANSMISSION_DELAY_FACTOR)) as u64
     }

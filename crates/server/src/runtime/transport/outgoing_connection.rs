@@ -200,10 +200,12 @@ impl OutgoingConnection {
         if let State::Open { stream, .. } = &mut self.state
             && now_us < self.last_frame_us + 2 * EXPIRY_INTERVAL_US
         {
-            let datagram_counts =
-                self.datagram_sender.as_mut().map(|sender| sender.take_packet_counts());
-            for counts in datagram_counts.into_iter().chain([stream.take_packet_counts()]) {
-                endpoint.counters.add_packets(self.node, counts);
+            let (counters, stream_counts) = (&endpoint.counters, stream.take_packet_counts());
+            counters.add_packets(self.node, stream_counts);
+            if let Some(sender) = &mut self.datagram_sender {
+                counters.add_packets(self.node, sender.take_packet_counts());
+                let counts = counters.take_injected_counts(self.node).unwrap_or(stream_counts);
+                sender.record_stream_counts(counts, now_us);
             }
         }
         self.apply_carriers();

@@ -37,6 +37,8 @@ const TAIL_PROBE_DELAY_US: u64 = 50_000;
 const OVERDUE_DELAY_US: u64 = 150_000;
 /// The time beyond the round trip for which datagrams may stay unanswered before the link uses only TCP.
 const SILENCE_TIMEOUT_US: u64 = 400_000;
+/// The same while TCP has heavy loss. Such a path also drops a run of probes or of their answers by chance.
+const LOSSY_SILENCE_TIMEOUT_US: u64 = 2_000_000;
 /// TCP gets no copies while it is this far behind datagrams that have no backlog.
 const MAX_STREAM_LAG_US: u64 = 1_000_000;
 /// TCP that is this far behind at a fallback is in its exponential backoff, so a new connection is faster.
@@ -48,6 +50,10 @@ const MAX_STREAM_OUTPUT_BYTES: usize = 1 << 20;
 
 /// More gaps than this, with overdue bytes and a queue, show congestion.
 const MAX_RANDOM_GAP_COUNT: usize = 3;
+
+/// The least loss rate that the redundancy assumes while there are many gaps. With less, each round trip would repair
+/// only a part of them.
+const ASSUMED_LOSS_RATE: f64 = 0.3;
 
 /// The count of path probes whose answers are recognized.
 const MAX_PROBE_COUNT: usize = 4;
@@ -85,6 +91,8 @@ pub struct DatagramSender {
     retransmission: Transmission,
     /// Whether the missing share of the late bytes was below that of heavy loss, at the last acknowledgement.
     has_few_gaps: bool,
+    /// Whether it was above, in several gaps. That shows heavy loss before a sample of the loss rate does.
+    has_many_gaps: bool,
     /// The end of the bytes that TCP has taken.
     stream_offset: u64,
     /// A transmission by TCP whose arrival is awaited, and by how much it is known to be late.
@@ -126,6 +134,7 @@ impl DatagramSender {
             transmissions: VecDeque::new(),
             retransmission: Transmission { offset: 0, time_us: 0 },
             has_few_gaps: false,
+            has_many_gaps: false,
             stream_offset: 0,
             stream_marker: None,
             stream_lag_us: 0,
@@ -162,6 +171,11 @@ impl DatagramSender {
     /// Returns the counts of the datagrams that the receiver has reported on since the last call.
     pub fn take_packet_counts(&mut self) -> PacketCounts {
         std::mem::take(&mut self.packet_counts)
+    }
+
+    /// Records the TCP segments of about the last second, and the retransmitted ones among them.
+    pub fn record_stream_counts(&mut self, counts: PacketCounts, now_us: u64) {
+        self.selector.record_stream_counts(counts, now_us);
     }
 
     fn get_unsent_bytes(&self) -> u64 {
@@ -213,7 +227,11 @@ impl DatagramSender {
 
     /// Sends the buffered frames, and whatever else is due.
     pub fn flush_carriers(&mut self, output: &mut BytesMut, outbox: &mut Outbox, now_us: u64) {
-        if self.silence_us > self.path.get_round_trip_us() + SILENCE_TIMEOUT_US {
+        let timeout_us = match self.selector.is_stream_lossy(now_us) {
+            true => LOSSY_SILENCE_TIMEOUT_US,
+            false => SILENCE_TIMEOUT_US,
+        };
+        if self.silence_us > self.path.get_round_trip_us() + timeout_us {
             self.fall_back_to_stream(FallbackCause::Silence, output, now_us);
         } else if self.has_overdue_bytes(now_us) {
             self.selector.start_trial(&self.path, now_us);
@@ -305,7 +323,9 @@ impl DatagramSender {
     }
 
     fn send_range(&mut self, range: Range<u64>, outbox: &mut Outbox, now_us: u64) {
-        self.encoder.set_redundancy(Redundancy::select(self.path.get_loss_rate()));
+        let min_loss_rate = if self.has_many_gaps { ASSUMED_LOSS_RATE } else { 0.0 };
+        let loss_rate = self.path.get_loss_rate().max(min_loss_rate);
+        self.encoder.set_redundancy(Redundancy::select(loss_rate));
         let chunk_size = self.get_chunk_size();
         for offset in range.clone().step_by(chunk_size) {
             let end = range.end.min(offset + chunk_size as u64);
@@ -420,7 +440,8 @@ impl DatagramSender {
             && self.path.has_repeated_queue()
             && self.has_overdue_bytes(now_us);
         let cause = self.selector.assess_carriers(sample, stream, &self.path, now_us);
-        match cause.or(is_congested.then_some(FallbackCause::Congestion)) {
+        let cause = cause.or(is_congested.then_some(FallbackCause::Congestion));
+        match cause.filter(|_| self.selector.may_fall_back(now_us)) {
             Some(cause) => self.fall_back_to_stream(cause, output, now_us),
             None if self.uses_datagrams() => self.retransmit_gaps(gaps, echo_us, outbox, now_us),
             None => {
@@ -457,6 +478,8 @@ impl DatagramSender {
             gaps.iter().map(|gap| gap.end.min(late_offset).saturating_sub(gap.start)).sum();
         let late_bytes = late_offset.saturating_sub(self.retained.get_range().start);
         self.has_few_gaps = (missing_bytes as f64) < HEAVY_LOSS_RATE * late_bytes as f64;
+        let late_gap_count = gaps.iter().filter(|gap| gap.start < late_offset).count();
+        self.has_many_gaps = !self.has_few_gaps && late_gap_count > MAX_RANDOM_GAP_COUNT;
         if self.retransmission.time_us + REORDERING_WINDOW_US <= echo_us {
             self.retransmission.offset = 0;
         }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use super::packet::{DATAGRAMS_PER_KEY, Header, Kind};
 use super::receiver::DatagramReceiver;
 use super::*;
-use crate::runtime::transport::counters::{DatagramEvent, TransportCounters};
+use crate::runtime::transport::counters::{DatagramEvent, PacketCounts, TransportCounters};
 use crate::runtime::transport::framing::FrameDecoder;
 
 const DELAY_US: u64 = 140_000;
@@ -56,6 +56,8 @@ struct Simulation {
     /// TCP sends at most its window per round trip, and the window grows with the bytes that it has delivered.
     stream_window_bytes: Option<usize>,
     stream_free_us: u64,
+    /// TCP's transmissions in the current second, and the stalled ones among them.
+    stream_counts: PacketCounts,
     payloads: Vec<Vec<u8>>,
     /// The undelivered frames, with their send times.
     expected: VecDeque<(u64, Vec<u8>)>,
@@ -96,6 +98,7 @@ impl Simulation {
             policed: (0, 0),
             stream_window_bytes: None,
             stream_free_us: 0,
+            stream_counts: PacketCounts::default(),
             payloads: Vec::new(),
             expected: VecDeque::new(),
             extra_delays_us: Vec::new(),
@@ -146,6 +149,10 @@ impl Simulation {
             self.transmit_buffers();
             self.now_us += STEP_US;
             self.receive_packets();
+            if self.now_us.is_multiple_of(SECOND_US) {
+                let counts = std::mem::take(&mut self.stream_counts);
+                self.sender.record_stream_counts(counts, self.now_us);
+            }
             for actual in self.payloads.drain(..) {
                 let (sent_at_us, expected) =
                     self.expected.pop_front().expect("a frame is expected");
@@ -162,6 +169,7 @@ impl Simulation {
         self.stream_bytes += self.output.len();
         if !self.output.is_empty() {
             let is_stalled = self.random.random_bool(self.faults.stream_stall_rate);
+            self.stream_counts += PacketCounts { sent_count: 1, lost_count: is_stalled.into() };
             self.stream_free_us =
                 self.stream_free_us.max(self.now_us + u64::from(is_stalled) * SECOND_US);
         }
@@ -428,6 +436,53 @@ fn heavy_loss_of_both_carriers_only_slows_the_link_down() {
     simulation.stream_bytes = 0;
     simulation.send_frames(2_000, SECOND_US);
     assert_eq!(simulation.stream_bytes, 0);
+}
+
+#[test]
+fn link_with_a_light_load_uses_datagrams_while_both_carriers_have_heavy_loss() {
+    for interval_us in [25_000, 200_000] {
+        let mut simulation = Simulation::new(17);
+        let send_heartbeats = |simulation: &mut Simulation, duration_us| {
+            simulation.extra_delays_us.clear();
+            for _ in 0..duration_us / interval_us {
+                simulation.send_frame(100);
+                simulation.advance_time(interval_us);
+            }
+        };
+        (simulation.faults.loss_rate, simulation.faults.stream_stall_rate) = (0.3, 0.3);
+        send_heartbeats(&mut simulation, 10 * SECOND_US);
+        send_heartbeats(&mut simulation, 120 * SECOND_US);
+        let delay_us = simulation.compute_delay_quantile_us(0.95);
+        assert!(delay_us < SECOND_US / 2, "interval_us {interval_us}: delay_us {delay_us}");
+        assert_eq!(simulation.counters.get_event_count(DatagramEvent::Fallback), 0);
+
+        simulation.faults = PathFaults::default();
+        send_heartbeats(&mut simulation, 20 * SECOND_US);
+        assert!(!simulation.sender.uses_datagrams(), "interval_us {interval_us}");
+    }
+}
+
+#[test]
+fn start_of_heavy_loss_delays_no_frame_by_the_failure_timeout() {
+    let measure_max_delay_us = |seed| {
+        let mut simulation = Simulation::start_busy(seed);
+        simulation.send_frames(300, seed * 25_000);
+        (simulation.faults.loss_rate, simulation.faults.stream_stall_rate) = (0.3, 0.3);
+        simulation.send_frames(300, 3 * SECOND_US);
+        simulation.compute_delay_quantile_us(1.0)
+    };
+    let delays_us: Vec<_> = (0..20).map(measure_max_delay_us).collect();
+    assert!(delays_us.iter().all(|&delay_us| delay_us < 800_000), "{delays_us:?}");
+}
+
+#[test]
+fn lossy_tcp_that_keeps_up_during_a_trial_causes_no_fallback() {
+    let mut simulation = Simulation::start_busy(18);
+    (simulation.faults.loss_rate, simulation.faults.stream_stall_rate) = (0.3, 0.3);
+    simulation.send_frames(2_000, 3 * SECOND_US);
+    simulation.faults.stream_stall_rate = 0.0;
+    simulation.send_frames(2_000, 5 * SECOND_US);
+    assert_eq!(simulation.counters.get_event_count(DatagramEvent::Fallback), 0);
 }
 
 #[test]
