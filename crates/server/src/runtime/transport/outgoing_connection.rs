@@ -9,7 +9,7 @@ use epochkv_node::{Channel, OutgoingFrame};
 use mio::event::Event;
 use mio::net::TcpStream;
 
-use super::datagram::{DatagramSender, ETHERNET_DATAGRAM_SIZE, SessionId};
+use super::datagram::{DatagramSender, ETHERNET_DATAGRAM_SIZE, SessionId, StreamLoss};
 use super::framing::{FrameKind, Hello, WIRE_REVISION, encode_frame};
 use super::handshakes::Priority;
 use super::redial::{Failure, RedialPolicy, Stage};
@@ -53,6 +53,8 @@ pub struct OutgoingConnection {
     early_frame_sizes: Vec<usize>,
     /// Whether the session had given up datagrams at the last expiry check.
     pub has_fallen_back: bool,
+    /// It outlasts a connection, since heavy loss also ends those.
+    stream_loss: StreamLoss,
     is_range_peer: bool,
     opened_at_us: u64,
     last_frame_us: u64,
@@ -70,6 +72,7 @@ impl OutgoingConnection {
             datagram_sender: None,
             early_frame_sizes: Vec::new(),
             has_fallen_back: false,
+            stream_loss: StreamLoss::default(),
             is_range_peer: false,
             opened_at_us: 0,
             last_frame_us: 0,
@@ -178,6 +181,7 @@ impl OutgoingConnection {
             let counters = endpoint.counters.clone();
             let mut sender =
                 DatagramSender::new(session, stream.derive_cipher()?, segment_size, counters);
+            sender.set_stream_loss(self.stream_loss);
             self.early_frame_sizes.drain(..).for_each(|size| sender.skip_frame(size));
             self.datagram_sender = Some(Box::new(sender));
         }
@@ -205,7 +209,8 @@ impl OutgoingConnection {
             if let Some(sender) = &mut self.datagram_sender {
                 counters.add_packets(self.node, sender.take_packet_counts());
                 let counts = counters.take_injected_counts(self.node).unwrap_or(stream_counts);
-                sender.record_stream_counts(counts, now_us);
+                self.stream_loss.record_sample(counts, now_us);
+                sender.set_stream_loss(self.stream_loss);
             }
         }
         self.apply_carriers();

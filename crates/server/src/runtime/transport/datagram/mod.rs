@@ -21,6 +21,7 @@ mod sender;
 mod sequence;
 mod sessions;
 mod socket;
+mod stream_loss;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +31,7 @@ pub use self::packet::{
 pub use self::sender::DatagramSender;
 pub use self::sessions::IncomingSessions;
 pub use self::socket::DatagramSocket;
+pub use self::stream_loss::StreamLoss;
 
 /// The most bytes that a sender retains for retransmission, and that a receiver holds behind a gap. The node's window
 /// is smaller.

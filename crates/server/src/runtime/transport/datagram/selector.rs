@@ -3,8 +3,8 @@
 //! Every change passes through [`Carriers::Both`], which is as fast as the better carrier. Datagrams prove themselves by
 //! a time without heavy loss, and TCP by keeping up with them. Only a circuit breaker (RFC 8084) needs no proof.
 
-use super::path::{HEAVY_LOSS_RATE, LossSample, PathState};
-use crate::runtime::transport::counters::PacketCounts;
+use super::path::{LossSample, PathState};
+use super::stream_loss::StreamLoss;
 
 /// A link is busy from this many frames or bytes in one interval. Heartbeats alone stay on TCP, whose acknowledgements
 /// and retransmissions wake no thread. The bytes are TCP's initial window.
@@ -15,11 +15,6 @@ const INTERVAL_US: u64 = 250_000;
 const HOLD_DURATION_US: u64 = 3_000_000;
 /// A link is overloaded if the frames of an interval, or the unsent ones, need this time at that rate.
 const OVERLOAD_DURATION_US: u64 = INTERVAL_US * 3 / 4;
-
-/// TCP has heavy loss from this many retransmissions in one sample. Heartbeats alone give about five segments.
-const MIN_STREAM_LOSS_COUNT: u64 = 2;
-/// The time for which TCP counts as lossy after such a sample. In its exponential backoff it gives few further ones.
-const STREAM_LOSS_HOLD_US: u64 = 15_000_000;
 
 /// On a shorter path TCP repairs a loss sooner than a repair datagram would.
 const MIN_ROUND_TRIP_US: u64 = 8_000;
@@ -81,7 +76,7 @@ pub struct CarrierSelector {
     interval_bytes: [u64; 2],
     busy_until_us: u64,
     overloaded_until_us: u64,
-    stream_lossy_until_us: u64,
+    stream_loss: StreamLoss,
     /// The time since which the path is known to carry datagrams.
     confirmed_at_us: Option<u64>,
     /// The number of the first probe since the last fallback.
@@ -136,19 +131,12 @@ impl CarrierSelector {
         }
     }
 
-    /// Records a sample of TCP's segments.
-    pub fn record_stream_counts(&mut self, counts: PacketCounts, now_us: u64) {
-        let PacketCounts { sent_count, lost_count } = counts;
-        if lost_count >= MIN_STREAM_LOSS_COUNT
-            && lost_count as f64 > HEAVY_LOSS_RATE * sent_count as f64
-        {
-            self.stream_lossy_until_us = now_us + STREAM_LOSS_HOLD_US;
-        }
+    pub fn set_stream_loss(&mut self, loss: StreamLoss) {
+        self.stream_loss = loss;
     }
 
-    /// Returns whether TCP has heavy loss. Its retransmissions then exceed the failure timeout, even for heartbeats alone.
     pub fn is_stream_lossy(&self, now_us: u64) -> bool {
-        now_us < self.stream_lossy_until_us
+        self.stream_loss.is_heavy(now_us)
     }
 
     /// Returns false for a link that sends datagrams only because TCP is lossy. It is too light to congest a path, and its

@@ -16,6 +16,7 @@ use super::packet::{
 use super::path::{HEAVY_LOSS_RATE, PathState};
 use super::selector::{CarrierSelector, Carriers, FallbackCause, StreamProgress};
 use super::sequence::RetainedBytes;
+use super::stream_loss::StreamLoss;
 use crate::runtime::transport::counters::{DatagramEvent, PacketCounts, TransportCounters};
 use crate::runtime::transport::framing::{FrameKind, encode_frame};
 
@@ -45,6 +46,8 @@ const MAX_STREAM_LAG_US: u64 = 1_000_000;
 const ABANDONED_STREAM_LAG_US: u64 = 3_000_000;
 /// The most bytes in one frame of TCP, which the receiver can use only when it is complete.
 const MAX_STREAM_CHUNK_SIZE: usize = 64 << 10;
+/// The size of [`DatagramSender::stream_tail`]: the heartbeats of several seconds.
+const MAX_STREAM_TAIL_BYTES: u64 = 4 << 10;
 /// The most copies of a backlog that wait for the TCP socket.
 const MAX_STREAM_OUTPUT_BYTES: usize = 1 << 20;
 
@@ -82,6 +85,8 @@ pub struct DatagramSender {
     probe_numbers: VecDeque<u64>,
     /// The unacknowledged bytes. TCP has all earlier bytes that the receiver lacks.
     retained: RetainedBytes,
+    /// The latest bytes that only TCP has taken. A lost segment among them would hold up all later datagrams.
+    stream_tail: RetainedBytes,
     /// The datagrams have carried the bytes up to `sent_offset`, and are no longer in flight up to `echoed_offset`.
     sent_offset: u64,
     echoed_offset: u64,
@@ -129,6 +134,7 @@ impl DatagramSender {
             probe_size: segment_size.clamp(BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE),
             probe_numbers: VecDeque::new(),
             retained: RetainedBytes::default(),
+            stream_tail: RetainedBytes::default(),
             sent_offset: 0,
             echoed_offset: 0,
             transmissions: VecDeque::new(),
@@ -173,9 +179,8 @@ impl DatagramSender {
         std::mem::take(&mut self.packet_counts)
     }
 
-    /// Records the TCP segments of about the last second, and the retransmitted ones among them.
-    pub fn record_stream_counts(&mut self, counts: PacketCounts, now_us: u64) {
-        self.selector.record_stream_counts(counts, now_us);
+    pub fn set_stream_loss(&mut self, loss: StreamLoss) {
+        self.selector.set_stream_loss(loss);
     }
 
     fn get_unsent_bytes(&self) -> u64 {
@@ -201,11 +206,35 @@ impl DatagramSender {
             self.selector.select_stream();
         }
         if self.uses_datagrams() {
+            self.repeat_stream_tail(now_us);
             return self.retained.append_frame(parts, size);
         }
         self.stop_datagrams(output, now_us);
         encode_frame(output, FrameKind::Payload, now_us, parts);
+        self.extend_stream_tail(parts, size);
         self.skip_frame(size);
+    }
+
+    /// Keeps a copy of the frame that [`Self::skip_frame`] counts next, unless it is large.
+    fn extend_stream_tail(&mut self, parts: &[&[u8]], size: usize) {
+        if size as u64 > MAX_STREAM_TAIL_BYTES {
+            return;
+        }
+        let tail = &mut self.stream_tail;
+        if tail.get_range().end != self.stream_offset {
+            *tail = RetainedBytes::from_offset(self.stream_offset);
+        }
+        tail.append_frame(parts, size);
+        tail.release_bytes(tail.get_range().end.saturating_sub(MAX_STREAM_TAIL_BYTES));
+    }
+
+    /// Makes the first datagrams after a time on lossy TCP begin with the bytes that TCP may not have delivered.
+    fn repeat_stream_tail(&mut self, now_us: u64) {
+        let tail = std::mem::take(&mut self.stream_tail);
+        let Range { start, end } = tail.get_range();
+        if self.retained.get_range() == (end..end) && self.selector.is_stream_lossy(now_us) {
+            (self.sent_offset, self.echoed_offset, self.retained) = (start, start, tail);
+        }
     }
 
     /// Returns the time by which [`Self::flush_carriers`] must run, or `u64::MAX`.

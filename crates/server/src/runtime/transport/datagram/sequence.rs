@@ -15,6 +15,11 @@ pub struct RetainedBytes {
 }
 
 impl RetainedBytes {
+    /// Returns an empty part whose first byte will have the offset `start`.
+    pub fn from_offset(start: u64) -> Self {
+        Self { start, bytes: VecDeque::new() }
+    }
+
     /// Returns the offsets of the retained bytes. Their end is that of the sequence.
     pub fn get_range(&self) -> Range<u64> {
         self.start..self.start + self.bytes.len() as u64

@@ -58,6 +58,7 @@ struct Simulation {
     stream_free_us: u64,
     /// TCP's transmissions in the current second, and the stalled ones among them.
     stream_counts: PacketCounts,
+    stream_loss: StreamLoss,
     payloads: Vec<Vec<u8>>,
     /// The undelivered frames, with their send times.
     expected: VecDeque<(u64, Vec<u8>)>,
@@ -99,6 +100,7 @@ impl Simulation {
             stream_window_bytes: None,
             stream_free_us: 0,
             stream_counts: PacketCounts::default(),
+            stream_loss: StreamLoss::default(),
             payloads: Vec::new(),
             expected: VecDeque::new(),
             extra_delays_us: Vec::new(),
@@ -151,7 +153,8 @@ impl Simulation {
             self.receive_packets();
             if self.now_us.is_multiple_of(SECOND_US) {
                 let counts = std::mem::take(&mut self.stream_counts);
-                self.sender.record_stream_counts(counts, self.now_us);
+                self.stream_loss.record_sample(counts, self.now_us);
+                self.sender.set_stream_loss(self.stream_loss);
             }
             for actual in self.payloads.drain(..) {
                 let (sent_at_us, expected) =
@@ -457,9 +460,24 @@ fn link_with_a_light_load_uses_datagrams_while_both_carriers_have_heavy_loss() {
         assert_eq!(simulation.counters.get_event_count(DatagramEvent::Fallback), 0);
 
         simulation.faults = PathFaults::default();
-        send_heartbeats(&mut simulation, 20 * SECOND_US);
+        send_heartbeats(&mut simulation, 40 * SECOND_US);
         assert!(!simulation.sender.uses_datagrams(), "interval_us {interval_us}");
     }
+}
+
+#[test]
+fn datagrams_overtake_the_heartbeats_that_lossy_tcp_has_not_delivered() {
+    let mut simulation = Simulation::new(19);
+    for index in 0..40 {
+        if index == 10 {
+            simulation.stream_free_us = simulation.now_us + 60 * SECOND_US;
+            simulation.faults.stream_stall_rate = 1.0;
+        }
+        simulation.send_frame(100);
+        simulation.advance_time(200_000);
+    }
+    simulation.deliver_all();
+    assert!(simulation.compute_delay_quantile_us(1.0) <= SECOND_US);
 }
 
 #[test]
