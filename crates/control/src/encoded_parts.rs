@@ -5,12 +5,20 @@
 use std::iter::{from_fn, once_with};
 
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// A part of a map ends with the pair that takes it to this size.
 const PART_TARGET_BYTES: usize = 96 << 10;
 
 fn append_value(value: &impl Serialize, part: Vec<u8>) -> Vec<u8> {
     postcard::to_extend(value, part).expect("every field has a postcard encoding")
+}
+
+/// Removes the first value from `input`, unless it is incomplete or invalid.
+pub(crate) fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> postcard::Result<T> {
+    let value;
+    (value, *input) = postcard::take_from_bytes(input)?;
+    Ok(value)
 }
 
 /// Yields the encoding of `value` as one part.

@@ -8,6 +8,7 @@ use epochkv_consensus::{BootId, Epoch, NodeId, RangeId};
 use epochkv_control::{ClusterVersion, Directory, DirectoryDelta, IntervalMap, NodeState, Route};
 use epochkv_kv::MemoryUse;
 
+use crate::backoff::Backoff;
 use crate::events::Events;
 use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition};
 use crate::log_buffer::LogBuffer;
@@ -27,6 +28,7 @@ pub(crate) struct NodeContext {
     pub log: LogBuffer,
     pub outbox: Outbox,
     pub events: Events,
+    pub backoff: Backoff,
     config: NodeConfig,
     boot: BootId,
     booted_at_us: u64,
@@ -216,6 +218,7 @@ impl NodeContext {
             log,
             outbox: Outbox::default(),
             events: Events::default(),
+            backoff: Backoff::default(),
             config,
             boot,
             booted_at_us: now.monotonic_us,

@@ -18,7 +18,8 @@
 //! | `detection` | `FailureDetector` suspects a failed peer early, and finds out whether this node is slow |
 //! | `background_budget` | Limits the work on ranges that no request waits for |
 //! | `range` | `RangeTable` holds the replicas, each with its role, its supervision and its policy |
-//! | `context` | `NodeContext` has the facts that every part reads, and the services of the next five rows |
+//! | `context` | `NodeContext` has the facts that every part reads, and the services of the next six rows |
+//! | `backoff` | Lengthens the timeouts while nodes are short of CPU time |
 //! | `outbox`, `batch`, `job`, `log_buffer`, `events` | What the parts produce: for the runtime, the log and each other |
 //! | `wall_clock`, `stamp_history`, `memory` | The trusted Unix time, and the limits on data, writes in flight and responses |
 //! | `proposal_streams` | `ProposalStreams` votes for all ranges at once, and finds the ranges that are due |
@@ -31,6 +32,7 @@
 mod admission;
 mod api;
 mod background_budget;
+mod backoff;
 mod batch;
 mod cluster_choice;
 mod config;

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use serde::de::DeserializeOwned;
-
 use super::ConfigState;
+use super::history::HistorySection;
+use crate::encoded_parts::take_value;
 
 /// The part of [`ConfigState::into_encoded_parts`] that comes next.
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,7 +14,9 @@ enum Section {
     Routes {
         remaining_count: usize,
     },
-    Middle,
+    Placement,
+    History(HistorySection),
+    Limiter,
     Epochs {
         remaining_count: usize,
     },
@@ -30,13 +32,6 @@ pub struct ConfigDecoder {
     undecoded: Vec<u8>,
     /// An incomplete value is tried again at twice the size, which keeps the total work linear.
     retry_size: usize,
-}
-
-/// Removes the first value from `input`, unless it is incomplete or invalid.
-fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> postcard::Result<T> {
-    let value;
-    (value, *input) = postcard::take_from_bytes(input)?;
-    Ok(value)
 }
 
 impl ConfigDecoder {
@@ -95,14 +90,21 @@ impl ConfigDecoder {
                 state.directory = Arc::new(crate::Directory::from_head(head));
                 Section::Routes { remaining_count }
             }
-            Section::Routes { remaining_count: 0 } => Section::Middle,
+            Section::Routes { remaining_count: 0 } => Section::Placement,
             Section::Routes { remaining_count } => {
                 Arc::make_mut(&mut state.directory).load_route(take_value(input)?);
                 Section::Routes { remaining_count: remaining_count - 1 }
             }
-            Section::Middle => {
-                (state.placement, state.history, state.limiter, remaining_count) =
-                    take_value(input)?;
+            Section::Placement => {
+                state.placement = take_value(input)?;
+                Section::History(HistorySection::Head)
+            }
+            Section::History(section) => {
+                let next = state.history.decode_value(section, input)?;
+                next.map_or(Section::Limiter, Section::History)
+            }
+            Section::Limiter => {
+                (state.limiter, remaining_count) = take_value(input)?;
                 Section::Epochs { remaining_count }
             }
             Section::Epochs { remaining_count: 0 } | Section::Tail => Section::Tail,

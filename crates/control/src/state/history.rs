@@ -7,6 +7,7 @@ use epochkv_consensus::{ClosingSummary, Epoch, RangeId};
 use serde::{Deserialize, Serialize};
 
 use crate::HistoryEntry;
+use crate::encoded_parts::{encode_map, encode_whole, take_value};
 
 /// The largest count of retained epochs of one range, so that one busy range cannot displace all others.
 const MAX_EPOCHS_PER_RANGE: usize = 512;
@@ -31,7 +32,49 @@ struct Entry {
     predecessor_closing: Option<ClosingSummary>,
 }
 
+/// The part of [`History::into_encoded_parts`] that comes next.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum HistorySection {
+    Head,
+    Entries { remaining_count: usize },
+    SequenceNumbers { remaining_count: usize },
+}
+
 impl History {
+    /// Yields the encoding in parts that each take bounded time.
+    pub fn into_encoded_parts(self) -> impl Iterator<Item = Vec<u8>> {
+        encode_map(self.entries.into_iter())
+            .chain(encode_map(self.sequence_numbers.into_iter()))
+            .chain(encode_whole((self.next_sequence_number, self.discarded_until_ms)))
+    }
+
+    /// Decodes one value of `section`, and returns the section of the next one, or `None` after the last.
+    pub fn decode_value(
+        &mut self,
+        section: HistorySection,
+        input: &mut &[u8],
+    ) -> postcard::Result<Option<HistorySection>> {
+        use HistorySection::{Entries, Head, SequenceNumbers};
+        Ok(Some(match section {
+            Head => Entries { remaining_count: take_value(input)? },
+            Entries { remaining_count: 0 } => {
+                SequenceNumbers { remaining_count: take_value(input)? }
+            }
+            Entries { remaining_count } => {
+                self.entries.extend([take_value::<(u64, Entry)>(input)?]);
+                Entries { remaining_count: remaining_count - 1 }
+            }
+            SequenceNumbers { remaining_count: 0 } => {
+                (self.next_sequence_number, self.discarded_until_ms) = take_value(input)?;
+                return Ok(None);
+            }
+            SequenceNumbers { remaining_count } => {
+                self.sequence_numbers.extend([take_value::<((RangeId, u64), u64)>(input)?]);
+                SequenceNumbers { remaining_count: remaining_count - 1 }
+            }
+        }))
+    }
+
     /// Returns whether `epoch` was certainly never inserted.
     pub fn is_missing(&self, epoch: &Epoch) -> bool {
         Some(epoch.opened_at_ms) > self.discarded_until_ms

@@ -117,6 +117,18 @@ fn updated_indexes_give_the_answers_of_rebuilt_ones() {
 }
 
 #[test]
+fn long_history_is_encoded_in_small_parts() {
+    let mut cluster = Cluster::new(&[1; 5], 5, 100);
+    for _ in 0..100 {
+        let records: Vec<_> = cluster.get_ranges().iter().map(make_recovery).collect();
+        cluster.record_epochs(&records);
+    }
+    let sizes: Vec<_> = cluster.state.clone().into_encoded_parts().map(|part| part.len()).collect();
+    assert!(sizes.iter().sum::<usize>() > 500_000);
+    assert!(sizes.iter().all(|&size| size < 100_000), "{sizes:?}");
+}
+
+#[test]
 fn state_is_encoded_in_parts_and_decoded_from_chunks_of_any_size() {
     let mut cluster = create_half_recorded_cluster();
     for command in [ConfigCommand::Verify, make_split(100..3_000)] {

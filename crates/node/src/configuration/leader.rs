@@ -14,6 +14,8 @@ use crate::range::RangeTable;
 
 /// The shortest time between two entries: the global limit on the configuration log's load.
 const ENTRY_INTERVAL_US: u64 = 500_000;
+/// No entry is proposed while this many are unexecuted. Their commands time out meanwhile, and cost the members nothing.
+const MAX_UNEXECUTED_COUNT: usize = 3;
 const RESEND_INTERVAL_US: u64 = 2_000_000;
 /// The most planned changes that one tick examines.
 const MAX_CHANGES_PER_TICK: usize = 1_024;
@@ -41,7 +43,9 @@ impl ConfigurationLeader {
         let rise = (state.get_cluster_version() < version)
             .then_some(ConfigCommand::RaiseClusterVersion(version));
         let has_work = has_waiting_commands || rise.is_some() || state.has_plannable_work();
-        if !has_work || context.get_time_us() < self.next_entry_us {
+        let log = ranges.find(RangeId::CONFIGURATION)?.replica.get_log();
+        let is_backlogged = log.get_unexecuted_count() >= MAX_UNEXECUTED_COUNT;
+        if !has_work || is_backlogged || context.get_time_us() < self.next_entry_us {
             return None;
         }
         self.next_entry_us = context.get_time_us() + ENTRY_INTERVAL_US;
@@ -123,7 +127,7 @@ impl ConfigurationLeader {
             let previous = self.previous_resend_at_us.get(&planned.id).copied();
             let resend_at_us = previous.filter(|&at_us| now_us < at_us).unwrap_or_else(|| {
                 due.extend(epoch.members.iter().map(|member| (member.node, planned.clone())));
-                now_us + RESEND_INTERVAL_US
+                now_us + context.backoff.scale_duration(RESEND_INTERVAL_US)
             });
             self.resend_at_us.insert(planned.id, resend_at_us);
         }

@@ -14,6 +14,10 @@ use crate::range::{Range, RangeTable};
 const MAX_RECORD_COUNT: usize = 2_000;
 /// The most ranges that one tick examines.
 const MAX_CANDIDATE_COUNT: usize = 4 * MAX_RECORD_COUNT;
+/// The pause after a second consecutive command without a result. It doubles with each further one. A node cannot see the
+/// processing delay of the configuration log's members, and every coordinator sends to them.
+const MIN_RETRY_DELAY_US: u64 = 1_000_000;
+const MAX_RETRY_DELAY_US: u64 = 8_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Recorder {
@@ -21,6 +25,9 @@ pub(super) struct Recorder {
     candidates: BTreeSet<RangeId>,
     /// The ranges in the command that is in flight, with their last epoch in it.
     in_flight: Option<Vec<(RangeId, EpochNumber)>>,
+    /// The pause after the next command without a result, and the end of the current pause.
+    retry_delay_us: u64,
+    next_command_us: u64,
     /// Whether the configuration log has yet to hear that this boot is running.
     must_report_start: bool,
     /// When a node that had no replica repeats that report.
@@ -70,7 +77,7 @@ impl Recorder {
             }
         }
         let mut commands = context.events.take_commands();
-        commands.extend(self.start_recording(ranges));
+        commands.extend(self.start_recording(ranges, context.get_time_us()));
         self.schedule_start_report(ranges, context);
         // The report follows the probe, also in a running node whose entry another process has replaced.
         self.must_report_start |= address_state == AddressState::Contested;
@@ -98,8 +105,8 @@ impl Recorder {
         }
     }
 
-    fn start_recording(&mut self, ranges: &RangeTable) -> Option<ConfigCommand> {
-        if self.in_flight.is_some() {
+    fn start_recording(&mut self, ranges: &RangeTable, now_us: u64) -> Option<ConfigCommand> {
+        if self.in_flight.is_some() || now_us < self.next_command_us {
             return None;
         }
         let (mut records, mut last_epochs) = (Vec::new(), Vec::new());
@@ -124,6 +131,13 @@ impl Recorder {
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) {
+        if has_executed {
+            self.retry_delay_us = 0;
+        } else {
+            self.next_command_us = context.get_time_us() + self.retry_delay_us;
+            self.retry_delay_us =
+                (2 * self.retry_delay_us).clamp(MIN_RETRY_DELAY_US, MAX_RETRY_DELAY_US);
+        }
         for (id, epoch_number) in
             self.in_flight.take().into_iter().flatten().filter(|_| has_executed)
         {

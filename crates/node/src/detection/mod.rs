@@ -19,6 +19,7 @@ use self::stalls::StallMeter;
 use self::watch_client::WatchClient;
 use self::watcher::Watcher;
 use crate::Settings;
+use crate::backoff::Backoff;
 use crate::context::NodeContext;
 use crate::format::{DetectionMessage, SilenceReport, WatchHeartbeat};
 
@@ -39,6 +40,9 @@ const MAX_SYNC_US: u64 = 250_000;
 const STALLED_SYNC_US: u64 = 800_000;
 /// The time between the flushes with which a slow node, which has little work, measures its stalls.
 const STALL_PROBE_INTERVAL_US: u64 = 20_000;
+
+/// A peer above this processing delay is short of CPU time too, although its stalls may be too short for a notice.
+const STALLING_DELAY_MS: u16 = 60;
 
 /// The timeouts that need a report grow by this multiple of a processing delay above [`NORMAL_DELAY_US`]. Under overload
 /// a node's cycles lengthen suddenly, and a needless switch would add to the load.
@@ -72,8 +76,13 @@ struct Timeouts {
 impl Timeouts {
     /// Returns the timeouts for the highest processing delay of this node and its peers, and for the longest gap that
     /// most peers have recently had. Both show that the cluster is short of CPU time, and not one node.
-    fn new(settings: &Settings, processing_delay_ms: u16, common_gap_us: u64) -> Self {
-        let failure_timeout_us = settings.failure_timeout_ms * 1000;
+    fn new(
+        settings: &Settings,
+        backoff: &Backoff,
+        processing_delay_ms: u16,
+        common_gap_us: u64,
+    ) -> Self {
+        let failure_timeout_us = backoff.scale_failure_timeout(settings.failure_timeout_ms * 1000);
         let extra_us =
             DELAY_FACTOR * (1000 * u64::from(processing_delay_ms)).saturating_sub(NORMAL_DELAY_US);
         Self {
@@ -108,7 +117,7 @@ impl FailureDetector {
     pub fn new(settings: &Settings, now_us: u64) -> Self {
         let (watch_client, watcher, peers, outbox) = Default::default();
         Self {
-            timeouts: Timeouts::new(settings, 0, 0),
+            timeouts: Timeouts::new(settings, &Backoff::default(), 0, 0),
             watch_client,
             watcher,
             peers,
@@ -214,8 +223,12 @@ impl FailureDetector {
         let mut has_changed = self.update_own_speed(context);
         if state.is_tick_due {
             let delay_ms = context.links.get_max_processing_delay_ms(now_us);
-            self.timeouts =
-                Timeouts::new(context.get_settings(), delay_ms, self.get_common_gap_us(context));
+            self.timeouts = Timeouts::new(
+                context.get_settings(),
+                &context.backoff,
+                delay_ms,
+                self.get_common_gap_us(context),
+            );
         }
 
         if state.has_work {
@@ -257,7 +270,13 @@ impl FailureDetector {
     fn update_own_speed(&mut self, context: &mut NodeContext) -> bool {
         // On a machine that is short of CPU time or has a busy disk, all nodes stall.
         let is_exception = || {
-            let is_stalling = |node| self.peers.get(&node).is_some_and(PeerSilence::is_stalling);
+            let is_stalling = |node| {
+                let peer = context.links.find_peer(node);
+                let delay_ms =
+                    peer.and_then(|peer| peer.find_processing_delay_ms(context.get_time_us()));
+                delay_ms > Some(STALLING_DELAY_MS)
+                    || self.peers.get(&node).is_some_and(PeerSilence::is_stalling)
+            };
             let stalling_count =
                 iter_range_peers(context).filter(|&node| is_stalling(node)).count();
             let peer_count = iter_range_peers(context).count();

@@ -24,6 +24,7 @@ use self::reliable_channel::{BODY_TARGET_BYTES, ReliableChannel};
 pub(crate) use self::second_clock::MAX_GRANT_DURATION_US;
 pub use self::second_clock::SIMULATED_HOST_PREFIX;
 use self::second_clock::SecondClock;
+use crate::backoff::Backoff;
 use crate::encoding::{encode_into, encode_value};
 use crate::format::{
     DetectionMessage, Endpoint, FrameHeader, FrameKind, LinkHeader, PeerMessage,
@@ -191,6 +192,10 @@ impl Links {
 
     pub fn is_suspected(&self, node: NodeId) -> bool {
         self.find_peer(node).is_some_and(|peer| peer.is_suspected)
+    }
+
+    pub fn get_own_processing_delay_ms(&self) -> u16 {
+        self.processing_delay_ms
     }
 
     /// Returns the highest processing delay of this node and of the peers that it sends work.
@@ -435,13 +440,13 @@ impl Links {
     }
 
     /// Detects failures, bounds the buffers and schedules heartbeats.
-    pub fn handle_tick(&mut self, now_us: u64, tick_us: u64) -> LinkEvents {
+    pub fn handle_tick(&mut self, now_us: u64, tick_us: u64, backoff: &Backoff) -> LinkEvents {
         let mut events = LinkEvents::default();
         for (&node, peer) in &mut self.peers {
             if peer.detect_failure(now_us, self.failure_timeout_us) {
                 events.changed_reachability.push(node);
             }
-            if peer.detect_overdue_echo(now_us, self.processing_delay_ms) {
+            if peer.detect_overdue_echo(now_us, self.processing_delay_ms, backoff) {
                 events.unresponsive.push(node);
             }
             let buffered_bytes =

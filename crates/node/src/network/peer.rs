@@ -9,6 +9,7 @@ use super::previous_positions::PreviousPositions;
 use super::reliable_channel::ReliableChannel;
 
 use crate::Channel;
+use crate::backoff::Backoff;
 use crate::format::{Endpoint, Gossip, Heartbeat, LinkHeader, NodeCondition};
 
 /// A peer that echoes, but this much later than the failure timeout, is too far behind to vote.
@@ -198,9 +199,14 @@ impl Peer {
     }
 
     /// Returns whether the requested echo has just become overdue.
-    pub(super) fn detect_overdue_echo(&mut self, now_us: u64, own_delay_ms: u16) -> bool {
+    pub(super) fn detect_overdue_echo(
+        &mut self,
+        now_us: u64,
+        own_delay_ms: u16,
+        backoff: &Backoff,
+    ) -> bool {
         let delay_us = 1000 * (u64::from(own_delay_ms) + u64::from(self.processing_delay_ms));
-        let timeout_us = LOCAL_ECHO_TIMEOUT_US + 2 * delay_us;
+        let timeout_us = backoff.scale_duration(LOCAL_ECHO_TIMEOUT_US) + 2 * delay_us;
         let is_overdue = self.echo_requested_at_us.is_some_and(|at_us| now_us > at_us + timeout_us);
         !std::mem::replace(&mut self.is_unresponsive, is_overdue) && is_overdue
     }

@@ -2,7 +2,8 @@
 
 use epochkv_consensus::RangeId;
 
-use crate::background_budget::{COMMAND_COST, QUERY_COST, VISIT_COST};
+use crate::background_budget::{COMMAND_COST, QUERY_COST, SUCCESSOR_COST, VISIT_COST};
+use crate::context::NodeContext;
 use crate::range::Visit;
 use crate::requests::Caller;
 use crate::{Node, Request};
@@ -31,7 +32,15 @@ impl Node {
         }
         self.ranges.refresh_totals();
         self.update_range_peers();
-        let events = self.context.links.handle_tick(now_us, TICK_US);
+        let NodeContext { links, backoff, .. } = &mut self.context;
+        let delays_ms = links.iter_processing_delays_ms(now_us).map(|(_, delay_ms)| delay_ms);
+        backoff.record_delays(
+            links.get_own_processing_delay_ms(),
+            delays_ms.collect(),
+            TICK_US,
+            now_us,
+        );
+        let events = links.handle_tick(now_us, TICK_US, backoff);
         events.reset.into_iter().for_each(|node| self.handle_link_reset(node));
         events
             .changed_reachability
@@ -109,23 +118,40 @@ impl Node {
                 .all(|route| is_voting(route.range))
     }
 
-    /// Visits the ranges that requests wait for, whatever the budget, and returns them.
+    /// Visits the ranges that requests wait for, and returns them. They cost no budget, but while too many switches are
+    /// unfinished they wait for a later tick, in their order.
     fn visit_urgent_ranges(&mut self) -> Vec<RangeId> {
         let now_us = self.context.get_time_us();
         let arrived_before_us = now_us.saturating_sub(URGENT_REQUEST_AGE_US);
         for id in self.requests.iter_waiting_ranges(arrived_before_us) {
             self.ranges.request_urgent_visit(id);
         }
-        let urgent = self.ranges.advance_visits(now_us);
-        urgent.iter().for_each(|&id| self.visit_range(id, true));
+        self.background_budget.remove_ended_switches(&self.ranges, &self.context.backoff, now_us);
+        let mut urgent = self.ranges.advance_visits(now_us);
+        let mut postponed = Vec::new();
+        urgent.retain(|&id| {
+            let is_admitted = id == RangeId::CONFIGURATION
+                || self.background_budget.admits_urgent_visit(&self.context.backoff);
+            match is_admitted {
+                true => self.visit_range(id, true),
+                false => postponed.push(id),
+            }
+            is_admitted
+        });
+        if !postponed.is_empty() {
+            self.context.count_event("urgent_visits_postponed");
+            self.ranges.postpone_urgent_visits(postponed);
+        }
         urgent
     }
 
     /// Continues the round of visits for one slice.
     pub(super) fn visit_background_ranges(&mut self) {
         let delay_ms = self.get_max_processing_delay_ms();
-        self.background_budget.begin_slice(&self.ranges, delay_ms, self.context.get_time_us());
-        while self.background_budget.has_capacity()
+        let now_us = self.context.get_time_us();
+        self.background_budget.begin_slice(delay_ms, now_us);
+        self.background_budget.remove_ended_switches(&self.ranges, &self.context.backoff, now_us);
+        while self.background_budget.has_capacity(&self.context.backoff)
             && let Some(id) = self.ranges.draw_from_round(self.context.get_own_id())
         {
             self.visit_range(id, false);
@@ -151,15 +177,19 @@ impl Node {
         self.configuration.offer_range(range);
 
         let query_count = range.data.supervision.take_query_count() + returned_nodes.len();
+        let budget = &mut self.background_budget;
+        let successor_count = range.data.supervision.find_started_successor_count(now_us);
+        if successor_count.is_some() {
+            budget.record_switch(id, range.data.epoch_number, now_us);
+        }
         if !is_urgent {
-            let budget = &mut self.background_budget;
             let command_count = unexecuted_count.saturating_sub(previous_count);
             budget.charge_cost(
-                VISIT_COST + QUERY_COST * query_count as i64 + COMMAND_COST * command_count as i64,
+                VISIT_COST
+                    + QUERY_COST * query_count as i64
+                    + COMMAND_COST * command_count as i64
+                    + SUCCESSOR_COST * successor_count.unwrap_or(0) as i64,
             );
-            if let Some(count) = range.data.supervision.find_started_successor_count(now_us) {
-                budget.charge_switch(id, range.data.epoch_number, count, now_us);
-            }
         }
         if range.may_be_obsolete() {
             // Only the record shows that a majority of the successor holds the state. Before it, the one member that has

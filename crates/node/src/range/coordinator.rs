@@ -99,6 +99,11 @@ impl Range {
         };
         let decision =
             self.data.volatile.policy.evaluate(&context.get_settings().policy, &observation)?;
+        // The policy repeats a decision that opens no epoch.
+        if !context.backoff.admit_policy_switch(decision.is_escape, context.get_time_us()) {
+            context.count_event("policy_switch_postponed");
+            return None;
+        }
         if decision.is_escape {
             context.count_event("switch_escape");
             return Some(Intent {

@@ -59,6 +59,12 @@ pub(super) fn keeps_majority(members: &[Member], nodes: &[NodeId], context: &Nod
 }
 
 impl RangeData {
+    /// Returns whether the named members may still be opening the epoch.
+    pub(super) fn is_opening(&self, context: &NodeContext) -> bool {
+        let grace_us = context.backoff.scale_failure_timeout(OPENING_GRACE_US);
+        context.get_time_us() < self.supervision.opened_at_us + grace_us
+    }
+
     /// Returns the boot of `node` that a successor could name.
     pub fn find_boot(node: NodeId, context: &NodeContext) -> Option<BootId> {
         if node == context.get_own_id() {
@@ -191,8 +197,7 @@ impl RangeData {
         context: &NodeContext,
     ) -> Selection {
         let running = self.get_running_members(epoch, context);
-        let is_opening = context.get_time_us() < self.supervision.opened_at_us + OPENING_GRACE_US;
-        let mut candidates = if is_opening { running } else { MemberSet::default() };
+        let mut candidates = if self.is_opening(context) { running } else { MemberSet::default() };
         let mut silent = MemberSet::default();
         let mut suspects = [MemberSet::default(); MAX_MEMBERS];
         for (index, &node) in (0..).zip(&self.nodes) {

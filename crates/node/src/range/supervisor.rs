@@ -9,7 +9,7 @@ use epochkv_control::Change;
 use super::Range;
 use super::copies::PointCopies;
 use super::later_epochs::EpochCheck;
-use super::membership::{OPENING_GRACE_US, Selection};
+use super::membership::Selection;
 use super::ready_learners::ReadyLearners;
 use super::stall::StallTimer;
 use super::successors::Intent;
@@ -139,7 +139,8 @@ impl Range {
         self.update_stall_timer(can_close, context.get_time_us());
 
         if !can_close {
-            self.data.supervision.grace_until_us = context.get_time_us() + RETURN_GRACE_US;
+            self.data.supervision.grace_until_us =
+                context.get_time_us() + context.backoff.scale_duration(RETURN_GRACE_US);
         } else if trigger.is_some() && self.awaits_returning_member(selected, context) {
             return false;
         } else if trigger.is_some() && selected.subtract(selection.silent).len() < quorum_size {
@@ -207,7 +208,7 @@ impl Range {
         // On a node with many ranges this visit can come long after the failure, and that of the sealer still later.
         let waited_us = context.get_time_us() - self.data.supervision.triggered_at_us.unwrap_or(0);
         if failed.is_empty()
-            || (rank > 0 && waited_us >= RANK_DELAY_US * rank)
+            || (rank > 0 && waited_us >= context.backoff.scale_duration(RANK_DELAY_US * rank))
             || has_ballot
             || self.data.supervision.is_superseded
             || self.get_role().find_named_index().is_none()
@@ -225,7 +226,8 @@ impl Range {
         true
     }
 
-    /// Seals the epoch once `trigger` has lasted for its own delay and that of `rank`, which double after a failed attempt.
+    /// Seals the epoch once `trigger` has lasted for its own delay and that of `rank`. They double after a failed attempt,
+    /// and grow under overload.
     fn start_recovery_if_due(
         &mut self,
         trigger: RecoveryTrigger,
@@ -240,7 +242,7 @@ impl Range {
         let min_delay_us = if supervision.is_superseded { SUPERSEDED_DELAY_US } else { 0 };
         let delay_us = (trigger.delay_us.max(min_delay_us) + RANK_DELAY_US * rank)
             << supervision.attempt_count.min(2);
-        if context.get_time_us() < since_us + delay_us {
+        if context.get_time_us() < since_us + context.backoff.scale_duration(delay_us) {
             return;
         }
         let is_takeover = self.replica.is_switching();
@@ -321,7 +323,7 @@ impl Range {
         let mut working = self.data.get_running_members(epoch, context).intersect(selected);
         if self.replica.is_voting()
             && !self.replica.is_switching()
-            && context.get_time_us() >= self.data.supervision.opened_at_us + OPENING_GRACE_US
+            && !self.data.is_opening(context)
         {
             working = working.intersect(self.replica.get_connected_members());
         }
@@ -414,7 +416,7 @@ impl Range {
         let backlog_age_us = self.get_backlog_age_us(context.get_time_us());
         // A silent member counts as reachable for up to three failure timeouts.
         let max_silence_us = 3_000 * context.get_settings().failure_timeout_ms;
-        if backlog_age_us > MAX_BACKLOG_AGE_US.max(max_silence_us) {
+        if backlog_age_us > context.backoff.scale_duration(MAX_BACKLOG_AGE_US).max(max_silence_us) {
             return Some(RecoveryTrigger::new(
                 0,
                 format!("a command was stuck for {} ms", backlog_age_us / 1000),

@@ -191,6 +191,11 @@ impl RangeTable {
         }
     }
 
+    /// Makes the next tick begin with `ids`, which [`Self::advance_visits`] has returned.
+    pub fn postpone_urgent_visits(&mut self, ids: Vec<RangeId>) {
+        self.visits.postpone_urgent_visits(ids);
+    }
+
     /// Makes the next tick visit the ranges that wait for a link or have got an input.
     pub fn request_urgent_visits_of_waiting(&mut self) {
         for id in self.scheduled.clone() {

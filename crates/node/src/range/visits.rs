@@ -49,6 +49,11 @@ impl VisitSchedule {
         }
     }
 
+    /// Puts `ids`, which [`Self::handle_tick`] has returned and which are still marked, before the other urgent replicas.
+    pub fn postpone_urgent_visits(&mut self, ids: Vec<RangeId>) {
+        self.urgent.splice(..0, ids);
+    }
+
     pub fn request_full_round(&mut self) {
         self.needs_full_round = true;
     }

@@ -2,7 +2,7 @@
 
 use epochkv_consensus::Release;
 
-use super::routing::ATTEMPT_TIMEOUT_US;
+use super::routing::get_attempt_timeout_us;
 use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::context::NodeContext;
 use crate::range::RangeTable;
@@ -27,7 +27,7 @@ impl RequestRouter {
         self.refuse_old_requests(ranges, context);
         self.pending.release_slots();
         self.queued.retain(|&request_number| self.pending.find(request_number).is_some());
-        self.retry_requests(ranges, context);
+        self.retry_requests(tick_us, ranges, context);
     }
 
     /// Answers the requests that would pass their deadline before the next tick.
@@ -58,15 +58,23 @@ impl RequestRouter {
         }
     }
 
-    fn retry_requests(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
+    fn retry_requests(&mut self, tick_us: u64, ranges: &mut RangeTable, context: &mut NodeContext) {
         let max_count = self.admission.get_retry_count(self.get_load());
-        let old = self.iter_old_requests(|age_us| age_us > ATTEMPT_TIMEOUT_US, context);
+        let timeout_us = get_attempt_timeout_us(context);
+        let old = self.iter_old_requests(|age_us| age_us > timeout_us, context);
         let stalled = old.filter(|&(request_number, pending)| {
             is_stalled(request_number, pending, ranges, context)
         });
         let mut request_numbers: Vec<_> =
             stalled.map(|(request_number, _)| request_number).take(max_count).collect();
-        request_numbers.extend(self.queued.drain(..self.queued.len().min(max_count)));
+        // Under overload a redirected request waits for more than the next tick.
+        let delay_us = context.backoff.scale_duration(tick_us) - tick_us;
+        let is_due = |&&request_number: &&u64| {
+            let pending = self.pending.find(request_number);
+            pending.is_none_or(|pending| pending.moved_at_us + delay_us <= context.get_time_us())
+        };
+        let due_count = self.queued.iter().take(max_count).take_while(is_due).count();
+        request_numbers.extend(self.queued.drain(..due_count));
         self.reroute_requests(request_numbers, ranges, context);
     }
 
@@ -89,7 +97,9 @@ fn is_stalled(
     context: &NodeContext,
 ) -> bool {
     match pending.location {
-        _ if context.get_time_us() <= pending.moved_at_us + ATTEMPT_TIMEOUT_US => false,
+        _ if context.get_time_us() <= pending.moved_at_us + get_attempt_timeout_us(context) => {
+            false
+        }
         Location::Queued => false,
         Location::Local(id) => ranges.find(id).is_none_or(|range| {
             !range.is_serving() && !range.is_switching_for_copy(request_number)

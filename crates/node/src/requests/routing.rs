@@ -24,7 +24,11 @@ use crate::range::{Range, RangeTable};
 use crate::{ClusterVersion, Refusal, Request, Response};
 
 /// How long a request waits for the local replica's switch, or for a silent node, before it tries another replica.
-pub(super) const ATTEMPT_TIMEOUT_US: u64 = 1_300_000;
+const ATTEMPT_TIMEOUT_US: u64 = 1_300_000;
+
+pub(super) fn get_attempt_timeout_us(context: &NodeContext) -> u64 {
+    context.backoff.scale_duration(ATTEMPT_TIMEOUT_US)
+}
 
 /// Returns the key that selects the range, or `None` for the configuration log.
 fn find_routing_key(request: &Request) -> Option<&[u8]> {
@@ -70,7 +74,8 @@ fn find_members<'a>(
 fn report_unrouted_request(pending: &PendingRequest, context: &mut NodeContext) {
     let Some(key) = find_routing_key(&pending.request) else { return };
     let route = context.find_route(key);
-    let has_waited = context.get_time_us() > pending.arrived_at_us + ATTEMPT_TIMEOUT_US;
+    let has_waited =
+        context.get_time_us() > pending.arrived_at_us + get_attempt_timeout_us(context);
     if has_waited || route.is_some_and(|route| pending.tried.len() >= route.nodes.len()) {
         let range = route.map(|route| route.range);
         context.events.report_unrouted_key(range, key);
@@ -182,7 +187,7 @@ impl RequestRouter {
         let is_forwarded = matches!(pending.caller, Caller::Peer { .. });
         let is_about_to_serve = (range.is_about_to_serve()
             || (is_forwarded && range.is_about_to_join()))
-            && now_us < pending.arrived_at_us + ATTEMPT_TIMEOUT_US;
+            && now_us < pending.arrived_at_us + get_attempt_timeout_us(context);
         if range.is_serving()
             && has_command_time(&pending.request, context)
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))

@@ -138,7 +138,8 @@ impl CatchUp {
     pub fn stop_stream(&mut self, context: &mut NodeContext) -> bool {
         let Some(stream) = self.stream.take() else { return false };
         self.attempt_count += 1;
-        self.next_attempt_us = context.get_time_us() + RETRY_INTERVAL_US;
+        self.next_attempt_us =
+            context.get_time_us() + context.backoff.scale_duration(RETRY_INTERVAL_US);
         let message = PeerMessage::Unfollow { range: self.epoch.range, stream: stream.id };
         context.links.send_message(stream.donor, &message);
         true

@@ -88,7 +88,8 @@ impl IncomingStream {
         context.links.monitor_peer(self.donor, now_us);
         if let Phase::Following { behind_since_us } = &mut self.phase {
             *behind_since_us = behind_since_us.or(Some(now_us)).filter(|_| is_behind);
-            if behind_since_us.is_some_and(|since_us| now_us > since_us + STALL_TIMEOUT_US) {
+            let timeout_us = context.backoff.scale_duration(STALL_TIMEOUT_US);
+            if behind_since_us.is_some_and(|since_us| now_us > since_us + timeout_us) {
                 return true;
             }
         }

@@ -1,0 +1,118 @@
+//! Lengthens the timeouts and spaces the policy's switches while nodes are short of CPU time.
+//!
+//! Overload delays every answer. With fixed timeouts that causes retries, suspicions and recoveries, whose work sustains
+//! the overload after its cause has ended. See `journal/bug-sustained-overload.md`.
+
+/// Up to this processing delay, which admission holds under excess load, nothing changes.
+const NORMAL_DELAY_US: u64 = 30_000;
+/// The largest factor of a timeout.
+const MAX_FACTOR: u64 = 8;
+/// The time constant with which the delay is forgotten. The work that was put off must not all be due at once.
+const DECAY_DURATION_US: u64 = 5_000_000;
+/// The time between two of a node's policy switches under overload, before it is scaled.
+const POLICY_INTERVAL_US: u64 = 250_000;
+
+fn scale_by_excess(duration_us: u64, delay_us: u64) -> u64 {
+    duration_us.saturating_mul(delay_us.max(NORMAL_DELAY_US)) / NORMAL_DELAY_US
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Backoff {
+    /// The decaying maximum of the delays of this node and its peers, without the slowest peer: a majority does without it.
+    delay_us: u64,
+    /// The same with the slowest peer.
+    max_delay_us: u64,
+    recorded_at_us: Option<u64>,
+    previous_lateness_us: u64,
+    /// The earliest time of the next improvement, and of the next escape.
+    next_policy_switches_us: [u64; 2],
+}
+
+impl Backoff {
+    /// Runs at each tick, whose period is `tick_us`, with the processing delays of this node and of the peers that it
+    /// sends work.
+    pub fn record_delays(
+        &mut self,
+        own_delay_ms: u16,
+        mut peer_delays_ms: Vec<u16>,
+        tick_us: u64,
+        now_us: u64,
+    ) {
+        peer_delays_ms.sort_unstable();
+        let elapsed_us = now_us - self.recorded_at_us.replace(now_us).unwrap_or(now_us);
+        // A node that shares its CPU waits between its cycles, which the processing delay omits. One pause does not count.
+        let lateness_us = elapsed_us.saturating_sub(tick_us);
+        let wait_us =
+            std::mem::replace(&mut self.previous_lateness_us, lateness_us).min(lateness_us);
+        for held_us in [&mut self.max_delay_us, &mut self.delay_us] {
+            let delay_ms = peer_delays_ms.pop().unwrap_or(0).max(own_delay_ms);
+            let decayed_us = *held_us * DECAY_DURATION_US / (DECAY_DURATION_US + elapsed_us);
+            *held_us = (1000 * u64::from(delay_ms))
+                .max(wait_us)
+                .clamp(decayed_us, MAX_FACTOR * NORMAL_DELAY_US);
+        }
+    }
+
+    /// Returns `duration_us`, times the factor by which the delay exceeds [`NORMAL_DELAY_US`].
+    pub fn scale_duration(&self, duration_us: u64) -> u64 {
+        scale_by_excess(duration_us, self.delay_us)
+    }
+
+    /// Like [`Self::scale_duration`], for a time after which a peer counts as failed. One overloaded peer lengthens it
+    /// too: its removal and return would cost two switches and a transfer for each of its ranges.
+    pub fn scale_failure_timeout(&self, timeout_us: u64) -> u64 {
+        scale_by_excess(timeout_us, self.max_delay_us)
+    }
+
+    /// Returns `count`, divided twice by the factor of [`Self::scale_duration`], so that the work in flight shrinks
+    /// faster than its timeouts grow.
+    pub fn scale_limit(&self, count: usize) -> usize {
+        let delay_us = self.delay_us.max(NORMAL_DELAY_US);
+        (count as u64 * NORMAL_DELAY_US.pow(2) / delay_us.pow(2)) as usize
+    }
+
+    /// Returns whether a switch of the policy may start now, and records it. Escapes do not wait for improvements.
+    pub fn admit_policy_switch(&mut self, is_escape: bool, now_us: u64) -> bool {
+        let interval_us = self.scale_duration(POLICY_INTERVAL_US);
+        let next_us = &mut self.next_policy_switches_us[usize::from(is_escape)];
+        let is_admitted = self.delay_us <= NORMAL_DELAY_US || now_us >= *next_us;
+        if is_admitted {
+            *next_us = now_us + interval_us;
+        }
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK_US: u64 = 100_000;
+
+    #[test]
+    fn late_ticks_count_but_one_pause_does_not() {
+        let mut backoff = Backoff::default();
+        let durations_us = [100, 3_000, 3_100, 3_320, 3_540].map(|now_ms| {
+            backoff.record_delays(0, Vec::new(), TICK_US, now_ms * 1000);
+            backoff.scale_duration(100)
+        });
+        assert_eq!(durations_us, [100, 100, 100, 100, 400]);
+    }
+
+    #[test]
+    fn factor_is_bounded_and_decays_and_one_slow_peer_raises_only_failure_timeouts() {
+        let mut backoff = Backoff::default();
+        backoff.record_delays(30, vec![900, 2, 1], TICK_US, 0);
+        assert_eq!((backoff.scale_duration(100), backoff.scale_failure_timeout(100)), (100, 800));
+        backoff.record_delays(1, vec![900, 90, 1], TICK_US, 0);
+        assert_eq!((backoff.scale_duration(100), backoff.scale_limit(99)), (300, 11));
+        backoff.record_delays(u16::MAX, Vec::new(), TICK_US, 0);
+        let durations_us: Vec<_> = (1..=110)
+            .map(|tick| {
+                backoff.record_delays(0, Vec::new(), TICK_US, tick * TICK_US);
+                backoff.scale_duration(100)
+            })
+            .collect();
+        assert_eq!([durations_us[0], durations_us[49], durations_us[109]], [784, 297, 100]);
+    }
+}
