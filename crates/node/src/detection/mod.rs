@@ -83,11 +83,13 @@ impl Timeouts {
         common_gap_us: u64,
     ) -> Self {
         let failure_timeout_us = backoff.scale_failure_timeout(settings.failure_timeout_ms * 1000);
+        // From a factor of 2 on, reports from other regions no longer shorten the link's timeout.
+        let early_base_us = backoff.scale_failure_timeout(failure_timeout_us);
         let extra_us =
             DELAY_FACTOR * (1000 * u64::from(processing_delay_ms)).saturating_sub(NORMAL_DELAY_US);
         Self {
-            watch_us: (failure_timeout_us * 3 / 16).max(MIN_WATCH_TIMEOUT_US) + extra_us,
-            shared_us: (failure_timeout_us / 2).max(2 * settings.heartbeat_interval_ms * 1000)
+            watch_us: (early_base_us * 3 / 16).max(MIN_WATCH_TIMEOUT_US) + extra_us,
+            shared_us: (early_base_us / 2).max(2 * settings.heartbeat_interval_ms * 1000)
                 + extra_us,
             min_link_us: (common_gap_us * 5 / 2).clamp(failure_timeout_us, 3 * failure_timeout_us),
             max_link_us: 3 * failure_timeout_us,
