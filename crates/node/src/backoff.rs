@@ -6,7 +6,7 @@
 /// Up to this processing delay, which admission holds under excess load, nothing changes.
 const NORMAL_DELAY_US: u64 = 30_000;
 /// The largest factor of a timeout.
-const MAX_FACTOR: u64 = 8;
+pub(crate) const MAX_FACTOR: u64 = 8;
 /// The time constant with which the delay is forgotten. The work that was put off must not all be due at once.
 const DECAY_DURATION_US: u64 = 5_000_000;
 /// The time between two of a node's policy switches under overload, before it is scaled.

@@ -68,6 +68,8 @@ impl WatchClient {
             peers: super::iter_range_peers(context).collect(),
         };
         outbox.push((watcher, DetectionMessage::Heartbeat(heartbeat)));
+        // A watcher of an earlier release waits for no longer than the failure timeout.
+        let timeout_us = timeout_us.min(context.get_settings().failure_timeout_ms * 1000);
         (self.sent_at_us, self.interval_us) = (Some(now_us), timeout_us / HEARTBEATS_PER_TIMEOUT);
     }
 }

@@ -6,6 +6,7 @@ use epochkv_consensus::NodeId;
 
 use super::arrivals::Arrivals;
 use super::{DetectionMessage, GAP_FACTOR, Outbox, SilenceReport, WatchHeartbeat};
+use crate::backoff::MAX_FACTOR;
 
 /// The time between two messages that keep the connections to a watched node's peers open. A report must not wait for
 /// the handshakes of TCP and TLS.
@@ -72,7 +73,9 @@ impl Watcher {
             watched.arrivals = create_arrivals();
         }
         // The gap after `Unwatch` is intended. That of a false report lengthens the timeout.
-        let is_expected = watched.min_timeout_us.replace(timeout_us.min(max_gap_us)).is_some();
+        // An overloaded sender asks for a longer timeout than this node's own.
+        let timeout_us = timeout_us.min(MAX_FACTOR * max_gap_us);
+        let is_expected = watched.min_timeout_us.replace(timeout_us).is_some();
         let max_gap_us = if is_expected { max_gap_us } else { 0 };
         watched.arrivals.record_heartbeat(sent_at_us, now_us, max_gap_us);
         if now_us >= watched.next_keepalive_us || peers != watched.peers {
