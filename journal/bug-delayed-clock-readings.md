@@ -11,6 +11,11 @@ Found by an independent test of the core, by a model.
 The first version also ignored a reading that was further back than the silence can explain. In seed 1539 of the simulator's `default` family, clocks that were 186 days
 ahead were corrected during a node's pause, and that node then announced the wrong time for seconds, so its new IDs were refused. Such a reading now counts at once.
 
+A second independent test of the core, by a model, found that a node which starts 25 s after its peers has no previous reading. It took their queued times as its
+reference, and executed expired IDs until its clocks had settled. A first reading that is over 10 s behind the own clock is now ignored in the same way, and
+`node_that_starts_late_executes_no_expired_id` fails without that. Sending gossip only to a peer that has answered also passed that test. It changed the timing of every
+start, after which two scripted schedules failed, so it was not kept.
+
 **Limit.** This bounds no delay. A link that stays slow for longer still makes its peer look slow; an exact bound needs the sender's monotonic time in the gossip.
 
 **Test.** `reading_that_waited_does_not_count_and_a_clock_that_stays_behind_does` in `crates/node/src/network/gossip.rs`.

@@ -16,6 +16,8 @@ const MAX_READING_AGE_MS: i64 = 4_000;
 const MAX_GOSSIP_GAP_MS: i64 = 2_000;
 /// A reading that puts a peer's clock further back than this looks like one that has waited.
 const MAX_READING_DELAY_MS: i64 = 1_000;
+/// The same for a first reading, which is compared with the own clock. The rise from a smaller delay is no jump of the clocks.
+const MAX_FIRST_READING_DELAY_MS: i64 = 10_000;
 /// The time within which new gossip follows the gossip that has waited.
 const BACKLOG_DURATION_US: u64 = 2_500_000;
 
@@ -29,6 +31,8 @@ pub(super) struct GossipSchedule {
     early_receivers: Vec<NodeId>,
     /// When the first of the readings arrived that are ignored because they may have waited, by peer.
     backlog_starts_us: BTreeMap<NodeId, u64>,
+    /// This node's wall clock minus its monotonic clock, at the last tick.
+    own_offset_ms: i64,
 }
 
 impl Peer {
@@ -71,6 +75,7 @@ impl Links {
         wall_ms: u64,
         now_us: u64,
     ) -> Vec<NodeId> {
+        self.gossip.own_offset_ms = (wall_ms as i64).wrapping_sub((now_us / 1000) as i64);
         let mut receivers = std::mem::take(&mut self.gossip.early_receivers);
         let peers = || self.iter_range_peers();
         condition.suspected =
@@ -107,16 +112,23 @@ impl Links {
         sender: NodeId,
         offset_ms: i64,
         now_us: u64,
-    ) -> Option<(u64, i64)> {
+    ) -> Option<(u64, Option<i64>)> {
         let start_us = self.gossip.backlog_starts_us.remove(&sender).unwrap_or(now_us);
         let peer = self.find_peer(sender)?;
-        let (wall_ms, previous_ms) = (peer.gossip.wall_ms, peer.wall_offset_ms?);
-        let received_at_ms = (wall_ms as i64).wrapping_sub(previous_ms);
-        let silence_ms = (now_us / 1000) as i64 - received_at_ms;
+        let (wall_ms, previous_ms) = (peer.gossip.wall_ms, peer.wall_offset_ms);
+        let silence_ms = match previous_ms {
+            Some(previous_ms) => {
+                (now_us / 1000) as i64 - (wall_ms as i64).wrapping_sub(previous_ms)
+            }
+            // The peer may have queued its first readings long before this node started.
+            None => i64::MAX,
+        };
+        let min_delay_ms =
+            if previous_ms.is_some() { MAX_READING_DELAY_MS } else { MAX_FIRST_READING_DELAY_MS };
         // No reading has waited for longer than the silence, so a larger difference is a step of the clock.
-        let delay_ms = previous_ms.saturating_sub(offset_ms);
+        let delay_ms = previous_ms.unwrap_or(self.gossip.own_offset_ms).saturating_sub(offset_ms);
         let may_have_waited = silence_ms > MAX_GOSSIP_GAP_MS
-            && (MAX_READING_DELAY_MS + 1..=silence_ms).contains(&delay_ms)
+            && (min_delay_ms + 1..=silence_ms).contains(&delay_ms)
             && now_us < start_us + BACKLOG_DURATION_US;
         may_have_waited.then(|| {
             self.gossip.backlog_starts_us.insert(sender, start_us);
@@ -126,15 +138,16 @@ impl Links {
 
     /// Stores the `gossip` of `sender`. Returns whether it may change the members that an epoch should name.
     pub fn handle_gossip(&mut self, sender: NodeId, mut gossip: Gossip, now_us: u64) -> bool {
-        let mut wall_offset_ms = (gossip.wall_ms as i64).wrapping_sub((now_us / 1000) as i64);
-        if let Some(previous) = self.find_reading_before_backlog(sender, wall_offset_ms, now_us) {
+        let offset_ms = (gossip.wall_ms as i64).wrapping_sub((now_us / 1000) as i64);
+        let mut wall_offset_ms = Some(offset_ms);
+        if let Some(previous) = self.find_reading_before_backlog(sender, offset_ms, now_us) {
             (gossip.wall_ms, wall_offset_ms) = previous;
         }
         let peer = self.get_peer_mut(sender);
         let (old, new) = (&peer.gossip.condition, &gossip.condition);
         let has_changed = old.suspected != new.suspected || old.is_leaving != new.is_leaving;
         let was_asking = peer.is_asking_for_time(now_us);
-        (peer.gossip, peer.wall_offset_ms) = (gossip, Some(wall_offset_ms));
+        (peer.gossip, peer.wall_offset_ms) = (gossip, wall_offset_ms);
         if !was_asking && peer.is_asking_for_time(now_us) {
             self.gossip.early_receivers.push(sender);
         }

@@ -1,6 +1,6 @@
 //! Request IDs under wrong clocks.
 
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_kv::{Command, Operation, format_request_id};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, FaultKind, NodeFault, Scenario};
@@ -152,4 +152,23 @@ fn id_that_was_generated_during_a_correction_of_slow_clocks_is_not_answered_as_e
     let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
     assert_eq!(counters.get_count("sim_response_write_expired"), 0);
     assert_ne!(counters.get_count("local_time_refused"), 0);
+}
+
+/// The peers have never heard of a boot of node 5, so no reset of a link drops what they have queued for it.
+#[test]
+fn node_that_starts_late_executes_no_expired_id() {
+    let request_id = format_request_id(START_WALL_MS + 35_000 - 68_000, 1);
+    let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+    let command = Command { key: "key-00/removed".into(), request_id, operation };
+    let script = [
+        inject_fault(3_000, &[1, 2, 3, 4], NodeFault::Kill, 100),
+        inject_fault(3_000, &[5], NodeFault::Kill, 25_000),
+        create_script(35_000, Action::SendOnce(NodeId(5), Request::Write(command))),
+    ];
+    let scenario = Scenario {
+        delays_us: [[80_000; 5]; 5],
+        ..create_idle_scenario(PinnedProtocol::Dependency, &script)
+    };
+    let counters = run_passing_scenario(scenario).load_counters;
+    assert_eq!(counters.get_count("sim_response_write_expired"), 1, "{counters:?}");
 }
