@@ -20,6 +20,10 @@ It copied the parts, and kept the parent until the configuration log had recorde
 
 Only the first part causes a request, because each answer lists all parts.
 
+The second change first counted the running members, whether or not they reached each other. If every connected majority included this node, the part stalled. A review by a model
+found that before a release. It now uses the [rule of slow and full members](bug-slow-member-stalls-range.md), and
+`node_that_missed_a_split_copies_the_parts_if_their_running_members_are_not_connected` fails without it.
+
 ## The remaining case
 
 A node that holds the parent's last epoch, cannot execute its closing, and is needed for a majority of the parts holds both until they are recorded.

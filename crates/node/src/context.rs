@@ -423,6 +423,20 @@ impl NodeContext {
         self.capacity.record_disk_headroom(headroom_bytes);
     }
 
+    pub fn record_free_disk_space(&mut self, free_bytes: u64) {
+        self.capacity.record_free_disk_space(free_bytes);
+    }
+
+    /// See [`Capacity::reserve_image_space`].
+    pub fn reserve_image_space(&mut self, size: u64) {
+        self.capacity.reserve_image_space(size);
+    }
+
+    /// See [`Capacity::release_image_space`].
+    pub fn release_image_space(&mut self, size: u64) {
+        self.capacity.release_image_space(size);
+    }
+
     /// Returns whether the disk is too full for a new replica of range `id`. The configuration log is small, and
     /// freeing a disk may need it.
     pub fn lacks_disk_space(&self, id: RangeId) -> bool {

@@ -31,6 +31,7 @@ pub(crate) enum Input {
     Initialize(Box<Genesis>),
     DeclareLost(NodeId),
     DiskFull(bool),
+    FreeDiskSpace(u64),
     BeginHandover,
 }
 
@@ -99,6 +100,7 @@ impl Process {
             Input::Initialize(genesis) => self.node.initialize(&genesis)?,
             Input::DeclareLost(node) => self.node.declare_lost(node),
             Input::DiskFull(is_full) => self.node.set_disk_full(is_full),
+            Input::FreeDiskSpace(free_bytes) => self.node.record_free_disk_space(free_bytes),
             Input::BeginHandover => self.node.begin_handover(),
         }
         Ok(())

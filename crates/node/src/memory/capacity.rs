@@ -17,6 +17,8 @@ const REPORT_DURATION_US: u64 = 1_000_000;
 
 /// The share of `max_data_bytes`, in percent, at which a node has room for all of its records.
 const EXEMPTION_END_PERCENT: u64 = 80;
+/// The free disk space that no image may take: the log's next segment, and one for the batches of other ranges.
+const LOG_RESERVE_BYTES: u64 = 32 << 20;
 
 /// Which writes a node accepts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +46,10 @@ pub(crate) struct Capacity {
     is_disk_full: bool,
     /// The stored size up to which moves leave the disk above its minimum of free space, if that was measured.
     disk_limit_bytes: Option<u64>,
+    /// The free space of the disk, less the images that were logged since its measurement.
+    free_disk_bytes: Option<u64>,
+    /// The size of the new replicas that were logged since the disk became full. Their snapshots need as much again.
+    image_bytes: u64,
     /// The reachable peers that say they are at their limit.
     full_peers: Vec<NodeId>,
     exhausted_until_us: BTreeMap<NodeId, u64>,
@@ -65,6 +71,30 @@ impl Capacity {
 
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.is_disk_full = is_full;
+        if !is_full {
+            self.image_bytes = 0;
+        }
+    }
+
+    pub fn record_free_disk_space(&mut self, free_bytes: u64) {
+        self.free_disk_bytes = Some(free_bytes);
+    }
+
+    /// Returns the size of the further images for which a full disk has room, in the log and in their snapshots.
+    pub fn get_image_limit_bytes(&self) -> u64 {
+        let free_bytes = self.free_disk_bytes.unwrap_or(u64::MAX);
+        free_bytes.saturating_sub(LOG_RESERVE_BYTES + self.image_bytes) / 2
+    }
+
+    /// Counts `size` bytes of an image that are logged on a full disk.
+    pub fn reserve_image_space(&mut self, size: u64) {
+        self.free_disk_bytes = self.free_disk_bytes.map(|bytes| bytes.saturating_sub(size));
+        self.image_bytes += size;
+    }
+
+    /// Releases the snapshot space of `size` bytes of an image that is not installed.
+    pub fn release_image_space(&mut self, size: u64) {
+        self.image_bytes = self.image_bytes.saturating_sub(size);
     }
 
     /// Takes the free space of the disk beyond its minimum. A replica that arrives takes its size twice: in the log,

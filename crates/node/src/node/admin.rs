@@ -189,6 +189,11 @@ impl Node {
         self.context.record_disk_headroom(headroom_bytes);
     }
 
+    /// Takes the free disk space. It limits the missing replicas that a node with a full disk fetches.
+    pub fn record_free_disk_space(&mut self, free_bytes: u64) {
+        self.context.record_free_disk_space(free_bytes);
+    }
+
     /// Returns the cluster's identity, which never changes once the node has one.
     pub fn get_cluster_id(&self) -> Option<u64> {
         self.context.get_metadata().cluster_id

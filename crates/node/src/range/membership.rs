@@ -58,6 +58,49 @@ pub(super) fn keeps_majority(members: &[Member], nodes: &[NodeId], context: &Nod
     named_count > nodes.len() / 2 + usize::from(removes_intact_member && nodes.len() > 1)
 }
 
+/// The members that each member of an epoch suspects, according to its gossip.
+struct Suspicions([MemberSet; MAX_MEMBERS]);
+
+impl Suspicions {
+    fn new(epoch: &Epoch, context: &NodeContext) -> Self {
+        let mut suspects = [MemberSet::default(); MAX_MEMBERS];
+        for (member, suspects) in epoch.members.iter().zip(&mut suspects) {
+            if let Some(peer) = context.links.find_peer(member.node) {
+                let suspected = peer.get_condition().suspected.iter();
+                *suspects = suspected.filter_map(|&node| epoch.find_member(node)).collect();
+            }
+        }
+        Self(suspects)
+    }
+
+    /// Returns whether no member of `set` suspects another.
+    fn is_clique(&self, set: MemberSet) -> bool {
+        set.iter().all(|index| self.0[usize::from(index)].intersect(set).is_empty())
+    }
+
+    /// Iterates over the subsets of `members` that are cliques.
+    fn iter_cliques(&self, members: MemberSet) -> impl Iterator<Item = MemberSet> {
+        let subsets = (0..=members.0).map(MemberSet).filter(move |set| members.contains_all(*set));
+        subsets.filter(|set| self.is_clique(*set))
+    }
+}
+
+/// Returns whether `epoch` can serve and switch without an answer of this node: a majority of other members run their named
+/// boots, and reach each other.
+///
+/// A member with a later boot may have an unverified disk, for which a switch needs the answers of further members. This
+/// node would not notice the failure of a member with which it shares no replica.
+pub(crate) fn has_majority_of_peers(epoch: &Epoch, context: &NodeContext) -> bool {
+    let is_running_peer = |&index: &MemberIndex| {
+        let member = epoch.get_member(index);
+        context.links.shares_range(member.node)
+            && RangeData::find_boot(member.node, context) == member.boot
+    };
+    let voters = epoch.get_named_members().iter().filter(is_running_peer).collect();
+    let suspicions = Suspicions::new(epoch, context);
+    suspicions.iter_cliques(voters).any(|clique| clique.len() >= epoch.get_quorum_size())
+}
+
 impl RangeData {
     /// Returns whether the named members may still be opening the epoch.
     pub(super) fn is_opening(&self, context: &NodeContext) -> bool {
@@ -199,7 +242,6 @@ impl RangeData {
         let running = self.get_running_members(epoch, context);
         let mut candidates = if self.is_opening(context) { running } else { MemberSet::default() };
         let mut silent = MemberSet::default();
-        let mut suspects = [MemberSet::default(); MAX_MEMBERS];
         for (index, &node) in (0..).zip(&self.nodes) {
             let is_holder = node == context.get_own_id()
                 || self.supervision.holders.contains(index)
@@ -208,21 +250,13 @@ impl RangeData {
                 candidates.insert(index);
             }
             if let Some(peer) = context.links.find_peer(node) {
-                suspects[usize::from(index)] = peer
-                    .get_condition()
-                    .suspected
-                    .iter()
-                    .filter_map(|&node| epoch.find_member(node))
-                    .collect();
                 let hint_us = context.get_settings().failure_timeout_ms * SILENCE_HINT_PER_MILLE;
                 if peer.get_silence_us(context.get_time_us()) > hint_us {
                     silent.insert(index);
                 }
             }
         }
-        let is_clique = |set: &MemberSet| {
-            set.iter().all(|index| suspects[usize::from(index)].intersect(*set).is_empty())
-        };
+        let suspicions = Suspicions::new(epoch, context);
         let get_merit = |set: &MemberSet| {
             (set.len(), Reverse(set.intersect(silent).len()), set.intersect(running).len())
         };
@@ -233,16 +267,15 @@ impl RangeData {
                 let distant = self.find_distant_members(clique, quorum_size, context);
                 (clique.subtract(distant), distant)
             };
-            if is_clique(&members) {
+            if suspicions.is_clique(members) {
                 return split_clique(members);
             }
             // A part of a clique may lack the near majority against which a member is distant.
             let is_maximal = |set: &MemberSet| {
                 let mut others = members.subtract(*set).iter();
-                !others.any(|index| is_clique(&MemberSet(set.0 | 1 << index)))
+                !others.any(|index| suspicions.is_clique(MemberSet(set.0 | 1 << index)))
             };
-            let subsets = (0..=members.0).map(MemberSet).filter(|set| members.contains_all(*set));
-            let cliques = subsets.filter(is_clique).filter(is_maximal);
+            let cliques = suspicions.iter_cliques(members).filter(is_maximal);
             cliques.map(split_clique).max_by_key(|(set, _)| get_merit(set)).unwrap_or_default()
         };
         let mut slow = self.find_slow_members(candidates, context);

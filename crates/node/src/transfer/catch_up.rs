@@ -1,11 +1,11 @@
 //! The catch-up of one range: whether it is still needed, and which donor to ask.
 
-use epochkv_consensus::{Epoch, EpochNumber, Member, NodeId};
+use epochkv_consensus::{Epoch, EpochNumber, NodeId};
 
-use super::incoming_stream::IncomingStream;
+use super::incoming_stream::{IncomingStream, is_image_limited};
 use crate::context::NodeContext;
 use crate::format::{HeldState, PeerMessage};
-use crate::range::{Range, RangeTable};
+use crate::range::{Range, RangeTable, has_majority_of_peers};
 
 /// The wait before asking for a snapshot of a later epoch, in which the closing usually arrives by itself.
 const CLOSING_WAIT_US: u64 = 600_000;
@@ -23,6 +23,8 @@ pub(super) struct CatchUp {
     learner_until_us: u64,
     next_attempt_us: u64,
     attempt_count: usize,
+    /// A lower bound on the size of the image, from the last attempt that ran out of disk space.
+    pub min_image_bytes: u64,
     pub stream: Option<IncomingStream>,
 }
 
@@ -35,6 +37,7 @@ impl CatchUp {
             learner_until_us: 0,
             next_attempt_us: if may_close_itself { now_us + CLOSING_WAIT_US } else { 0 },
             attempt_count: 0,
+            min_image_bytes: 1,
             stream: None,
         }
     }
@@ -62,8 +65,7 @@ impl CatchUp {
     pub fn is_needed(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
         let (own_id, epoch) = (context.get_own_id(), &self.epoch);
         // The image of a new replica could take the space that the log needs, which would stop the node.
-        let lacks_space =
-            ranges.find(epoch.range).is_none() && context.lacks_disk_space(epoch.range);
+        let lacks_space = is_image_limited(epoch.range, ranges, context);
         let is_required = match epoch.find_member(own_id) {
             Some(_) => !context.is_recorded_elsewhere(epoch),
             None => context.get_time_us() < self.learner_until_us && !lacks_space,
@@ -72,17 +74,9 @@ impl CatchUp {
             Some(range) => range.data.epoch_number < epoch.number || range.needs_donor(),
             None => ranges.is_after_removal(epoch, own_id),
         };
-        // A slow node spends its time on forwarding its clients' requests, unless the voters are no majority.
-        // It would not notice the failure of a voter with which it shares no replica.
-        let is_voter = |member: &&Member| {
-            member.boot.is_some()
-                && context.links.shares_range(member.node)
-                && context.is_usable_peer(member.node)
-        };
-        let voters = epoch.members.iter().filter(is_voter);
-        // Unlike slowness, a full disk does not end by itself, so the voters must be a quorum without this node's answer.
-        let is_postponed = context.is_slow() && voters.clone().count() >= epoch.get_quorum_size()
-            || lacks_space && count_connected_voters(voters, context) >= epoch.get_quorum_size();
+        // A slow node spends its time on forwarding its clients' requests.
+        let is_postponed =
+            (context.is_slow() || lacks_space) && has_majority_of_peers(epoch, context);
         is_required && is_possible && !context.is_leaving() && !is_postponed
     }
 
@@ -106,6 +100,12 @@ impl CatchUp {
         }
         if self.awaits_parent_removal(ranges, context) {
             context.count_event("copy_awaits_parent_removal");
+            return None;
+        }
+        if is_image_limited(self.epoch.range, ranges, context)
+            && context.get_capacity().get_image_limit_bytes() < self.min_image_bytes
+        {
+            context.count_event("copy_awaits_disk_space");
             return None;
         }
         let range = ranges.find(self.epoch.range);
@@ -137,6 +137,7 @@ impl CatchUp {
     /// Ends the stream, so that the next donor is tried. Returns whether there was one.
     pub fn stop_stream(&mut self, context: &mut NodeContext) -> bool {
         let Some(stream) = self.stream.take() else { return false };
+        context.release_image_space(stream.reserved_bytes);
         self.attempt_count += 1;
         self.next_attempt_us =
             context.get_time_us() + context.backoff.scale_duration(RETRY_INTERVAL_US);
@@ -149,10 +150,9 @@ impl CatchUp {
     /// node. That majority records the part, which removes the parent. An earlier copy would store its keys twice.
     fn awaits_parent_removal(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
         let epoch = &self.epoch;
-        let is_running = |member: &&Member| is_named_boot_running(member, context);
         ranges.find_ancestor(epoch).is_some()
             && epoch.members.iter().all(|member| member.boot != Some(context.get_boot()))
-            && epoch.members.iter().filter(is_running).count() >= epoch.get_quorum_size()
+            && has_majority_of_peers(epoch, context)
     }
 
     /// Returns the holders that are not suspected: the named members first, and the nearest of those first. The members of
@@ -187,26 +187,4 @@ impl CatchUp {
             && (range.replica.lacks_base() || !range.data.supervision.is_caught_up);
         self.epoch.number.min(range.data.epoch_number + u64::from(!needs_copy))
     }
-}
-
-/// Returns whether `member` is a monitored, unsuspected peer that still runs the boot that its epoch names.
-fn is_named_boot_running(member: &Member, context: &NodeContext) -> bool {
-    let peer = context.links.find_peer(member.node).filter(|peer| !peer.is_suspected());
-    context.links.shares_range(member.node)
-        && member.boot.is_some()
-        && member.boot == peer.and_then(|peer| peer.get_boot())
-}
-
-/// Returns the count of `voters` that run their named boot, and whose gossip suspects no other such voter.
-/// A voter with a later boot may have an unverified disk, for which a switch needs the answers of further members.
-fn count_connected_voters<'a>(
-    voters: impl Iterator<Item = &'a Member>,
-    context: &NodeContext,
-) -> usize {
-    let running_voters = voters.filter(|member| is_named_boot_running(member, context));
-    let nodes: Vec<_> = running_voters.map(|member| member.node).collect();
-    let peers = nodes.iter().filter_map(|&node| context.links.find_peer(node));
-    peers
-        .filter(|peer| !peer.get_condition().suspected.iter().any(|node| nodes.contains(node)))
-        .count()
 }

@@ -167,6 +167,14 @@ impl CatchUps {
                 return event;
             }
             Err(StreamEnd::Obsolete) => {}
+            Err(StreamEnd::DiskFull { min_image_bytes }) => {
+                tracing::warn!(
+                    range = id.0,
+                    min_image_bytes,
+                    "no disk space for a missing replica"
+                );
+                self.by_range.get_mut(&id)?.min_image_bytes = min_image_bytes;
+            }
             Err(StreamEnd::InvalidSnapshot(error)) => {
                 tracing::error!(range = id.0, donor = donor.0, %error, "invalid snapshot")
             }
@@ -230,7 +238,8 @@ impl CatchUps {
             self.awaiting_snapshot.remove(&id);
             self.by_range.remove(&id);
         } else if is_broken {
-            catch_up.stream = None;
+            let reserved_bytes = catch_up.stream.take().map_or(0, |stream| stream.reserved_bytes);
+            context.release_image_space(reserved_bytes);
             self.enqueue_range(id);
         } else if catch_up.detect_stall(range, context) {
             context.count_event("transfer_restarted");

@@ -34,6 +34,10 @@ pub(super) enum StreamEnd {
     /// The donor has ended it, or the replica has moved past it.
     Obsolete,
     InvalidSnapshot(SnapshotError),
+    /// The image has at least this size, for which the disk has no room.
+    DiskFull {
+        min_image_bytes: u64,
+    },
 }
 
 impl From<SnapshotError> for StreamEnd {
@@ -61,12 +65,14 @@ pub(super) struct IncomingStream {
     pub id: u64,
     /// The count of resets of the donor's link when the stream was requested. A later reset ends the stream.
     pub reset_count: u64,
+    /// The size of the parts that were logged on a full disk. It is 0 once the image is installed.
+    pub reserved_bytes: u64,
     phase: Phase,
 }
 
 impl IncomingStream {
     pub fn new(donor: NodeId, id: u64, reset_count: u64) -> Self {
-        Self { donor, id, reset_count, phase: Phase::Requested }
+        Self { donor, id, reset_count, reserved_bytes: 0, phase: Phase::Requested }
     }
 
     /// Returns whether the snapshot is installed, and the donor's records follow.
@@ -139,6 +145,9 @@ impl IncomingStream {
             // A quarantined replica has asked for every record, and keeps none of its own.
             header.is_delta &= !ranges.find(id).is_some_and(|range| range.data.is_quarantined);
         }
+        if is_image_limited(id, ranges, context) {
+            self.reserve_disk_space(&part, context)?;
+        }
         let mut base = None;
         let (position, logged_part) = (context.log.get_next_position(), part.clone());
         match (part, &mut self.phase) {
@@ -155,6 +164,22 @@ impl IncomingStream {
             let part = SnapshotPart::DeltaBase(base);
             context.log.append_record(&LogRecord::SnapshotPart { range: id, part });
         }
+        Ok(())
+    }
+
+    /// Reserves the space for `part`, unless the image would then exceed the limit of the full disk.
+    fn reserve_disk_space(
+        &mut self,
+        part: &SnapshotPart,
+        context: &mut NodeContext,
+    ) -> Result<(), StreamEnd> {
+        let part_bytes = postcard::experimental::serialized_size(part)
+            .expect("every field has a postcard encoding") as u64;
+        if part_bytes > context.get_capacity().get_image_limit_bytes() {
+            return Err(StreamEnd::DiskFull { min_image_bytes: self.reserved_bytes + part_bytes });
+        }
+        context.reserve_image_space(part_bytes);
+        self.reserved_bytes += part_bytes;
         Ok(())
     }
 
@@ -209,11 +234,17 @@ impl IncomingStream {
         ranges.install_snapshot(*snapshot, trust, kept.clone(), Some(position), context)?;
         context.log.append_record(&LogRecord::Install { range: id, trust, kept });
         context.count_event("image_installed");
+        self.reserved_bytes = 0;
         if let Some(((sealer, message), range)) = close.zip(ranges.find_mut(id)) {
             range.run(context, |replica, host| replica.handle_message(sealer, message, host));
         }
         Ok(StreamEvent::Installed { had_requests })
     }
+}
+
+/// Returns whether an image of range `id` would add a replica to a full disk.
+pub(super) fn is_image_limited(id: RangeId, ranges: &RangeTable, context: &NodeContext) -> bool {
+    context.lacks_disk_space(id) && ranges.find(id).is_none()
 }
 
 /// Returns whether `range` may hold the last copy of a write that `snapshot` lacks. A write is acknowledged before every

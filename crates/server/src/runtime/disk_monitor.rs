@@ -28,6 +28,7 @@ impl DiskMonitor {
         }
         self.next_check_us = now_us + CHECK_INTERVAL_US;
         let Ok(free_bytes) = machine::get_free_disk_bytes(&self.directory) else { return };
+        node.record_free_disk_space(free_bytes);
         node.record_disk_headroom(free_bytes.saturating_sub(self.min_free_bytes));
         if let Some(is_full) = self.record_free_space(free_bytes) {
             node.set_disk_full(is_full);

@@ -248,14 +248,18 @@ fn late_report_of_an_emptied_disk_does_not_reject_the_rebuilt_log() {
     assert_eq!(assert_passes(scenario).get_count("rollback_detected_by_peer"), 0);
 }
 
+/// Writes 12 MB. A small image would arrive before a full member monitors the voters, which the postponement requires.
+fn send_large_puts() -> Script {
+    let keys = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+    let puts = (100..).step_by(100).zip(keys);
+    puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, 1_000_000)).collect()
+}
+
 /// Node 3 returns with an emptied directory on a disk that stays full until the end of the script, so it postpones the
 /// key range. `faults` follow at 14 s, and a read at 22 s.
 fn run_with_full_member(faults: Script) -> RunReport {
-    // A small image would arrive before node 3 monitors the voters, which the postponement requires.
-    let keys = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
-    let puts = (100..).step_by(100).zip(keys);
     let script = [
-        puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, 1_000_000)).collect(),
+        send_large_puts(),
         inject_fault(2_500, &[3], NodeFault::Wipe, 5_000),
         create_script(7_505, Action::ReportDiskFull(NodeId(3), true)),
         faults,
@@ -286,4 +290,35 @@ fn full_member_fetches_its_replica_if_the_voters_are_partitioned() {
     assert_eq!(count_answers(Script::new()), 1, "only the configuration log is fetched");
     let answer_count = count_answers(cut_links(14_000, &[1, 2], &[1, 2], 16_000));
     assert!(answer_count > 1, "Liveness at answer_count {answer_count}");
+}
+
+/// The image has 12 MB, and the log reserves 32 MiB.
+#[test]
+fn full_member_fetches_its_replica_only_if_twice_its_size_is_free() {
+    for (free_mib, is_fetched) in [(30, false), (50, false), (60, true)] {
+        let space = create_script(13_000, Action::ReportFreeDiskSpace(NodeId(3), free_mib << 20));
+        let reboot = inject_fault(14_000, &[2], NodeFault::PowerLoss, 100);
+        let report = run_with_full_member([space, reboot].concat());
+        let latency_us = report.scripted_requests.last().expect("it has a request").latency_us;
+        assert_eq!(latency_us.is_some_and(|us| us < 3_000_000), is_fetched, "free_mib {free_mib}");
+    }
+}
+
+/// Node 1 reaches only the full node 5, and keeps announcing the epoch that names nodes 1 to 4.
+#[test]
+fn full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected() {
+    let script = [
+        send_large_puts(),
+        inject_fault(2_500, &[5], NodeFault::Wipe, 5_000),
+        create_script(7_505, Action::ReportDiskFull(NodeId(5), true)),
+        // Each attempt to fetch the replica then counts an event.
+        create_script(13_000, Action::ReportFreeDiskSpace(NodeId(5), 0)),
+        cut_links(14_000, &[1], &[2, 3, 4], 16_000),
+        cut_links(14_000, &[2, 3, 4], &[1], 16_000),
+        send_reads(22_000..22_001, 2),
+        create_script(30_000, Action::ReportDiskFull(NodeId(5), false)),
+    ];
+    let scenario = create_idle_scenario(PinnedProtocol::Dependency, &script);
+    let report = run_passing_scenario(Scenario { duration_us: 30_000_000, ..scenario });
+    assert_eq!(report.load_counters.get_count("copy_awaits_disk_space"), 0);
 }

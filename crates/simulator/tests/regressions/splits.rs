@@ -98,6 +98,24 @@ fn node_that_missed_a_split_copies_the_parts_after_the_removal_of_the_parent() {
     }
 }
 
+/// Node 6 misses a split of nodes 6 to 10 that stays unrecorded. Node 10 stops, and node 9 reaches neither 7 nor 8, so
+/// three named members run, but every connected majority includes node 6.
+#[test]
+fn node_that_missed_a_split_copies_the_parts_if_their_running_members_are_not_connected() {
+    let script = [
+        inject_fault(14_000, &[6], NodeFault::Kill, 11_000),
+        send_put(15_300, 7, "key-00", 1),
+        cut_links(16_000, &[6, 7, 8, 9, 10], &[1, 2, 3, 4, 5], 40_000),
+        send_command(16_000, 2, create_split("key-00")),
+        inject_fault(24_000, &[10], NodeFault::Kill, 32_000),
+        cut_links(24_000, &[7, 8], &[9], 32_000),
+        cut_links(24_000, &[9], &[7, 8], 32_000),
+        send_put(40_000, 8, "key-00", 1),
+    ];
+    let scenario = Scenario { duration_us: 60_000_000, ..create_ten_node_scenario(&script) };
+    assert_last_request_is_answered(scenario);
+}
+
 /// Only two other members run, so the parts cannot wait.
 #[test]
 fn node_that_missed_a_switch_and_a_split_removes_the_parent_with_its_first_copy_of_a_part() {

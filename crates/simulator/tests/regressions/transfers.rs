@@ -166,6 +166,33 @@ fn slow_member_catches_up_at_once_when_a_voter_is_lost() {
     assert_ne!(counters.get_count("sim_node_lost"), 0);
 }
 
+/// Node 3 is slow throughout, and misses the switches of two verifications. After the fault, no switch ends without it.
+#[test]
+fn slow_member_catches_up_if_a_voter_reboots_or_the_voters_are_partitioned() {
+    let reboot = inject_fault(14_000, &[1], NodeFault::PowerLoss, 100);
+    for fault in [reboot, cut_links(14_000, &[1, 2], &[1, 2], 16_000)] {
+        let stalls = (START_MS..30_000).step_by(500);
+        let script = [
+            stalls
+                .flat_map(|time_ms| create_script(time_ms, Action::Stop(NodeId(3), 250_000)))
+                .collect(),
+            (7_000..12_000).step_by(500).flat_map(|time_ms| send_puts(time_ms, &[1], 1)).collect(),
+            send_command(8_000, 1, ConfigCommand::Verify),
+            send_command(10_000, 1, ConfigCommand::Verify),
+            fault,
+            send_reads(22_000..22_001, 2),
+        ];
+        let counters = assert_last_request_is_answered(Scenario {
+            duration_us: 30_000_000,
+            replica_count: 3,
+            machine_regions: vec![0, 1, 2],
+            initial_node_count: 3,
+            ..create_idle_scenario(LEADER, &script)
+        });
+        assert_ne!(counters.get_count("node_slow"), 0);
+    }
+}
+
 /// Node 3 is lost. The other two choose a closing, and one of them is killed before it has opened the successor. A copy
 /// would take 100 s.
 #[test]

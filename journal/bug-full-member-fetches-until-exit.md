@@ -1,0 +1,17 @@
+# A member with a full disk fetched its missing replicas until it exited
+
+FB3 by another path. An independent test of the operator's tools, by a model, found it.
+
+**Symptom.** An emptied member was below `min_free_disk_bytes`, with less free space than its replicas needed. After a partial partition that left a majority, or a pause of a voter,
+it fetched them all, and exited with `No space left on device`, usually at every later start too.
+
+**Cause.** The count of connected voters dropped both ends of a suspicion, so one cut-off voter of four reduced it to 0. And a fetch that a range needed had no bound.
+
+**Fix.** The count is that of the [largest clique](bug-slow-member-stalls-range.md). On a full disk, the node logs a part of a missing replica's image only if the free space holds it twice,
+beyond 32 MiB for the log and the snapshots of the images that it has logged already. Otherwise it ends the stream, and asks again only when the size that it has seen fits. A donor does
+not announce the size, so this works at every cluster version.
+
+**Tests.** `full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected` and `full_member_fetches_its_replica_only_if_twice_its_size_is_free`
+(`crates/simulator/tests/regressions/disks.rs`) each fail without their half of the fix.
+
+**Cost.** A range that needs the answer of a member without room for it stalls until the disk has space. The image of a replica that the node has already is not limited.
