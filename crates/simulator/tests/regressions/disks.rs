@@ -30,16 +30,26 @@ fn undecidable_closing_waits_for_the_operator() {
     assert_eq!(counters.get_count("sim_undecidable_closing_resolved"), 1);
 }
 
-/// Nodes 2 and 3 lose their votes for an acknowledged write, and node 1, which has it, returns last.
 #[test]
 fn two_replicas_with_dropped_frames_wait_for_the_fifth() {
+    check_two_damaged_last_frames(false, "log_frame_dropped");
+}
+
+#[test]
+fn two_replicas_with_damaged_synced_frames_wait_for_the_fifth() {
+    check_two_damaged_last_frames(true, "damaged_log_found");
+}
+
+/// Nodes 2 and 3 lose their votes for an acknowledged write, and node 1, which has it, returns last.
+fn check_two_damaged_last_frames(has_synced_position: bool, expected_event: &str) {
     for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency] {
         let damage_vote = |node| {
             let cut = Action::CutLinkAfterFrame(NodeId(1), NodeId(node), 2_000, 400_000);
             let damage = Action::DamageFile(NodeId(node), FileChange::CorruptLastBatch);
             let removal = Action::DamageFile(NodeId(node), FileChange::Remove("synced-position"));
-            let damages = [removal, damage].map(|action| create_script(START_MS + 150, action));
-            [create_script(START_MS, cut), damages.concat()].concat()
+            let damages = (!has_synced_position).then_some(removal).into_iter().chain([damage]);
+            let damages = damages.flat_map(|action| create_script(START_MS + 150, action));
+            [create_script(START_MS, cut), damages.collect()].concat()
         };
         let script = [
             cut_links(START_MS, &[1, 2, 3], &[4, 5], 400),
@@ -55,7 +65,7 @@ fn two_replicas_with_dropped_frames_wait_for_the_fifth() {
         ];
         let scenario = create_idle_scenario(protocol, &script);
         let counters = assert_passes(Scenario { duration_us: 12_000_000, ..scenario });
-        assert_eq!(counters.get_count("log_frame_dropped"), 2);
+        assert_eq!(counters.get_count(expected_event), 2);
         assert_eq!(counters.get_count("sim_salvage_complete"), 0);
     }
 }
