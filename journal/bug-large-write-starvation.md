@@ -10,9 +10,12 @@ released writes only below one window.
 **Fix.** The budget counts those charges separately. They may take 1.75 windows, and only their part above one window counts against the queue. The total
 bound of two windows is unchanged. Queueing these puts too was rejected: it would delay every uncontended one.
 
-**Not changed.** Large writes to a range without a majority hold the window until their timeout.
+Large writes to a range without a majority also held the whole window, each until its timeout. They may now take half of it, and further ones are refused at once. The test is
+`large_writes_to_a_range_without_a_majority_leave_room_for_other_ranges`.
+
+**Not changed.** The writes that arrive before the node suspects the majority can fill the window once, for one request timeout.
 
 **Tests.** `contending_conditional_puts_leave_room_for_a_large_write`. The admitted counts in `small_put_is_charged_for_the_previous_value_that_it_can_store`
 fell from 64 and 65 to 56 and 57.
 
-**Cost.** An eighth fewer of those puts can be in flight.
+**Cost.** An eighth fewer of those puts can be in flight. A large write that would have outlasted a short outage of its range can be refused.

@@ -62,6 +62,13 @@ impl WriteBudget {
         window_bytes.saturating_sub(used_bytes)
     }
 
+    /// Returns whether a write of `size` may wait for the majority of its range. Such writes stay until their timeout,
+    /// so large ones must leave half of the window to the other ranges.
+    pub fn has_room_without_majority(&self, size: usize, settings: &Settings) -> bool {
+        size <= SMALL_PAYLOAD_BYTES
+            || self.large_bytes + size <= settings.get_write_window_bytes() / 2
+    }
+
     pub fn set_log_bytes(&mut self, log_bytes: usize) {
         self.log_bytes = log_bytes;
     }

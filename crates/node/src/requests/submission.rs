@@ -37,6 +37,16 @@ impl RequestRouter {
         check_request_version(request, context.get_cluster_version())?;
         let (is_forwarded, settings) =
             (matches!(caller, Caller::Peer { .. }), context.get_settings());
+        if let (Request::Write(command), Caller::Client { .. }) = (request, caller)
+            && !self.pending.write_budget.has_room_without_majority(request.get_size(), settings)
+            && context.find_route(&command.key).is_some_and(|route| {
+                let reachable =
+                    route.nodes.iter().filter(|&&node| !context.links.is_suspected(node));
+                reachable.count() <= route.nodes.len() / 2
+            })
+        {
+            return Err(Refusal::Unavailable);
+        }
         let is_admitted = caller == Caller::Internal
             || self.admission.admits_request(request, is_forwarded, self.get_load(), settings);
         if is_admitted { Ok(()) } else { Err(Refusal::Overloaded) }

@@ -53,3 +53,29 @@ fn node_whose_only_relay_is_down_gets_the_directory_after_a_restart() {
     scenario.settings.overlay_width = 2;
     assert_last_request_is_answered(scenario);
 }
+
+/// The two ranges have one replica each, and node 2 is down. In one of the two runs, node 1 gets more large writes for the
+/// range on node 2 than it may hold, and then one for its own range.
+#[test]
+fn large_writes_to_a_range_without_a_majority_leave_room_for_other_ranges() {
+    let mut answered_count = 0;
+    for (first_key, last_key) in [("a", "z"), ("z", "a")] {
+        let mut script = vec![
+            send_command(START_MS, 1, create_split("key-00")),
+            inject_fault(20_000, &[2], NodeFault::Kill, 10_000),
+        ];
+        script.extend((23_000..23_100).map(|time_ms| send_put(time_ms, 1, first_key, 20_000)));
+        script.push(send_put(24_000, 1, last_key, 20_000));
+        let mut scenario = Scenario {
+            replica_count: 1,
+            machine_regions: vec![0, 0],
+            initial_node_count: 2,
+            ..create_idle_scenario(LEADER, &script)
+        };
+        scenario.settings.max_pending_bytes = 1 << 20;
+        let report = run_passing_scenario(scenario);
+        let latency_us = report.scripted_requests.last().unwrap().latency_us;
+        answered_count += usize::from(latency_us.is_some_and(|latency_us| latency_us < 1_000_000));
+    }
+    assert_eq!(answered_count, 1, "the write to the range on node 1 must succeed");
+}
