@@ -9,8 +9,11 @@ const NORMAL_DELAY_US: u64 = 30_000;
 pub(crate) const MAX_FACTOR: u64 = 8;
 /// The time constant with which the delay is forgotten. The work that was put off must not all be due at once.
 const DECAY_DURATION_US: u64 = 5_000_000;
-/// The time between two of a node's policy switches under overload, before it is scaled.
-const POLICY_INTERVAL_US: u64 = 250_000;
+/// The time between two of a node's policy switches under overload, before it is scaled twice. Switches can also end an
+/// overload, such as that of one region's leaders, so a mild one permits many.
+const POLICY_INTERVAL_US: u64 = 2_000;
+/// The time for which unused intervals accumulate.
+const POLICY_BURST_US: u64 = 500_000;
 
 fn scale_by_excess(duration_us: u64, delay_us: u64) -> u64 {
     duration_us.saturating_mul(delay_us.max(NORMAL_DELAY_US)) / NORMAL_DELAY_US
@@ -73,11 +76,14 @@ impl Backoff {
 
     /// Returns whether a switch of the policy may start now, and records it. Escapes do not wait for improvements.
     pub fn admit_policy_switch(&mut self, is_escape: bool, now_us: u64) -> bool {
-        let interval_us = self.scale_duration(POLICY_INTERVAL_US);
+        if self.delay_us <= NORMAL_DELAY_US {
+            return true;
+        }
+        let interval_us = self.scale_duration(self.scale_duration(POLICY_INTERVAL_US));
         let next_us = &mut self.next_policy_switches_us[usize::from(is_escape)];
-        let is_admitted = self.delay_us <= NORMAL_DELAY_US || now_us >= *next_us;
+        let is_admitted = now_us >= *next_us;
         if is_admitted {
-            *next_us = now_us + interval_us;
+            *next_us = (*next_us).max(now_us.saturating_sub(POLICY_BURST_US)) + interval_us;
         }
         is_admitted
     }
@@ -88,6 +94,16 @@ mod tests {
     use super::*;
 
     const TICK_US: u64 = 100_000;
+
+    #[test]
+    fn rate_of_policy_switches_falls_with_the_square_of_the_factor() {
+        let admitted_counts = [30, 60, 240].map(|delay_ms| {
+            let mut backoff = Backoff::default();
+            backoff.record_delays(delay_ms, Vec::new(), TICK_US, 0);
+            (0..1_000).filter(|now_ms| backoff.admit_policy_switch(false, now_ms * 1000)).count()
+        });
+        assert_eq!(admitted_counts, [1_000, 125, 8]);
+    }
 
     #[test]
     fn late_ticks_count_but_one_pause_does_not() {

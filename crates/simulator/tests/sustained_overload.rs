@@ -123,20 +123,6 @@ fn returning_majority_needs_little_more_than_one_ballot_per_range() {
 }
 
 #[test]
-fn policy_switches_few_ranges_while_the_nodes_are_overloaded() {
-    let trial = Trial {
-        range_count: 50,
-        frame_kib_us: 20_000,
-        fault_s: LOAD_START_S..40,
-        end_s: 36,
-        ..Trial::new(None)
-    };
-    let counters = trial.run_trial().load_counters;
-    let switch_count = counters.get_count("sim_cause_improvement");
-    assert!((1..20).contains(&switch_count), "switch_count {switch_count}");
-}
-
-#[test]
 fn coordinator_backs_off_while_the_configuration_log_does_not_answer() {
     // Nodes 1 to 5 hold the configuration log, and nodes 6 to 10 the key range.
     let kill = |node| Action::Fault(NodeId(node), NodeFault::Kill, 70 * SECOND_US);
