@@ -1,0 +1,33 @@
+# Heavy packet loss made running nodes count as failed
+
+An independent test of the clients' records, by a model, found it (FB18). At 30% loss, recoveries named running nodes as failed. With
+20% loss and two of five nodes killed, the others served nothing.
+
+**Cause.** TCP's retransmissions exceed the failure timeout at such loss. A busy link fell back to TCP when that kept up for half a
+second by chance, and a light one never left it. The first datagrams waited behind TCP's lost segment, and had too few repair datagrams
+until the first sample of the loss rate.
+
+**Fix.** A link whose TCP retransmits over 8% sends datagrams whatever its load, takes TCP for unproven, and remembers that across
+connections. Its first datagrams repeat the last 4 KiB of TCP. Many gaps raise the redundancy at once.
+
+**Cost.** A link keeps 4 KiB of small frames, and sends on both carriers while the loss lasts.
+
+**Results.** Epochs that replaced a running node in 45 s, with five nodes on a busy machine. Each figure is one run, and the runs after the fix
+are from three successive builds, of which the last is final. Real loss is a random drop by nftables on the peer ports.
+
+| Fault | Writes/s | Before | After |
+|---|---|---|---|
+| 30% injected loss | 3,000 | 12 | 4; 0 and 8; 0 |
+| 30% real loss | 100 | 14 | 0 in the first build |
+| 30% real loss | 5 | Not measured | 37 in the second build; 5 |
+| 20% real loss, two nodes killed after 10 s | 100 | No write in the last 32 s | Writes in every second after the kill. The last run, on two shared cores, had 10 such epochs before the kill and 4 after it. |
+
+**Left open.** A link needs up to 2 s to detect the loss, and a new connection's handshake uses only TCP, so single false failures remain,
+mostly in the first seconds. A busy link whose nodes lack CPU time can take the loss for congestion. So `packet_loss_fails_nodes.py` remains.
+
+A bulk load of large values and a rush on adjacent keys (K7) caused no false failure in one run each, before or after. Their long cycles now
+[lengthen the failure timeout](bug-sustained-overload.md).
+
+**Tests.** `link_with_a_light_load_uses_datagrams_while_both_carriers_have_heavy_loss`,
+`lossy_tcp_that_keeps_up_during_a_trial_causes_no_fallback`, `start_of_heavy_loss_delays_no_frame_by_the_failure_timeout` and
+`datagrams_overtake_the_heartbeats_that_lossy_tcp_has_not_delivered`.
