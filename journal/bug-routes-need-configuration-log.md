@@ -13,8 +13,14 @@ Only the log produced key routes, and no node persisted them. The members knew t
 
 ## Fix
 
-A request that has tried every known member, or has waited 1.3 s, makes its node ask for the route (`FindRoutes`): the known members, and for a key that the directory
-lacks, eight listed nodes per tick. A node answers only if it holds a later route. The answers are kept until the directory changes. It needs cluster version 4.
+A request that has tried every known member, or has waited 1.3 s, makes its node ask for the route (`FindRoutes`): the known members, and one
+listed node per tick, or eight for a key that the directory lacks. A node answers if it holds a later route, or if the key has none. The answers are kept until the directory changes. It needs cluster version 4.
+
+## Failed attempts
+
+An independent test of the fix, by a model, found two gaps in its first form. The search asked for one key without a route, so a stalled range starved the others. And
+it asked only the known members of a listed range, which may be down with the log. The tests are `stalled_range_does_not_hide_the_route_of_another` and
+`unrecorded_move_is_found_while_the_former_members_are_down`.
 
 ## Rejected
 

@@ -47,8 +47,8 @@ pub(crate) struct Events {
     commands: Vec<ConfigCommand>,
     unreachable_reported_at_us: BTreeMap<NodeId, u64>,
     is_directory_stale: bool,
-    /// One key for each known range, and one for all keys without a route.
-    unrouted_keys: BTreeMap<Option<RangeId>, Bytes>,
+    /// Each with its known range, of which it is the only key.
+    unrouted_keys: BTreeMap<Bytes, Option<RangeId>>,
 }
 
 impl Events {
@@ -97,13 +97,15 @@ impl Events {
 
     /// Notes that `key` has no route, or that no member of its known `range` has served a request.
     pub fn report_unrouted_key(&mut self, range: Option<RangeId>, key: &[u8]) {
-        if self.unrouted_keys.len() < MAX_UNROUTED_KEYS {
-            self.unrouted_keys.entry(range).or_insert_with(|| Bytes::copy_from_slice(key));
+        let has_range =
+            || range.is_some() && self.unrouted_keys.values().any(|&other| other == range);
+        if self.unrouted_keys.len() < MAX_UNROUTED_KEYS && !has_range() {
+            self.unrouted_keys.insert(Bytes::copy_from_slice(key), range);
         }
     }
 
     pub fn take_unrouted_keys(&mut self) -> Vec<Bytes> {
-        std::mem::take(&mut self.unrouted_keys).into_values().collect()
+        std::mem::take(&mut self.unrouted_keys).into_keys().collect()
     }
 
     pub fn take_stale_directory_report(&mut self) -> bool {

@@ -121,7 +121,7 @@ pub fn create_state_directory(data_directory: Option<&Path>) -> io::Result<PathB
 pub fn check_writable(directory: &Path) -> io::Result<()> {
     for ancestor in directory.ancestors() {
         match rustix::fs::access(ancestor.join("."), rustix::fs::Access::WRITE_OK) {
-            Err(rustix::io::Errno::NOENT) => {}
+            Err(rustix::io::Errno::NOENT) if !ancestor.is_symlink() => {}
             Ok(()) | Err(rustix::io::Errno::ACCESS) => break,
             Err(error) => return Err(error.into()),
         }

@@ -167,6 +167,9 @@ fn check_refuses_a_directory_that_no_user_can_write() {
         assert!(command.arg("--check").status().unwrap().success());
         std::fs::write(directory.path().join(name), "").unwrap();
         check_failure(&mut command, 2, field);
+        std::fs::remove_file(directory.path().join(name)).unwrap();
+        std::os::unix::fs::symlink("missing", directory.path().join(name)).unwrap();
+        check_failure(&mut command, 2, field);
     }
 }
 

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use epochkv_consensus::{EpochNumber, NodeId};
 use epochkv_control::{NodeState, Route};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::relay::send_to_node;
 use crate::ClusterVersion;
@@ -15,12 +16,12 @@ use crate::range::RangeTable;
 
 /// The count of nodes that one tick asks for a key that the directory lacks.
 const SEARCHED_NODES_PER_TICK: usize = 8;
-/// The size of the keys of an answer's routes from which it takes no further one.
-const MAX_ANSWER_KEY_BYTES: usize = 8 << 10;
+const MAX_ANSWER_ROUTE_COUNT: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct RouteSearch {
     search_count: usize,
+    asked_count: usize,
 }
 
 impl RouteSearch {
@@ -31,31 +32,28 @@ impl RouteSearch {
             return;
         }
         self.search_count += 1;
-        let mut unlisted_keys = Vec::new();
-        for key in keys {
-            let route = context.find_route(&key);
+        for key in &keys {
+            let route = context.find_route(key);
             let member = route.map(|route| route.nodes[self.search_count % route.nodes.len()]);
-            if context.get_directory().find_route(&key).is_none() {
-                unlisted_keys.push(key.clone());
-            }
-            member.into_iter().for_each(|node| send_query(node, &key, context));
+            member.into_iter().for_each(|node| send_query(node, key, context));
         }
-        if let Some(key) = unlisted_keys.get(self.search_count % unlisted_keys.len().max(1)) {
-            self.list_next_nodes(context)
+        // The members may be down, so other nodes are asked too. The hash pairs each key with every node.
+        let key = &keys[xxh3_64(&self.search_count.to_le_bytes()) as usize % keys.len()];
+        let is_listed = context.get_directory().find_route(key).is_some();
+        for _ in 0..if is_listed { 1 } else { SEARCHED_NODES_PER_TICK } {
+            self.take_next_node(context)
                 .into_iter()
                 .for_each(|node| send_query(node, key, context));
         }
     }
 
-    /// Returns the next nodes of a cycle through the node list.
-    fn list_next_nodes(&self, context: &NodeContext) -> Vec<NodeId> {
+    /// Returns the next node of a cycle through the node list.
+    fn take_next_node(&mut self, context: &NodeContext) -> Option<NodeId> {
         let entries = context.get_directory().iter_nodes();
-        let listed = entries.filter(|entry| entry.state != NodeState::Removed);
-        let node_count = listed.clone().count();
-        let position =
-            context.get_own_id().0 as usize + self.search_count * SEARCHED_NODES_PER_TICK;
-        let nodes = listed.map(|entry| entry.info.id).cycle().skip(position % node_count.max(1));
-        nodes.take(SEARCHED_NODES_PER_TICK.min(node_count)).collect()
+        let mut listed = entries.filter(|entry| entry.state != NodeState::Removed);
+        self.asked_count += 1;
+        let position = context.get_own_id().0 as usize + self.asked_count;
+        Some(listed.nth(position.checked_rem(listed.clone().count())?)?.info.id)
     }
 }
 
@@ -68,6 +66,9 @@ fn send_query(node: NodeId, key: &Bytes, context: &mut NodeContext) {
 }
 
 /// Sends `source` the routes of the local replicas from `key` on, if that of `key` is later than `known_number`.
+///
+/// A source without any route for `key` gets them in any case, because `key` may be in a stalled range, and another that it
+/// needs may be here.
 pub(super) fn answer_query(
     source: NodeId,
     key: Bytes,
@@ -76,17 +77,13 @@ pub(super) fn answer_query(
     context: &mut NodeContext,
 ) {
     let range = ranges.find_id_by_key(&key).and_then(|id| ranges.find(id));
-    if range.map(|range| range.get_epoch().route_number) <= known_number {
+    if known_number.is_some() && range.map(|range| range.get_epoch().route_number) <= known_number {
         return;
     }
-    let (mut routes, mut key_bytes) = (Vec::new(), 0);
-    for range in ranges.iter_from_key(key) {
-        let route = Route::from_epoch(range.get_epoch());
-        key_bytes += 1 + route.interval.start.len();
-        routes.push(route);
-        if key_bytes >= MAX_ANSWER_KEY_BYTES {
-            break;
-        }
-    }
+    let earlier = ranges
+        .iter_from_key(Bytes::new())
+        .take_while(|range| !range.get_epoch().interval.ends_after(&key));
+    let listed = ranges.iter_from_key(key.clone()).chain(earlier).take(MAX_ANSWER_ROUTE_COUNT);
+    let routes = listed.map(|range| Route::from_epoch(range.get_epoch())).collect();
     send_to_node(source, RelayedMessage::RouteHints(routes), context);
 }

@@ -38,7 +38,7 @@ pub(crate) enum RelayedMessage {
     AnnounceAddress(String),
     /// The seed's answer: the addresses that nodes have recently announced to it.
     AddressHints(Vec<(NodeId, String)>),
-    /// Asks for `RouteHints`, if the receiver has a replica of `key` whose route is later than `known_number`.
+    /// Asks for `RouteHints`, unless `known_number` is set and the receiver has no later route for `key`.
     FindRoutes {
         key: Bytes,
         known_number: Option<EpochNumber>,

@@ -75,6 +75,16 @@ fn listed_member_without_a_replica_of_the_configuration_log_polls_the_directory(
     assert_ne!(poll_count, 0);
 }
 
+fn create_twelve_node_scenario(script: &[Script], duration_ms: u64) -> Scenario {
+    Scenario {
+        replica_count: 3,
+        machine_regions: (0..12).map(|index| index / 4).collect(),
+        initial_node_count: 12,
+        duration_us: duration_ms * 1000,
+        ..create_idle_scenario(LEADER, script)
+    }
+}
+
 /// Runs `script` on 12 nodes, of which 1, 5 and 9 hold the configuration log and stop at `outage_ms`. Then it requires that
 /// a key on each side of `key-01` can be read through all other nodes, and returns the count of their queries for routes.
 fn assert_served_without_configuration_log(script: &[Script], outage_ms: u64) -> u64 {
@@ -85,13 +95,7 @@ fn assert_served_without_configuration_log(script: &[Script], outage_ms: u64) ->
         let read = Action::Send(node, Request::Get(key.into()));
         script.push(create_script(outage_ms + 8_000, read));
     }
-    let report = run_passing_scenario(Scenario {
-        replica_count: 3,
-        machine_regions: (0..12).map(|index| index / 4).collect(),
-        initial_node_count: 12,
-        duration_us: (outage_ms + 15_000) * 1000,
-        ..create_idle_scenario(LEADER, &script)
-    });
+    let report = run_passing_scenario(create_twelve_node_scenario(&script, outage_ms + 15_000));
     for read in report.scripted_requests.iter().filter(|read| read.time_us > outage_ms * 1000) {
         assert!(read.latency_us.is_some(), "Liveness at {} us: {read:?}", read.time_us);
     }
@@ -110,4 +114,46 @@ fn move_that_the_configuration_log_has_not_recorded_is_found() {
     let outages_ms = (3_500..8_000).step_by(250);
     let counts = outages_ms.map(|time_ms| assert_served_without_configuration_log(&split, time_ms));
     assert_ne!(counts.sum::<u64>(), 0);
+}
+
+#[test]
+fn stalled_range_does_not_hide_the_route_of_another() {
+    // The key `key-00` is on nodes 2, 6 and 10, and `key-02` on 3, 7 and 11.
+    let read = Action::Send(NodeId(4), Request::Get("key-02".into()));
+    let script = [
+        send_command(3_000, 2, create_split("key-01")),
+        inject_fault(9_000, &[1, 5, 9, 2, 6, 10], NodeFault::Kill, 14_000),
+        inject_fault(9_000, &[3, 4, 7, 8, 11, 12], NodeFault::Kill, 1_000),
+        send_reads(11_000..20_000, 4),
+        create_script(15_010, read),
+    ];
+    let report = run_passing_scenario(create_twelve_node_scenario(&script, 24_000));
+    let mut reads = report.scripted_requests.iter().filter(|read| read.time_us > 11_000_000);
+    assert!(reads.all(|read| read.latency_us.is_some() == (read.time_us == 15_010_000)));
+}
+
+#[test]
+fn unrecorded_move_is_found_while_the_former_members_are_down() {
+    let mut found_count = 0;
+    for outage_ms in (3_500..5_000).step_by(250) {
+        let read_key = |node| {
+            create_script(
+                outage_ms + 8_000,
+                Action::Send(NodeId(node), Request::Get("key-02".into())),
+            )
+        };
+        let script = [
+            send_command(3_000, 2, create_split("key-01")),
+            inject_fault(outage_ms, &[1, 5, 9], NodeFault::Kill, 14_000),
+            inject_fault(outage_ms + 1_000, &[2, 6, 10], NodeFault::Kill, 13_000),
+            [3, 4, 7, 8, 11, 12].map(read_key).concat(),
+        ];
+        let report = run_passing_scenario(create_twelve_node_scenario(&script, outage_ms + 15_000));
+        let reads = report.scripted_requests.iter().filter(|read| read.time_us > 8_000_000);
+        let result_count = reads.filter(|read| read.latency_us.is_some()).count();
+        // The range is either still on the stopped nodes, or serves through every other.
+        assert!(result_count % 6 == 0, "Liveness at outage_ms {outage_ms}: {result_count} results");
+        found_count += result_count;
+    }
+    assert_ne!(found_count, 0);
 }
