@@ -1,6 +1,7 @@
 """Faults and operator actions on a local cluster, all inside the documented fault model."""
 
 import asyncio
+import contextlib
 import json
 import random
 import shutil
@@ -13,6 +14,8 @@ from kv_audit.command_line import CommandLine
 from kv_audit.leases import LeaseProbe
 
 PROTOCOLS = ["multi-paxos", "leaderless", "leaderless-timestamp"]
+STALLED_SYNC_MS = 10_000
+MAJORITY_TIMEOUT_S = 4
 
 
 class FaultSchedule:
@@ -60,6 +63,7 @@ class FaultSchedule:
             await inject_fault()
             await self.cli.run_command("fault", "heal")
             await asyncio.sleep(self.rng.uniform(0, 3))
+        await self.restart_stalled_majority()
         await self.restore_health()
 
     def choose_nodes(self, max_count: int) -> list[int]:
@@ -140,6 +144,26 @@ class FaultSchedule:
         await asyncio.sleep(3)
         await self.cli.run_command("fault", "kill", *self.node_ids)
         await self.cli.run_command("fault", "heal")
+        await self.cli.run_command("fault", "start", *self.node_ids)
+
+    async def restart_stalled_majority(self) -> None:
+        """Stalls the syncs of three regions, kills the cluster, and restarts those regions first.
+
+        They close the epochs alone, so a write is lost if it was acknowledged without a durable
+        vote of one of them. A node sends no frame after 1 s of a sync, which ends that window.
+        """
+        await self.restore_health()
+        regions = self.choose_regions(3)
+        for region in regions:
+            await self.cli.run_command("fault", "slow-disk", region, STALLED_SYNC_MS)
+        await asyncio.sleep(1)
+        await self.cli.run_command("fault", "kill", *self.node_ids)
+        await self.cli.run_command("fault", "heal")
+        await self.cli.run_command("fault", "start", *regions)
+        # A range that was moving a replica may need the other regions.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAJORITY_TIMEOUT_S):
+                await self.clients.require_progress(regions)
         await self.cli.run_command("fault", "start", *self.node_ids)
 
     async def isolate_regions(self, count: int) -> None:
