@@ -16,7 +16,8 @@ const NOTICE_EXCESS_US: u64 = 300_000;
 const SLOW_EXCESS_US: u64 = 1_200_000;
 /// How long a node stays slow after the last such excess. The hold doubles with each relapse.
 const MIN_HOLD_US: u64 = 10_000_000;
-const MAX_HOLD_US: u64 = 320_000_000;
+/// A hold outlasts its cause by up to this time, during which the node's ranges tolerate one failure fewer.
+const MAX_HOLD_US: u64 = 40_000_000;
 /// A node that becomes slow within this time after a hold has relapsed: the load has shown that the cause remains. A
 /// later stall is a fault of its own.
 const RELAPSE_WINDOW_US: u64 = 30_000_000;
@@ -100,6 +101,17 @@ mod tests {
             (meter.slow_until_us - now_us) / 1_000_000
         });
         assert_eq!(holds_s, [10, 20, 40, 10]);
+    }
+
+    #[test]
+    fn hold_ends_40_s_after_the_last_stall_despite_many_relapses() {
+        let (mut meter, mut last_stall_us) = (StallMeter::default(), 0);
+        for _ in 0..8 {
+            let start_us = meter.slow_until_us;
+            last_stall_us = stall_until_slow(&mut meter, start_us);
+        }
+        assert!(meter.is_slow(last_stall_us + 39_000_000));
+        assert!(!meter.is_slow(last_stall_us + 40_000_000));
     }
 
     #[test]
