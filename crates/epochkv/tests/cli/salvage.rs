@@ -265,11 +265,21 @@ async fn salvage_needs_one_more_directory_beside_an_invalid_last_frame() {
 /// A new cluster would answer "not found", and its node would remove the files that it has set aside.
 #[tokio::test]
 async fn init_is_refused_on_a_node_whose_log_is_unreadable() {
+    check_init_is_refused(&[HEADER_OFFSET, FIRST_BATCH_OFFSET]).await;
+}
+
+#[tokio::test]
+async fn init_is_refused_on_a_node_whose_segment_header_is_damaged() {
+    check_init_is_refused(&[HEADER_OFFSET]).await;
+}
+
+async fn check_init_is_refused(damaged_offsets: &[usize]) {
     let runner = Runner::start(1).await;
     runner.run_line("put a 1", 0);
     runner.run_line("fault kill 1", 0);
-    damage_log(&runner, 1, HEADER_OFFSET);
-    damage_log(&runner, 1, FIRST_BATCH_OFFSET);
+    for &offset in damaged_offsets {
+        damage_log(&runner, 1, offset);
+    }
     for _ in 0..2 {
         runner.run_line("fault start 1", 0);
         runner.run_line("cluster init", 3).assert_error_contains("salvage");

@@ -178,7 +178,9 @@ fn node_that_is_added_after_its_loss_is_recorded_as_lost() {
 
 #[test]
 fn move_under_load_fetches_no_command_and_redirects_no_client_request() {
-    for protocol in [LEADER, PinnedProtocol::Dependency, PinnedProtocol::Timestamp] {
+    let protocols = [LEADER, PinnedProtocol::Dependency, PinnedProtocol::Timestamp];
+    let cases = protocols.iter().flat_map(|protocol| [(protocol, false), (protocol, true)]);
+    for (protocol, has_follow_up_reads) in cases {
         // The requests at node 1 wait for the closing, and then go to node 6, which gets that from its donor.
         let script = [
             create_script(START_MS, Action::AddNode),
@@ -192,8 +194,7 @@ fn move_under_load_fetches_no_command_and_redirects_no_client_request() {
                 std::array::from_fn(|target| if source == target { 200 } else { 100_000 })
             }),
             max_sync_us: 10_000,
-            // A read that is sent to node 6 just before its closing is rightly redirected by node 1.
-            has_follow_up_reads: false,
+            has_follow_up_reads,
             ..create_idle_scenario(protocol.clone(), &script)
         };
         let report = run_scenario(scenario, false);
@@ -205,6 +206,8 @@ fn move_under_load_fetches_no_command_and_redirects_no_client_request() {
             "{protocol:?}"
         );
         // The configuration log moves too, and its old leader redirects the records of the two epochs.
-        assert!(report.load_counters.get_count("redirect") <= 2, "{protocol:?}");
+        // A follow-up read that is sent to node 6 just before its closing is rightly redirected by node 1.
+        let redirect_count = report.load_counters.get_count("redirect");
+        assert!(has_follow_up_reads || redirect_count <= 2, "{protocol:?}");
     }
 }
