@@ -77,7 +77,7 @@ fn read_file(directory: &MemoryFileSystem, name: &str) -> Option<Vec<u8>> {
 #[derive(Debug, Default)]
 pub(crate) struct Disk {
     pub data: MemoryFileSystem,
-    /// The boots that have run on `data`, or on a directory from which it or one of its segments was copied.
+    /// The boots that have run on `data`, or on the directory that it is a copy of, and those that a restored segment records.
     pub boots: Vec<BootId>,
     pub marker: MemoryFileSystem,
     /// The marker directory of another machine on which the node has run since its last damage.
@@ -184,11 +184,15 @@ impl Disk {
     /// Replaces the file `name` by its copy in `backup`. Returns `None` if there is no such copy.
     fn restore_file(&mut self, name: &str, backup: Option<DirectoryCopy>) -> Option<()> {
         let DirectoryCopy { data, boots } = backup?;
-        self.replace_file(name, Some(read_file(&data, name)?));
-        // A segment from before an erasure or a rollback continues the log that the backup's boots wrote.
+        let content = read_file(&data, name)?;
+        // A segment from before an erasure or a rollback continues the log of the backup's boots that it records.
         if name.ends_with(".segment") {
-            self.boots.extend(boots);
+            self.boots.extend(boots.into_iter().filter(|boot| {
+                let encoded_boot = postcard::to_stdvec(boot).expect("a BootId is serializable");
+                find_bytes(&content, &encoded_boot).is_some()
+            }));
         }
+        self.replace_file(name, Some(content));
         Some(())
     }
 

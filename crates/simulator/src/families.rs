@@ -5,6 +5,8 @@
 
 mod syncs_and_leases;
 
+use epochkv_node::ClusterVersion;
+
 use crate::random::Random;
 use crate::{FaultKind, NetworkFault, NodeFault, OperationKind, OperatorCommand, Scenario};
 
@@ -30,6 +32,8 @@ pub enum Family {
     LateCommands,
     /// Moves that are refused, interrupted or abandoned late, and the removal of their targets.
     AbandonedMoves,
+    /// The default scenarios, each with an upgrade from cluster version 2.
+    OldestUpgrade,
 }
 
 impl Scenario {
@@ -46,6 +50,11 @@ impl Scenario {
             Family::Streams => Self::draw_replicated(seed).with_shared_streams(random),
             Family::LateCommands => Self::draw_replicated(seed).with_late_commands(random),
             Family::AbandonedMoves => Self::draw_replicated(seed).with_abandoned_moves(random),
+            Family::OldestUpgrade => Self {
+                is_upgrade: true,
+                old_version: ClusterVersion::OLDEST_RUNNING,
+                ..Self::from_seed(seed)
+            },
         }
     }
 

@@ -12,9 +12,6 @@ use crate::{Failure, FailureKind, Scenario};
 const PRESSURE_PROBABILITY: f64 = 0.1;
 /// An upper bound of what one write stores beside its value and a previous value.
 const WRITE_OVERHEAD_BYTES: u64 = 256;
-/// The most writes without a result that the small `max_pending_bytes` must admit within the 60 s of the final retries.
-/// With the longest delays, it admits 5 large writes per second.
-const MAX_OPEN_WRITE_COUNT: usize = 250;
 
 impl Scenario {
     /// Applies [`Self::with_memory_pressure`] to some seeds.
@@ -86,19 +83,12 @@ impl Simulation {
     }
 
     /// Restarts the nodes with the default `max_data_bytes`, as an operator would, so that the final writes have room.
-    /// Above [`MAX_OPEN_WRITE_COUNT`] they also get the default `max_pending_bytes`.
     pub(crate) fn lift_data_limit(&mut self) -> Result<(), Failure> {
-        let Settings { max_data_bytes, max_pending_bytes, .. } = Settings::default();
-        let has_backlog = self.clients.unsettled_writes.len() > MAX_OPEN_WRITE_COUNT;
-        self.counters.add_count("sim_write_window_lifted", has_backlog.into());
+        let max_data_bytes = Settings::default().max_data_bytes;
         for index in
             self.list_machines(|machine| machine.config.settings.max_data_bytes < max_data_bytes)
         {
-            let settings = &mut self.machines[index].config.settings;
-            settings.max_data_bytes = max_data_bytes;
-            if has_backlog {
-                settings.max_pending_bytes = max_pending_bytes;
-            }
+            self.machines[index].config.settings.max_data_bytes = max_data_bytes;
             if self.machines[index].process.is_some() {
                 self.kill_process(index)?;
                 self.start_process(index)?;
