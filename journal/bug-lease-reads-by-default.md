@@ -8,8 +8,8 @@ monotonic clocks differed in rate by over 25%. The simulator shows it when two h
 **Cause.** A lease replaces a message from a majority by a bound on elapsed time. A leader that hears only from nodes with stopped clocks gets the same inputs whether 1 ms or
 3 s have passed, so no count of further clocks below a majority excludes this. A majority is a quorum read.
 
-**Fix.** The default is `"quorum"`. `"lease"` stays as a setting. Local clusters set it: all their nodes read one kernel's clock, so no lease can outlast its grant. That keeps
-every process test of leases, the audit and the benchmarks as they were. Scripted schedules set it too.
+**Fix.** The default is `"quorum"`. `"lease"` stays as a setting. Local clusters have the default too. The process tests of leases, the audit's odd seeds, the demo,
+the benchmark scripts and the scripted schedules ask for `"lease"`.
 
 **Mixed clusters.** Only a leader consults the setting. Every member honours its grants and answers clock probes whatever its own setting, so a leader of `2370959` keeps valid leases among
 upgraded members. In one rolling upgrade of five processes with default settings, the leader was cut off with one other node after each step. The old leader answered from

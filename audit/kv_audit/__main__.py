@@ -22,6 +22,7 @@ from kv_audit.metrics import EventMonitor
 COVERAGE_TIMEOUT_S = 90
 THREAD_SETTING = "runtime.thread_toggle_ms=700"
 OVERLAY_SETTING = "overlay_width=1"
+LEASE_SETTING = "reads=lease"
 KEYS_PER_STREAMED_RANGE = 4
 
 
@@ -86,8 +87,9 @@ async def finish_run(cli: CommandLine, clients: Clients) -> None:
 
 
 def list_settings(options: argparse.Namespace) -> list[str]:
-    """Returns the nodes' settings. An odd seed adds the threads and relays of a large cluster."""
-    return [*([THREAD_SETTING, OVERLAY_SETTING] if options.seed % 2 else []), *options.set]
+    """Returns the nodes' settings. An odd seed adds lease reads, extra threads and relays."""
+    settings = [LEASE_SETTING, THREAD_SETTING, OVERLAY_SETTING] if options.seed % 2 else []
+    return [*settings, *options.set]
 
 
 def list_required_events(options: argparse.Namespace) -> list[str]:

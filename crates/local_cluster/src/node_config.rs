@@ -1,7 +1,7 @@
 //! Generates the configuration file of a local node.
 
 use epochkv_api::NodeId;
-use epochkv_node::{ReadMode, SIMULATED_HOST_PREFIX};
+use epochkv_node::SIMULATED_HOST_PREFIX;
 use epochkv_server::config::{Seed, ServerConfig};
 use epochkv_server::machine;
 use epochkv_server::security::{TOKEN_FILE_NAME, TlsFiles};
@@ -41,8 +41,6 @@ pub fn render_config(state: &ClusterState, layout: &Layout, node: NodeId) -> Res
     set_field(&mut table, "seeds", seeds)?;
     set_field(&mut table, "listen", state.get_addresses(node))?;
     set_field(&mut table, "settings.max_data_bytes", data_limit.max(MIN_DATA_LIMIT))?;
-    // All nodes read one kernel's clock, so no lease can outlast its grant.
-    set_field(&mut table, "settings.reads", ReadMode::Lease)?;
     set_field(&mut table, "fault_injection", state.get_rules(node))?;
     if state.has_tls {
         let directory = layout.get_credentials_directory();

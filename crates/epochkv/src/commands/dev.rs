@@ -28,7 +28,7 @@ pub struct Arguments {
     /// The first of four ports per node; 0 selects free ports [default: 7000]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
-    /// Change a setting of every node, such as reads=quorum or runtime.flush_interval_us=1000
+    /// Change a setting of every node, such as reads=lease or runtime.flush_interval_us=1000
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
     /// Use TLS and tokens, with generated credentials

@@ -10,11 +10,12 @@ use futures::future::join_all;
 use crate::common;
 use crate::scenario::load::create_put;
 use crate::scenario::recorder::Recorder;
-use crate::scenario::{NODES, Protocol, REGIONS, TestCluster};
+use crate::scenario::{self, NODES, Protocol, REGIONS, TestCluster};
 
 const LEADER: NodeId = NODES[0];
 /// The leader and its nearest node, whose clock confirms the lease. Without it, reads use no lease.
 const ISOLATED_NODES: [NodeId; 2] = [LEADER, NODES[1]];
+const LEASE_READS: &[&str] = &["reads=lease"];
 
 /// What happens to the leader.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,10 +28,10 @@ enum LeaderFault {
 }
 
 /// Writes elsewhere during `fault`, and reads through the old leader as soon as it runs.
-async fn check_reads_of_replaced_leader(fault: LeaderFault) {
+async fn check_reads_of_replaced_leader(fault: LeaderFault, overrides: &[&str]) {
     use LeaderFault::*;
     let topology = Some(Topology::create_delmora());
-    let options = ClusterOptions { topology, ..common::create_options(5) };
+    let options = ClusterOptions { topology, ..scenario::create_options(5, overrides) };
     let (cluster, load) = TestCluster::start_loaded(options, Protocol::MultiPaxos).await;
     let (recorder, key, leader) =
         (load.get_recorder(), Bytes::from("key"), cluster.connect_node(LEADER));
@@ -69,29 +70,35 @@ async fn check_reads_of_replaced_leader(fault: LeaderFault) {
 
 #[tokio::test]
 async fn resumed_lease_leader_gives_no_stale_read() {
-    check_reads_of_replaced_leader(LeaderFault::Pause).await;
+    check_reads_of_replaced_leader(LeaderFault::Pause, LEASE_READS).await;
 }
 
 #[tokio::test]
 async fn resumed_lease_leader_gives_no_stale_read_in_a_minority() {
-    check_reads_of_replaced_leader(LeaderFault::IsolateAndPause).await;
+    check_reads_of_replaced_leader(LeaderFault::IsolateAndPause, LEASE_READS).await;
 }
 
 #[tokio::test]
 async fn isolated_lease_leader_gives_no_stale_read() {
-    check_reads_of_replaced_leader(LeaderFault::Isolate).await;
+    check_reads_of_replaced_leader(LeaderFault::Isolate, LEASE_READS).await;
 }
 
 #[tokio::test]
 async fn restarted_leader_gives_no_stale_read() {
-    check_reads_of_replaced_leader(LeaderFault::Kill).await;
+    check_reads_of_replaced_leader(LeaderFault::Kill, LEASE_READS).await;
+}
+
+#[tokio::test]
+async fn resumed_leader_gives_no_stale_quorum_read_in_a_minority() {
+    check_reads_of_replaced_leader(LeaderFault::IsolateAndPause, &[]).await;
 }
 
 #[tokio::test]
 async fn leader_follows_the_writers_and_returns_after_a_restart() {
     let topology = Some(Topology::create_delmora());
     let cluster =
-        TestCluster::start(ClusterOptions { topology, ..common::create_options(5) }).await;
+        TestCluster::start(ClusterOptions { topology, ..scenario::create_options(5, LEASE_READS) })
+            .await;
     let recorder = Recorder::new();
     for index in [2, 3] {
         let node = NODES[index];

@@ -11,10 +11,14 @@ use tempfile::TempDir;
 
 use crate::common;
 use crate::scenario::recorder::Recorder;
-use crate::scenario::{NODES, Protocol, REGIONS, TestCluster};
+use crate::scenario::{self, NODES, Protocol, REGIONS, TestCluster};
 
 /// The leader's round trip to every node but the second.
 const MAJORITY_ROUND_TRIP: Duration = Duration::from_millis(200);
+
+fn create_lease_options() -> ClusterOptions {
+    scenario::create_options(5, &["reads=lease"])
+}
 
 /// Starts a cluster whose leader, node 1, has only node 2 nearby.
 async fn start_cluster(options: ClusterOptions) -> TestCluster {
@@ -38,7 +42,7 @@ async fn is_read_local(cluster: &TestCluster) -> bool {
 async fn start_cluster_without_leases(directory: &TempDir, sed_script: &str) -> TestCluster {
     // Another process writes the script, because a descriptor that a concurrent test inherits would keep it from being
     // executed.
-    let (binary, options) = (directory.path().join("wrapper"), common::create_options(5));
+    let (binary, options) = (directory.path().join("wrapper"), create_lease_options());
     let script = format!(
         "#!/bin/sh\nsed -i '{sed_script}' \"$3\" && exec '{}' \"$@\"",
         options.binary.display()
@@ -48,12 +52,16 @@ async fn start_cluster_without_leases(directory: &TempDir, sed_script: &str) -> 
     assert!(command.status().unwrap().success());
 
     let cluster = start_cluster(ClusterOptions { binary, ..options }).await;
+    assert_no_read_is_local(&cluster).await;
+    cluster
+}
+
+async fn assert_no_read_is_local(cluster: &TestCluster) {
     for read_index in 0..20 {
-        assert!(!is_read_local(&cluster).await, "read {read_index} has relied on a lease");
+        assert!(!is_read_local(cluster).await, "read {read_index} has relied on a lease");
     }
     let key = "key".into();
     assert!(cluster.connect_node(NODES[0]).read(&Recorder::new(), &key).await.is_some());
-    cluster
 }
 
 #[tokio::test]
@@ -63,7 +71,7 @@ async fn containers_on_one_kernel_confirm_no_lease_read() {
 
 #[tokio::test]
 async fn default_settings_confirm_no_lease_read() {
-    start_cluster_without_leases(&TempDir::new().unwrap(), "/^reads = /d").await;
+    assert_no_read_is_local(&start_cluster(common::create_options(5)).await).await;
 }
 
 #[tokio::test]
@@ -80,6 +88,6 @@ async fn leader_without_host_uses_no_lease_and_reports_it() {
 
 #[tokio::test]
 async fn simulated_hosts_confirm_lease_reads() {
-    let cluster = start_cluster(common::create_options(5)).await;
+    let cluster = start_cluster(create_lease_options()).await;
     common::wait_until("a read is local", async || is_read_local(&cluster).await).await;
 }

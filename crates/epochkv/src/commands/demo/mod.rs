@@ -42,6 +42,8 @@ async fn run_demo_workload() -> Result<ExitStatus> {
         binary: std::env::current_exe()?,
         node_count: Some(NODE_COUNT),
         topology: Some(topology),
+        // The demo shows a leader's local reads. Its nodes share one kernel's clock, and hold only its own data.
+        overrides: vec!["reads=lease".to_owned()],
         ..ClusterOptions::default()
     };
     let cluster = LocalCluster::start(options).await.context("cannot start the local cluster")?;
