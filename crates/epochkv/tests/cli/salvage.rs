@@ -265,15 +265,19 @@ async fn salvage_needs_one_more_directory_beside_an_invalid_last_frame() {
 /// A new cluster would answer "not found", and its node would remove the files that it has set aside.
 #[tokio::test]
 async fn init_is_refused_on_a_node_whose_log_is_unreadable() {
-    check_init_is_refused(&[HEADER_OFFSET, FIRST_BATCH_OFFSET]).await;
+    check_init_is_refused(&[HEADER_OFFSET, FIRST_BATCH_OFFSET], "salvage").await;
 }
 
+/// The frames give the header's fields again, so the node keeps its cluster and its data.
 #[tokio::test]
 async fn init_is_refused_on_a_node_whose_segment_header_is_damaged() {
-    check_init_is_refused(&[HEADER_OFFSET]).await;
+    let runner = check_init_is_refused(&[HEADER_OFFSET], "already belongs to a cluster").await;
+    let directory = runner.cluster.get_layout().get_data_directory(NodeId(1));
+    let report = runner.run_json(format!("salvage {} -o backup", directory.display()), 1);
+    assert_eq!(report["key_count"], 1, "{report}");
 }
 
-async fn check_init_is_refused(damaged_offsets: &[usize]) {
+async fn check_init_is_refused(damaged_offsets: &[usize], expected_error: &str) -> Runner {
     let runner = Runner::start(1).await;
     runner.run_line("put a 1", 0);
     runner.run_line("fault kill 1", 0);
@@ -282,7 +286,8 @@ async fn check_init_is_refused(damaged_offsets: &[usize]) {
     }
     for _ in 0..2 {
         runner.run_line("fault start 1", 0);
-        runner.run_line("cluster init", 3).assert_error_contains("salvage");
+        runner.run_line("cluster init", 3).assert_error_contains(expected_error);
         runner.run_line("fault kill 1", 0);
     }
+    runner
 }
