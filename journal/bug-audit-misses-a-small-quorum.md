@@ -13,4 +13,4 @@ epoch without the other two. The audit slowed down all disks alike, and restarte
 
 **Test.** With that fault alone, seeds 1 and 2 both fail on the mutant: a node of the other regions stops with "the closing drops ..., which has executed".
 
-**Cost.** About 6 s per round, and one more wait for health.
+**Cost.** 11 s of a run of 435 s, on a debug build and an overloaded machine. That run had no violation in 470,740 attempts.

@@ -5,16 +5,35 @@ or need a note; they judged the others as strict or stricter.
 
 | Check | Change | Verdict | State |
 |---|---|---|---|
-| The simulator's final retries (`b4018e0`) | One deadline again, instead of one per 64 writes. With a data limit and over 250 open writes, the nodes also get the default `max_pending_bytes`. | Stricter in most runs, and weaker in those | To restore |
+| The simulator's final retries (`b4018e0`) | One deadline again, instead of one per 64 writes. With a data limit and over 250 open writes, the nodes also get the default `max_pending_bytes`. | Stricter in most runs, and weaker in those. The nodes keep their small `max_pending_bytes` again. | Restored |
 | `check_complete_votes`, `record_damage` and `recover_copy` (`b4018e0`) | They skip a set below a majority, read unobserved copies, and retry a downgraded node with the latest release. | Slightly weaker; each ends a false alarm | Kept |
-| `check_foreign_boot` (`3ab2d06`), which is new in this release | A restored segment brings all boots of its backup back. | Narrowly weaker than its first form. Adding only the boots that wrote the segment would be as strict. | To tighten |
+| `check_foreign_boot` (`3ab2d06`), which is new in this release | A restored segment brings all boots of its backup back. | Narrowly weaker than its first form. It now brings back only the backup's boots that the segment records. A checkpoint lists the log's earlier boots, so its writers alone would be too few. | Tightened |
 | `empty_node_joins_through_another_node_if_its_seed_is_down_or_empty` | Replaced by two tests, because it required the cause of [a bug](bug-empty-node-identity.md) | Stricter on safety, and weaker on availability | Kept |
 | The dashboard's `full disk` | It waits for the gossip, and keeps its assertions. | The gossip may take 60 s | Kept |
-| `.ci/suites/mutants` (`ad5322e`, `2b17758`) | A script's node error or wrong response also catches a mutant, as a seed's does. | Slightly weaker; the second commit is unchecked | Kept |
+| `.ci/suites/mutants` (`ad5322e`, `2b17758`) | A script's node error or wrong response also catches a mutant, as a seed's does. | Slightly weaker. The second commit is sound: `Response` is a safety failure, which a seed always counted, and the scripts pass without a mutant. | Kept |
 | `removal_without_a_selected_record_leaves_its_trace` | It passes `--repeat-version-2`, because an empty removal's trace [was a bug](bug-empty-removal-expired-ids.md). | Weaker without that option | Kept |
 | The simulator's operator | It always accepted dropped frames. | No seed covered a plain confirmation | Restored |
 | The simulator's removals | They did not send the command line's new step. | Weaker in effect | Restored |
 | `copy_in_dependency_order_is_one_point_of_the_history`, `node_that_only_its_peers_reach_is_not_declared_lost` | A shorter delay; a shorter expected text | Weaker | Restored |
+
+## Later verdicts
+
+Another model, which had written none of these changes, read each one. It also ran the test unless the row says "read only".
+
+| Commit | Change | Verdict | State |
+|---|---|---|---|
+| `c63baa2` | A script tries four seeds. | As strict. Each run that names node 1 has the old assertions and the old limit, and at least one must name it. | Kept |
+| `d8a34f0` | The salvage test's ring has a failure timeout of 60 s. | As strict. The assertions are unchanged, and a recovery could only merge the tails that the salvage must combine. No three members of the ring reach each other, so no recovery is promised there. | Kept |
+| `48fa65f` | The test of a move sends no follow-up reads. | Weaker: less load. It now runs with and without them. Only the bound on redirects needs their absence, because such a read may rightly be redirected. | Restored |
+| `574b43f` | The test of `cluster init` also damages the first batch. | Weaker: no test had a start with a damaged header alone. One does again. The node now reads that segment, so the refusal names its cluster instead of `salvage`, and the test requires its key too. | Restored |
+| `fff3d02` | A stall catches `disjoint-copyset-never-polls`; rare mutants name a family; the first step limit is 0. | Sound (read only). That mutant only omits a poll, so it cannot give a wrong answer, and the suite requires the seed to pass without it. An undecided history still gets the two old higher limits. | Kept |
+| `ebb46bc` | Half of the upgrade seeds start at version 3. | Weaker for version 2. The family `oldest-upgrade` adds 3,000 default scenarios from version 2. The other families keep their halves. | Restored |
+| `d1338b3` | The upgrade tests run from both earlier releases. | Stricter (read only). Every case of version 2 remains, with exact versions in its messages. | Kept |
+| `6c0f100` | The refusal of a version 3 directory names version 3. | As strict (read only). It expects one exact version, that of the first record above the supported one. | Kept |
+| `5b8877d` | The simulator's suite no longer requires `sim_history_undecided`. | As strict. `undecided_search_is_repeated_until_it_has_the_right_verdict` requires one repeated search and both verdicts, whatever the seeds reach. | Kept |
+| `1d496a1` | A Redis key with a held refusal is released later. | The old test required the bug: a write overtook that refusal. The new one requires the order, and still the release (read only). | Kept |
+| `ee093c8` | An overlay has 22 neighbors instead of 21. | As strict. It is an exact count, the second relay is one more link, and a new test checks both relays of every pair. | Kept |
+| `8b1e37d` | Local clusters set `reads = "lease"`. | Weaker: few process tests had the default, and `dev` had leases unasked. Local clusters now have the default. Leases run under faults in `leaders` and in the audit's odd seeds, of which CI runs one. The simulator's seeds draw both modes. | Restored |
 
 ## Leads that were examined
 
