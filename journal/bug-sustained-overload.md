@@ -20,7 +20,9 @@ lasts for up to 11 s after the overload. After an outage of the configuration lo
 
 - Ignoring the slowest peer also for failure timeouts: a returned node that was busy catching up was removed again.
 - At most four policy switches per second and node. In `switches_sustain_overload.py` that kept 4,000 ranges on Virginia's overloaded
-  leaders: 39% of the last requests failed, against 4% for the unfixed build beside it. Switches can also end an overload.
+  leaders: 39% of the last requests failed, against 4% for the unfixed build beside it. Switches can also end an overload, so the limit now
+  follows the median of the peers. The ranges then switch within the run, but 39% failed against 21% beside it, in one run. The builds also differed
+  in other fixes and in their code generation units, so the cause of that difference is unknown.
 
 **Tests.** `simulator/tests/sustained_overload.rs` models the CPU time. Its load is served before the trigger, which separates the
 trigger from a plain lack of CPU time. With the backoff and the check of the peers turned off, 5 s at a quarter of the CPU time cause 240
@@ -40,7 +42,7 @@ link-time optimization, and the machine used 41 GB in all. Compilers and simulat
 |---|---|---|---|
 | Before | Not measured: `cluster status` shared the nodes' cores, and reached no node | 38 s, measured in the same way | None |
 | During the work, two runs | 9 and 10 s | 17 and 21 s | In both runs. The second also failed requests before any fault. |
-| With the first limit on the policy, and otherwise final | 23 s | 21 s | None |
+| With the first limit on the policy | 23 s | 21 s | None |
 
 Two further runs were stopped to free the cores. In the last run, single intervals of 5 s failed up to all requests until 55 s after the overload. The sampled nodes had few
 switches and redirects then, so the probable cause is the other work. The unfixed build recovered too, so this check shows no gain.

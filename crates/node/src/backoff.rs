@@ -9,8 +9,8 @@ const NORMAL_DELAY_US: u64 = 30_000;
 pub(crate) const MAX_FACTOR: u64 = 8;
 /// The time constant with which the delay is forgotten. The work that was put off must not all be due at once.
 const DECAY_DURATION_US: u64 = 5_000_000;
-/// The time between two of a node's policy switches under overload, before it is scaled twice. Switches can also end an
-/// overload, such as that of one region's leaders, so a mild one permits many.
+/// The time between two of a node's policy switches while most peers are overloaded, before it is scaled twice.
+/// Switches can end the overload of a few nodes, such as one region's leaders, so that sets no limit.
 const POLICY_INTERVAL_US: u64 = 2_000;
 /// The time for which unused intervals accumulate.
 const POLICY_BURST_US: u64 = 500_000;
@@ -25,6 +25,8 @@ pub(crate) struct Backoff {
     delay_us: u64,
     /// The same with the slowest peer.
     max_delay_us: u64,
+    /// The same for the median of the peers.
+    median_delay_us: u64,
     recorded_at_us: Option<u64>,
     previous_lateness_us: u64,
     /// The earliest time of the next improvement, and of the next escape.
@@ -47,12 +49,16 @@ impl Backoff {
         let lateness_us = elapsed_us.saturating_sub(tick_us);
         let wait_us =
             std::mem::replace(&mut self.previous_lateness_us, lateness_us).min(lateness_us);
-        for held_us in [&mut self.max_delay_us, &mut self.delay_us] {
-            let delay_ms = peer_delays_ms.pop().unwrap_or(0).max(own_delay_ms);
+        let own_delay_us = (1000 * u64::from(own_delay_ms)).max(wait_us);
+        let get_peer_delay_us =
+            |rank| 1000 * u64::from(*peer_delays_ms.iter().nth_back(rank).unwrap_or(&0));
+        for (held_us, delay_us) in [
+            (&mut self.max_delay_us, get_peer_delay_us(0).max(own_delay_us)),
+            (&mut self.delay_us, get_peer_delay_us(1).max(own_delay_us)),
+            (&mut self.median_delay_us, get_peer_delay_us(peer_delays_ms.len() / 2)),
+        ] {
             let decayed_us = *held_us * DECAY_DURATION_US / (DECAY_DURATION_US + elapsed_us);
-            *held_us = (1000 * u64::from(delay_ms))
-                .max(wait_us)
-                .clamp(decayed_us, MAX_FACTOR * NORMAL_DELAY_US);
+            *held_us = delay_us.clamp(decayed_us, MAX_FACTOR * NORMAL_DELAY_US);
         }
     }
 
@@ -76,10 +82,13 @@ impl Backoff {
 
     /// Returns whether a switch of the policy may start now, and records it. Escapes do not wait for improvements.
     pub fn admit_policy_switch(&mut self, is_escape: bool, now_us: u64) -> bool {
-        if self.delay_us <= NORMAL_DELAY_US {
+        if self.median_delay_us <= NORMAL_DELAY_US {
             return true;
         }
-        let interval_us = self.scale_duration(self.scale_duration(POLICY_INTERVAL_US));
+        let interval_us = scale_by_excess(
+            scale_by_excess(POLICY_INTERVAL_US, self.median_delay_us),
+            self.median_delay_us,
+        );
         let next_us = &mut self.next_policy_switches_us[usize::from(is_escape)];
         let is_admitted = now_us >= *next_us;
         if is_admitted {
@@ -99,7 +108,7 @@ mod tests {
     fn rate_of_policy_switches_falls_with_the_square_of_the_factor() {
         let admitted_counts = [30, 60, 240].map(|delay_ms| {
             let mut backoff = Backoff::default();
-            backoff.record_delays(delay_ms, Vec::new(), TICK_US, 0);
+            backoff.record_delays(900, vec![900, delay_ms, 1], TICK_US, 0);
             (0..1_000).filter(|now_ms| backoff.admit_policy_switch(false, now_ms * 1000)).count()
         });
         assert_eq!(admitted_counts, [1_000, 125, 8]);
