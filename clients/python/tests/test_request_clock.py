@@ -96,3 +96,12 @@ def test_reading_is_not_used_again_after_an_expired_id(client: Client, prefix: s
     with pytest.raises(IdExpiredError):
         client.add(prefix, 1)
     assert client.add(prefix, 1).counter == 1
+
+
+@pytest.mark.xfail(raises=IdExpiredError, strict=True, reason="a known issue")
+def test_reading_from_before_slow_clocks_were_corrected_fails_no_write(
+    client: Client, prefix: str
+) -> None:
+    offsets_s = iter([-120, 0])
+    client._clock = RequestClock(lambda: iter([encode_time(int(time.time()) + next(offsets_s))]))
+    assert client.add(prefix, 1).counter == 1

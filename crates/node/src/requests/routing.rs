@@ -82,7 +82,7 @@ fn report_unrouted_request(pending: &PendingRequest, context: &mut NodeContext) 
     }
 }
 
-fn lacks_majority(members: &[NodeId], context: &NodeContext) -> bool {
+pub(super) fn lacks_majority(members: &[NodeId], context: &NodeContext) -> bool {
     2 * members.iter().filter(|&&node| context.links.is_suspected(node)).count() >= members.len()
 }
 

@@ -39,11 +39,9 @@ impl RequestRouter {
             (matches!(caller, Caller::Peer { .. }), context.get_settings());
         if let (Request::Write(command), Caller::Client { .. }) = (request, caller)
             && !self.pending.write_budget.has_room_without_majority(request.get_size(), settings)
-            && context.find_route(&command.key).is_some_and(|route| {
-                let reachable =
-                    route.nodes.iter().filter(|&&node| !context.links.is_suspected(node));
-                reachable.count() <= route.nodes.len() / 2
-            })
+            && context
+                .find_route(&command.key)
+                .is_some_and(|route| super::routing::lacks_majority(&route.nodes, context))
         {
             return Err(Refusal::Unavailable);
         }
