@@ -12,6 +12,14 @@ FA31. Found by a review of the manual's admitted limits, by a model. Fixed for a
 
 **Cost.** Such a write takes a further hop. Right after fast clocks are stepped back, writes can wait until the peers' next readings, about a second.
 
+**With a stopped node.** An independent test of this fix, by a model, found that one slow clock of three still executed an expired ID while another node was down. The agreed time was the lower
+of the two readings. Now a node keeps its trusted time as long as the readings have no majority against it, and that time cannot become settled meanwhile. The tests are
+`slow_clock_and_stopped_nodes_execute_no_expired_id` in the simulator's regressions and `one_wrong_clock_of_two_readings_neither_moves_nor_settles_the_time` in `wall_clock.rs`.
+The cost: if trusted fast clocks are corrected on one node while another is down, the fast time stays until a majority shows the correction.
+
+**Remaining for a minority.** A node that starts while the readings have no majority has no earlier time. One slow and one right clock look like one right and one fast clock, and it takes
+the lower reading, so an ID can execute once after its lifetime.
+
 **No fix exists while most clocks are behind.** Take two executions in which every node's clock shows T, and an ID arrives that was created at T + 300 s and lives for 60 s.
 
 1. The true time is T + 900 s. The ID expired 540 s ago.

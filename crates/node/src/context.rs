@@ -17,7 +17,8 @@ use crate::network::Links;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::proposal_streams::ProposalStreams;
-use crate::stamp_history::StampHistory;
+use crate::stamp_history::{StampHistory, add_abandoned_times};
+use crate::wall_clock::AbandonedTimes;
 use crate::wall_clock::WallClock;
 use crate::{NodeConfig, ReadMode, Settings, Time};
 
@@ -353,7 +354,17 @@ impl NodeContext {
         let time = self.wall_clock.take_stamp_time(self.now.monotonic_us);
         self.update_stamp_history(|history| history.advance_time(time?));
         let times = self.wall_clock.take_abandoned_times(self.now.monotonic_us);
-        self.update_stamp_history(|history| Some(history.add_abandoned_times(times?)));
+        if let Some(times) = times.filter(|_| self.get_cluster_version() >= ClusterVersion::V4) {
+            self.update_metadata(|metadata| match times {
+                AbandonedTimes::AfterForwardJump(times) => add_abandoned_times(
+                    &mut metadata.extension.stamp_history.abandoned_times,
+                    times,
+                ),
+                AbandonedTimes::BeforeBackwardStep(times) => {
+                    add_abandoned_times(&mut metadata.extension.times_before_backward_steps, times)
+                }
+            });
+        }
     }
 
     /// Notes that this node is about to stamp a permanent request ID.

@@ -25,7 +25,7 @@ pub(crate) struct StampHistory {
     pub jumps: ClockJumps,
     /// A recent stamp time, from the node's first stamp or first settled clocks on.
     last_time_s: Option<u32>,
-    /// The Unix seconds that the clocks showed during forward jumps, or before backward jumps, without having settled. IDs were generated at them.
+    /// The Unix seconds that the clocks showed during forward jumps without having settled. IDs were generated at them.
     pub abandoned_times: Vec<Range<u32>>,
 }
 
@@ -72,14 +72,12 @@ impl StampHistory {
         (!now.is_settled && !self.last_time_s.is_some_and(is_recent))
             .then(|| Self { last_time_s: Some(now.time_s), ..self.clone() })
     }
+}
 
-    /// Returns the history with `times` among its abandoned times.
-    pub fn add_abandoned_times(&self, times: Range<u32>) -> Self {
-        let mut next = self.clone();
-        next.abandoned_times.insert(0, times);
-        next.abandoned_times.truncate(MAX_ABANDONED_COUNT);
-        next
-    }
+/// Adds `times` to `abandoned_times`, which starts with the newest.
+pub(crate) fn add_abandoned_times(abandoned_times: &mut Vec<Range<u32>>, times: Range<u32>) {
+    abandoned_times.insert(0, times);
+    abandoned_times.truncate(MAX_ABANDONED_COUNT);
 }
 
 #[cfg(test)]

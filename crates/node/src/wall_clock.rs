@@ -20,10 +20,20 @@ const MAX_REPLICA_COUNT: usize = 5;
 /// A full node waits no longer than this before it follows a jump, which lets it delete expired request records.
 const MAX_FULL_SETTLING_MS: u64 = 60_000;
 
+/// The Unix seconds that the clocks showed without settling.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum AbandonedTimes {
+    /// They contradict both the earlier and the later time.
+    AfterForwardJump(Range<u32>),
+    /// No earlier time contradicts them, so they may be right, and the backward step that ended them wrong.
+    BeforeBackwardStep(Range<u32>),
+}
+
 /// Every offset is a Unix time minus the monotonic time.
 #[derive(Debug, Default)]
 pub(crate) struct WallClock {
-    /// The offset that a majority of the clocks has reached, if enough have reported.
+    /// The offset that a majority of the clocks has reached, if enough have reported. While the readings have no majority
+    /// for or against the trusted offset, it stays at that.
     agreed_offset_ms: Option<i64>,
     /// The offset that a majority of the clocks has not passed, from the last time that enough had reported.
     upper_offset_ms: Option<i64>,
@@ -125,12 +135,15 @@ impl WallClock {
     /// Runs at each tick. Returns the Unix seconds that the clocks showed during a forward jump, when a step in either
     /// direction, or a gap in the readings, has ended it before it settled. A node trusts the clocks that it starts with,
     /// so their times count only if a backward step ends them.
-    pub fn take_abandoned_times(&mut self, now_us: u64) -> Option<Range<u32>> {
+    pub fn take_abandoned_times(&mut self, now_us: u64) -> Option<AbandonedTimes> {
         let time_s = convert_to_unix_s(now_us / 1000, self.agreed_offset_ms?);
         let max_drift_s = (MAX_DRIFT_MS / 1000) as u32;
         let ended = self.unsettled_times.take_if(|times| times.end.abs_diff(time_s) > max_drift_s);
         let start_s = self.unsettled_times.take().map_or(time_s, |times| times.start);
-        let ended = ended.filter(|times| self.has_jumped_forward || times.end > time_s);
+        let ended = ended.and_then(|times| match self.has_jumped_forward {
+            true => Some(AbandonedTimes::AfterForwardJump(times)),
+            false => (times.end > time_s).then_some(AbandonedTimes::BeforeBackwardStep(times)),
+        });
         self.has_jumped_forward = self.get_stamp_time(now_us)?.is_behind;
         if !self.is_settled {
             self.unsettled_times = Some(start_s..time_s);
@@ -184,14 +197,21 @@ impl WallClock {
         offsets_ms.sort_unstable();
         self.agreed_offset_ms =
             offsets_ms.len().checked_sub(quorum_size).map(|index| offsets_ms[index]);
-        let Some(offset_ms) = self.agreed_offset_ms else { return };
+        let Some(lower_ms) = self.agreed_offset_ms else { return };
         self.upper_offset_ms = Some(offsets_ms[quorum_size - 1]);
+        // With silent nodes, `lower_ms` can come from a minority of slow clocks, which must not step the time back.
+        let retained_ms = (self.trusted_offset_ms.filter(|_| self.has_reference))
+            .min(self.upper_offset_ms)
+            .filter(|&offset_ms| offset_ms > lower_ms.saturating_add(MAX_DRIFT_MS));
+        let offset_ms = *self.agreed_offset_ms.insert(retained_ms.unwrap_or(lower_ms));
         let is_near = |other_ms: i64| other_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64;
         let last_step = self.last_step.filter(|&(previous_ms, _)| is_near(previous_ms));
         self.last_step = Some((offset_ms, last_step.map_or(now_ms, |(_, at_ms)| at_ms)));
         let last_jump = self.last_jump.filter(|&(steady_ms, _)| is_near(steady_ms));
         let (_, jumped_at_ms) = *self.last_jump.insert(last_jump.unwrap_or((offset_ms, now_ms)));
-        self.is_settled = now_ms >= jumped_at_ms + settling_ms;
+        // No majority shows a retained offset, so it does not become settled.
+        self.is_settled =
+            now_ms >= jumped_at_ms + settling_ms && (self.is_settled || retained_ms.is_none());
         if self.is_settled || !self.has_reference {
             self.trusted_offset_ms = Some(offset_ms);
         }
@@ -327,9 +347,26 @@ mod tests {
                 clock.take_abandoned_times(now_ms * 1000)
             })
         };
-        assert_eq!(find_abandoned_times(-HOUR_MS, SETTLING_MS), Some(1_800_000_000..1_800_000_005));
+        let expected = AbandonedTimes::BeforeBackwardStep(1_800_000_000..1_800_000_005);
+        assert_eq!(find_abandoned_times(-HOUR_MS, SETTLING_MS), Some(expected));
         assert_eq!(find_abandoned_times(HOUR_MS, SETTLING_MS), None);
         assert_eq!(find_abandoned_times(-HOUR_MS, 1_000), None);
+    }
+
+    #[test]
+    fn one_wrong_clock_of_two_readings_neither_moves_nor_settles_the_time() {
+        for error_ms in [-HOUR_MS, HOUR_MS] {
+            let mut clock = WallClock::default();
+            let offsets_ms = [TRUE_OFFSET_MS + error_ms, TRUE_OFFSET_MS, TRUE_OFFSET_MS];
+            for (now_ms, reading_count) in [(0, 3), (1_000, 2), (2_000, 2)] {
+                clock.record_offsets(offsets_ms[..reading_count].into(), 2, now_ms, 1_500);
+                assert_eq!(clock.take_abandoned_times(now_ms * 1000), None);
+            }
+            assert_eq!(clock.get_trusted_s(2_000_000), Some(1_800_000_002));
+            assert_eq!(clock.is_settled, error_ms > 0);
+            clock.record_offsets(vec![TRUE_OFFSET_MS - HOUR_MS; 2], 2, 3_000, 1_500);
+            assert_eq!(clock.get_trusted_s(3_000_000), Some(1_800_000_003 - 3_600));
+        }
     }
 
     #[test]

@@ -174,6 +174,29 @@ async fn records_from_a_start_with_fast_clocks_do_not_keep_a_node_full() {
     fill_node_and_assert_recovery(cluster, &[60], None).await;
 }
 
+/// The long lifetime is the most frequent, so a range that may abandon it does so first.
+#[tokio::test]
+async fn backward_step_after_a_start_frees_no_record_whose_lifetime_has_not_elapsed() {
+    let cluster = TestCluster::start(1, &["max_data_bytes=40000"]).await;
+    let line = format!("add booked 1 --request-id {}", create_request_id(0, 30 * 86_400));
+    let result = cluster.run_successfully(&line);
+    let client = connect_client(&cluster.local, None).await;
+    let create_deletion = |key: String, lifetime_s| {
+        client.delete(key).with_request_id(client.create_request_id(lifetime_s)).into_future()
+    };
+    try_join_all((0..100).map(|_| create_deletion("absent".into(), 30 * 86_400))).await.unwrap();
+    try_join_all((0..90).map(|_| create_deletion("long".repeat(200), 60))).await.unwrap();
+    wait_until("writes are refused", async || cluster.run_line("put key value").0 != 0).await;
+    cluster.set_all_offsets(-7_200);
+    wait_for_request_id_time(&cluster, -7_200).await;
+    cluster.run_successfully("cluster verify");
+
+    cluster.local.add_override("clock_settling_ms=500").await.unwrap();
+    cluster.restart_with_offset(-7_200).await;
+    wait_until("writes work", async || cluster.run_line("put key value").0 == 0).await;
+    assert_eq!(cluster.run_successfully(&line), result);
+}
+
 #[tokio::test]
 async fn records_from_before_a_second_forward_jump_do_not_keep_a_node_full() {
     assert_full_node_recovers(&[60], Some(2 * YEAR_S)).await;

@@ -198,8 +198,12 @@ impl RequestTable {
         }
     }
 
-    /// Returns the most frequent lifetime of the records whose IDs have an embedded time in `times`.
-    pub fn find_most_frequent_lifetime_s(&self, times: Range<u32>) -> Option<u32> {
+    /// Returns the most frequent lifetime, up to `max_lifetime_s`, of the records whose IDs have an embedded time in `times`.
+    pub fn find_most_frequent_lifetime_s(
+        &self,
+        times: Range<u32>,
+        max_lifetime_s: u32,
+    ) -> Option<u32> {
         let end_s = times.end.saturating_add(DEFAULT_LIFETIME_S);
         let iter_entries = |start_s: u32, end_s: u32| {
             let entries = self.map.iter_entries_from(&start_s.to_be_bytes());
@@ -214,7 +218,12 @@ impl RequestTable {
                 *record_counts.entry(id.expiry_s - id.get_created_s()).or_default() += 1;
             }
         }
-        Some(record_counts.into_iter().max_by_key(|&(_, record_count)| record_count)?.0)
+        Some(
+            *record_counts
+                .range(..=max_lifetime_s)
+                .max_by_key(|&(_, record_count)| record_count)?
+                .0,
+        )
     }
 
     /// Examines up to `max_count` records from `cursor` on, and removes those for whose ID, key and bytes `is_selected`

@@ -244,9 +244,13 @@ impl Store {
         (expiry_s < before_s).then_some(expiry_s)
     }
 
-    /// Returns the most frequent lifetime of the request records whose IDs have an embedded time in `times`.
-    pub fn find_most_frequent_lifetime_s(&self, times: std::ops::Range<u32>) -> Option<u32> {
-        self.requests.find_most_frequent_lifetime_s(times)
+    /// Returns the most frequent lifetime, up to `max_lifetime_s`, of the request records whose IDs have an embedded time in `times`.
+    pub fn find_most_frequent_lifetime_s(
+        &self,
+        times: std::ops::Range<u32>,
+        max_lifetime_s: u32,
+    ) -> Option<u32> {
+        self.requests.find_most_frequent_lifetime_s(times, max_lifetime_s)
     }
 
     /// Returns whether an [`ExpiryChange::Abandon`] of `times` would free a record, and needs no join of intervals.

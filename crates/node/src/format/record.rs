@@ -65,6 +65,8 @@ pub(crate) struct MetadataExtension {
     pub stamp_history: StampHistory,
     /// Before cluster version 4 it does not survive a restart.
     pub log_ends: LogEnds,
+    /// Since cluster version 4: the Unix seconds that unsettled clocks showed before backward steps, without a forward jump.
+    pub times_before_backward_steps: Vec<std::ops::Range<u32>>,
 }
 
 /// What the latest starts have found at the end of the log.

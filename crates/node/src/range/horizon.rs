@@ -4,7 +4,7 @@
 //! time, before which it deletes request records, moves with the horizon and stays behind the wall clocks. When the
 //! clocks have settled far from it, after a jump or a downtime, a switch realigns it and leaves the horizon as it is.
 
-use epochkv_kv::{ExpiryChange, Store};
+use epochkv_kv::{ExpiryChange, GENERATED_LIFETIME_S, Store};
 
 use super::Range;
 use super::coordinator::restart_timer;
@@ -105,23 +105,38 @@ impl HorizonState {
                 false => ExpiryChange::RealignWithHorizon { now_s, start_s, unreached_s },
             }
         });
-        let find_abandonment = || is_full.then(|| plan_abandonment(store, now_s, context))?;
+        let steady_duration_s = now_s.saturating_sub(steady_since_s);
+        let find_abandonment =
+            || is_full.then(|| plan_abandonment(store, steady_duration_s, context))?;
         Some((next_s, change.or_else(find_abandonment)))
     }
 }
 
 /// Returns the change that frees the records of the IDs that were generated during a forward jump, which would otherwise
 /// stay until its times really come. Other IDs that expire at those times lose their results, so only a full range makes it.
-fn plan_abandonment(store: &Store, now_s: u32, context: &NodeContext) -> Option<ExpiryChange> {
-    let abandoned_times = &context.get_metadata().extension.stamp_history.abandoned_times;
-    abandoned_times.iter().find_map(|times| {
+///
+/// The times before a mere backward step may be the right ones. Their records stay until their lifetime has elapsed, for
+/// which `steady_duration_s`, the time since the last jump, is a lower bound.
+fn plan_abandonment(
+    store: &Store,
+    steady_duration_s: u32,
+    context: &NodeContext,
+) -> Option<ExpiryChange> {
+    // A minority of slow clocks must not make the present look like the future.
+    let now_s = context.get_wall_clock().get_latest_time_s(context.get_time_us())?;
+    let extension = &context.get_metadata().extension;
+    let elapsed_lifetime_s = steady_duration_s.max(GENERATED_LIFETIME_S);
+    let after_jumps = extension.stamp_history.abandoned_times.iter().map(|times| (times, u32::MAX));
+    let before_steps =
+        extension.times_before_backward_steps.iter().map(|times| (times, elapsed_lifetime_s));
+    after_jumps.chain(before_steps).find_map(|(times, max_lifetime_s)| {
         if times.start <= now_s.saturating_add(MIN_ABANDONED_LEAD_S) {
             return None;
         }
         let created_s =
             times.start - MAX_MISALIGNMENT_S..times.end.saturating_add(MAX_MISALIGNMENT_S);
         // Each lifetime takes one of the range's few intervals.
-        let lifetime_s = store.find_most_frequent_lifetime_s(created_s.clone())?;
+        let lifetime_s = store.find_most_frequent_lifetime_s(created_s.clone(), max_lifetime_s)?;
         let [start_s, end_s] =
             [created_s.start, created_s.end].map(|time_s| time_s.saturating_add(lifetime_s));
         store.can_abandon(start_s..end_s).then_some(ExpiryChange::Abandon { start_s, end_s })

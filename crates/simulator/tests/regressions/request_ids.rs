@@ -133,6 +133,27 @@ fn node_with_a_slow_clock_executes_no_id_that_has_expired_by_the_majority() {
     assert_eq!(counters.get_count("sim_response_write_expired"), 1, "{counters:?}");
 }
 
+/// The three remaining readings have no majority for either time.
+#[test]
+fn slow_clock_and_stopped_nodes_execute_no_expired_id() {
+    let send_write = |node_id: u32| {
+        let request_id = format_request_id(START_WALL_MS + 25_000 - 70_000, node_id.into());
+        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        let command = Command { key: "key-00/removed".into(), request_id, operation };
+        create_script(25_000, Action::SendOnce(NodeId(node_id), Request::Write(command)))
+    };
+    let script = [
+        create_script(1_000, Action::SetWallOffset(NodeId(3), -900_000)),
+        inject_fault(4_000, &[2, 4], NodeFault::Kill, 24_000),
+        send_write(1),
+        send_write(3),
+    ];
+    let mut scenario = create_idle_scenario(LEADER, &script);
+    scenario.duration_us = 30_000_000;
+    let counters = run_passing_scenario(scenario).load_counters;
+    assert_eq!(counters.get_count("sim_response_write_expired"), 2, "{counters:?}");
+}
+
 /// The frontend has the slow time until the node has its peers' next readings, and a request can be older than that.
 #[test]
 fn id_that_was_generated_during_a_correction_of_slow_clocks_is_not_answered_as_expired() {

@@ -1,0 +1,20 @@
+# A backward step soon after a start deleted live request records
+
+A regression of [the fix for a start with fast clocks](bug-future-records-other-lifetimes.md). Found by an independent test of that fix, by a model.
+
+**Symptom.** A range was full. Within 10 minutes of the start, one clock of three stepped back by 2 hours and another node stopped, or all clocks stepped back. About 90 s later, the duplicate of
+a write with a lifetime of 30 days was answered as expired, permanently. Nothing executed twice.
+
+**Cause.** A node took the times before every backward step of unsettled clocks for wrong ones, although the step can be the error. And of two readings it took the lower, so one slow clock was such a step.
+
+**Fix.** Those times are stored apart from the times after a forward jump (`MetadataExtension::times_before_backward_steps`). A full range abandons one of their lifetimes only if the clocks have run
+steadily for that long, so that the IDs have expired whichever time was right. The lifetime of generated IDs always qualifies, since a full node settles after the same 60 s by default. One slow clock
+[no longer steps the time back](bug-slow-clock-executes-expired-id.md), and the lead of abandoned times is measured from the latest time that a majority may have.
+
+**Tests.** `backward_step_after_a_start_frees_no_record_whose_lifetime_has_not_elapsed` in `crates/epochkv/tests/request_ids/clock_jumps.rs`, and
+`one_wrong_clock_of_two_readings_neither_moves_nor_settles_the_time` in `crates/node/src/wall_clock.rs`.
+
+**Cost.** Nodes that started with fast clocks stay full for the lifetime of their IDs, counted from the correction or a later restart.
+
+**Limit.** The abandoned interval has a margin of 30 s, so an ID can expire that much early. Clocks that jump forward to the right time and wrongly step back before it has settled still look like
+a wrong forward jump, and a full range then gives up the results of those times.
