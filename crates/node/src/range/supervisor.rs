@@ -246,11 +246,7 @@ impl Range {
             return;
         }
         let is_takeover = self.replica.is_switching();
-        context.count_event(match (is_takeover, trigger.is_local) {
-            (true, _) => "switch_takeover",
-            (false, true) => "switch_for_copy",
-            (false, false) => "switch_recovery",
-        });
+        context.count_event(if is_takeover { "switch_takeover" } else { "switch_recovery" });
         let intent = supervision.intent.take().filter(|_| is_takeover);
         self.start_switch(
             intent.unwrap_or_else(|| Intent {
