@@ -99,22 +99,29 @@ pub fn find_state_home() -> Option<PathBuf> {
     std::env::var_os(STATE_HOME_VARIABLE).map(PathBuf::from).filter(|path| path.is_absolute())
 }
 
-/// Creates the user's directory for small files that must survive a reboot. A home directory that is not writable, or is
-/// inside the canonical `data_directory`, is replaced by `/var/tmp`.
-pub fn create_state_directory(data_directory: Option<&Path>) -> io::Result<PathBuf> {
-    let create_directory = |parent: PathBuf| {
-        let directory = parent.join("epochkv");
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-        rustix::fs::access(&directory, rustix::fs::Access::WRITE_OK)?;
-        Ok(directory)
-    };
-    if let Some(parent) = find_state_home() {
-        return create_directory(parent);
+/// Creates the user's directory for small files that must survive a reboot. Its path depends only on the environment, so
+/// that a later process finds the files. It may be read-only.
+pub fn create_state_directory() -> io::Result<PathBuf> {
+    let parent = find_state_home().or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+    let parent = parent.ok_or_else(|| io::Error::other("the user has no home directory"))?;
+    let directory = parent.join("epochkv");
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+    rustix::fs::access(&directory, rustix::fs::Access::EXEC_OK)?;
+    Ok(directory)
+}
+
+/// Creates the directories for the durable copies of a node's cluster record, and omits those that cannot be created.
+///
+/// Without [`STATE_HOME_VARIABLE`] there is a second one in `/var/tmp`, because the home directory of a service account can
+/// be missing, read-only, or inside the canonical `data_directory`.
+pub fn create_record_directories(data_directory: &Path) -> Vec<PathBuf> {
+    if find_state_home().is_some() {
+        return Vec::from_iter(create_state_directory());
     }
     let home = std::env::home_dir().and_then(|home| home.canonicalize().ok());
-    home.filter(|home| data_directory.is_none_or(|data| !home.starts_with(data)))
-        .and_then(|home| create_directory(home.join(".local/state")).ok())
-        .map_or_else(|| create_user_directory(Path::new("/var/tmp")), Ok)
+    let state_directory = (home.filter(|home| !home.starts_with(data_directory)))
+        .and_then(|_| create_state_directory().ok());
+    state_directory.into_iter().chain(create_user_directory(Path::new("/var/tmp"))).collect()
 }
 
 /// Returns an error if no user could create files in `directory`, or create it. The node's user may be another than the caller.

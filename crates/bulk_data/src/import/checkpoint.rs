@@ -73,16 +73,16 @@ impl Checkpoint {
         let state_path = options.state_directory.as_ref().map(|directory| directory.join(name));
         let mut checkpoint = Self { paths: Vec::new(), identity, locks: Vec::new() };
         if let Some(path) = &options.checkpoint_path {
-            match ImportLock::lock_input(input_path) {
-                Ok(lock) => {
+            let lock = ImportLock::lock_input(input_path);
+            let is_own = read_content(path)?.map(|content| content.identity == checkpoint.identity);
+            match (lock, is_own) {
+                (Ok(lock), None | Some(true)) => {
                     checkpoint.locks.extend(lock);
                     checkpoint.paths.push(path.clone());
                 }
-                Err(_) if checkpoint.read_position(path)?.is_some() => {
-                    return Err(create_running_error());
-                }
-                // The holder imports the file into another cluster, or in another mode.
-                Err(_) => {}
+                (Err(_), Some(true)) => return Err(create_running_error()),
+                // `path` belongs to a running or interrupted import with another identity.
+                (Err(_), None) | (_, Some(false)) => {}
             }
         }
         if let Some(path) = state_path {
@@ -101,28 +101,12 @@ impl Checkpoint {
     /// Returns the position in the first file that has this import's identity.
     pub fn load_position(&mut self) -> Result<Option<ImportPosition>> {
         for path in self.paths.clone() {
-            if let Some(position) = self.read_position(&path)? {
+            if let Some(content) = read_content(&path)?.filter(|c| c.identity == self.identity) {
                 self.paths = vec![path];
-                return Ok(Some(position));
+                return Ok(Some(content.position));
             }
         }
         Ok(None)
-    }
-
-    /// Returns `None` for a missing or foreign file. An unreadable one is an error, because
-    /// starting again would repeat writes.
-    fn read_position(&self, path: &Path) -> Result<Option<ImportPosition>> {
-        let text = match fs::read(path) {
-            Err(error) if is_absent(&error) => return Ok(None),
-            text => text?,
-        };
-        let content = serde_json::from_slice::<Content>(&text).ok();
-        let Some(content) = content.filter(|c| c.checksum == c.compute_checksum()) else {
-            let path = path.display();
-            let message = format!("{path} is damaged; delete it to import every record again");
-            return Err(io::Error::other(message).into());
-        };
-        Ok((content.identity == self.identity).then_some(content.position))
     }
 
     /// Creates the file at the first writable path. Call it before the import's first write.
@@ -157,6 +141,21 @@ impl Checkpoint {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns `None` for a missing file. An unreadable one is an error, because starting again would repeat writes.
+fn read_content(path: &Path) -> Result<Option<Content>> {
+    let text = match fs::read(path) {
+        Err(error) if is_absent(&error) => return Ok(None),
+        text => text?,
+    };
+    let content = serde_json::from_slice::<Content>(&text).ok();
+    let Some(content) = content.filter(|c| c.checksum == c.compute_checksum()) else {
+        let path = path.display();
+        let message = format!("{path} is damaged; delete it to import every record again");
+        return Err(io::Error::other(message).into());
+    };
+    Ok(Some(content))
 }
 
 fn create_running_error() -> Error {

@@ -46,7 +46,7 @@ pub struct ImportOptions {
     pub max_rate: Option<NonZeroU64>,
     /// The file that lets an interrupted import skip the records that it has written.
     pub checkpoint_path: Option<PathBuf>,
-    /// The directory for that file if `checkpoint_path` is `None` or not writable.
+    /// The directory for that file if `checkpoint_path` is `None`, is not writable, or belongs to another import.
     pub state_directory: Option<PathBuf>,
     /// `None` stops the import at such a record.
     pub uncertain_record_action: Option<UncertainRecordAction>,

@@ -135,6 +135,8 @@ async fn import_without_a_checkpoint_beside_its_input_resumes_from_the_state_dir
         };
         run_command(create_command("").env("XDG_STATE_HOME", "/dev/null"), 3)
             .assert_error_contains("set XDG_STATE_HOME");
+        run_command(create_command("").env_remove("XDG_STATE_HOME").env("HOME", "/dev/null"), 3)
+            .assert_error_contains("set XDG_STATE_HOME");
         assert_eq!(runner.run_json("scan", 0), json!([]));
 
         let mut import = create_command("--max-rate 10").spawn().unwrap();
@@ -166,6 +168,15 @@ async fn running_import_refuses_a_second_one_only_in_the_same_cluster() {
     let outputs = [from_pipe, from_other_user, into_other_cluster];
     assert_eq!(outputs.map(|output| output.unwrap().status.code()), [3, 3, 0].map(Some));
     runner.run_line("import a.csv", 0).assert_error_contains("resuming");
+}
+
+#[tokio::test]
+async fn import_into_another_cluster_keeps_the_checkpoint_of_an_interrupted_import() {
+    let (runner, other) = (interrupt_import("").await, Runner::start(1).await);
+    runner.run_line("del cap/000000", 0);
+    run_command(other.create_command("import").arg(runner.get_path("a.csv")), 0);
+    runner.run_line("import a.csv", 0);
+    runner.run_line("get cap/000000", 1);
 }
 
 #[tokio::test]

@@ -9,8 +9,8 @@ use epochkv_consensus::NodeId;
 pub struct ClusterRecord {
     path: PathBuf,
     cluster_id: Option<u64>,
-    /// The record in the state directory. The marker directory is normally in memory, and empty after a reboot.
-    durable_copy: Option<Box<Self>>,
+    /// The records in directories on disk. The marker directory is normally in memory, and empty after a reboot.
+    durable_copies: Vec<Self>,
 }
 
 impl ClusterRecord {
@@ -33,15 +33,15 @@ impl ClusterRecord {
         let cluster_id = cluster_id
             .or_else(|error| if has_cluster { Ok(None) } else { Err(error) })
             .map_err(|error| io::Error::other(format!("{path:?}: {error}")))?;
-        Ok(Self { path, cluster_id, durable_copy: None })
+        Ok(Self { path, cluster_id, durable_copies: Vec::new() })
     }
 
-    pub fn set_durable_copy(&mut self, copy: Self) {
-        self.durable_copy = Some(Box::new(copy));
+    pub fn add_durable_copy(&mut self, copy: Self) {
+        self.durable_copies.push(copy);
     }
 
     pub fn get_cluster_id(&self) -> Option<u64> {
-        self.cluster_id.or_else(|| self.durable_copy.as_ref()?.cluster_id)
+        self.cluster_id.or_else(|| self.durable_copies.iter().find_map(Self::get_cluster_id))
     }
 
     /// Writes the running node's `cluster_id`, if it has one and the record differs.
@@ -51,12 +51,13 @@ impl ClusterRecord {
             self.cluster_id = cluster_id;
         }
         // A full or read-only system disk must not stop a node whose data is elsewhere.
-        if let Some(Err(error)) =
-            self.durable_copy.as_mut().map(|copy| copy.update_file(cluster_id))
-        {
-            tracing::warn!(%error, "the record of the cluster ID will not survive a reboot");
-            self.durable_copy = None;
-        }
+        self.durable_copies.retain_mut(|copy| {
+            let outcome = copy.update_file(cluster_id);
+            if let Err(error) = &outcome {
+                tracing::warn!(%error, path = ?copy.path, "a durable copy of the cluster record cannot be written");
+            }
+            outcome.is_ok()
+        });
         Ok(())
     }
 }
@@ -64,6 +65,25 @@ impl ClusterRecord {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn any_durable_copy_restores_the_cluster_id() {
+        let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let read_record = || {
+            let [mut record, first, second] = directories.each_ref().map(|directory| {
+                ClusterRecord::read(directory.path(), NodeId(1), "hash", false).unwrap()
+            });
+            record.add_durable_copy(first);
+            record.add_durable_copy(second);
+            record
+        };
+        std::fs::remove_dir(&directories[1]).unwrap();
+        let mut record = read_record();
+        record.update_file(Some(7)).unwrap();
+        std::fs::remove_file(record.path).unwrap();
+        std::fs::create_dir(&directories[1]).unwrap();
+        assert_eq!(read_record().get_cluster_id(), Some(7));
+    }
 
     #[test]
     fn damaged_record_stops_only_an_empty_node() {

@@ -125,12 +125,14 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
     let mut record = read_record(&marker_directory)?;
     // A node with its own `marker_directory` writes to no other place unless its environment names one.
     if config.marker_directory.is_none() || machine::find_state_home().is_some() {
-        match &machine::create_state_directory(Some(&data_directory)) {
-            Ok(directory) => record.set_durable_copy(read_record(directory)?),
-            Err(error) => tracing::warn!(
-                %error,
+        let directories = machine::create_record_directories(&data_directory);
+        if directories.is_empty() {
+            tracing::warn!(
                 "the record of the cluster ID will not survive a reboot; set XDG_STATE_HOME to a writable directory"
-            ),
+            );
+        }
+        for directory in &directories {
+            record.add_durable_copy(read_record(directory)?);
         }
     }
     node.set_previous_cluster_id(record.get_cluster_id());
