@@ -24,6 +24,8 @@ Below version 4 the log cannot keep the move, because all releases must execute 
 and waits until all changes are recorded. Their IDs are above that of any abandoned move. A refusal until the upgrade has finished was rejected, because removing a
 node that is down is one way to finish it.
 
+A removal of only lost nodes needs no verification. They stay `lost` and fenced, so it changes nothing that an abandoned move could meet.
+
 Still open: the command line of an earlier release does not do this. A move that was abandoned before the rise is also forgotten after it, so a removal at version 4 has only the
 members' checks if that move's switch is still undecided then.
 

@@ -19,7 +19,10 @@ pub use file_system::{
     Caching, FileHandle, FileSystem, MemoryFile, MemoryFileSystem, OsFile, OsFileSystem, ReadFault,
     SyncDelay,
 };
-pub use log::{Log, LogOutline, RecoveredBatches, RecoveredLog, SpareSpace, is_log_file, read_log};
+pub use log::{
+    Log, LogOutline, RecoveredBatches, RecoveredLog, SpareSpace, is_log_file, read_log,
+    remove_synced_position,
+};
 pub use marker::{MarkedPosition, Marker};
 pub use set_aside::{
     group_set_aside_files, list_set_aside_files, remove_set_aside_files, set_aside_log,

@@ -16,6 +16,8 @@ pub(super) struct LogSummary {
     /// The owner, unless no metadata record is left.
     pub node: Option<NodeId>,
     pub cluster_id: Option<u64>,
+    /// The log ID of the latest metadata record.
+    pub log_id: u64,
     /// The cluster version of the latest metadata record.
     format_version: Option<ClusterVersion>,
     pub last_position: LogPosition,
@@ -71,6 +73,13 @@ impl LogSummary {
         Ok(summary)
     }
 
+    /// Returns whether the log ends before the position in `synced-position`, and an earlier release may have written it.
+    /// Such a release leaves that file in place when it replaces a damaged log.
+    pub fn may_have_stale_synced_position(&self) -> bool {
+        self.last_position.0 < self.outline.get_synced_position()
+            && self.format_version.is_some_and(|version| version < ClusterVersion::V4)
+    }
+
     fn add_batch(
         &mut self,
         DecodedBatch { position, records, error, .. }: DecodedBatch,
@@ -91,6 +100,7 @@ impl LogSummary {
                 LogRecord::Metadata(metadata) => {
                     (self.node, self.cluster_id) = (Some(metadata.node), metadata.cluster_id);
                     self.format_version = Some(metadata.format_version);
+                    self.log_id = metadata.log_id;
                     self.boots.insert(position, metadata.boots.last().map(|(boot, _)| boot.0));
                 }
                 LogRecord::Checkpoint(files) => {

@@ -11,7 +11,7 @@ use super::file_queue::FileQueue;
 use super::log_summary::LogSummary;
 use super::replay::{RecoveredNode, Replayed, replay_directory};
 use super::salvage::{SalvagedRange, find_snapshot_writer};
-use super::trust::assess_boot;
+use super::trust::{MarkerComparison, assess_boot};
 use super::{Checkpointer, SetAsideFiles, SnapshotWorker, Storage, TrustAssessor};
 use crate::range::SnapshotError;
 use crate::{ClusterVersion, NodeConfig, Time};
@@ -69,10 +69,21 @@ pub(crate) fn recover_node<F: FileSystem>(
     marker: (F, &str, &str),
     now: Time,
 ) -> Result<(RecoveredNode, Storage<F>, SnapshotWorker<F>), OpenError> {
-    let summary = LogSummary::read(&data, config.supported_version)?;
+    let mut summary = LogSummary::read(&data, config.supported_version)?;
     let owner = summary.node.map_or_else(|| find_snapshot_writer(&data), |node| Ok(Some(node)))?;
     if let Some(actual) = owner.filter(|&owner| owner != config.info.id) {
         return Err(OpenError::ForeignDirectory { expected: config.info.id, actual });
+    }
+    let marker_location = (&marker.0, marker.1, marker.2);
+    if summary.may_have_stale_synced_position()
+        && MarkerComparison::read(&config, marker_location, summary.log_id, summary.last_position)
+            .is_log_complete()
+    {
+        tracing::warn!(
+            "the marker matches the log, so synced-position belongs to a replaced log and is removed"
+        );
+        epochkv_storage::remove_synced_position(&data)?;
+        summary = LogSummary::read(&data, config.supported_version)?;
     }
     let Replayed { mut node, mut files, rejected_files, lost, remnants, log_damage } =
         replay_directory(config, boot, &data, &summary, now)?;

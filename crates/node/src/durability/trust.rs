@@ -95,6 +95,45 @@ fn judge_log(
     }
 }
 
+/// The end of a log, and the marker of its lineage.
+pub(super) struct MarkerComparison {
+    recovered: MarkedPosition,
+    marked: Option<MarkedPosition>,
+    /// The file `previous_name` has a marker of this lineage.
+    has_previous_file: bool,
+}
+
+impl MarkerComparison {
+    /// Reads the marker in `directory` for the log that has `log_id` and ends at `last_position`.
+    pub fn read<F: FileSystem>(
+        config: &NodeConfig,
+        (directory, previous_name, kernel_boot_id): (&F, &str, &str),
+        log_id: u64,
+        last_position: LogPosition,
+    ) -> Self {
+        let recovered = MarkedPosition {
+            log_id,
+            position: last_position.0,
+            fork_position: 0,
+            writer_hashes: compute_writer_hashes(config, previous_name),
+        };
+        let read_marker = |name: &str| {
+            Marker::read(directory, name, kernel_boot_id)
+                .filter(|marked| get_lineage(marked.log_id) == get_lineage(recovered.log_id))
+                .filter(|&marked| !is_marker_of_copy(marked, recovered))
+        };
+        let previous = read_marker(previous_name);
+        let current = read_marker(&format_marker_name(config.info.id, recovered.log_id));
+        let marked = previous.into_iter().chain(current).max_by_key(|marked| marked.position);
+        Self { recovered, marked, has_previous_file: previous.is_some() }
+    }
+
+    /// Returns whether the marker shows that no output of the node depends on a batch after the log's end.
+    pub fn is_log_complete(&self) -> bool {
+        judge_log(self.recovered, self.marked).0 == DiskTrust::Trusted
+    }
+}
+
 /// Compares the replayed log of `node` with its marker in `directory`, and applies the resulting trust level.
 ///
 /// Release 1 kept the marker of every log under `previous_name`, which other nodes may have written too.
@@ -106,20 +145,12 @@ pub(super) fn assess_boot<F: FileSystem>(
     dropped_frames: &DroppedFrameFiles,
 ) -> Result<LogMarker<F>, StorageError> {
     let (own_id, boot) = (node.context.get_own_id(), node.context.get_boot());
-    let recovered = MarkedPosition {
-        log_id: node.context.get_metadata().log_id,
-        position: node.context.log.get_last_position().0,
-        fork_position: 0,
-        writer_hashes: compute_writer_hashes(node.context.get_config(), previous_name),
-    };
-    let read_marker = |name: &str| {
-        Marker::read(&directory, name, kernel_boot_id)
-            .filter(|marked| get_lineage(marked.log_id) == get_lineage(recovered.log_id))
-            .filter(|&marked| !is_marker_of_copy(marked, recovered))
-    };
-    let previous = read_marker(previous_name);
-    let current = read_marker(&format_marker_name(own_id, recovered.log_id));
-    let marked = previous.into_iter().chain(current).max_by_key(|marked| marked.position);
+    let MarkerComparison { recovered, marked, has_previous_file } = MarkerComparison::read(
+        node.context.get_config(),
+        (&directory, previous_name, kernel_boot_id),
+        node.context.get_metadata().log_id,
+        node.context.log.get_last_position(),
+    );
     let (trust, event) = match is_log_damaged {
         // The lost batches may have created replicas and held votes of any range.
         true => (DiskTrust::Unusable, "damaged_log_found"),
@@ -151,7 +182,7 @@ pub(super) fn assess_boot<F: FileSystem>(
     if trust == DiskTrust::Trusted {
         marker.write_position(LogPosition(recovered.position))?;
     }
-    if previous.is_some() && trust != DiskTrust::Unusable {
+    if has_previous_file && trust != DiskTrust::Unusable {
         directory.remove_file(previous_name)?;
     }
     node.recovered_position = LogPosition(recovered.position);
@@ -161,7 +192,8 @@ pub(super) fn assess_boot<F: FileSystem>(
     if may_lack_frame {
         tracing::warn!(
             log_position = recovered.position,
-            "the log ended in an invalid frame, which was torn by a power loss or damaged after its sync"
+            "the log ended in an invalid frame, which was torn by a power loss or damaged after its sync; or an earlier \
+             release's segment ended at its last frame, which is normal after large writes and also results from truncation"
         );
     }
     // The trust levels are in the first batch, so they are durable before the marker says that the log is current.

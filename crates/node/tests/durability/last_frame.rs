@@ -158,3 +158,32 @@ fn only_replica_does_not_serve_without_a_damaged_frame_of_several_sectors() {
     let voting_count = process.node.get_status().voting_replica_count;
     assert_eq!(voting_count, 0, "the range serves without the synced write");
 }
+
+/// An earlier release has replaced a longer log, and has left its `synced-position` in place.
+#[test]
+fn stale_synced_position_is_ignored_only_with_a_matching_marker() {
+    let (version, longer) = (ClusterVersion::V3, MemoryFileSystem::new());
+    let mut log = epochkv_storage::Log::open(longer.clone()).unwrap().0;
+    log.append(1_000, &[7]).unwrap();
+    log.sync().unwrap();
+    let mut content = [0; 2 * MemoryFileSystem::SECTOR_SIZE];
+    let source = longer.open_file("synced-position", Caching::Buffered).unwrap();
+    source.read_at(0, &mut content).unwrap();
+
+    let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    Process::start_at(version, 1, &data, &marker)
+        .apply_genesis_at(version)
+        .run_step([create_put(1)]);
+    let truncated = data.create_deep_copy();
+    cut_last_frame(&truncated);
+    for directory in [&data, &truncated] {
+        let mut file = directory.open_file("synced-position", Caching::Buffered).unwrap();
+        file.write_at(0, &content).unwrap();
+        file.sync_data().unwrap();
+    }
+
+    assert_damaged_log(version, &data.create_deep_copy());
+    let process = Process::start_at(version, 2, &truncated, &marker.create_deep_copy());
+    assert_eq!(process.get_counter("damaged_log_found"), 1);
+    assert_trust(&mut Process::start_at(version, 2, &data, &marker), DiskTrust::Trusted);
+}

@@ -26,6 +26,7 @@ use pool::{FilePool, SegmentFile, extend_file};
 use recovery::{Inventory, Tail, create_log_if_absent, read_inventory};
 pub use recovery::{RecoveredBatches, RecoveredLog, read_log};
 use synced_position::SyncedPositionFile;
+pub use synced_position::remove_synced_position;
 
 /// The frame buffer's capacity that is kept after a larger sync.
 const MAX_RETAINED_BUFFER_SIZE: usize = 4 << 20;

@@ -53,12 +53,24 @@ pub struct LogOutline {
     error_indexes: Vec<u64>,
     first_error: Option<String>,
     is_truncated: bool,
+    synced_position: u64,
 }
 
 impl LogOutline {
     pub(super) fn new(inventory: &Inventory) -> Self {
         let is_truncated = inventory.is_truncated;
-        Self { layout: Layout::from_inventory(inventory), is_truncated, ..Self::default() }
+        let synced_position = inventory.position_slots.get_position();
+        Self {
+            layout: Layout::from_inventory(inventory),
+            is_truncated,
+            synced_position,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the position in `synced-position`, or 0 without that file.
+    pub fn get_synced_position(&self) -> u64 {
+        self.synced_position
     }
 
     /// Returns whether the log ends in a frame that was either torn before its sync or damaged after it.

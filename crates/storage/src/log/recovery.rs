@@ -10,7 +10,7 @@ use super::header_repair::repair_segment;
 use super::outline::LogOutline;
 use super::pool::{SegmentFile, create_zeroed_file};
 use super::reader::{SegmentReader, TailContent};
-use super::synced_position::{PositionSlots, SYNCED_POSITION_NAME};
+use super::synced_position::{PositionSlots, SYNCED_POSITION_NAME, remove_synced_position};
 use crate::StorageError;
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem};
@@ -194,8 +194,7 @@ pub(super) fn create_log_if_absent<F: FileSystem>(file_system: &F) -> Result<()>
     }
     // The position of a log whose segments are gone says nothing about the new one.
     if names.iter().any(|name| name == SYNCED_POSITION_NAME) {
-        file_system.remove_file(SYNCED_POSITION_NAME)?;
-        file_system.sync_directory()?;
+        remove_synced_position(file_system)?;
     }
     let mut file = create_zeroed_file(file_system, TEMPORARY_NAME)?;
     let header = SegmentHeader {

@@ -4,7 +4,7 @@
 //! before it is damaged, and an invalid frame beyond it was never reported as synced.
 //!
 //! The file has two slots of one sector each, which are written in turns, so a torn write leaves the previous position.
-//! Earlier releases ignore the file. They only append to the log, so its position remains a lower bound.
+//! Earlier releases ignore the file. Its position remains a lower bound unless they replace the log.
 
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem, pad_to_sector};
@@ -12,6 +12,12 @@ use crate::header::{encode_header, read_header_at};
 
 pub(super) const SYNCED_POSITION_NAME: &str = "synced-position";
 const MAGIC: &[u8; 8] = b"EPOCHPOS";
+
+/// Durably removes the existing file, whose position must belong to another log.
+pub fn remove_synced_position<F: FileSystem>(file_system: &F) -> Result<()> {
+    file_system.remove_file(SYNCED_POSITION_NAME)?;
+    file_system.sync_directory()
+}
 
 /// The position in each slot, or `None` if the slot is missing, torn or damaged.
 #[derive(Clone, Copy, Default)]

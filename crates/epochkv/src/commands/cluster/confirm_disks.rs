@@ -8,7 +8,7 @@ use epochkv_client::{AdminClient, Error, Survey, find_unverified_disks};
 use serde_json::json;
 
 use crate::exit_status::ExitStatus;
-use crate::output::{format_count, note_output_error, print_outcome};
+use crate::output::{format_count, note_output_error, print_diagnostic, print_outcome};
 
 /// The arguments of `cluster confirm-disks`.
 #[derive(Debug, clap::Args)]
@@ -71,10 +71,9 @@ pub(super) async fn run_confirm_disks(
     let (unconfirmed, confirmed): (Vec<_>, Vec<_>) =
         listed.into_iter().partition(|node| has_dropped_frame(node) && !accepts_dropped_frames);
     let text = format!(
-        "confirmed {} and rejected {}; `cluster status` shows when the ranges serve{}",
+        "confirmed {} and rejected {}; `cluster status` shows when the ranges serve",
         format_count(confirmed.len(), "disk"),
         restored.len(),
-        format_dropped_frames(&unconfirmed)
     );
     let list_ids = |nodes: &[&NodeStatus]| Vec::from_iter(nodes.iter().map(|node| node.info.id));
     let document = json!({
@@ -83,6 +82,7 @@ pub(super) async fn run_confirm_disks(
         "unconfirmed": list_ids(&unconfirmed),
     });
     note_output_error(print_outcome(is_json, document, text));
+    format_dropped_frames(&unconfirmed).for_each(print_diagnostic);
     Ok(ExitStatus::from_check(unconfirmed.is_empty()))
 }
 
@@ -91,15 +91,15 @@ fn has_dropped_frame(node: &NodeStatus) -> bool {
 }
 
 /// Returns a line for each of `nodes` that a statement confirms only with `--accept-dropped-frames`.
-fn format_dropped_frames(nodes: &[&NodeStatus]) -> String {
-    let lines = nodes.iter().filter(|node| has_dropped_frame(node)).map(|node| {
+fn format_dropped_frames(nodes: &[&NodeStatus]) -> impl Iterator<Item = String> {
+    nodes.iter().filter(|node| has_dropped_frame(node)).map(|node| {
         format!(
-            "\nThe log of node {} ended in a torn or damaged frame, which may have held acknowledged \
-             writes. It stays unverified without --accept-dropped-frames.",
+            "The log of node {} may lack acknowledged writes: it ended in a torn or damaged frame, or an \
+             earlier release's segment ended at its last frame. The latter is normal after large writes, \
+             and harmless unless the file was truncated, as by an interrupted copy. The node stays unverified without --accept-dropped-frames.",
             node.info.id
         )
-    });
-    lines.collect()
+    })
 }
 
 /// Returns the status of a `node` that `--restored` names. It must run, or it could start later and count as intact.
@@ -193,6 +193,7 @@ fn format_question(stall: &Problem, statuses: &[&NodeStatus]) -> String {
     let suspects = suspects.map(|node| {
         format!("\nNode {} has run on other data than its directory holds.", node.info.id)
     });
+    let dropped_frames = format_dropped_frames(statuses).map(|line| format!("\n{line}"));
     let listing_id = format_listing_id(statuses);
     format!(
         "{}. Nothing was changed.\n\
@@ -202,6 +203,6 @@ fn format_question(stall: &Problem, statuses: &[&NodeStatus]) -> String {
          None was:   epochkv cluster confirm-disks --listing {listing_id} --none-restored\n  \
          Node N was: epochkv cluster confirm-disks --listing {listing_id} --restored N",
         stall.message,
-        suspects.chain([format_dropped_frames(statuses)]).collect::<String>()
+        suspects.chain(dropped_frames).collect::<String>()
     )
 }
