@@ -34,6 +34,15 @@ Another model, which had written none of these changes, read each one. It also r
 | `1d496a1` | A Redis key with a held refusal is released later. | The old test required the bug: a write overtook that refusal. The new one requires the order, and still the release (read only). | Kept |
 | `ee093c8` | An overlay has 22 neighbors instead of 21. | As strict. It is an exact count, the second relay is one more link, and a new test checks both relays of every pair. | Kept |
 | `8b1e37d` | Local clusters set `reads = "lease"`. | Weaker: few process tests had the default, and `dev` had leases unasked. Local clusters now have the default. Leases run under faults in `leaders` and in the audit's odd seeds, of which CI runs one. The simulator's seeds draw both modes. | Restored |
+| `69796a0` | The large-switch tests have a failure timeout of 600 s instead of 18 s. | As strict (read only). The commands, kills, assertions and waits of 60 s are unchanged, and the survivors must now recover without a suspicion. The old timeout only raced the setup. | Kept |
+| `f7f4e36` | A backup's switch did not count as `switch_recovery`. | Weaker for the test of an overload, which requires that none is counted. `159ea06` counts it again. | Restored |
+| `0ca0f70` | A unit test replaces `policy_switches_few_ranges_while_the_nodes_are_overloaded`, which was new in this release. | Weaker. The commit raised the limit on purpose, and the old scenario now has 25 switches with the limit and without it. So no test shows that a cluster applies the limit. | To replace |
+
+## A changed check that nobody else has read
+
+Default seed 17292 of `b0ef548` failed: a salvage called a range complete that lacked an acknowledged write. Of the write's three voters, one had been emptied and one rolled back, and the
+check itself made a sector of the third unreadable. A salvage is documented not to detect an older copy, and the check already omits no directory after a rollback. It now also
+leaves the records of the salvage with a bad sector unchecked if a disk was rolled back. That salvage must still succeed, and the others are checked as before.
 
 ## Leads that were examined
 

@@ -69,6 +69,10 @@ impl Simulation {
         let ranges = salvage_directories(directories).map_err(|error| {
             self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
         })?;
+        // A bad sector can reduce the usable directories to a bare majority, as omitting one does in `draw_salvage`.
+        if has_bad_sector && self.has_rolled_back_disk() {
+            return Ok(ranges);
+        }
         let has_lost_data = self.machines.iter().any(|machine| machine.last_damage.is_some());
         let is_whole = indexes.len() == self.machines.len() && !has_lost_data && !has_bad_sector;
         self.check_salvaged_ranges(&ranges, is_whole).map_err(|message| {

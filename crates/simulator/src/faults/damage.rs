@@ -45,6 +45,12 @@ pub(crate) struct DamageRecord {
 pub(crate) type DamagedNodes = BTreeMap<usize, Damage>;
 
 impl Simulation {
+    /// Returns whether the latest damage of any machine is a [`Damage::Rollback`].
+    pub(crate) fn has_rolled_back_disk(&self) -> bool {
+        let mut records = self.machines.iter().filter_map(|machine| machine.last_damage.as_ref());
+        records.any(|record| record.damage == Damage::Rollback)
+    }
+
     /// Returns the count of replicas that a range can lose.
     pub fn get_minority_size(&self) -> usize {
         usize::from(self.scenario.replica_count / 2)
