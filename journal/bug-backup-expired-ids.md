@@ -17,9 +17,12 @@ created before the floor. A node refuses a client that does not declare that it 
 The floor and the sets go to the ranges that the replicas confirm before and after the writes, so that a part of an unrecorded split cannot miss them. That was
 found by reading, and no test shows it.
 
-**Not recoverable.** An existing backup by `9e211bb` does not show that permanent IDs were removed. One without sets does not show IDs that were
-created and expired under clocks that were ahead of the target's. Such a backup has only keys and remaining records. It is equal whether `booking-1` wrote a key and was removed, or an ID that has
-since expired made that write, so a restore cannot tell whether *cancelled* is true for `booking-1`. `request-id remove --repeat-version-2` on the restored cluster supplies that fact.
+**Removed permanent IDs.** An existing backup by `9e211bb` does not show that permanent IDs were removed, and cannot be told from one by 0.2.0. An independent check of this file, by a model, pointed out that
+*expired* is true either way. So after the restore of a backup without sets, `resolve` answers *expired* for every permanent ID without a record. Such a cluster never answers *cancelled* for a new permanent ID again;
+writes with one work. The test is `id_that_the_second_release_removed_is_not_cancelled_after_a_restore`.
+
+**Not recoverable.** A backup without sets does not show IDs that were created and expired under clocks that were ahead of the target's. A backup with sets lacks the
+[removals of version 2](bug-removed-ids-without-trace.md) that its source had not adopted.
 
 **Tests.** `request_ids/restores.rs`, and in `upgrade/stored_data.rs` `backup_that_would_lack_the_removed_ids_is_refused` and
 `backup_of_the_previous_release_expires_the_earlier_ids_that_it_lacks`. The script that showed the older client's loss requires its `backup` to

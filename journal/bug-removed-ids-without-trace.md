@@ -11,10 +11,21 @@ the ID was silently permanent. The check of an ID's time parsed only one letter 
 **Fix.** Every range of a removal adopts its interval and cutoff, whatever it selects ([later](bug-empty-removal-expired-ids.md) only with `--repeat-version-2`). Nodes and `request-id create` refuse a lifetime that ends after 2106;
 a duplicate of such an ID that has a record still gets its result. The check parses any letter case.
 
-**Limit.** A range cannot know that a removal of version 2 happened, so the operator must repeat it once. Assuming one in every upgraded cluster would end the
-answer *cancelled* for all their permanent IDs.
+**Second fix.** An independent check of this file, by a model, pointed out that such a removal raised `complete_since_s`. If no purge, reopening or later removal can explain that value
+(`Store::has_untraced_removal`), the coordinator at version 4 proposes `AdoptRemovedIds` for the whole range, as `--repeat-version-2` does. The test is
+`id_that_the_second_release_removed_is_not_cancelled_after_an_upgrade` in `upgrade/stored_data.rs`. The removal's prefix is unknown, so all keys of that range lose the answer *cancelled*.
 
-Two executions under version 2 show it. In the first, `booking-1` sets a key and is removed. In the second, an ID that has since expired made the same write, and `booking-1` was never sent. The
+**Failed attempt.** Each node stored the time of its rise from version 2, and every `complete_since_s` from before it counted as a removal. That covers a removal behind a purge. But clusters that had only purged
+tombstones then answered *expired* for unused permanent IDs: 10 of 637 seeds of the family `oldest-upgrade` failed the check that no ID expires early. It could pass only with an exemption in that
+check, so it was withdrawn. It would also miss clusters that are at version 3 already.
+
+**Limit.** The operator must still repeat the removal in these cases:
+
+- The range has purged a tombstone at some time, and has had a compaction over 10 minutes after the removal or a purge for memory after it.
+- The range was reopened, or has the trace of a later removal.
+- The answer, a backup or a salvage precedes the adoption, which follows the rise to version 4 by a switch.
+
+Two executions under version 2 show that no exact rule covers the first case. In the first, `booking-1` sets a key and is removed. In the second, an ID that has since expired made the same write, and `booking-1` was never sent. The
 removal also sets `complete_since_s`, but so does a purge of tombstones. With a purge in both, the stores are equal. So `resolve` of `booking-1` says *cancelled* in both, which is wrong in the first,
 or in neither. Only the operator knows which it was, and `--repeat-version-2` states it.
 

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochkv_api::OperatorCommand;
+use epochkv_api::{KeyInterval, OperatorCommand};
 use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus};
 use epochkv_kv::{BackupItem, ExpiredIdSet, RemovalStep, RemovedIdSet, RestoredRecord};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -214,7 +214,8 @@ async fn adopt_expired_ids(
     apply_to_every_range(admin, client, &operation, "the expired request IDs").await
 }
 
-/// Keeps every range from denying a write whose request record the source had removed.
+/// Keeps every range from denying a write whose request record the source had removed. A backup without expired IDs may be
+/// from a release that kept no trace of removals, so any permanent ID may be one.
 async fn adopt_removed_ids(
     admin: &AdminClient,
     client: &Client,
@@ -222,6 +223,10 @@ async fn adopt_removed_ids(
 ) -> Result<()> {
     let mut removed_ids = RemovedIdSet::default();
     manifest.ranges.iter().for_each(|range| removed_ids.insert_set(&range.removed_ids));
+    if manifest.ranges.iter().any(|range| range.expired_ids.is_none()) {
+        let keys = KeyInterval { start: Bytes::new(), end: None };
+        removed_ids.insert_set(&RemovedIdSet::from_interval(keys, 0));
+    }
     if removed_ids.is_empty() {
         return Ok(());
     }

@@ -126,6 +126,49 @@ async fn backup_restores_whole(release: Release) {
     check_contents(&target, &expected).await;
 }
 
+/// Starts a node of the second release, which applies the ID `booking` on the key `a` and removes it without a trace.
+async fn write_and_remove_id() -> TestCluster {
+    let cluster = Release::Second.start_cluster(1, &[]).await;
+    Release::Second.run_line(&cluster, "put a 1 --request-id booking").await;
+    Release::Second.run_line(&cluster, "request-id remove --all --older-than 0s").await;
+    cluster
+}
+
+/// Returns whether `resolve` of `request_id` on the key `a` gives `expected_status`.
+async fn has_resolved_status(
+    cluster: &TestCluster,
+    request_id: &str,
+    expected_status: &str,
+) -> bool {
+    let output = Current.try_line(cluster, &format!("resolve a {request_id} --json")).await;
+    String::from_utf8_lossy(&output.stdout).contains(expected_status)
+}
+
+#[tokio::test]
+async fn id_that_the_second_release_removed_is_not_cancelled_after_an_upgrade() {
+    let cluster = write_and_remove_id().await;
+    let nodes = cluster.list_nodes();
+    cluster.terminate_nodes(&nodes).await.unwrap();
+    Current.start_nodes(&cluster, &nodes).await;
+    common::wait_until("the range has the trace of the removal", async || {
+        has_resolved_status(&cluster, &format!("unused-{}", rand::random::<u64>()), "id_expired")
+            .await
+    })
+    .await;
+    assert!(has_resolved_status(&cluster, "booking", "id_expired").await);
+    Current.run_line(&cluster, "put a 2 --request-id next-booking").await;
+}
+
+#[tokio::test]
+async fn id_that_the_second_release_removed_is_not_cancelled_after_a_restore() {
+    let (source, target) = (write_and_remove_id().await, Current.start_cluster(1, &[]).await);
+    Release::Second.run_line(&source, "backup backup").await;
+    let path = source.get_layout().get_directory().join("backup");
+    Current.run_line(&target, &format!("restore {}", path.display())).await;
+    assert!(has_resolved_status(&target, "booking", "id_expired").await);
+    Current.run_line(&target, "put a 2 --request-id next-booking").await;
+}
+
 /// That release's manifest has no field for the removed IDs.
 #[tokio::test]
 async fn backup_that_would_lack_the_removed_ids_is_refused() {

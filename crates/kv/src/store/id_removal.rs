@@ -182,6 +182,19 @@ impl Store {
         &self.requests.removal.removed
     }
 
+    /// Returns whether the store shows a removal of cluster version 2, which left no trace in [`Self::get_removed_ids`]. Such a
+    /// removal only raised `complete_since_s`, so it shows if nothing else can have done that.
+    pub fn has_untraced_removal(&self) -> bool {
+        let state = &self.keys.purge_state;
+        // A purge raises it to at most `purged_before_s`, and raises the version floor.
+        let may_be_purge =
+            state.complete_since_s <= state.purged_before_s && state.version_floor > 0;
+        state.complete_since_s > 0
+            && !may_be_purge
+            && self.get_removed_ids().is_empty()
+            && !self.requests.retention.has_reopened()
+    }
+
     /// Returns a stamp that no removed record has reached. It changes only at a closing.
     pub fn get_stamp_floor_s(&self) -> u32 {
         self.requests.removal.stamp_floor_s

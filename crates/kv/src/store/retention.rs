@@ -142,6 +142,10 @@ impl Retention {
         self.requested.removals.insert(removal);
     }
 
+    pub fn has_reopened(&self) -> bool {
+        self.forgotten != ForgottenIds::default()
+    }
+
     pub fn has_removals_by_age(&self) -> bool {
         !self.requested.removals.is_empty()
     }

@@ -57,7 +57,8 @@ impl Range {
             self.start_switch(intent, context);
             return false;
         }
-        let has_horizon_work = self.advance_horizon(context);
+        let has_horizon_work =
+            self.advance_horizon(context) | self.trace_version_2_removal(context);
         self.request_split(context);
         if is_reminder_due {
             self.report_unreachable_members(context);

@@ -4,7 +4,11 @@
 //! time, before which it deletes request records, moves with the horizon and stays behind the wall clocks. When the
 //! clocks have settled far from it, after a jump or a downtime, a switch realigns it and leaves the horizon as it is.
 
-use epochkv_kv::{ExpiryChange, GENERATED_LIFETIME_S, Store};
+use bytes::Bytes;
+use epochkv_kv::{
+    Command, ExpiryChange, GENERATED_LIFETIME_S, Operation, RemovalStep, RemovedIdSet, Store,
+};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Range;
 use super::coordinator::restart_timer;
@@ -12,7 +16,7 @@ use super::successors::Intent;
 use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::format::Transition;
-use crate::state_machine::{HORIZON_REQUEST_NUMBER, encode_horizon};
+use crate::state_machine::{HORIZON_REQUEST_NUMBER, encode_horizon, encode_write};
 
 /// The expiry time needs no realignment if it is this near to a time that the settled clocks have shown. It is below
 /// the lifetime of generated request IDs.
@@ -23,6 +27,8 @@ const REOPENING_DELAY_US: u64 = 30_000_000;
 const MIN_ABANDONED_LEAD_S: u32 = 3_600;
 /// The time in which a range serves between two switches that change its request records.
 const RETENTION_SWITCH_INTERVAL_US: u64 = 1_000_000;
+/// How far the trace of a version 2 removal may reach beyond the expiry time. It bounds the effect of fast clocks.
+const MAX_TRACE_LEAD_S: u32 = 86_400;
 
 /// The timers of the horizon.
 #[derive(Debug, Default)]
@@ -32,6 +38,7 @@ pub(crate) struct HorizonState {
     offset_ms: Option<i64>,
     next_proposal_us: u64,
     next_switch_us: u64,
+    next_trace_us: u64,
     has_reported_future: bool,
 }
 
@@ -184,6 +191,32 @@ impl Range {
             self.submit_payload(HORIZON_REQUEST_NUMBER, 0, payload, context);
         }
         has_work
+    }
+
+    /// Proposes the trace that a removal of cluster version 2 did not leave. Returns whether the range still lacks it.
+    pub(super) fn trace_version_2_removal(&mut self, context: &mut NodeContext) -> bool {
+        let (state, keys) = (&self.data.durable.state, &self.get_epoch().interval);
+        let (version, now_us) = (context.get_cluster_version(), context.get_time_us());
+        let Some(store) = state
+            .find_store()
+            .filter(|store| version >= ClusterVersion::V4 && store.has_untraced_removal())
+        else {
+            return false;
+        };
+        let Some(now_s) = context.get_wall_clock().get_trusted_s(now_us) else { return true };
+        let limit_s = store.get_expiry_time_s(state.horizon_s).saturating_add(MAX_TRACE_LEAD_S);
+        let removed_ids = RemovedIdSet::from_interval(keys.clone(), now_s.min(limit_s));
+        let command = Command {
+            key: keys.start.clone().max(Bytes::from_static(b"\0")),
+            request_id: "removal".into(),
+            operation: Operation::Removal(Box::new(RemovalStep::AdoptRemovedIds(removed_ids))),
+        };
+        let next_us = &mut self.data.volatile.coordination.horizon.next_trace_us;
+        if restart_timer(next_us, RETENTION_SWITCH_INTERVAL_US, now_us) {
+            let payload = encode_write(&command, now_s, version);
+            self.submit_payload(HORIZON_REQUEST_NUMBER, xxh3_64(&command.key), payload, context);
+        }
+        true
     }
 
     /// Returns the switch whose closing makes the requested changes of the request records.

@@ -11,6 +11,10 @@ const MAX_SUBMISSION_DELAY_US: u64 = 1_000_000;
 /// How far the time of such an ID can be from its clock's time at the request's arrival.
 const MAX_ID_AGE_S: u64 = 2;
 
+fn is_expired(response: &Response) -> bool {
+    matches!(response, Response::Write(result) if result.status == WriteStatus::IdExpired)
+}
+
 impl PendingRequest {
     /// Returns whether the request's ID may have been generated from this machine's clock, which may be wrong, or from a
     /// time of the cluster that has since been corrected.
@@ -32,14 +36,21 @@ impl PendingRequest {
             })
     }
 
+    /// Replaces `IdExpired` by "unknown" if an earlier attempt for a peer may have executed. The peer counts all of this node's
+    /// attempts as one, and [`Self::replace_clock_error`] would report that one as refused.
+    pub(super) fn replace_uncertain_expiry(&self, response: Response) -> Response {
+        let is_uncertain =
+            matches!(self.caller, Caller::Peer { .. }) && self.open_attempt_count > 1;
+        if is_uncertain && is_expired(&response) { Response::Unknown } else { response }
+    }
+
     /// Replaces a final `response` that only this node's time has caused by a refusal, which clients retry.
     pub(super) fn replace_clock_error(
         &mut self,
         response: Response,
         context: &mut NodeContext,
     ) -> Response {
-        let is_expired =
-            matches!(&response, Response::Write(result) if result.status == WriteStatus::IdExpired);
+        let is_expired = is_expired(&response);
         let is_future =
             matches!(response, Response::Refused(Refusal::Invalid(_))) && !self.tried.is_empty();
         if !(is_expired || is_future) || !self.may_have_local_time(context) {
@@ -49,5 +60,49 @@ impl PendingRequest {
         // The attempt that found the ID expired has not changed the key.
         self.open_attempt_count = self.open_attempt_count.saturating_sub(is_expired.into());
         Response::Refused(Refusal::Unavailable)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::{BootId, NodeId};
+    use epochkv_kv::{Command, Operation, WriteResult};
+
+    use super::super::{Location, WriteCharge};
+    use super::*;
+
+    #[test]
+    fn peer_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired() {
+        for (open_attempt_count, is_unknown) in [(1, false), (2, true)] {
+            let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+            let command = Command { key: "key".into(), request_id: "id".into(), operation };
+            let pending = PendingRequest {
+                request: Request::Write(command),
+                caller: Caller::Peer {
+                    node: NodeId(2),
+                    boot: BootId::default(),
+                    request_number: 1,
+                    path: None,
+                    first_use_s: 0,
+                },
+                location: Location::Queued,
+                charge: WriteCharge::from_size(0),
+                arrived_at_us: 0,
+                moved_at_us: 0,
+                first_use_s: None,
+                open_attempt_count,
+                tried: Default::default(),
+                deferred_refusal: None,
+            };
+            let result = WriteResult {
+                status: WriteStatus::IdExpired,
+                version: 1,
+                was_present: true,
+                counter: None,
+                previous_value: None,
+            };
+            let response = pending.replace_uncertain_expiry(Response::Write(result));
+            assert_eq!(matches!(response, Response::Unknown), is_unknown, "{response:?}");
+        }
     }
 }

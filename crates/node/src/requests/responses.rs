@@ -58,7 +58,8 @@ impl RequestRouter {
         release: Release,
         context: &mut NodeContext,
     ) {
-        let response = pending.replace_clock_error(response, context);
+        let response =
+            pending.replace_clock_error(pending.replace_uncertain_expiry(response), context);
         let is_uncertain = pending.open_attempt_count > 0 && pending.request.has_effect();
         let response = if is_uncertain && matches!(response, Response::Refused(_)) {
             Response::Unknown
