@@ -136,30 +136,33 @@ client that pauses in a pipeline; over 64 removed prefixes; growth by a few node
 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|
-| A | FA31 | Reverted machines, two rollbacks, stopped clocks, resent writes without an ID, and IDs under slow clocks | **Open** | Five scripts in `tools/`; none for a memory image or a lease | |
-| A |  | [A start accepts a cut that also removes the record of the upgrade](bug-truncation-before-upgrade-record.md) | **Open** | None |  |
-| A | FA3 | [After a reboot, a damaged last frame counted as torn](bug-damaged-last-frame.md) | Partly fixed | `every_wrong_bit_in_the_last_frame_is_reported` | After a torn write, a range with only three running members needs a fourth, `declare-lost` or the option |
+| A | FA31 | [`salvage` exits with 0 on an older copy of a directory](bug-salvage-older-copy.md) | **Open** | `tools/salvage_older_copy.py` |  |
+| A |  | [A retry of a removed permanent ID executes again](bug-removed-permanent-id-executes.md) | **Open** | None |  |
+| A | FA3 | [After a reboot, a damaged last frame counted as torn](bug-damaged-last-frame.md) | Partly fixed | `every_wrong_bit_in_the_last_frame_is_reported` | After a torn write without that file, a range with only three running members needs a fourth, `declare-lost` or the option |
 | A | FA3 | [Below cluster version 4, a restart forgot a dropped frame](bug-dropped-frame-forgotten.md) | Partly fixed | `restart_keeps_a_dropped_frame_below_cluster_version_4` | Below version 4, a restart withdraws `--accept-dropped-frames` for the replicas that have not switched since |
-| A | FA3 | [A replica with a dropped frame counted among four usable answers](bug-dropped-frame-in-quorum.md) | Partly fixed | `conflicting_command_survives_two_damaged_frames` | After a power loss that tore a frame, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks` |
 | A | FA5 | [A snapshot that the log did not vouch for was trusted](bug-snapshot-of-another-log.md) | Partly fixed | `snapshot_of_another_boot_at_the_position_of_the_checkpoint_is_not_used` | About 11 bytes per file in each checkpoint |
 | A | FA6 | [After an unrecorded move, a node removed the last copy of acknowledged writes](bug-set-aside-deleted-after-move.md) | Partly fixed | `remnant_stays_until_the_directory_has_a_later_route` | See the entry |
+| A | FA8 | [An abandoned move ran after its targets were removed](bug-abandoned-move.md) | Partly fixed | `next_coordinator_does_not_run_an_abandoned_move_to_a_removed_node` | A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority |
 | A | FA10 | [Balancing gave up an intact member of a degraded range](bug-balancing-a-degraded-range.md) | Partly fixed | `balancing_waits_while_a_range_has_a_bare_majority` | `cluster add` does not finish while a range that should move has only 3 of 5, or 2 of 3, members |
 | A | FA15, FA16 | [Backups lacked the expired request IDs, and depended on the source's clocks](bug-backup-expired-ids.md) | Partly fixed | `backup_that_would_lack_the_removed_ids_is_refused` | The executable of 0.2.0 cannot be told from that of `9e211bb`, so it is refused in the same cases |
 | A | FA19 | [A pipelined command ran behind a failed one on its key](bug-redis-pipeline-order.md) | Partly fixed | `refusal_behind_an_unanswered_command_drains_the_pipeline_before_its_key_is_released` | An immediate `TRYAGAIN` takes 100 ms, and up to 1 s on a connection that never pauses; the replies behind it wait too |
 | A | FA20, FA37 | [IDs with a lifetime executed again after a removal](bug-removed-ids-without-trace.md) | Partly fixed | `removal_without_a_selected_record_leaves_its_trace` | A removal switches every range of its prefix once, and `resolve` of an unknown permanent ID there then answers *expired* instead of *cancelled* |
-| A | FA22 | [Slow clocks made a young permanent ID look old](bug-young-id-looked-old.md) | Partly fixed | `correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart` | After a forward jump, removals keep IDs for longer by its size |
-| A | FA26 | [A resumed import undid deletes and writes](bug-import-resume-repeats-writes.md) | Partly fixed | `resumed_import_does_not_undo_a_delete` | Request records of an import stay for 10 minutes instead of 1 |
+| A | FA22 | [Slow clocks made a young permanent ID look old](bug-young-id-looked-old.md) | Partly fixed | `correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart` | After a forward jump, removals keep IDs for longer by its size, and after a restart by the node's downtime plus up to a minute |
 | A | FA26, FC10 | [An import dropped, cut or mixed records, and exited with 0](bug-import-misreads-files.md) | Partly fixed | `record_above_the_header_is_an_error` | The check takes 24 bytes per record instead of 16 |
 | A | FA30 | [An empty data directory passed for a new node](bug-empty-node-identity.md) | Partly fixed | `init_of_nodes_that_started_without_their_volumes_needs_force` | An empty node without a record waits until a seed with data runs |
+| A | FA31 | [A resent write without a request ID applies again](bug-resent-write-without-id.md) | Partly fixed | `dev_refuses_a_counter_update_without_a_request_id` | `INCR` outside `ONCE` on `dev` needs the setting |
+| A | FA31 | [Reverted machines and two rollbacks can lose acknowledged writes](bug-reverted-machines.md) | Partly fixed | `process_resumed_with_a_corrected_clock_is_stopped_by_a_peer_that_knows_a_later_position` | One comparison per frame |
+| A | FA31 | [An ID executed once after its lifetime under slow clocks](bug-slow-clock-executes-expired-id.md) | Partly fixed | `node_with_a_slow_clock_executes_no_id_that_has_expired_by_the_majority` | Such a write takes a further hop |
 | A |  | [An epoch from before a move was closed a second time](bug-closed-epoch-closed-again.md) | Partly fixed | `rebooted_majority_serves_once_the_others_are_declared_lost` | Such members wait for a holder of the later epoch |
-| A |  | [Gossip that had waited made right clocks look slow](bug-delayed-clock-readings.md) | Partly fixed | `reading_that_waited_does_not_count_and_a_clock_that_stays_behind_does` | A peer that returns with a slower clock counts up to 3.5 s later |
+| A |  | [Gossip that had waited made right clocks look slow](bug-delayed-clock-readings.md) | Partly fixed | `node_that_starts_late_executes_no_expired_id` | A peer that returns with a slower clock counts up to 3.5 s later |
 | A |  | [`salvage` took a truncated segment for intact](bug-salvage-truncated-segment.md) | Partly fixed | `salvage_reports_a_segment_that_was_cut_short` | One more sync per new segment, and per 256 KiB or larger frame in a file without prepared zeros, as in a bulk load |
 | A |  | [A start accepted a truncated segment](bug-start-on-truncated-segment.md) | Partly fixed | `start_treats_a_truncated_segment_as_damage` | A cut that removed only unused space also counts as damage |
+| A |  | [A start accepted a cut that also removed the record of the upgrade](bug-truncation-before-upgrade-record.md) | Partly fixed | `start_treats_a_truncated_segment_as_damage_below_cluster_version_4` | A node that reboots for its upgrade after large writes can warn of a dropped frame, and then counts like one that has dropped it |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
+| A | FA3 | [A replica with a dropped frame counted among four usable answers](bug-dropped-frame-in-quorum.md) | Fixed | `two_replicas_with_dropped_frames_wait_for_the_fifth` | With such a log, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks`, and conflicting commands can make all five wait |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
 | A | FA7 | [Without `O_DIRECT`, a restart built on a cached frame whose sync had failed](bug-cached-frame-after-failed-sync.md) | Fixed | `log_does_not_continue_after_a_frame_that_only_the_cache_has` | A start reads the log from the device |
-| A | FA8 | [An abandoned move ran after its targets were removed](bug-abandoned-move.md) | Fixed | `next_coordinator_does_not_run_an_abandoned_move_to_a_removed_node` | A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority |
 | A | FA9 | [A rolled-back member waited for a command that the others had collected](bug-fetch-below-collected.md) | Fixed | `rolled_back_member_takes_a_copy_when_the_others_have_collected_what_it_fetches` | One new message |
 | A | FA9 | [A range stalled when the only holder of a move's successor was quarantined](bug-quarantined-holder-after-move.md) | Fixed | `member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_quarantined` | A catch-up may monitor the nodes of one more epoch |
 | A | FA11 | [A move switched to targets that had deleted their copies](bug-stale-learner-report.md) | Fixed | `move_waits_for_a_new_copy_of_a_learner_that_was_ready_in_an_abandoned_attempt` | One more message per second and unfinished copy |
@@ -175,53 +178,60 @@ client that pauses in a pipeline; over 64 removed prefixes; growth by a few node
 | A | FA25 | [The command line and the Python client misreported outcomes](bug-command-line-outcomes.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | One more thread per data command |
 | A | FA25 | [Membership commands reported a refusal after an effect](bug-membership-partial-refusal.md) | Fixed | `change_of_several_nodes_is_refused_only_without_an_effect` | None |
 | A | FA25, FA34 | [A truthful `confirm-disks` lost a write](bug-confirm-disks-statement.md) | Fixed | `restored_node_is_rejected_although_its_marker_was_restored_too` | A script that runs `--none-restored` or `--restored` must first read the ID. A node that is named as restored is rebuilt even if it had recovered in an earlier boot |
+| A | FA26 | [A resumed import undid deletes and writes](bug-import-resume-repeats-writes.md) | Fixed | `resumed_import_does_not_undo_a_delete` | Request records of an import stay for 10 minutes instead of 1 |
 | A | FA27 | [The voyage example leaked capacity, and recreated a deleted leg](bug-voyage-recovery.md) | Fixed | `test_bad_records_do_not_block_the_recovery_of_others` | None |
 | A | FA28 | [An export was not durable, replaced a link, and trusted its temporary file](bug-export-output-file.md) | Fixed | `export_follows_a_symbolic_link_and_syncs_the_directory` | One sync, and two hashes per page |
 | A | FA29 | [Any client certificate of the authority passed as a node](bug-client-certificate-as-node.md) | Fixed | `peer_needs_a_certificate_with_the_name_of_a_node` | One more parse of the certificate per accepted peer connection |
+| A | FA31 | [The default read mode could answer with a stale value](bug-lease-reads-by-default.md) | Fixed | `leader_frozen_with_its_second_clock_answers_no_stale_read_by_default` | Reads in a Multi-Paxos leader's region take a majority round trip, as all other reads did |
 | A | FA32 | [A stale image or a later remnant replaced the last copy of a write](bug-remnants-replaced.md) | Fixed | `unexecuted_write_of_a_quarantined_replica_outlasts_a_stale_image` | Such a replica is copied twice, and its remnant takes disk space until the node votes again |
 | A | FA33, FD4 | [A long history of restarts hid a foreign boot](bug-foreign-boot-after-many-restarts.md) | Fixed | `remounted_nodes_with_many_boots_are_unusable_in_the_parts_of_a_split` | A node that restarts over 1,024 times during one unfinished switch, whose closing it has not accepted, is unusable in that range until it is rebuilt |
 | A | FA35 | [One write applied twice when its node's own retry overlapped a removal](bug-node-retry-after-removal.md) | Fixed | `retry_by_a_node_does_not_execute_after_a_removal` | A write in flight during a removal of its own second can end as *unknown*. While a stamp floor is in the future, a forwarded write with a permanent ID takes one more round trip |
+| A |  | [In timestamp order, a range's backup was a state that never existed](bug-backup-in-timestamp-order.md) | Fixed | `three_times_the_capacity_keeps_the_goodput_and_causes_no_recovery` | The copying replica executes no new command of the range until the missing votes have arrived |
+| A |  | [A second import resumed from the checkpoint of one that still ran](bug-concurrent-imports.md) | Fixed | `running_import_refuses_a_second_one_only_in_the_same_cluster` | None measured |
 | A |  | [The previous command line still removed cancellations](bug-old-command-line-removed-cancellations.md) | Fixed | `removal_by_the_previous_command_line_is_refused` | A job that removes IDs fails until its executable is upgraded |
 | A |  | [Commands behind a refused `SELECT` overwrote database 0](bug-redis-select-ignored.md) | Fixed | `commands_behind_a_refused_select_do_not_use_database_0` | A program that ignored the error and used database 0 must correct its URL |
 | A |  | [A link reset erased the evidence of a rollback](bug-rollback-report-sent-once.md) | Fixed | `report_of_a_rollback_is_repeated_after_a_link_reset` | Up to 1 KB per metadata record |
+| A |  | [`salvage` ignored an uncertain end of a move's target](bug-salvage-successor-log-end.md) | Fixed | `uncertain_end_of_a_move_target_leaves_the_range_incomplete` | After a power loss during a move, `salvage` can need one more directory of the new members |
 | A |  | [`salvage` trusted four directories of which two were truncated](bug-salvage-two-truncated-directories.md) | Fixed | `salvage_doubts_four_directories_of_which_two_may_be_truncated` | Intact directories of an earlier release can need one more member after large writes |
 | A |  | [A second start with slow clocks erased a stored correction](bug-second-slow-start-erased-jump.md) | Fixed | `second_start_with_slow_clocks_does_not_age_an_id` | After such starts, removals keep IDs for longer by the size of both corrections |
-| B | FB6 | [Records of a forward jump with many or long lifetimes keep a cluster full](bug-future-records-other-lifetimes.md) | **Open** | `core/future_records_other_lifetimes.py` |  |
-| B | FB12 | Healthy ranges are unreachable without the configuration log or a relay | **Open** | `core/unrecorded_move_unreachable.py`, `core/routes_lost_at_restart.py`, `moves/short_overlay_row_isolated.py` | |
-| B | FB14 | Read-mostly ranges switch without end under delay swings | **Open** | `scale/delay_swings_flap.py` | |
-| B | FB15 | [Writes to a contended key time out under a strict `leaderless` pin](bug-contended-key-times-out.md) | **Open** | `stress/contended_key_times_out.py` |  |
-| B | FB16 | Members disagree about who is distant | **Open** | `core/distant_member_flaps.py` | |
-| B | FB17 | Switches and retries sustain an overload | **Open** | Two scripts in `stress/`; none for 250 nodes | |
-| B | FB18 | At 30% loss, running nodes count as failed | **Open** | `scale/packet_loss_fails_nodes.py` | |
-| B | FB31 | An undecidable `leaderless` closing; its argument is not checked | **Open** | `tools/undecidable_closing_after_reboots.py` | |
-| B |  | [A repair or a drain waits for a full disk, although another node has room](bug-full-disk-blocks-repair.md) | **Open** | `disks/full_disk_blocks_repair.py` |  |
-| B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_needs_no_room_for_a_second_copy_of_all_snapshots` | A start with a damaged log syncs the directory more often |
+| B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
+| B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` | A start with a damaged log syncs the directory more often |
 | B | FB6 | [A short forward jump of the clocks filled a node permanently](bug-future-records-filled-node.md) | Partly fixed | `records_from_a_forward_jump_do_not_keep_a_node_full` | In a range that was full, other IDs that expire within 30 s of those records are answered as expired |
+| B | FB6 | [Records of fast clocks with many or long lifetimes, or from a start, kept a cluster full](bug-future-records-other-lifetimes.md) | Partly fixed | `records_with_a_long_lifetime_from_a_forward_jump_do_not_keep_a_node_full` | Each search reads up to 20,000 further records |
 | B | FB7 | [New request IDs were answered as expired](bug-generated-ids-expired.md) | Partly fixed | `id_from_the_slow_clock_of_a_starting_node_is_not_answered_as_expired` | None measured |
 | B | FB8 | [A restart or a rebuild ended the exemption of version 1 request records](bug-record-exemption-lost.md) | Partly fixed | `request_records_of_an_import_stop_no_write_after_a_restart_at_version_2` | Commit `9e211bb` cannot read a directory that this release has raised from version 1 and that has an exemption |
 | B | FB9 | [A second process replaced a running node's entry](bug-duplicate-id-takeover.md) | Partly fixed | `process_replaces_its_entry_only_once_the_listed_address_no_longer_answers` | A new peer address is listed 5 s later |
 | B | FB11 | [A cluster that restarted with new addresses stalled](bug-new-addresses-stall.md) | Partly fixed | `members_of_the_configuration_log_find_each_other_through_a_seed` | None while no address changes |
 | B | FB13 | [Added nodes took no replica from a full node](bug-added-nodes-skip-a-node.md) | Partly fixed | `one_added_node_per_region_takes_replicas_from_every_overloaded_node` | More links after a growth: up to 16 peers instead of 8 in that test |
-| B | FB19 | [A node with a stalled disk answered no request](bug-stalled-disk-no-answer.md) | Partly fixed | `requests_time_out_during_a_stalled_sync` | A request that a sync delays beyond its timeout now fails |
+| B | FB15 | [Writes to a contended key time out under a strict `leaderless` pin](bug-contended-key-times-out.md) | Partly fixed | `writes_to_one_key_execute_while_a_majority_has_slow_disks` | A write to a contended key waits for the open round and for its own, so it takes up to two slow-path commits |
+| B | FB17 | [Switches and retries sustained an overload](bug-sustained-overload.md) | Partly fixed | `long_history_is_encoded_in_small_parts` | Under overload a real failure is detected up to 8 times later, and a recovery has fewer switches in flight |
+| B | FB18 | [Heavy packet loss made running nodes count as failed](bug-packet-loss-fails-nodes.md) | Partly fixed | `link_with_a_light_load_uses_datagrams_while_both_carriers_have_heavy_loss` | A link keeps 4 KiB of small frames, and sends on both carriers while the loss lasts |
+| B | FB21 | [Contending conditional puts kept large writes out](bug-large-write-starvation.md) | Partly fixed | `large_writes_to_a_range_without_a_majority_leave_room_for_other_ranges` | An eighth fewer of those puts can be in flight |
 | B | FB25 | [Idle readers at the connection limit excluded the operator](bug-idle-connections-exclude-admin.md) | Partly fixed | `idle_readers_at_the_limit_do_not_exclude_an_admin` | On a node with tokens, the refusal follows the first request instead of the connect |
 | B | FB26 | [Failover failed behind a tunnel or load balancer, and for a malformed address](bug-failover-behind-proxies.md) | Partly fixed | `returns_to_a_closed_tunnel_before_addresses_that_never_opened` | See the entry |
 | B | FB27 | [Scans and large values never finished on a slow link](bug-slow-client-link.md) | Partly fixed | `read_is_not_hedged_while_its_answer_arrives` | A write of 1 MiB fails over from a silent node after 5 s instead of 1 s |
 | B | FB29 | [A large directory locked out the Rust client and the command line](bug-directory-too-large.md) | Partly fixed | `directory_above_256_mib_is_accepted` | See the entry |
 | B | FB30 | [A member that returned late needed a copy instead of a closing](bug-late-member-needs-copy.md) | Partly fixed | `member_that_returns_late_opens_a_stalled_epoch_from_its_closing` | A range without a majority keeps one closed log in memory |
-| B | FB30 | [A node that missed a split stored its keys twice](bug-parent-beside-its-parts.md) | Partly fixed | `node_that_missed_a_split_copies_the_parts_after_the_removal_of_the_parent` | While the configuration log cannot record a split, a node that missed it holds no part, unless the part loses its majority |
+| B | FB30 | [A node that missed a split stored its keys twice](bug-parent-beside-its-parts.md) | Partly fixed | `node_that_missed_a_split_copies_the_parts_if_their_running_members_are_not_connected` | While the configuration log cannot record a split, a node that missed it holds no part, unless the part loses its majority |
 | B | FB32 | [A second reboot on an older copy made the right volume unusable](bug-second-reboot-on-older-copy.md) | Partly fixed | `right_volume_is_not_rejected_after_a_second_reboot_on_a_rejected_copy` | None |
 | B | FB32, FB5 | [The marker of another continuation made an intact directory unusable](bug-marker-of-another-continuation.md) | Partly fixed | `copy_of_the_cluster_does_not_reject_the_original` | A node counts as rebooted once after its cluster is renamed |
 | B | FB34 | [`cluster add` admitted a node below the cluster version](bug-add-below-cluster-version.md) | Partly fixed | `survey_counts_no_node_that_is_leaving_or_below_the_cluster_version` | Two surveys per `cluster add` |
+| B |  | [Clients kept a time that the cluster had corrected](bug-client-time-from-isolated-node.md) | Partly fixed | `clients_do_not_keep_the_time_of_an_isolated_first_endpoint` | Connecting through a node without a majority takes up to a quarter of the timeout longer |
 | B | FB1 | [Splits kept a second copy of all data on disk](bug-splits-exhaust-disk.md) | Fixed | `checkpoint_after_splits_and_a_damaged_log_need_room_for_only_one_range` | A search sorts its files, and each split costs a checkpoint one more small job |
+| B | FB3 | [A member with a full disk fetched its missing replicas until it exited](bug-full-member-fetches-until-exit.md) | Fixed | `full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected` | A range that needs the answer of a member without room for it stalls until the disk has space |
 | B | FB3 | [A node with a full disk accepted moving replicas](bug-moves-fill-full-disk.md) | Fixed | `node_with_a_full_disk_refuses_the_replicas_of_a_failed_node` | A range stays degraded until a node of that region has disk space for it |
 | B | FB10 | [The guards of `remove`, `declare-lost` and `can-stop` took doubt for safety](bug-membership-guards.md) | Fixed | `tests/cli/membership_guards.rs` | `declare-lost` of a node that has just died waits for the peers' failure timeout |
+| B | FB12 | [Healthy ranges were unreachable without the configuration log](bug-routes-need-configuration-log.md) | Fixed | `stalled_range_does_not_hide_the_route_of_another` | At most 24 small messages per tick from a node with such requests |
+| B | FB12 | [A short last row of the overlay had a single relay](bug-short-overlay-row.md) | Fixed | `nodes_of_a_region_have_two_common_neighbors_whatever_the_length_of_the_last_row` | A node of the last row has a full row of neighbors, and one that completes it has up to 15 more, with 31 nodes per region |
 | B | FB13 | [A refused balancing move blocked a repair](bug-refused-move-blocks-repair.md) | Fixed | `repair_is_planned_without_the_balancing_that_a_full_node_refuses` | A range that needs several kinds of replacement takes up to three switches instead of one |
+| B | FB14 | [Read-mostly ranges switch without end](bug-read-mostly-ranges-flap.md) | Fixed | See the entry | After repeated improvements at one demand, a range follows a lasting change of the delays up to 12 minutes late |
+| B | FB16 | [Members disagree about who is distant, and switch without end](bug-distant-member-flaps.md) | Fixed | `member_that_is_near_only_to_a_cut_off_one_stays_unnamed` | A distant member returns 10 to 40 s later |
+| B | FB19 | [A node with a stalled disk answered no request](bug-stalled-disk-no-answer.md) | Fixed | `requests_time_out_during_a_stalled_sync` | A request that a sync delays beyond its timeout now fails |
 | B | FB20 | [A blocked standard error stopped the node](bug-blocked-standard-error.md) | Fixed | `node_with_a_blocked_standard_error_answers_and_ends_at_sigterm` | One more thread per node, and an exit takes 2 s while the log is blocked |
-| B | FB21 | [Contending conditional puts kept large writes out](bug-large-write-starvation.md) | Fixed | `contending_conditional_puts_leave_room_for_a_large_write` | An eighth fewer of those puts can be in flight |
 | B | FB22 | [A large Redis pipeline deadlocked](bug-redis-pipeline-deadlock.md) | Fixed | `client_that_reads_only_after_its_whole_pipeline_gets_every_reply` | A client that stops reading for 2 s at its limit gets errors where it had been slowed down |
 | B | FB23 | [A Redis connection kept its largest input buffer](bug-redis-input-buffer.md) | Fixed | `connection_that_stalls_behind_a_large_command_releases_its_input_buffer` | A pipeline of large commands allocates a buffer for each |
 | B | FB23 | [Each replica kept the peak capacity of its queues](bug-replica-queue-capacity.md) | Fixed | `answered_reads_leave_no_allocation` | A burst above 64 entries allocates its queue again |
-| B | FB23, FB24 | [A paused stream lost its connection, or held uncharged memory](bug-paused-stream-frames.md) | Fixed | `paused_stream_of_small_frames_keeps_its_connection` | One more copy of the input that arrives during a pause |
+| B | FB23, FB24 | [A paused stream lost its connection, or held uncharged memory](bug-paused-stream-frames.md) | Fixed | `repeated_polls_read_nothing_until_other_tasks_have_run` | One more copy of the input that arrives during a pause, and a yield per 64 KiB of input |
 | B | FB25 | [One `SCAN MATCH` blocked a node for seconds](bug-redis-match-blocks-node.md) | Fixed | `scan_with_an_expensive_pattern_ends_its_page_early_and_misses_no_key` | A scan with a long pattern and long keys takes more calls |
 | B | FB28 | [The Rust client panicked with a huge timeout](bug-extreme-client-durations.md) | Fixed | `largest_durations_are_accepted` | See the entry |
 | B | FB28 | [One caller's oversized key failed other callers' writes](bug-oversized-probe.md) | Fixed | `probe_with_an_oversized_key_is_a_valid_request` | See the entry |
@@ -237,32 +247,39 @@ client that pauses in a pipeline; over 64 removed prefixes; growth by a few node
 | B |  | [Below cluster version 4, the margin for balancing blocked a drain](bug-drain-blocked-in-mixed-cluster.md) | Fixed | `drain_that_is_combined_with_balancing_moves_a_range_with_a_bare_majority` | Such a move has a drain's risk: a range with a bare majority stalls if a target loses its disk just before the switch |
 | B |  | [A removal that selected nothing expired new IDs](bug-empty-removal-expired-ids.md) | Fixed | `removal_without_a_selected_record_expires_no_id` | See the entry |
 | B |  | [With tokens, an endpoint of another cluster failed every request](bug-foreign-endpoint-token.md) | Fixed | `node_checks_the_cluster_id_before_the_token` | See the entry |
+| B |  | [A repair or a drain waited for a full disk, although another node had room](bug-full-disk-blocks-repair.md) | Fixed | `repair_and_drain_use_another_node_if_the_target_is_full` | Each refusal delays the repair by 10 s |
 | B |  | [A member with a full disk never fetched a missing replica, so one reboot stalled the range](bug-full-member-stalls-range.md) | Fixed | `full_member_fetches_its_replica_after_a_reboot_of_a_voter` | The count is conservative |
 | B |  | [A node kept a corrected time for its request IDs](bug-id-time-without-clock-majority.md) | Fixed | `time_from_before_a_step_of_the_own_clock_gives_no_ids_without_a_majority_of_readings` | A node whose clock alone jumps while it hears no majority generates IDs from that clock, until it hears one |
 | B |  | [Records from a forward jump still filled a node in two cases](bug-other-future-records-filled-node.md) | Fixed | `records_with_other_lifetimes_from_a_forward_jump_do_not_keep_a_node_full` | One expired interval per lifetime |
 | B |  | [A repaired replica became unusable through the move that removed it](bug-repaired-replica-quarantined-by-move.md) | Fixed | `repaired_replica_stays_a_donor_after_the_move_that_removes_it` | None |
 | B |  | [A slow member postponed its copy because it counted a lost voter](bug-slow-member-counts-lost-voter.md) | Fixed | `slow_member_catches_up_at_once_when_a_voter_is_lost` | A slow node sometimes copies earlier than it must |
+| B |  | [A slow member postponed a catch-up that its range needed](bug-slow-member-stalls-range.md) | Fixed | `slow_member_catches_up_if_a_voter_reboots_or_the_voters_are_partitioned` | A slow node also catches up while a restarted or leaving voter leaves the others short of a majority |
 | B |  | [A split could not be chosen again after one part had a later route](bug-split-closing-refused.md) | Fixed | `split_is_chosen_again_after_one_part_has_a_later_route` | A holder's epoch is weaker evidence against a split than before: only its keys are compared, unless it is a direct successor |
 | B |  | [The repair of a version 1 horizon came too late](bug-version-1-repair-delayed.md) | Fixed | `repair_of_a_version_1_horizon_does_not_wait_for_horizon_interval_ms` | None |
-| C | FC4 | Problems that are misreported or not reported | **Open** | Five scripts in `tools/` | |
-| C | FC9 | A removal misses old IDs after `init` under fast clocks | **Open** | `tools/removal_after_future_init.py` | |
-| C | FC12 | Pages that contradict each other | **Open** |  | |
+| C | FC9 | [A removal misses old IDs after `cluster init` under fast clocks](bug-removal-after-future-init.md) | **Open** | `tools/removal_after_future_init.py` |  |
+| C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | None |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
-| C |  | [A request's timeout starts again when a stalled sync ends](bug-timeout-restarts-after-stall.md) | **Open** | `clients/timeout_restarts_after_stall.py` |  |
-| C |  | `can-stop` ignores the target of a move | **Open** | `moves/can_stop_ignores_move_target.py` | |
+| C |  | [A generated ID was answered as expired just after slow clocks were corrected](bug-generated-id-expired-at-correction.md) | Partly fixed | `id_that_was_generated_during_a_correction_of_slow_clocks_is_not_answered_as_expired` | None measured |
 | C | FC1, FD1 | [`cluster status` called a switching cluster stalled](bug-false-stall-in-switch.md) | Fixed | `member_in_a_switch_counts_as_a_voter_only_if_it_is_ready_and_named` | A switch that is blocked although its members answer is reported after 3 s instead of at once |
 | C | FC2 | [Nodes did not report `unverified-disks`](bug-unverified-disks-not-reported.md) | Fixed | `each_rebooted_node_of_a_stalled_range_reports_its_unverified_disk` | None |
 | C | FC3 | [An isolated empty node stayed ready, and a changed region was silent](bug-unreported-node-problems.md) | Fixed | `isolated_node_without_replicas_is_not_ready` | A node that ran with a changed `region` no longer starts until that is corrected |
+| C | FC4 | [A very slow disk was not reported as one](bug-slow-disk-misreported.md) | Fixed | `slow_node_names_its_disk_until_a_sync_is_fast` | One more call to a node whose status takes over 1.5 s |
+| C | FC4 | [A lost disk, refused connections and a read-only directory were not reported](bug-unreported-disk-and-connections.md) | Fixed | `check_refuses_a_directory_that_no_user_can_write` | A planned replacement of a disk gives a warning for an hour |
 | C | FC5 | [The dashboard kept old credentials](bug-dashboard-stale-credentials.md) | Fixed | `dashboard_reaches_its_peers_after_a_rotation_of_the_authority` | The dashboard's connections are opened again after a reload |
 | C | FC6 | [Five faults of the dashboard's page](bug-dashboard-page.md) | Fixed | `queries_of_the_dashboard_are_no_failed_requests` | See the entry |
 | C | FC7 | [A full node refused the default add on an existing counter](bug-full-node-refuses-counter-adds.md) | Fixed | `full_node_accepts_an_add_only_to_an_existing_counter_and_with_an_id_that_expires` | One lookup per add, only while a replica is full |
 | C | FC8 | [A float lifetime made permanent request IDs](bug-python-float-lifetime.md) | Fixed | `test_float_lifetime_is_rounded_up_and_an_excessive_one_is_rejected` | See the entry |
 | C | FC8 | [Writes ran past their timeout](bug-write-exceeds-timeout.md) | Fixed | `elapsed_time_counts_toward_the_timeout` | See the entry |
 | C | FC11 | [The default `max_data_bytes` ignored `memory.high`](bug-memory-high-ignored.md) | Fixed | `version_2_limit_of_an_ancestor_applies` | None |
+| C | FC12 | [Pages of the manual contradicted each other](bug-contradictory-pages.md) | Fixed | `nearly_full_disk_refuses_growth_but_not_reads_or_deletes` | None |
+| C |  | [`can-stop` permitted stopping the target of a move](bug-can-stop-ignored-move-target.md) | Fixed | `target_of_a_move_cannot_stop_together_with_a_member` | With three replicas, one member and the target that replaces it cannot stop together |
 | C |  | [A past `fast_clocks_from_s` used up the repair of a range](bug-past-time-used-up-repair.md) | Fixed | `past_time_of_fast_clocks_does_not_prevent_a_later_repair` | See the entry |
 | C |  | [Python's writes were refused after a clock correction](bug-python-cached-future-time.md) | Fixed | `test_reading_from_before_a_clock_correction_fails_no_write` | See the entry |
+| C |  | [`salvage` exited with 1 although it had written no backup](bug-salvage-status-without-backup.md) | Fixed | See the entry | None |
 | C |  | [A table's output error was ignored](bug-table-output-error.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | None |
-| D | FD2 | Intermittent large-switch tests, and the audit's wait for health | **Open** |  | |
-| D | FD3 | Eased checks; those of `cc6c75a`, `5d08d4e`, `8537f30`, `4520e40`, `0e3ce30` and `5a80e20` are [restored or replaced](changed-checks.md) | **Open** |  | |
-| D | FD4 | The audit misses the mutant `stream-commits-below-a-majority` | **Open** |  | |
+| C |  | [A request's timeout started again when a stalled sync ended](bug-timeout-restarts-after-stall.md) | Fixed | `requests_from_a_stall_expire_after_its_end_and_later_ones_do_not` | Such a write is unknown also if the node could have refused it |
+| D | FD3 | Eased checks; those of `cc6c75a`, `5d08d4e`, `8537f30`, `4520e40`, `0e3ce30` and `5a80e20` are [restored or replaced](changed-checks.md) | **Open** |  |  |
+| D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
+| D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
 | D | FD3 | [A slow worker could not finish the verification of many ranges](bug-digest-job-per-range.md) | Fixed | `slow_worker_hashes_many_ranges_between_two_verifications` | None is known |
+| D | FD4 | [The audit missed a commit below a majority](bug-audit-misses-a-small-quorum.md) | Fixed | See the entry | 11 s of a run of 435 s, on a debug build and an overloaded machine |
