@@ -18,6 +18,11 @@ other endpoints. Python reads the time again after an expired ID.
 
 The writes that already have an ID from before the correction are still answered as expired: up to 1 s of them in Rust, and the next one of each thread in Python.
 
+## Failed attempt
+
+Python's first search had the write's whole deadline, which silent endpoints used up; an independent test of the fix, by a model, found that. It now has a
+quarter of the timeout, and the test is `test_silent_endpoints_leave_time_for_a_write`.
+
 ## Rejected
 
 Sending an expired write again with a new ID: a client cannot know that the node made only one attempt, so the write could apply twice.

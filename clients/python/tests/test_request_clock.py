@@ -1,5 +1,6 @@
 """Generated request IDs have the cluster's time."""
 
+import socket
 import time
 from collections.abc import Iterator
 from types import SimpleNamespace
@@ -105,3 +106,13 @@ def test_reading_from_before_slow_clocks_were_corrected_fails_no_write(
     offsets_s = iter([-120, 0])
     client._clock = RequestClock(lambda: iter([encode_time(int(time.time()) + next(offsets_s))]))
     assert client.add(prefix, 1).counter == 1
+
+
+def test_silent_endpoints_leave_time_for_a_write(cluster: Cluster, prefix: str) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        silent_endpoints = [f"127.0.0.1:{server.getsockname()[1]}"] * 8
+        with Client([cluster.list_endpoints()[0], *silent_endpoints]) as client:
+            read_directories = client._clock._read_directories
+            # Without a time in any answer, the clock asks every endpoint.
+            client._clock = RequestClock(lambda: (encode_time(None) for _ in read_directories()))
+            assert client.add(prefix, 1).counter == 1

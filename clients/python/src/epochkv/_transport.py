@@ -1,6 +1,7 @@
 """Unary calls with failover between endpoints."""
 
 import contextlib
+import math
 import random
 import threading
 import time
@@ -214,16 +215,23 @@ class Transport:
         return self._try_endpoint(self._preferred_index, method, request)
 
     def iterate_answers(self, method: str, request: bytes) -> Iterator[bytes]:
-        """Yields the result of a call without effect, and then those of the other endpoints."""
+        """Yields the result of a call without effect, and then those of the other endpoints.
+
+        Those get a quarter of the timeout, so that silent ones leave time for the caller's write.
+        """
         yield self.call(method, request)
-        answered_index = self._preferred_index
+        answered_index, deadline = self._preferred_index, time.monotonic() + self._timeout_s / 4
         for index in range(len(self._endpoints)):
-            answer = None if index == answered_index else self._try_endpoint(index, method, request)
-            if answer is not None:
+            if index == answered_index:
+                continue
+            if (answer := self._try_endpoint(index, method, request, deadline)) is not None:
                 yield answer
 
-    def _try_endpoint(self, index: int, method: str, request: bytes) -> bytes | None:
-        timeout_s = min(self._attempt_timeout_s, self._get_deadline() - time.monotonic())
+    def _try_endpoint(
+        self, index: int, method: str, request: bytes, deadline: float = math.inf
+    ) -> bytes | None:
+        deadline = min(deadline, self._get_deadline())
+        timeout_s = min(self._attempt_timeout_s, deadline - time.monotonic())
         if timeout_s <= 0:
             return None
         try:
