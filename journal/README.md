@@ -129,10 +129,10 @@ The three gaps that matter most:
 
 The classes are model-labelled: A is lost data, a wrong answer, double execution or security; B a stall, a crash or a hang; C another promise; D a fault of the tests. A row is an ID in
 the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
-No cost in speed has been measured.
+The cost in speed has been measured only [for the fixes together](../docs/performance.md#cost-of-the-fixes-in-030).
 
-Remaining cases without an expected failure: those that need an earlier release's executable, a memory image or stopped monotonic clocks; a second reboot on older copies; a Redis
-client that pauses in a pipeline; over 64 removed prefixes; growth by a few nodes; the memory of a returning node; and the limits of the clients, the connections and large writes.
+Remaining cases without an expected failure: those that need an earlier release's executable, a memory image or stopped monotonic clocks; a second reboot on older copies; the retry of a
+removed ID; a late import on a restored cluster; the remaining cases of slow or stepping clocks; a bare majority with slow disks or packet loss; over 64 removed prefixes; growth by a few nodes; the memory of a returning node; and the limits of the clients, the connections and large writes.
 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|

@@ -31,3 +31,6 @@ A bulk load of large values and a rush on adjacent keys (K7) caused no false fai
 **Tests.** `link_with_a_light_load_uses_datagrams_while_both_carriers_have_heavy_loss`,
 `lossy_tcp_that_keeps_up_during_a_trial_causes_no_fallback`, `start_of_heavy_loss_delays_no_frame_by_the_failure_timeout` and
 `datagrams_overtake_the_heartbeats_that_lossy_tcp_has_not_delivered`.
+
+**An independent test of the fix, by a model,** still saw ranges stall for 25 s or more in 4 of 4 rounds, once for 2.5 minutes, with 20% kernel-level loss and two of six nodes
+down. One connection within a region had 2.7 MB queued. The code before the fix stalled too, and the cause is not isolated. One run at 10% loss had false failures.
