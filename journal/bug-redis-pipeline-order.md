@@ -24,9 +24,15 @@ RESP has no way to tell whether a client has read a reply. A client that pauses 
 and does not read meanwhile, still looks like one that has seen the error. No rule on the node can separate the two: a client that read the error and gave up on the
 command sends the same bytes at the same times, and it must be able to use the key again.
 
+A drain keeps three invariants:
+
+1. It ends, and releases the keys, only after 100 ms without input, or after a wait of 1 s for such a pause.
+2. It sends no error while a command is unanswered, unless the connection is at its limits. So a key's errors leave together.
+3. It sends a reply at least every 4.7 s. To keep the second invariant too, it fails the running commands after 4.4 s, and discards their late responses.
+
 ## Failed attempts
 
-Three independent tests of the fixes, by models, found these:
+Independent tests of the fixes, by models, found these:
 
 | Attempt | Fault | Now |
 |---|---|---|
@@ -34,7 +40,10 @@ Three independent tests of the fixes, by models, found these:
 | Release it with its first error | A new write overtook a refusal that was still held. | The same |
 | At most 32,768 unresolved IDs | All writes were refused for minutes after an outage. | They only count as the connection's memory. The test is `many_unknown_writes_stop_no_later_one`. |
 | That memory counted as a stall | An idle connection was closed after 60 s. | It stays open. The test is `idle_connection_with_many_unknown_writes_stays_open`. |
-| Hold errors for up to 1 s during a drain too | With the request timeout that made 5 s without a reply, so redis-py sent the whole pipeline again, up to ten times. | A drain holds no error, so a client that has sent its pipeline waits at most 100 ms for one. The test is `error_is_not_held_while_the_pipeline_of_a_silent_client_drains`. |
+| Hold errors for up to 1 s during a drain too | With the request timeout that made 5 s without a reply, so redis-py sent the whole pipeline again, up to ten times. | Invariant 3. The tests are `drain_fails_the_running_commands_before_the_timeout_of_a_silent_client` and `drain_of_a_connection_without_pauses_keeps_the_reply_deadline_and_ends`. |
+| Hold no error during a drain | The resend of a key's first command was refused behind its second one, so the errors, and then the writes, were reversed. | Invariant 2. The test is `errors_of_a_key_leave_together_if_the_running_command_ends_in_time`. |
+| Hold errors for 4.7 s, and let the drain continue | A longer drain reversed the writes in the same way. | Invariant 3 |
+| Release all keys as soon as a drain ends | The first part of a later pipeline was refused, and the rest ran. | Invariant 1. The test is `end_of_a_drain_releases_no_key_inside_a_pipeline`. |
 | Take a pending read for a silent client | After a pause of the node, Tokio fired the timer before it saw the input, and a `DEL` ran behind a failed `GET`. | The connection asks the kernel before it releases a key. The test is `pause_of_the_node_does_not_end_the_pipeline`. |
 | Run a command after a resolution of any duration | By reading, the two could take 8 s without a reply. | After a resolution of over 0.8 s the command gets `TRYAGAIN`. The test is `command_is_refused_after_a_slow_resolution_and_its_repetition_runs`. |
 | Ask twice for the connection's capacity | By reading, memory that another thread freed in between let a reply pass those of refused commands. | It asks once. No test can place that race. |
@@ -55,5 +64,5 @@ Three independent tests of the fixes, by models, found these:
 
 ## Cost
 
-An immediate `TRYAGAIN` takes 100 ms, and up to 1 s on a connection that never pauses; the replies behind it wait too. While a shared connection drains, it refuses commands on other keys too. The first command on a key after an unknown
+An immediate `TRYAGAIN` takes 100 ms, and up to 1 s on a connection that never pauses; the replies behind it wait too. While a shared connection drains, it refuses commands on other keys too, for up to 1 s after the last running command. A drain that times out fails commands on healthy ranges. The first command on a key after an unknown
 write takes one more round trip.

@@ -83,11 +83,13 @@ pub async fn serve_connection(
         let now = tokio::time::Instant::now().into_std();
         let needs_input = connection.process_commands(now);
         let pause_deadline = connection.update_pause_timer(needs_input, now);
+        let drain_deadlines = [connection.find_drain_deadline(), connection.find_reply_deadline()];
+        let drain_deadline = drain_deadlines.into_iter().flatten().find(|&deadline| now < deadline);
         let needs_admission = submitter.submit_requests(now, || {
             connection.pipeline.take_requests(listener_state.context.node.get_request_id_time_ms())
         });
         let needs_write = needs_flush || connection.output.get_size() > 0;
-        let needs_response = connection.pipeline.has_unanswered_commands();
+        let needs_response = connection.pipeline.needs_response();
         if !(needs_input || needs_write || needs_response) {
             break;
         }
@@ -127,6 +129,7 @@ pub async fn serve_connection(
                     connection.pause_timer.record_release();
                 }
             }
+            () = async { sleep_until(drain_deadline.unwrap_or(now).into()).await }, if drain_deadline.is_some() => {}
             () = &mut shutdown, if !connection.is_closing => connection.is_closing = true,
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
@@ -185,8 +188,11 @@ impl<'a> Connection<'a> {
     /// Admits buffered commands and encodes finished replies. Returns whether to read more input.
     fn process_commands(&mut self, now: Instant) -> bool {
         self.pipeline.remove_expired_ids(now);
-        let mut holds_failures =
-            self.pause_timer.find_error_deadline().is_none_or(|deadline| now < deadline);
+        if self.find_drain_deadline().is_some_and(|deadline| deadline <= now) {
+            self.pipeline.fail_unanswered_commands(&self.listener_state.cursors);
+        }
+        let deadlines = [self.pause_timer.find_error_deadline(), self.find_reply_deadline()];
+        let mut holds_failures = deadlines.into_iter().flatten().all(|deadline| now < deadline);
         self.session.refresh_role();
         // What the socket has taken counts as progress only if it is released before the output is refilled.
         self.update_charge();
@@ -260,11 +266,21 @@ impl<'a> Connection<'a> {
     /// Returns when to release the failed keys, or to send their errors without that.
     fn update_pause_timer(&mut self, is_reading: bool, now: Instant) -> Option<Instant> {
         self.pause_timer.update_state(is_reading, self.pipeline.has_releasable_failure(), now);
+        self.pause_timer.record_oldest_command(self.pipeline.find_oldest_sequence(), now);
         match is_reading && self.is_between_commands() {
-            true if self.pipeline.has_drained() => Some(now),
             true => self.pause_timer.find_release_time(),
             false => self.pause_timer.find_error_deadline().filter(|&deadline| now < deadline),
         }
+    }
+
+    /// Returns when a drain fails the running commands.
+    fn find_drain_deadline(&self) -> Option<Instant> {
+        self.pause_timer.find_drain_deadline().filter(|_| self.pipeline.is_draining())
+    }
+
+    /// Returns when a drain sends its errors although their keys stay refused.
+    fn find_reply_deadline(&self) -> Option<Instant> {
+        self.pause_timer.find_reply_deadline().filter(|_| self.pipeline.is_draining())
     }
 
     /// Returns whether all received input is admitted, and the socket has taken all encoded replies.

@@ -8,7 +8,7 @@
 //! - A command waits until no earlier write with a generated ID can execute on its key; see [`UnresolvedIds`].
 //! - Replies leave in the order of the commands.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
@@ -30,6 +30,8 @@ const MIN_VALUE_ESTIMATE: usize = 8 << 10;
 /// follows it, and together they must stay below the 5 s without a reply after which redis-py sends a pipeline again.
 const MAX_RESOLUTION_MS: u64 = 800;
 const BEHIND_FAILURE: &str = "TRYAGAIN not executed: an earlier command on this key has no result";
+const DRAIN_TIMED_OUT: &str =
+    "TRYAGAIN not executed: an earlier command of this connection has no result";
 
 #[derive(Debug)]
 enum State {
@@ -82,6 +84,8 @@ pub struct Pipeline {
     /// Whether all commands are refused until the admitted ones are answered; see [`Self::release_failures`].
     is_draining: bool,
     unresolved_ids: UnresolvedIds,
+    /// The tags of the requests at the node whose commands [`Self::fail_unanswered_commands`] has answered.
+    abandoned_tags: HashSet<u64>,
 }
 
 impl State {
@@ -180,6 +184,9 @@ impl Pipeline {
         max_size: usize,
         unix_ms: u64,
     ) {
+        if self.abandoned_tags.remove(&tag) {
+            return;
+        }
         let Some(key) = self.get_task(tag).get_key().cloned() else {
             self.scan = None;
             self.answer_task(tag, response, cursors, max_size);
@@ -218,7 +225,10 @@ impl Pipeline {
 
     /// Returns whether [`Self::release_failures`] would let an error leave, or release the key of one that has left.
     pub fn has_releasable_failure(&self) -> bool {
-        !self.is_draining() && (self.has_encoded_failure || self.is_next_reply_unreleased())
+        match self.is_draining {
+            true => !self.has_unanswered_commands(),
+            false => self.has_encoded_failure || self.is_next_reply_unreleased(),
+        }
     }
 
     /// Lets the errors leave that no unanswered command precedes, and admits commands on their keys again.
@@ -239,14 +249,35 @@ impl Pipeline {
         self.has_encoded_failure = false;
     }
 
-    /// Returns whether the pipeline refuses all commands, and only waits for [`Self::release_failures`].
-    pub fn has_drained(&self) -> bool {
-        self.is_draining && !self.has_unanswered_commands()
+    /// Answers the commands that a drain waits for: a write that is at the node with `UNKNOWN`, all others with `TRYAGAIN`.
+    pub fn fail_unanswered_commands(&mut self, cursors: &CursorTable) {
+        let ready_keys: HashSet<_> = self.ready_keys.drain(..).collect();
+        for (key, mut queue) in std::mem::take(&mut self.key_queues) {
+            if !ready_keys.contains(&key) {
+                let tag = queue.entries[0];
+                self.abandoned_tags.insert(tag);
+                if queue.submitted_count > 0 && !matches!(self.get_task(tag), Task::Read { .. }) {
+                    if let Some(request_id) = queue.generated_id {
+                        self.unresolved_ids.insert_id(&key, request_id);
+                    }
+                    self.answer_task(tag, Response::Unknown, cursors, usize::MAX);
+                    queue.entries.pop_front();
+                }
+            }
+            for sequence in queue.entries {
+                self.set_reply(sequence, Reply::from_error(DRAIN_TIMED_OUT));
+            }
+        }
     }
 
-    /// Returns whether the pipeline refuses all commands, and waits for admitted ones.
-    fn is_draining(&self) -> bool {
-        self.is_draining && self.has_unanswered_commands()
+    /// Returns whether the pipeline refuses all commands.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    /// Returns the sequence number of the oldest command whose reply has not been encoded.
+    pub fn find_oldest_sequence(&self) -> Option<u64> {
+        (!self.entries.is_empty()).then_some(self.first_sequence)
     }
 
     /// Forgets the unknown writes that can no longer execute.
@@ -255,7 +286,7 @@ impl Pipeline {
     }
 
     /// Encodes the leading replies until `output` has `max_output_size` bytes. With `holds_failures` it stops at an
-    /// error that is not released, except during a drain: that can last longer than the client's timeout.
+    /// error that is not released.
     pub fn encode_replies(
         &mut self,
         output: &mut BytesMut,
@@ -267,7 +298,7 @@ impl Pipeline {
                 self.entries.front()
         {
             if self.is_next_reply_unreleased() {
-                if holds_failures && !self.is_draining() {
+                if holds_failures {
                     break;
                 }
                 self.has_encoded_failure = true;
@@ -280,6 +311,7 @@ impl Pipeline {
         if self.entries.is_empty() {
             self.entries.shrink_to(CONNECTION_ALLOWANCE / size_of::<Entry>());
             self.key_queues.shrink_to(CONNECTION_ALLOWANCE / size_of::<Entry>());
+            self.abandoned_tags.shrink_to(CONNECTION_ALLOWANCE / size_of::<Entry>());
         }
     }
 
@@ -295,7 +327,7 @@ impl Pipeline {
 
     /// Returns the memory that the requests at the node take beside their commands, and that of the failed ones.
     pub fn get_request_overhead(&self) -> usize {
-        self.key_queues.len() * REQUEST_OVERHEAD / 2
+        (self.key_queues.len() + self.abandoned_tags.len()) * REQUEST_OVERHEAD / 2
             + self.failed_keys.get_size()
             + self.unresolved_ids.get_size()
     }
@@ -315,6 +347,11 @@ impl Pipeline {
     /// Returns whether a scan is unanswered.
     pub fn has_scan(&self) -> bool {
         self.scan.is_some()
+    }
+
+    /// Returns whether a response of the node is outstanding, if only to be discarded.
+    pub fn needs_response(&self) -> bool {
+        self.has_unanswered_commands() || !self.abandoned_tags.is_empty()
     }
 
     /// Returns whether any command is unanswered.

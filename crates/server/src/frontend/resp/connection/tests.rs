@@ -97,6 +97,22 @@ impl TestConnection {
         self.node.take_requests()
     }
 
+    /// Starts a drain 4 s after the first command. Returns the tag and the sink of the request that it waits for.
+    async fn start_drain(&mut self) -> (u64, ResponseSink) {
+        let mut requests = self.submit_commands("SET a 1\r\nSET b 1\r\nSET a 2\r\n").await;
+        self.run_connection(Duration::from_secs(4)).await;
+        let (_, tag, sink) = requests.remove(0);
+        sink.send(tag, Response::Refused(Refusal::Unavailable));
+        self.run_connection(Duration::from_millis(10)).await;
+        let (_, tag, sink) = requests.remove(0);
+        (tag, sink)
+    }
+
+    fn has_unread_reply(&self) -> bool {
+        !self.client.buffer().is_empty()
+            || rustix::io::ioctl_fionread(self.client.get_ref()).unwrap() > 0
+    }
+
     fn read_error_code(&mut self) -> String {
         let mut line = String::new();
         self.client.read_line(&mut line).expect("the connection has sent a reply");
@@ -105,22 +121,89 @@ impl TestConnection {
 }
 
 #[tokio::test(start_paused = true)]
-async fn error_is_not_held_while_the_pipeline_of_a_silent_client_drains() {
+async fn drain_fails_the_running_commands_before_the_timeout_of_a_silent_client() {
     let mut connection = TestConnection::new();
-    let requests = connection.submit_commands("SET a 1\r\nSET b 1\r\nSET a 2\r\n").await;
+    let commands = "SET a 1\r\nSET b 1\r\nSET b 2\r\nGET c\r\nSET a 2\r\n";
+    let requests = connection.submit_commands(commands).await;
     connection.run_connection(Duration::from_secs(4)).await;
     let (_, tag, sink) = &requests[0];
     sink.send(*tag, Response::Unknown);
     connection.run_connection(Duration::from_millis(10)).await;
-    assert_eq!(connection.read_error_code(), "-UNKNOWN");
     assert!(connection.submit_commands("SET a 3\r\n").await.is_empty());
+    connection.run_connection(Duration::from_millis(300)).await;
+    assert!(!connection.has_unread_reply());
+    connection.run_connection(Duration::from_millis(100)).await;
+    assert_eq!([(); 2].map(|()| connection.read_error_code()), ["-UNKNOWN"; 2]);
+    assert_eq!([(); 4].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 4]);
 
-    connection.run_connection(Duration::from_secs(2)).await;
-    let (_, tag, sink) = &requests[1];
-    sink.send(*tag, Response::Refused(Refusal::Unavailable));
-    connection.run_connection(Duration::from_millis(10)).await;
-    assert_eq!([(); 3].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 3]);
-    assert_eq!(connection.submit_commands("SET a 2\r\n").await.len(), 1);
+    // The write that is still at the node is resolved first, and its late response answers no command.
+    let resolutions = connection.submit_commands("SET b 1\r\n").await;
+    let (Request::Write(write), Request::Write(resolution)) = (&requests[1].0, &resolutions[0].0)
+    else {
+        panic!("both requests must be writes");
+    };
+    assert_eq!(resolution.request_id, write.request_id);
+    assert!(matches!(resolution.operation, epochkv_kv::Operation::Resolve));
+    for (_, tag, sink) in &requests[1..] {
+        sink.send(*tag, Response::Refused(Refusal::Unavailable));
+    }
+    connection.run_connection(Duration::from_millis(200)).await;
+    assert!(!connection.has_unread_reply());
+    assert_eq!(connection.submit_commands("GET c\r\n").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn errors_of_a_key_leave_together_if_the_running_command_ends_in_time() {
+    for drain_ms in (50..=350).step_by(100) {
+        let mut connection = TestConnection::new();
+        let (tag, sink) = connection.start_drain().await;
+        connection.run_connection(Duration::from_millis(drain_ms)).await;
+        assert!(!connection.has_unread_reply(), "drain_ms {drain_ms}");
+        sink.send(tag, Response::Refused(Refusal::Unavailable));
+        connection.run_connection(Duration::from_millis(10)).await;
+        assert_eq!([(); 3].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 3]);
+        assert_eq!(connection.submit_commands("SET a 1\r\n").await.len(), 1);
+    }
+}
+
+/// A pipeline of 0.9 s starts at `start_ms` of a drain. The running command is answered before the one with `end_index`.
+#[tokio::test(start_paused = true)]
+async fn end_of_a_drain_releases_no_key_inside_a_pipeline() {
+    for start_ms in [10, 150, 300] {
+        for end_index in [1, 5, 17] {
+            let mut connection = TestConnection::new();
+            let (tag, sink) = connection.start_drain().await;
+            connection.run_connection(Duration::from_millis(start_ms)).await;
+            for index in 0..18 {
+                if index == end_index {
+                    sink.send(tag, Response::Unknown);
+                }
+                connection.run_connection(Duration::from_millis(40)).await;
+                let requests = connection.submit_commands("SET c 1\r\n").await;
+                assert!(requests.is_empty(), "start_ms {start_ms}, end_index {end_index}");
+            }
+            connection.run_connection(Duration::from_millis(120)).await;
+            assert_eq!([(); 2].map(|()| connection.read_error_code()), ["-TRYAGAIN", "-UNKNOWN"]);
+            assert_eq!([(); 19].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 19]);
+            assert_eq!(connection.submit_commands("SET c 1\r\n").await.len(), 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_of_a_connection_without_pauses_keeps_the_reply_deadline_and_ends() {
+    let mut connection = TestConnection::new();
+    let _running_request = connection.start_drain().await;
+    // Each iteration takes 50 ms, from 4.02 s. The drain times out at 4.4 s, and the keys are released 1 s later.
+    for index in 0..30 {
+        if index == 15 {
+            let codes = [(); 3].map(|()| connection.read_error_code());
+            assert_eq!(codes, ["-TRYAGAIN", "-UNKNOWN", "-TRYAGAIN"]);
+        }
+        connection.run_connection(Duration::from_millis(40)).await;
+        let requests = connection.submit_commands(&format!("SET {index} 1\r\n")).await;
+        assert_eq!(requests.is_empty(), index < 27, "index {index}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
