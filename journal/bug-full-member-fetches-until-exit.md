@@ -14,4 +14,14 @@ not announce the size, so this works at every cluster version.
 **Tests.** `full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected` and `full_member_fetches_its_replica_only_if_twice_its_size_is_free`
 (`crates/simulator/tests/regressions/disks.rs`) each fail without their half of the fix.
 
-**Cost.** A range that needs the answer of a member without room for it stalls until the disk has space. The image of a replica that the node has already is not limited.
+**Cost.** A range that needs the answer of a member without room for it stalls until the disk has space.
+A stale replica whose delta has no room stays stale. The node remembers the size of that delta, so deletes that shrink it take effect only after a restart.
+
+## Two later finds
+
+An independent test of this fix, by a model, found both. Their tests are in `crates/simulator/tests/regressions/full_disk_images.rs`, and each fails without its fix.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A member stopped rebuilding replicas of 6 MB with 200 MiB free | An image's reservation outlived its snapshot file, so the file counted twice | The first file of the range that includes the installation releases it | `full_member_releases_the_reservation_of_an_image_that_has_its_snapshot` |
+| A member that returned with stale replicas fetched until it exited | Only missing replicas were limited | The limit applies to every image above 64 KiB, and counts the replica's present data, which its next file has too | `full_member_fetches_a_large_delta_only_if_twice_its_size_is_free` |

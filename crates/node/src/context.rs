@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, Epoch, NodeId, RangeId};
+use epochkv_consensus::{BootId, Epoch, LogPosition, NodeId, RangeId};
 use epochkv_control::{ClusterVersion, Directory, DirectoryDelta, IntervalMap, NodeState, Route};
 use epochkv_kv::MemoryUse;
 
@@ -446,6 +446,16 @@ impl NodeContext {
     /// See [`Capacity::release_image_space`].
     pub fn release_image_space(&mut self, size: u64) {
         self.capacity.release_image_space(size);
+    }
+
+    /// See [`Capacity::record_installed_image`]. The installation is part of the next batch.
+    pub fn record_installed_image(&mut self, id: RangeId, size: u64) {
+        self.capacity.record_installed_image(id, self.log.get_next_position(), size);
+    }
+
+    /// See [`Capacity::record_snapshot_file`].
+    pub fn record_snapshot_file(&mut self, id: RangeId, position: LogPosition) {
+        self.capacity.record_snapshot_file(id, position);
     }
 
     /// Returns whether the disk is too full for a new replica of range `id`. The configuration log is small, and

@@ -193,7 +193,12 @@ impl Checkpointer {
     ) {
         self.has_job = false;
         match result {
-            Ok(header) => self.files.extend(ids.into_iter().map(|id| (id, header))),
+            Ok(header) => {
+                for id in ids {
+                    self.files.insert(id, header);
+                    context.record_snapshot_file(id, LogPosition(header.position));
+                }
+            }
             Err(error) => {
                 tracing::error!(%error, "cannot write a snapshot; the log is not truncated");
                 context.count_event("snapshot_failed");

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{LogPosition, NodeId, RangeId};
 use epochkv_kv::MemoryUse;
 
 use crate::Settings;
@@ -48,8 +48,10 @@ pub(crate) struct Capacity {
     disk_limit_bytes: Option<u64>,
     /// The free space of the disk, less the images that were logged since its measurement.
     free_disk_bytes: Option<u64>,
-    /// The size of the new replicas that were logged since the disk became full. Their snapshots need as much again.
+    /// The size of the images that were logged on a full disk and have no snapshot file yet, which needs as much again.
     image_bytes: u64,
+    /// The installed ones among them: the log position of a range's last installation, and the size of its images.
+    installed_images: BTreeMap<RangeId, (LogPosition, u64)>,
     /// The reachable peers that say they are at their limit.
     full_peers: Vec<NodeId>,
     exhausted_until_us: BTreeMap<NodeId, u64>,
@@ -73,6 +75,7 @@ impl Capacity {
         self.is_disk_full = is_full;
         if !is_full {
             self.image_bytes = 0;
+            self.installed_images.clear();
         }
     }
 
@@ -95,6 +98,26 @@ impl Capacity {
     /// Releases the snapshot space of `size` bytes of an image that is not installed.
     pub fn release_image_space(&mut self, size: u64) {
         self.image_bytes = self.image_bytes.saturating_sub(size);
+    }
+
+    /// Keeps the `size` reserved bytes of an image of range `id`, installed at `position`, until it has a snapshot file.
+    pub fn record_installed_image(&mut self, id: RangeId, position: LogPosition, size: u64) {
+        if size > 0 {
+            let earlier_size = self.installed_images.get(&id).map_or(0, |&(_, size)| size);
+            self.installed_images.insert(id, (position, earlier_size + size));
+        }
+    }
+
+    /// Releases the reservation of range `id`, if its new file, which has the state at `position`, includes its images.
+    pub fn record_snapshot_file(&mut self, id: RangeId, position: LogPosition) {
+        if let Some(&(installed_at, size)) = self.installed_images.get(&id)
+            && installed_at <= position
+        {
+            self.installed_images.remove(&id);
+            self.release_image_space(size);
+            // The last measurement may precede the file.
+            self.free_disk_bytes = self.free_disk_bytes.map(|bytes| bytes.saturating_sub(size));
+        }
     }
 
     /// Takes the free space of the disk beyond its minimum. A replica that arrives takes its size twice: in the log,
@@ -269,6 +292,23 @@ mod tests {
         assert_eq!(capacity.get_disk_limit_bytes(), 130);
         capacity.set_disk_full(true);
         assert_eq!(capacity.get_disk_limit_bytes(), 0);
+    }
+
+    #[test]
+    fn image_is_reserved_until_a_snapshot_file_includes_it() {
+        let (mut capacity, id) = (Capacity::default(), RangeId(7));
+        capacity.record_free_disk_space(LOG_RESERVE_BYTES + 100);
+        capacity.reserve_image_space(20);
+        capacity.record_installed_image(id, LogPosition(5), 20);
+        capacity.record_snapshot_file(id, LogPosition(4));
+        capacity.record_snapshot_file(RangeId(8), LogPosition(5));
+        capacity.record_free_disk_space(LOG_RESERVE_BYTES + 80);
+        assert_eq!(capacity.get_image_limit_bytes(), 30);
+        capacity.record_snapshot_file(id, LogPosition(5));
+        assert_eq!(capacity.get_image_limit_bytes(), 30);
+        // The truncation of the log has freed the image.
+        capacity.record_free_disk_space(LOG_RESERVE_BYTES + 80);
+        assert_eq!(capacity.get_image_limit_bytes(), 40);
     }
 
     #[test]

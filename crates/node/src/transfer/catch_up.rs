@@ -2,7 +2,7 @@
 
 use epochkv_consensus::{Epoch, EpochNumber, NodeId};
 
-use super::incoming_stream::{IncomingStream, is_image_limited};
+use super::incoming_stream::{IncomingStream, has_image_space};
 use crate::context::NodeContext;
 use crate::format::{HeldState, PeerMessage};
 use crate::range::{Range, RangeTable, has_majority_of_peers};
@@ -65,7 +65,8 @@ impl CatchUp {
     pub fn is_needed(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
         let (own_id, epoch) = (context.get_own_id(), &self.epoch);
         // The image of a new replica could take the space that the log needs, which would stop the node.
-        let lacks_space = is_image_limited(epoch.range, ranges, context);
+        let lacks_space =
+            context.lacks_disk_space(epoch.range) && ranges.find(epoch.range).is_none();
         let is_required = match epoch.find_member(own_id) {
             Some(_) => !context.is_recorded_elsewhere(epoch),
             None => context.get_time_us() < self.learner_until_us && !lacks_space,
@@ -102,13 +103,13 @@ impl CatchUp {
             context.count_event("copy_awaits_parent_removal");
             return None;
         }
-        if is_image_limited(self.epoch.range, ranges, context)
-            && context.get_capacity().get_image_limit_bytes() < self.min_image_bytes
+        let range = ranges.find(self.epoch.range);
+        if context.lacks_disk_space(self.epoch.range)
+            && !has_image_space(range, 0, self.min_image_bytes, context)
         {
             context.count_event("copy_awaits_disk_space");
             return None;
         }
-        let range = ranges.find(self.epoch.range);
         let donors = self.list_donors(range, context);
         let donor = *donors.get(self.attempt_count % donors.len().max(1))?;
         if !self.has_donor(donor) {

@@ -171,7 +171,7 @@ impl CatchUps {
                 tracing::warn!(
                     range = id.0,
                     min_image_bytes,
-                    "no disk space for a missing replica"
+                    "no disk space for a replica's image"
                 );
                 self.by_range.get_mut(&id)?.min_image_bytes = min_image_bytes;
             }

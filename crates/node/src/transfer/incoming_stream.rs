@@ -16,6 +16,8 @@ use crate::state_machine::StateMachine;
 
 /// A donor whose stream leaves the follower behind for this long is replaced.
 const STALL_TIMEOUT_US: u64 = 3_000_000;
+/// An image of up to this size for an existing replica is logged like any batch, whatever the free disk space.
+const MAX_UNLIMITED_IMAGE_BYTES: u64 = 64 << 10;
 
 /// What the node must do after an item of a stream.
 #[derive(Debug)]
@@ -145,8 +147,8 @@ impl IncomingStream {
             // A quarantined replica has asked for every record, and keeps none of its own.
             header.is_delta &= !ranges.find(id).is_some_and(|range| range.data.is_quarantined);
         }
-        if is_image_limited(id, ranges, context) {
-            self.reserve_disk_space(&part, context)?;
+        if context.lacks_disk_space(id) {
+            self.reserve_disk_space(&part, ranges.find(id), context)?;
         }
         let mut base = None;
         let (position, logged_part) = (context.log.get_next_position(), part.clone());
@@ -171,11 +173,12 @@ impl IncomingStream {
     fn reserve_disk_space(
         &mut self,
         part: &SnapshotPart,
+        range: Option<&Range>,
         context: &mut NodeContext,
     ) -> Result<(), StreamEnd> {
         let part_bytes = postcard::experimental::serialized_size(part)
             .expect("every field has a postcard encoding") as u64;
-        if part_bytes > context.get_capacity().get_image_limit_bytes() {
+        if !has_image_space(range, self.reserved_bytes, part_bytes, context) {
             return Err(StreamEnd::DiskFull { min_image_bytes: self.reserved_bytes + part_bytes });
         }
         context.reserve_image_space(part_bytes);
@@ -234,7 +237,7 @@ impl IncomingStream {
         ranges.install_snapshot(*snapshot, trust, kept.clone(), Some(position), context)?;
         context.log.append_record(&LogRecord::Install { range: id, trust, kept });
         context.count_event("image_installed");
-        self.reserved_bytes = 0;
+        context.record_installed_image(id, std::mem::take(&mut self.reserved_bytes));
         if let Some(((sealer, message), range)) = close.zip(ranges.find_mut(id)) {
             range.run(context, |replica, host| replica.handle_message(sealer, message, host));
         }
@@ -242,9 +245,19 @@ impl IncomingStream {
     }
 }
 
-/// Returns whether an image of range `id` would add a replica to a full disk.
-pub(super) fn is_image_limited(id: RangeId, ranges: &RangeTable, context: &NodeContext) -> bool {
-    context.lacks_disk_space(id) && ranges.find(id).is_none()
+/// Returns whether a full disk has room for `further_bytes` of an image of which `logged_bytes` are reserved already.
+/// `range` is the replica that the image replaces.
+pub(super) fn has_image_space(
+    range: Option<&Range>,
+    logged_bytes: u64,
+    further_bytes: u64,
+    context: &NodeContext,
+) -> bool {
+    // The replica's next snapshot file also has its present data, and is written beside the previous file.
+    let stored_bytes =
+        range.map_or(0, |range| range.data.durable.state.get_memory_use().stored_bytes);
+    range.is_some() && logged_bytes + further_bytes <= MAX_UNLIMITED_IMAGE_BYTES
+        || further_bytes + stored_bytes / 2 <= context.get_capacity().get_image_limit_bytes()
 }
 
 /// Returns whether `range` may hold the last copy of a write that `snapshot` lacks. A write is acknowledged before every

@@ -8,6 +8,7 @@ mod directory;
 mod disks;
 mod forwarding;
 mod forwarding_in_moves;
+mod full_disk_images;
 mod id_removal;
 mod lease_variants;
 mod leases;
