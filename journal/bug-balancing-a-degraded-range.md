@@ -42,6 +42,17 @@ It would also end a documented behavior of the previous release, on which the sc
 An independent check, by a model that read the code, found the argument sound only for a drain that must finish, so the drain that waits is a fix left to try: let `keeps_majority`
 treat a draining member like an active one, after which the loss of a target never stalls a range and the drain resumes once D has returned or is replaced.
 
+That fix was tried, and not applied, because some drains then waited forever:
+
+| Case | Result |
+|---|---|
+| A member runs, but is unnamed because it is slow or distant | No repair replaces it. The trial let such a member provide the margin, and a script of both cases passed. |
+| Two of five members are declared lost, and the only spare node is assigned to the replica of a draining member | The drain waits for a repair that is never planned. Seed 1430 of `default` stalled that way. |
+| Not diagnosed | Seed 358 of `oldest-upgrade` also ended with unfinished changes. |
+
+The trial passed the other 1,999 of 2,000 `default` seeds and 499 of `oldest-upgrade`, and the other families were not run. A complete fix must also make the placement give
+a spare node to a lost member before a draining one, which changes a replicated command.
+
 ## Tests
 
 `abandoned_moves::balancing_waits_while_a_range_has_a_bare_majority` in the simulator's regressions fails without the fix.

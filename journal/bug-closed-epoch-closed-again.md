@@ -1,6 +1,6 @@
 # An epoch from before a move was closed a second time
 
-An independent test of the core, by a model, found two schedules on real processes. The second was a lead of an earlier test. One variant is open.
+An independent test of the core, by a model, found two schedules on real processes. The second was a lead of an earlier test. Two variants are open.
 
 ## Symptom
 
@@ -12,7 +12,9 @@ move. They closed the old epoch again, served an overwritten value, and acknowle
 | Was drained, and then declared lost | The directory, and the new member if it ran | Fixed |
 | Had a damaged log, and answered from quarantine | That member | Fixed |
 | Was emptied or lost, and the ballot preceded the directory, or the members were cut off | The configuration log | Fixed by the second fix |
-| Was emptied, the new member was down, and the same three nodes were the configuration log | No running node | **Open** |
+| Was emptied, the new member was down, and the same three nodes were the configuration log | No running node | Fixed by the third fix |
+| Was a member of the configuration log and is declared lost, and the new member is down | No running node | **Open** |
+| Was emptied, the new member is down, and the configuration log serves but has not recorded the move | No running node | **Open** |
 
 ## Cause
 
@@ -47,9 +49,9 @@ unusable or lost, or a single unverified replica. The read is linearizable, uses
 
 Only phase 1 needs this: a quorum of reports that tolerates a rollback includes the chosen closing. A sealer of an earlier release does not ask.
 
-## The open variant
+## Third fix
 
-The configuration log cannot be asked about its own epoch, and shows no move that it has not recorded. For the first case no rule exists. Three nodes hold the log and the keys:
+The configuration log cannot be asked about its own epoch, and shows no move that it has not recorded. For the first case no rule keeps both safety and availability. Three nodes hold the log and the keys:
 
 | Time | Execution 1 | Execution 2 |
 |---|---|---|
@@ -61,18 +63,34 @@ The three running nodes have the same disks and markers in both, and none lists 
 to acknowledge the write in execution 2. They then return the old value in execution 2. The argument needs no move: nodes 1 and 2 can acknowledge the write instead.
 So "no wrong answer" and "a rebooted majority serves once the others answer, even empty" exclude each other when the log's own members lose a majority of their disks.
 
-The sound alternative is to drop that quorum for the configuration log, and to require `cluster confirm-disks` whenever its bare majority has an unverified disk.
-A trial for all ranges stalled eight existing scripts, and it contradicts the fault test `rebooted_majority_serves_once_the_others_are_declared_lost`. It was not applied.
+Availability gives way, as an independent check by a model proposed. An unusable member that is not declared lost no longer completes a bare unverified majority of the
+configuration log (`Answers::needs_confirmation`). Both executions now stall with `unverified-disks` until `cluster confirm-disks`, and the sealer counts
+`closing_awaits_confirmation`. Key ranges in that state already wait for the log. The rule only withholds a quorum. The model check's scenarios use a key range, and do not reach it.
 
-An independent check, by a model that read the code, found the argument sound but a fix left to try: in `Answers::is_quorum`, let only lost members, and no emptied ones, complete
-a bare unverified majority of the configuration log, which refuses both executions until `confirm-disks` and leaves that fault test's schedule unaffected.
+## The open variants
+
+| Variant | Untried or rejected fix |
+|---|---|
+| A former member of the log is declared lost | `declare-lost` could require `confirm-disks`. That contradicts the fault test `rebooted_majority_serves_once_the_others_are_declared_lost`. |
+| The log has not recorded a key range's move | The third fix could apply to all ranges. A trial for all ranges, which also covered lost members, stalled eight existing scripts. It was not repeated for unusable members alone. |
 
 ## Tests
 
-`closed_epochs.rs` in the simulator's regressions has scripts for each row. They catch the mutants `closing-ignores-every-later-epoch`, `closing-ignores-the-directory` and
-`closing-ignores-the-recorded-epoch`. That of the last row is marked as expected to fail. The simulator does not inject the variant without a move, which is the loss of a majority.
+`closed_epochs.rs` in the simulator's regressions has scripts for each row. They catch the mutants `closing-ignores-every-later-epoch`, `closing-ignores-the-directory`,
+`closing-ignores-the-recorded-epoch` and `emptied-member-completes-a-ballot-of-the-configuration-log`. Those of the last two rows are marked as expected to fail. The simulator does not inject the variant without a move, which is the loss of a majority.
+
+`rebooted_majority_with_emptied_peers_serves_only_after_a_confirmation` checks the status and the command on real processes. The third fix changed these tests:
+
+| Test | Change |
+|---|---|
+| The simulator's operator | Confirms the log's unverified disks, 16 s after the faults, if a sealer has counted `closing_awaits_confirmation`. Without that, seeds 539 and 825 stall. |
+| `dependency_epoch_closes_after_two_emptied_disks_and_three_reboots` | Runs on a key range whose members do not hold the log. Its former schedule is a new test that requires the confirmation. |
+| `quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_its_move` | Requires the new counter, since no closing is proposed. A new script with an unrecorded move requires the former one. |
 
 ## Cost
 
 Such members wait for a holder of the later epoch. A bare unverified majority, and a rebooted range with one replica, also wait for the configuration log, or for
 `cluster confirm-disks`. Each such node reads pages of up to 8,192 epochs from the log's leader.
+
+The configuration log needs an operator if only a bare majority of it is usable, one of those has rebooted, and another member is emptied or damaged. With five members, two emptied
+disks and one reboot suffice. Key ranges with a trusted majority keep serving meanwhile.

@@ -1,6 +1,6 @@
 //! The quorum rule of both phases of a switch.
 
-use crate::{DiskTrust, Epoch, MemberIndex, MemberSet};
+use crate::{DiskTrust, Epoch, MemberIndex, MemberSet, RangeId};
 
 /// The members that have answered one phase of one ballot, by trust level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,7 +32,22 @@ impl Answers {
     /// may have forgotten in addition. Once every member has answered or is declared lost, waiting cannot reveal more.
     pub fn is_quorum(&self, epoch: &Epoch, lost: MemberSet) -> bool {
         self.tolerates_rollback(epoch)
-            || (self.usable.len() >= epoch.get_quorum_size() && self.is_complete(epoch, lost))
+            || (self.is_complete_majority(epoch, lost) && !self.needs_confirmation(epoch, lost))
+    }
+
+    /// Returns whether these answers of the configuration log are no quorum until an operator confirms the disks.
+    ///
+    /// An unusable member may have been the only one that knew of a later epoch. A key range reads its recorded epoch from
+    /// the configuration log instead, which cannot do that for itself.
+    pub fn needs_confirmation(&self, epoch: &Epoch, lost: MemberSet) -> bool {
+        epoch.range == RangeId::CONFIGURATION
+            && self.is_complete_majority(epoch, lost)
+            && !self.tolerates_rollback(epoch)
+            && !lost.contains_all(self.answered.subtract(self.usable))
+    }
+
+    fn is_complete_majority(&self, epoch: &Epoch, lost: MemberSet) -> bool {
+        self.usable.len() >= epoch.get_quorum_size() && self.is_complete(epoch, lost)
     }
 
     fn tolerates_rollback(&self, epoch: &Epoch) -> bool {

@@ -70,6 +70,8 @@ struct Sealer {
     examined: Answers,
     closing: Option<Arc<Closing>>,
     has_proposed: bool,
+    /// Whether this ballot has counted `closing_awaits_confirmation`.
+    awaits_confirmation: bool,
 }
 
 /// The volatile state of a sealed member.
@@ -134,8 +136,15 @@ impl Switch {
         self.highest_round = self.highest_round.max(promised_round) + 1;
         let ballot = Ballot { round: self.highest_round, member: context.own_index, boot };
         let (answers, reports, examined) = Default::default();
-        self.sealer =
-            Some(Sealer { ballot, answers, reports, examined, closing: None, has_proposed: false });
+        self.sealer = Some(Sealer {
+            ballot,
+            answers,
+            reports,
+            examined,
+            closing: None,
+            has_proposed: false,
+            awaits_confirmation: false,
+        });
         self.fetched = Default::default();
         for (sender, ballot, report) in std::mem::take(&mut self.early_reports) {
             self.handle_report(sender, ballot, report);
@@ -282,10 +291,16 @@ impl Switch {
     /// Ends phase 1: adopts the closing accepted at the highest ballot, or computes one.
     fn select_closing(&mut self, context: &mut SwitchContext) {
         let Some(sealer) = &mut self.sealer else { return };
-        if sealer.closing.is_some()
-            || sealer.examined == sealer.answers
-            || !context.is_quorum(&sealer.answers)
-        {
+        if sealer.closing.is_some() || sealer.examined == sealer.answers {
+            return;
+        }
+        if !context.is_quorum(&sealer.answers) {
+            let lost = context.host.get_lost_members();
+            if sealer.answers.needs_confirmation(context.log.get_epoch(), lost)
+                && !std::mem::replace(&mut sealer.awaits_confirmation, true)
+            {
+                context.host.count_event("closing_awaits_confirmation");
+            }
             return;
         }
         if sealer.answers.assumes_no_rollback(context.log.get_epoch())

@@ -192,3 +192,25 @@ async fn node_that_restarts_after_the_listing_is_not_confirmed() {
     let result = common::connect_client(&cluster, None).await.get(KEY).await.unwrap();
     assert_eq!(result.value, Some("new".into()));
 }
+
+#[tokio::test]
+async fn rebooted_majority_with_emptied_peers_serves_only_after_a_confirmation() {
+    let cluster = start_with_value("acknowledged").await;
+    cluster.kill_nodes(&NODES).await.unwrap();
+    cluster.remove_markers().await.unwrap();
+    cluster.wipe_nodes(&NODES[3..]).await.unwrap();
+    cluster.start_nodes(&NODES).await.unwrap();
+    common::wait_until("a sealer of the configuration log awaits a confirmation", async || {
+        let counts = NODES.map(|node| cluster.get_event_count(node, "closing_awaits_confirmation"));
+        futures::future::join_all(counts).await.iter().any(|&count| count > 0)
+    })
+    .await;
+    common::wait_until("the status reports the unverified disks", async || {
+        run_cluster_command(&cluster, &["status"]).1.contains("unverified-disks")
+    })
+    .await;
+    let listing = wait_for_listing(&cluster, "1, 2, 3").await;
+    let (code, output) = send_statement(&cluster, &listing, "--none-restored");
+    assert_eq!(code, Some(0), "{output}");
+    check_value(&cluster, "acknowledged").await;
+}

@@ -6,6 +6,7 @@
 mod abandoned_moves;
 mod clocks;
 mod compound;
+mod configuration_stall;
 mod damage;
 mod damage_sequences;
 mod file_damage;

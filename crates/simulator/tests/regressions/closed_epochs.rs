@@ -104,23 +104,81 @@ fn quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_its_move() {
         ..create_idle_scenario(LEADER, &script)
     };
     scenario.settings.max_log_bytes = 1_000;
-    assert_ne!(assert_passes(scenario).get_count("closing_of_closed_epoch_refused"), 0);
+    assert_ne!(assert_passes(scenario).get_count("closing_awaits_confirmation"), 0);
 }
 
-/// An open bug. Node 2 is emptied instead, and the configuration log is on the same nodes. So no running node knows of the
-/// move or of node 4. See `journal/bug-closed-epoch-closed-again.md`.
+/// Node 2 is emptied instead, and the configuration log is on the same nodes. So no running node knows of the move or of
+/// node 4.
 #[test]
-#[should_panic(expected = "two epochs have the same number")]
 fn emptied_member_does_not_complete_a_ballot_of_an_epoch_before_its_move() {
     let script = [
         create_move_script(1, 3, 1),
         inject_fault(15_000, &[4], NodeFault::Kill, 20_000),
         inject_fault(17_000, &[2], NodeFault::Wipe, 4_000),
     ];
-    assert_passes(Scenario {
+    let counters = assert_passes(Scenario {
         replica_count: 3,
         machine_regions: vec![0, 1, 2, 0],
         initial_node_count: 3,
         ..create_idle_scenario(LEADER, &script)
     });
+    assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
+}
+
+/// An open bug. Node 4 replaces node 2 and stops, and the operator declares node 2 lost at nodes 1 and 3. See
+/// `journal/bug-closed-epoch-closed-again.md`.
+#[test]
+#[should_panic(expected = "two epochs have the same number")]
+fn lost_former_member_does_not_complete_a_ballot_while_no_running_node_knows_of_the_move() {
+    let script = [
+        create_move_script(1, 3, 2),
+        create_script(11_000, Action::DeclareLost(NodeId(2))),
+        inject_fault(15_000, &[4], NodeFault::Kill, 20_000),
+        [1, 3].map(|node| create_script(20_000, Action::Fence(NodeId(node), NodeId(2)))).concat(),
+    ];
+    assert_passes(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 1],
+        initial_node_count: 3,
+        ..create_idle_scenario(LEADER, &script)
+    });
+}
+
+/// The keys move from node 4 to node 7, and their members are cut off before the configuration log records that. Node 7
+/// then stops, and `faults` damage node 5.
+fn create_unrecorded_move_scenario(faults: Script) -> Scenario {
+    let script = [
+        create_move_script(4, 6, 4),
+        cut_links(4_500, &[4, 5, 7], &[1, 2, 3], 13_000),
+        inject_fault(15_000, &[1, 2, 3], NodeFault::Kill, 100),
+        inject_fault(15_000, &[7], NodeFault::Kill, 20_000),
+        faults,
+    ];
+    Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 3, 1, 2, 3],
+        initial_node_count: 6,
+        ..create_idle_scenario(LEADER, &script)
+    }
+}
+
+#[test]
+fn quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_an_unrecorded_move() {
+    let faults = [
+        // This start logs the metadata that is damaged.
+        inject_fault(15_000, &[5], NodeFault::Kill, 100),
+        inject_fault(17_000, &[5], NodeFault::Kill, 4_000),
+        create_script(17_100, Action::DamageFile(NodeId(5), FileChange::CorruptLastMetadata)),
+    ];
+    let mut scenario = create_unrecorded_move_scenario(faults.concat());
+    scenario.settings.max_log_bytes = 1_000;
+    assert_ne!(assert_passes(scenario).get_count("closing_of_closed_epoch_refused"), 0);
+}
+
+/// An open bug. See `journal/bug-closed-epoch-closed-again.md`.
+#[test]
+#[should_panic(expected = "two epochs have the same number")]
+fn emptied_member_does_not_complete_a_ballot_of_an_epoch_before_an_unrecorded_move() {
+    let faults = inject_fault(17_000, &[5], NodeFault::Wipe, 1_000);
+    assert_passes(create_unrecorded_move_scenario(faults));
 }

@@ -5,8 +5,22 @@ use epochkv_simulator::{Action, Counters, FileChange, NodeFault, RunReport, Scen
 
 use crate::scripts::*;
 
+/// The keys are on nodes 6 to 10, and the configuration log on nodes 1 to 5.
 #[test]
 fn dependency_epoch_closes_after_two_emptied_disks_and_three_reboots() {
+    let script = [
+        cut_links(START_MS, &[6, 7], &[6, 7, 8, 9, 10], 100),
+        send_puts(START_MS, &[6, 7], 1),
+        inject_fault(START_MS + 50, &[6, 7, 8], NodeFault::PowerLoss, 100),
+        inject_fault(START_MS + 50, &[9, 10], NodeFault::Wipe, 100),
+    ];
+    let counters = assert_passes(create_ten_node_scenario(&script));
+    assert_ne!(counters.get_count("closing_trusts_unverified"), 0);
+    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 0);
+}
+
+#[test]
+fn configuration_log_waits_for_the_operator_after_two_emptied_disks_and_three_reboots() {
     let script = [
         cut_links(START_MS, &[1, 2], &[1, 2, 3, 4, 5], 100),
         send_puts(START_MS, &[1, 2], 1),
@@ -14,7 +28,8 @@ fn dependency_epoch_closes_after_two_emptied_disks_and_three_reboots() {
         inject_fault(START_MS + 50, &[4, 5], NodeFault::Wipe, 100),
     ];
     let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
-    assert_ne!(counters.get_count("closing_trusts_unverified"), 0);
+    assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
+    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 3);
 }
 
 #[test]
