@@ -9,7 +9,7 @@ use epochkv_control::{ClusterVersion, Directory, DirectoryDelta, IntervalMap, No
 use epochkv_kv::MemoryUse;
 
 use crate::backoff::Backoff;
-use crate::events::Events;
+use crate::events::{Events, RoutePosition};
 use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition};
 use crate::log_buffer::LogBuffer;
 use crate::memory::{Capacity, Fullness};
@@ -95,6 +95,16 @@ impl NodeContext {
     pub fn find_route(&self, key: &[u8]) -> Option<&Route> {
         let routes = self.route_hints.find(key).into_iter().chain(self.directory.find_route(key));
         routes.max_by_key(|route| route.number)
+    }
+
+    pub fn get_route_position(&self, key: &[u8]) -> RoutePosition {
+        if let Some(route) = self.find_route(key) {
+            return RoutePosition::Within(route.range);
+        }
+        let later_keys = epochkv_consensus::KeyInterval { start: key.to_vec().into(), end: None };
+        RoutePosition::Before(
+            self.route_hints.iter_overlapping(&later_keys).next().map(|(_, route)| route.range),
+        )
     }
 
     pub fn get_overlay(&self) -> &Overlay {

@@ -12,8 +12,14 @@ use smallvec::SmallVec;
 const UNREACHABLE_REPORT_INTERVAL_US: u64 = 30_000_000;
 /// The most commands of the node's own that wait to be submitted. Their sources repeat the ones that are dropped.
 const MAX_INTERNAL_COMMANDS: usize = 10_000;
-/// The most keys whose routes one tick searches for. Their requests report the others again.
-const MAX_UNROUTED_KEYS: usize = 16;
+
+/// Where a key lies among the known routes. One key stands for all with its position, so a busy range hides no other.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum RoutePosition {
+    Within(RangeId),
+    /// In the gap before this range's hint, or after the last one.
+    Before(Option<RangeId>),
+}
 
 #[derive(Debug)]
 pub(crate) enum Work {
@@ -47,8 +53,7 @@ pub(crate) struct Events {
     commands: Vec<ConfigCommand>,
     unreachable_reported_at_us: BTreeMap<NodeId, u64>,
     is_directory_stale: bool,
-    /// Each with its known range, of which it is the only key.
-    unrouted_keys: BTreeMap<Bytes, Option<RangeId>>,
+    unrouted_keys: BTreeMap<RoutePosition, Bytes>,
 }
 
 impl Events {
@@ -95,17 +100,13 @@ impl Events {
         self.is_directory_stale = true;
     }
 
-    /// Notes that `key` has no route, or that no member of its known `range` has served a request.
-    pub fn report_unrouted_key(&mut self, range: Option<RangeId>, key: &[u8]) {
-        let has_range =
-            || range.is_some() && self.unrouted_keys.values().any(|&other| other == range);
-        if self.unrouted_keys.len() < MAX_UNROUTED_KEYS && !has_range() {
-            self.unrouted_keys.insert(Bytes::copy_from_slice(key), range);
-        }
+    /// Notes that `key` has no route, or that no member of its known range has served a request.
+    pub fn report_unrouted_key(&mut self, position: RoutePosition, key: &[u8]) {
+        self.unrouted_keys.entry(position).or_insert_with(|| Bytes::copy_from_slice(key));
     }
 
     pub fn take_unrouted_keys(&mut self) -> Vec<Bytes> {
-        std::mem::take(&mut self.unrouted_keys).into_keys().collect()
+        std::mem::take(&mut self.unrouted_keys).into_values().collect()
     }
 
     pub fn take_stale_directory_report(&mut self) -> bool {

@@ -369,6 +369,15 @@ fn stalls_far_below_a_raised_failure_timeout_cause_no_switch() {
 }
 
 #[test]
+fn member_whose_syncs_a_raised_failure_timeout_tolerates_has_time_to_open_an_epoch() {
+    let mut trial = Trial { failure_timeout_ms: Some(60_000), ..Trial::new(&[8, 9], 12_000) };
+    trial.protocol = PinnedProtocol::Dependency;
+    trial.add_action(0, Action::Fault(NodeId(9), NodeFault::Kill, 100_000));
+    trial.add_action(0, Action::Fault(NodeId(8), NodeFault::DiskStall, 7_000_000));
+    trial.run_trial().assert_cost(u64::MAX, 1, 5, "slow syncs and a restart");
+}
+
+#[test]
 fn command_is_not_stuck_before_its_silent_proposer_could_be_suspected() {
     let mut trial = Trial { failure_timeout_ms: Some(40_000), ..Trial::new(&[8], 14_000) };
     trial.cut_links(&[8], &MEMBERS, 12_000);

@@ -53,8 +53,12 @@ pub struct DirectoryDelta {
     routes: Vec<Versioned<Route>>,
 }
 
-fn estimate_size(Route { interval, .. }: &Route) -> usize {
-    ROUTE_OVERHEAD_BYTES + interval.start.len() + interval.end.as_ref().map_or(0, Bytes::len)
+impl Route {
+    /// Returns about its encoded size.
+    pub fn estimate_size(&self) -> usize {
+        let KeyInterval { start, end } = &self.interval;
+        ROUTE_OVERHEAD_BYTES + start.len() + end.as_ref().map_or(0, Bytes::len)
+    }
 }
 
 impl DirectoryDelta {
@@ -71,7 +75,7 @@ impl DirectoryDelta {
 
     /// Returns whether the routes take [`Self::PAGE_BYTES`], so that another page may follow.
     pub fn is_full_page(&self) -> bool {
-        self.iter_routes().map(estimate_size).sum::<usize>() >= Self::PAGE_BYTES
+        self.iter_routes().map(Route::estimate_size).sum::<usize>() >= Self::PAGE_BYTES
     }
 
     /// Iterates over the changed routes.
@@ -128,7 +132,7 @@ impl Directory {
                 break;
             }
             let route = self.key_routes.find(start).expect("the index has only current routes");
-            size += estimate_size(&route.value);
+            size += route.value.estimate_size();
             last_version = Some(*version);
             delta.routes.push(route.clone());
         }

@@ -16,7 +16,10 @@ use crate::range::RangeTable;
 
 /// The count of nodes that one tick asks for a key that the directory lacks.
 const SEARCHED_NODES_PER_TICK: usize = 8;
-const MAX_ANSWER_ROUTE_COUNT: usize = 64;
+/// The most keys whose routes one tick searches for. Their requests report the others again.
+const MAX_KEYS_PER_TICK: usize = 16;
+/// The size from which an answer takes no further route.
+const MAX_ANSWER_BYTES: usize = 4 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct RouteSearch {
@@ -27,18 +30,21 @@ pub(super) struct RouteSearch {
 impl RouteSearch {
     /// Runs at each tick: asks for the routes of the keys that the requests have reported.
     pub fn handle_tick(&mut self, context: &mut NodeContext) {
-        let keys = context.events.take_unrouted_keys();
+        let mut keys = context.events.take_unrouted_keys();
         if keys.is_empty() || context.get_cluster_version() < ClusterVersion::V4 {
             return;
         }
         self.search_count += 1;
-        for key in &keys {
+        // The hash gives each key its turn, and pairs it with every node.
+        let first_index = xxh3_64(&self.search_count.to_le_bytes()) as usize % keys.len();
+        keys.rotate_left(first_index);
+        for key in keys.iter().take(MAX_KEYS_PER_TICK) {
             let route = context.find_route(key);
             let member = route.map(|route| route.nodes[self.search_count % route.nodes.len()]);
             member.into_iter().for_each(|node| send_query(node, key, context));
         }
-        // The members may be down, so other nodes are asked too. The hash pairs each key with every node.
-        let key = &keys[xxh3_64(&self.search_count.to_le_bytes()) as usize % keys.len()];
+        // The members may be down, so other nodes are asked too.
+        let key = &keys[0];
         let is_listed = context.get_directory().find_route(key).is_some();
         for _ in 0..if is_listed { 1 } else { SEARCHED_NODES_PER_TICK } {
             self.take_next_node(context)
@@ -83,7 +89,13 @@ pub(super) fn answer_query(
     let earlier = ranges
         .iter_from_key(Bytes::new())
         .take_while(|range| !range.get_epoch().interval.ends_after(&key));
-    let listed = ranges.iter_from_key(key.clone()).chain(earlier).take(MAX_ANSWER_ROUTE_COUNT);
-    let routes = listed.map(|range| Route::from_epoch(range.get_epoch())).collect();
+    let listed = ranges.iter_from_key(key.clone()).chain(earlier);
+    let mut size = 0;
+    let has_room = |route: &Route| {
+        let new_size = size + route.estimate_size();
+        std::mem::replace(&mut size, new_size) < MAX_ANSWER_BYTES
+    };
+    let routes =
+        listed.map(|range| Route::from_epoch(range.get_epoch())).take_while(has_room).collect();
     send_to_node(source, RelayedMessage::RouteHints(routes), context);
 }

@@ -77,8 +77,8 @@ fn report_unrouted_request(pending: &PendingRequest, context: &mut NodeContext) 
     let has_waited =
         context.get_time_us() > pending.arrived_at_us + get_attempt_timeout_us(context);
     if has_waited || route.is_some_and(|route| pending.tried.len() >= route.nodes.len()) {
-        let range = route.map(|route| route.range);
-        context.events.report_unrouted_key(range, key);
+        let position = context.get_route_position(key);
+        context.events.report_unrouted_key(position, key);
     }
 }
 

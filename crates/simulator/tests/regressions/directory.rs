@@ -1,6 +1,7 @@
 //! Finding the configuration log.
 
 use epochkv_consensus::NodeId;
+use epochkv_control::ConfigCommand;
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
@@ -156,4 +157,36 @@ fn unrecorded_move_is_found_while_the_former_members_are_down() {
         found_count += result_count;
     }
     assert_ne!(found_count, 0);
+}
+
+#[test]
+fn many_keys_of_a_stalled_range_do_not_hide_a_distant_route() {
+    let send_read = |time_ms: u64, key: String| {
+        (time_ms * 1000, Action::Send(NodeId(4), Request::Get(key.into())))
+    };
+    let count_results = |stalled_reads: Script| {
+        let keys = (100..400).map(|index| format!("key-01/{index}").into()).collect();
+        let script = [
+            send_command(3_000, 2, ConfigCommand::Split { keys, reason: "test".into() }),
+            inject_fault(30_000, &[1, 5, 9, 2, 6, 10], NodeFault::Kill, 14_000),
+            inject_fault(30_000, &[3, 4, 7, 8, 11, 12], NodeFault::Kill, 1_000),
+            stalled_reads,
+            (390..400).map(|index| send_read(36_001, format!("key-01/{index}"))).collect(),
+        ];
+        let requests =
+            run_passing_scenario(create_twelve_node_scenario(&script, 45_000)).scripted_requests;
+        requests
+            .iter()
+            .filter(|read| read.time_us > 30_000_000 && read.latency_us.is_some())
+            .count()
+    };
+    let reads =
+        (32_000..41_000).step_by(10).map(|time_ms| send_read(time_ms, format!("key-00/{time_ms}")));
+    let (expected_count, result_count) = std::thread::scope(|scope| {
+        let without_load = scope.spawn(|| count_results(Vec::new()));
+        let result_count = count_results(reads.collect());
+        (without_load.join().unwrap(), result_count)
+    });
+    assert_ne!(expected_count, 0);
+    assert_eq!(result_count, expected_count);
 }
