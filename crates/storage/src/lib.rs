@@ -29,3 +29,6 @@ pub use set_aside::{
     set_aside_snapshots,
 };
 pub use snapshots::{SnapshotChunks, SnapshotHeader, Snapshots};
+
+/// The syncs of one batch of the log: that of its frames, and then that of the synced position.
+pub const SYNCS_PER_BATCH: u64 = 2;

@@ -74,6 +74,7 @@ pub struct Node {
     next_tick_us: u64,
     tick_count: u64,
     sync_started_at_us: u64,
+    disk_sync_count: u64,
     /// A sync has ended since the last flush.
     has_new_sync: bool,
     /// When the next lane ends for a cutover.
@@ -130,6 +131,7 @@ impl Node {
             next_tick_us: 0,
             tick_count: 0,
             sync_started_at_us: 0,
+            disk_sync_count: 1,
             has_new_sync: false,
             next_lane_end_us: u64::MAX,
         }
@@ -288,11 +290,17 @@ impl Node {
                 || self.context.streams.has_recent_request(now_us),
             is_tick_due: now_us >= self.next_tick_us,
             sync_age_us: if log.is_syncing() { now_us - self.sync_started_at_us } else { 0 },
+            disk_sync_count: self.disk_sync_count,
         };
         if self.failure_detector.detect_failures(state, &mut self.context) {
             self.wake_ranges();
             self.next_tick_us = 0;
         }
+    }
+
+    /// Sets how many consecutive syncs of the disk one batch takes, so that the limit for a slow disk holds for each.
+    pub fn set_disk_sync_count(&mut self, count: u64) {
+        self.disk_sync_count = count;
     }
 
     /// Returns false while a sync runs, and while only records with slack wait for the next one.

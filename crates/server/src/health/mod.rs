@@ -93,7 +93,7 @@ fn take_sample(status: &NodeStatus, context: &FrontendContext) -> Sample {
         failure_count: sum_failures(|name| name != "invalid"),
         overloaded_count: sum_failures(|name| name == "overloaded"),
         sync_count: totals.sync_durations.len(),
-        sync_sum_us: totals.sync_sum_us,
+        sync_sum_us: totals.sync_sum_us / epochkv_storage::SYNCS_PER_BATCH,
         damage_count: damage_count + u64::from(is_replaced),
         excess_connection_count: totals.excess_connection_count,
         packet_counts: packet_counts.filter(|&(peer, _)| is_reachable(peer)).collect(),

@@ -135,6 +135,7 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
             record.add_durable_copy(read_record(directory)?);
         }
     }
+    node.set_disk_sync_count(epochkv_storage::SYNCS_PER_BATCH);
     node.set_previous_cluster_id(record.get_cluster_id());
     Ok((node, storage, worker, record))
 }
