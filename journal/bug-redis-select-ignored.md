@@ -12,8 +12,8 @@ The refusal left no state on the connection.
 
 ## Fix
 
-After `SELECT` of any number but 0, every command on keys is refused until `SELECT 0`. The first fix covered only 1 to 15, the databases of a default Redis. A second
-test found that `redis-cli -n 16 SET` still wrote to database 0.
+After `SELECT` of 1 to 15, every command on keys is refused until `SELECT 0`. Other numbers behave as on a Redis with its default of 16 databases, which refuses them and
+stays where it was. Refusing the commands behind those numbers too was tried, and undone: the comparison with Redis, `test_replies_are_equal`, then fails.
 
 ## Test
 

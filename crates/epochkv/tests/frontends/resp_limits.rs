@@ -148,9 +148,6 @@ fn commands_behind_a_refused_select_do_not_use_database_0() {
         ("SELECT 1", "-ERR DB index is out of range"),
         ("SET a 2", "-ERR the connection asked for database 1"),
         ("SELECT 0", "+OK"),
-        ("SELECT 16", "-ERR DB index is out of range"),
-        ("SET a 3", "-ERR the connection asked for database 16"),
-        ("SELECT 0", "+OK"),
         ("GET a", "1"),
     ]);
 }

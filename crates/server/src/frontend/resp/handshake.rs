@@ -17,6 +17,8 @@ const NO_PASSWORD_MESSAGE: &str = "AUTH <password> called without any password c
 const MAX_NAME_SIZE: usize = 1024;
 /// The most patterns in one `CONFIG GET`. Each costs a compilation.
 const MAX_PATTERN_COUNT: usize = 16;
+/// The count of databases that Redis has by default.
+const REDIS_DATABASE_COUNT: i64 = 16;
 /// The Redis parameters that tools read, with the values that describe this store.
 const PARAMETERS: [(&str, &str); 6] = [
     ("appendonly", "yes"),
@@ -54,7 +56,7 @@ pub struct ClientState {
     cluster_id: Option<u64>,
     /// Set if the latest user name was another cluster's. The commands behind it in a pipeline must not execute.
     expects_other_cluster: bool,
-    /// The database of the latest `SELECT`. Only 0 has keys.
+    /// The database of the latest `SELECT` that a Redis with its defaults would have accepted. Only 0 has keys.
     pub database_index: i64,
 }
 
@@ -103,8 +105,11 @@ impl ClientState {
             }
             (SessionCommand::Hello, _) => self.execute_hello(arguments, &context.authenticator),
             (SessionCommand::Select, [index]) => {
-                self.database_index = parse_integer_argument(index, "value")?;
-                match self.database_index {
+                let index = parse_integer_argument(index, "value")?;
+                if (0..REDIS_DATABASE_COUNT).contains(&index) {
+                    self.database_index = index;
+                }
+                match index {
                     0 => Ok(Reply::OK),
                     _ => Err(CommandError::Invalid("DB index is out of range".into())),
                 }

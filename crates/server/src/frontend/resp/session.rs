@@ -121,8 +121,7 @@ impl<'a> Session<'a> {
             }
         };
         // Clients send their commands without waiting for the reply to `SELECT`, or ignore its error.
-        let index = self.client.database_index;
-        if index != 0 {
+        if let index @ 1.. = self.client.database_index {
             return Err(CommandError::Invalid(format!(
                 "the connection asked for database {index}, and only 0 exists; send SELECT 0"
             )));
