@@ -144,15 +144,16 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | A | FA6 | [After an unrecorded move, a node removed the last copy of acknowledged writes](bug-set-aside-deleted-after-move.md) | Partly fixed | `remnant_stays_until_the_directory_has_a_later_route` | See the entry |
 | A | FA8 | [An abandoned move ran after its targets were removed](bug-abandoned-move.md) | Partly fixed | `next_coordinator_does_not_run_an_abandoned_move_to_a_removed_node` | A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority |
 | A | FA10 | [Balancing gave up an intact member of a degraded range](bug-balancing-a-degraded-range.md) | Partly fixed | `balancing_waits_while_a_range_has_a_bare_majority` | `cluster add` does not finish while a range that should move has only 3 of 5, or 2 of 3, members |
-| A | FA15, FA16 | [Backups lacked the expired request IDs, and depended on the source's clocks](bug-backup-expired-ids.md) | Partly fixed | `backup_that_would_lack_the_removed_ids_is_refused` | The executable of 0.2.0 cannot be told from that of `9e211bb`, so it is refused in the same cases |
+| A | FA15, FA16 | [Backups lacked the expired request IDs, and depended on the source's clocks](bug-backup-expired-ids.md) | Partly fixed | `id_that_the_second_release_removed_is_not_cancelled_after_a_restore` | The executable of 0.2.0 cannot be told from that of `9e211bb`, so it is refused in the same cases |
 | A | FA19 | [A pipelined command ran behind a failed one on its key](bug-redis-pipeline-order.md) | Partly fixed | `refusal_behind_an_unanswered_command_drains_the_pipeline_before_its_key_is_released` | An immediate `TRYAGAIN` takes 100 ms, and up to 1 s on a connection that never pauses; the replies behind it wait too |
-| A | FA20, FA37 | [IDs with a lifetime executed again after a removal](bug-removed-ids-without-trace.md) | Partly fixed | `removal_without_a_selected_record_leaves_its_trace` | A removal switches every range of its prefix once, and `resolve` of an unknown permanent ID there then answers *expired* instead of *cancelled* |
+| A | FA20, FA37 | [IDs with a lifetime executed again after a removal](bug-removed-ids-without-trace.md) | Partly fixed | `id_that_the_second_release_removed_is_not_cancelled_after_an_upgrade` | A removal switches every range of its prefix once, and `resolve` of an unknown permanent ID there then answers *expired* instead of *cancelled* |
 | A | FA22 | [Slow clocks made a young permanent ID look old](bug-young-id-looked-old.md) | Partly fixed | `correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart` | After a forward jump, removals keep IDs for longer by its size, and after a restart by the node's downtime plus up to a minute |
 | A | FA26, FC10 | [An import dropped, cut or mixed records, and exited with 0](bug-import-misreads-files.md) | Partly fixed | `record_above_the_header_is_an_error` | The check takes 24 bytes per record instead of 16 |
 | A | FA30 | [An empty data directory passed for a new node](bug-empty-node-identity.md) | Partly fixed | `init_of_nodes_that_started_without_their_volumes_needs_force` | An empty node without a record waits until a seed with data runs |
 | A | FA31 | [A resent write without a request ID applies again](bug-resent-write-without-id.md) | Partly fixed | `dev_refuses_a_counter_update_without_a_request_id` | `INCR` outside `ONCE` on `dev` needs the setting |
 | A | FA31 | [Reverted machines and two rollbacks can lose acknowledged writes](bug-reverted-machines.md) | Partly fixed | `process_resumed_with_a_corrected_clock_is_stopped_by_a_peer_that_knows_a_later_position` | One comparison per frame |
 | A | FA31 | [An ID executed once after its lifetime under slow clocks](bug-slow-clock-executes-expired-id.md) | Partly fixed | `node_with_a_slow_clock_executes_no_id_that_has_expired_by_the_majority` | Such a write takes a further hop |
+| A |  | [A backward step soon after a start deleted live request records](bug-backward-step-deleted-live-records.md) | Partly fixed | `backward_step_after_a_start_frees_no_record_whose_lifetime_has_not_elapsed` | Nodes that started with fast clocks stay full for the lifetime of their IDs, counted from the correction or a later restart |
 | A |  | [An epoch from before a move was closed a second time](bug-closed-epoch-closed-again.md) | Partly fixed | `rebooted_majority_serves_once_the_others_are_declared_lost` | Such members wait for a holder of the later epoch |
 | A |  | [Gossip that had waited made right clocks look slow](bug-delayed-clock-readings.md) | Partly fixed | `node_that_starts_late_executes_no_expired_id` | A peer that returns with a slower clock counts up to 3.5 s later |
 | A |  | [`salvage` took a truncated segment for intact](bug-salvage-truncated-segment.md) | Partly fixed | `salvage_reports_a_segment_that_was_cut_short` | One more sync per new segment, and per 256 KiB or larger frame in a file without prepared zeros, as in a bulk load |
@@ -188,8 +189,10 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | A | FA35 | [One write applied twice when its node's own retry overlapped a removal](bug-node-retry-after-removal.md) | Fixed | `retry_by_a_node_does_not_execute_after_a_removal` | A write in flight during a removal of its own second can end as *unknown*. While a stamp floor is in the future, a forwarded write with a permanent ID takes one more round trip |
 | A |  | [In timestamp order, a range's backup was a state that never existed](bug-backup-in-timestamp-order.md) | Fixed | `three_times_the_capacity_keeps_the_goodput_and_causes_no_recovery` | The copying replica executes no new command of the range until the missing votes have arrived |
 | A |  | [A second import resumed from the checkpoint of one that still ran](bug-concurrent-imports.md) | Fixed | `running_import_refuses_a_second_one_only_in_the_same_cluster` | None measured |
+| A |  | [A write that a peer had applied could be reported as refused](bug-expired-retry-reported-as-refused.md) | Fixed | `peer_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired` | An expired ID that is forwarded during a switch can take one more retry |
+| A |  | [A rerun of an import did not find its checkpoint](bug-import-checkpoint-not-found.md) | Fixed | `import_into_another_cluster_keeps_the_checkpoint_of_an_interrupted_import` | An import that needs the state directory is refused without a writable home directory, until `XDG_STATE_HOME` is set |
 | A |  | [The previous command line still removed cancellations](bug-old-command-line-removed-cancellations.md) | Fixed | `removal_by_the_previous_command_line_is_refused` | A job that removes IDs fails until its executable is upgraded |
-| A |  | [Commands behind a refused `SELECT` overwrote database 0](bug-redis-select-ignored.md) | Fixed | `commands_behind_a_refused_select_do_not_use_database_0` | A program that ignored the error and used database 0 must correct its URL |
+| A |  | [Commands behind a refused `SELECT` overwrote database 0](bug-redis-select-ignored.md) | Fixed | `test_replies_are_equal` | A program that ignored the error and used database 0 must correct its URL |
 | A |  | [A link reset erased the evidence of a rollback](bug-rollback-report-sent-once.md) | Fixed | `report_of_a_rollback_is_repeated_after_a_link_reset` | Up to 1 KB per metadata record |
 | A |  | [`salvage` ignored an uncertain end of a move's target](bug-salvage-successor-log-end.md) | Fixed | `uncertain_end_of_a_move_target_leaves_the_range_incomplete` | After a power loss during a move, `salvage` can need one more directory of the new members |
 | A |  | [`salvage` trusted four directories of which two were truncated](bug-salvage-two-truncated-directories.md) | Fixed | `salvage_doubts_four_directories_of_which_two_may_be_truncated` | Intact directories of an earlier release can need one more member after large writes |
@@ -216,7 +219,8 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | B | FB32 | [A second reboot on an older copy made the right volume unusable](bug-second-reboot-on-older-copy.md) | Partly fixed | `right_volume_is_not_rejected_after_a_second_reboot_on_a_rejected_copy` | None |
 | B | FB32, FB5 | [The marker of another continuation made an intact directory unusable](bug-marker-of-another-continuation.md) | Partly fixed | `copy_of_the_cluster_does_not_reject_the_original` | A node counts as rebooted once after its cluster is renamed |
 | B | FB34 | [`cluster add` admitted a node below the cluster version](bug-add-below-cluster-version.md) | Partly fixed | `survey_counts_no_node_that_is_leaving_or_below_the_cluster_version` | Two surveys per `cluster add` |
-| B |  | [Clients kept a time that the cluster had corrected](bug-client-time-from-isolated-node.md) | Partly fixed | `clients_do_not_keep_the_time_of_an_isolated_first_endpoint` | Connecting through a node without a majority takes up to a quarter of the timeout longer |
+| B |  | [Clients kept a time that the cluster had corrected](bug-client-time-from-isolated-node.md) | Partly fixed | `test_silent_endpoints_leave_time_for_a_write` | Connecting through a node without a majority takes up to a quarter of the timeout longer |
+| B |  | [After a downgrade, a rebuilt log counted as damaged](bug-stale-synced-position.md) | Partly fixed | `stale_synced_position_is_ignored_only_with_a_matching_marker` | Such a start reads the log once more |
 | B | FB1 | [Splits kept a second copy of all data on disk](bug-splits-exhaust-disk.md) | Fixed | `checkpoint_after_splits_and_a_damaged_log_need_room_for_only_one_range` | A search sorts its files, and each split costs a checkpoint one more small job |
 | B | FB3 | [A member with a full disk fetched its missing replicas until it exited](bug-full-member-fetches-until-exit.md) | Fixed | `full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected` | A range that needs the answer of a member without room for it stalls until the disk has space |
 | B | FB3 | [A node with a full disk accepted moving replicas](bug-moves-fill-full-disk.md) | Fixed | `node_with_a_full_disk_refuses_the_replicas_of_a_failed_node` | A range stays degraded until a node of that region has disk space for it |
@@ -257,6 +261,7 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | B |  | [A split could not be chosen again after one part had a later route](bug-split-closing-refused.md) | Fixed | `split_is_chosen_again_after_one_part_has_a_later_route` | A holder's epoch is weaker evidence against a split than before: only its keys are compared, unless it is a direct successor |
 | B |  | [The repair of a version 1 horizon came too late](bug-version-1-repair-delayed.md) | Fixed | `repair_of_a_version_1_horizon_does_not_wait_for_horizon_interval_ms` | None |
 | C | FC9 | [A removal misses old IDs after `cluster init` under fast clocks](bug-removal-after-future-init.md) | **Open** | `tools/removal_after_future_init.py` |  |
+| C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | None |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | None |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
 | C |  | [A generated ID was answered as expired just after slow clocks were corrected](bug-generated-id-expired-at-correction.md) | Partly fixed | `id_that_was_generated_during_a_correction_of_slow_clocks_is_not_answered_as_expired` | None measured |
@@ -276,6 +281,7 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | C |  | [A past `fast_clocks_from_s` used up the repair of a range](bug-past-time-used-up-repair.md) | Fixed | `past_time_of_fast_clocks_does_not_prevent_a_later_repair` | See the entry |
 | C |  | [Python's writes were refused after a clock correction](bug-python-cached-future-time.md) | Fixed | `test_reading_from_before_a_clock_correction_fails_no_write` | See the entry |
 | C |  | [`salvage` exited with 1 although it had written no backup](bug-salvage-status-without-backup.md) | Fixed | See the entry | None |
+| C |  | [The second sync halved the limits for a slow disk](bug-second-sync-halved-slow-disk-limits.md) | Fixed | See the entry | A slow disk delays its node's votes by up to 500 ms before its ranges stop waiting for it |
 | C |  | [A table's output error was ignored](bug-table-output-error.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | None |
 | C |  | [A request's timeout started again when a stalled sync ended](bug-timeout-restarts-after-stall.md) | Fixed | `requests_from_a_stall_expire_after_its_end_and_later_ones_do_not` | Such a write is unknown also if the node could have refused it |
 | D | FD3 | Eased checks; those of `cc6c75a`, `5d08d4e`, `8537f30`, `4520e40`, `0e3ce30` and `5a80e20` are [restored or replaced](changed-checks.md) | **Open** |  |  |
