@@ -16,3 +16,6 @@ is still read. A node has no such choice either: without `XDG_STATE_HOME` it wri
 
 **Cost.** An import that needs the state directory is refused without a writable home directory, until `XDG_STATE_HOME` is set. The `FILE.progress` of an import that is never
 resumed stays until it is deleted.
+
+An independent test of the fix, by a model, found that it also kept the checkpoint of the file's earlier content. A later import of that content resumed from it, and left
+records out with status 0. An import now replaces such a checkpoint of the same cluster; the test is `import_of_the_edited_file_supersedes_an_interrupted_one`.

@@ -33,3 +33,11 @@ or in neither. Only the operator knows which it was, and `--repeat-version-2` st
 `lifetime_that_would_make_an_id_permanent_is_refused` and `validation_names_the_parameter_and_its_value` in `crates/kv/tests/examples.rs`.
 
 **Cost.** A removal switches every range of its prefix once, and `resolve` of an unknown permanent ID there then answers *expired* instead of *cancelled*.
+
+## Open cases of the automatic trace
+
+An independent test of that fix, by a model, found these. Neither has an expected failure, because both need the executable of `9e211bb`.
+
+- A retry of a removed ID still executes twice after a downtime of three days, because the cutoff is capped, and on an idle range in the 60 s before its sweep.
+- Clocks that are briefly fast at the upgrade set a cutoff in the future, so new IDs with lifetimes above an hour are answered as expired until then. The fix stays, because
+  the wrong *cancelled* and the second execution that it prevents are worse.

@@ -12,7 +12,11 @@ The limits were compared with the duration of a batch, which now takes two syncs
 
 ## Fix
 
-The server tells the node how many syncs a batch takes, and the warning divides by that count. A stalled batch is still detected after 800 ms.
+The node measures the age of the disk's latest sync instead of the batch's, and the warning divides a batch's time by two.
+
+## Failed attempt
+
+Doubling the limit per batch was not enough: a batch that starts a segment takes more syncs, which made the node slow about every 20 s.
 
 ## Test
 
@@ -20,4 +24,4 @@ The dashboard's `slow disk`, unchanged.
 
 ## Cost
 
-A slow disk delays its node's votes by up to 500 ms before its ranges stop waiting for it.
+A slow disk delays its node's votes by up to 500 ms before its ranges stop waiting for it. During a checkpoint, the start of a snapshot's sync also resets that age.

@@ -18,7 +18,7 @@ or need a note; they judged the others as strict or stricter.
 
 ## Later verdicts
 
-Another model, which had written none of these changes, read each one. It also ran the test unless the row says "read only".
+A model that had not written the change read each one. It also ran the test unless the row says "read only".
 
 | Commit | Change | Verdict | State |
 |---|---|---|---|
@@ -37,8 +37,13 @@ Another model, which had written none of these changes, read each one. It also r
 | `69796a0` | The large-switch tests have a failure timeout of 600 s instead of 18 s. | As strict (read only). The commands, kills, assertions and waits of 60 s are unchanged, and the survivors must now recover without a suspicion. The old timeout only raced the setup. | Kept |
 | `f7f4e36` | A backup's switch did not count as `switch_recovery`. | Weaker for the test of an overload, which requires that none is counted. `159ea06` counts it again. | Restored |
 | `0ca0f70` | A unit test replaces `policy_switches_few_ranges_while_the_nodes_are_overloaded`, which was new in this release. | Weaker. The commit raised the limit on purpose, and the old scenario now has 25 switches with the limit and without it. So no test shows that a cluster applies the limit. | To replace |
+| `60665a9`, `985e295`, `a202d8d` | Tests of dropped frames remove `synced-position`, and one that required a bug is replaced. | As strict or stricter (read only), except that `two_replicas_with_dropped_frames_wait_for_the_fifth` no longer covered this release's logs. It has that variant too. | Restored |
+| `57a6328` | The simulator's operator confirms the configuration log's disks, and two scripts follow the new rule. | The scripts and the safety checks are as strict (read only). The operator acts on a cumulative counter, so it could also end an unrelated later stall. It should require a member that is unusable now. | To tighten |
+| `e6b32a9` | A Redis drain's test bounds all replies instead of the first. | As strict (read only). The old test required the early error that reversed writes. | Kept |
+| `22665d5` | A test of abandoned times also names their kind. | Stricter (read only). Its change to the time made the mutant `slowest-reporting-clock-ages-a-permanent-id` easier to catch, which is undone. | Kept |
+| `83f94f8` | [Below](#an-exemption-for-salvages-after-a-rollback) | The old check was wrong (read only), but the exemption is too wide: it includes corruption, outlasts the recovery, and skips ranges with an intact majority. | To tighten |
 
-## A changed check that nobody else has read
+## An exemption for salvages after a rollback
 
 Default seed 17292 of `b0ef548` failed: a salvage called a range complete that lacked an acknowledged write. Of the write's three voters, one had been emptied and one rolled back, and the
 check itself made a sector of the third unreadable. A salvage is documented not to detect an older copy, and the check already omits no directory after a rollback. It now also

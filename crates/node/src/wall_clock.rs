@@ -200,8 +200,10 @@ impl WallClock {
         let Some(lower_ms) = self.agreed_offset_ms else { return };
         self.upper_offset_ms = Some(offsets_ms[quorum_size - 1]);
         // With silent nodes, `lower_ms` can come from a minority of slow clocks, which must not step the time back.
+        // Nor must a minority of fast ones undo a correction that has not settled.
         let retained_ms = (self.trusted_offset_ms.filter(|_| self.has_reference))
-            .min(self.upper_offset_ms)
+            .min(Some(offsets_ms[quorum_size - 1]))
+            .min(self.last_step.map(|(previous_ms, _)| previous_ms))
             .filter(|&offset_ms| offset_ms > lower_ms.saturating_add(MAX_DRIFT_MS));
         let offset_ms = *self.agreed_offset_ms.insert(retained_ms.unwrap_or(lower_ms));
         let is_near = |other_ms: i64| other_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64;
@@ -367,6 +369,15 @@ mod tests {
             clock.record_offsets(vec![TRUE_OFFSET_MS - HOUR_MS; 2], 2, 3_000, 1_500);
             assert_eq!(clock.get_trusted_s(3_000_000), Some(1_800_000_003 - 3_600));
         }
+    }
+
+    #[test]
+    fn fast_clock_of_two_readings_does_not_undo_a_correction() {
+        let (mut clock, fast_ms) = (WallClock::default(), TRUE_OFFSET_MS + HOUR_MS);
+        clock.record_offsets(vec![fast_ms; 3], 2, 0, SETTLING_MS);
+        clock.record_offsets(vec![TRUE_OFFSET_MS, TRUE_OFFSET_MS, fast_ms], 2, 1_000, SETTLING_MS);
+        clock.record_offsets(vec![TRUE_OFFSET_MS, fast_ms], 2, 2_000, SETTLING_MS);
+        assert_eq!(clock.get_trusted_s(2_000_000), Some(1_800_000_002));
     }
 
     #[test]

@@ -74,7 +74,13 @@ impl Checkpoint {
         let mut checkpoint = Self { paths: Vec::new(), identity, locks: Vec::new() };
         if let Some(path) = &options.checkpoint_path {
             let lock = ImportLock::lock_input(input_path);
-            let is_own = read_content(path)?.map(|content| content.identity == checkpoint.identity);
+            let own = &checkpoint.identity;
+            // This import supersedes one of the file's earlier content, whose finished records it may overwrite.
+            let is_current = |Content { identity, .. }: &Content| {
+                identity.cluster_id != own.cluster_id || identity.content_hash == own.content_hash
+            };
+            let is_own =
+                read_content(path)?.filter(is_current).map(|content| content.identity == *own);
             match (lock, is_own) {
                 (Ok(lock), None | Some(true)) => {
                     checkpoint.locks.extend(lock);

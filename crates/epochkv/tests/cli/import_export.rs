@@ -180,6 +180,18 @@ async fn import_into_another_cluster_keeps_the_checkpoint_of_an_interrupted_impo
 }
 
 #[tokio::test]
+async fn import_of_the_edited_file_supersedes_an_interrupted_one() {
+    let runner = interrupt_import("--overwrite").await;
+    let original = std::fs::read(runner.get_path("a.csv")).unwrap();
+    runner.write_file("a.csv", "key,value\ncap/000000,edited\n");
+    runner.run_line("import a.csv --overwrite", 0);
+    assert_eq!(runner.run_line("get cap/000000", 0).get_text().trim(), "edited");
+    runner.write_file("a.csv", original);
+    runner.run_line("import a.csv --overwrite", 0);
+    assert_ne!(runner.run_line("get cap/000000", 0).get_text().trim(), "edited");
+}
+
+#[tokio::test]
 async fn resumed_import_does_not_undo_a_delete() {
     for options in ["", "--overwrite"] {
         let runner = interrupt_import(options).await;

@@ -56,8 +56,6 @@ pub(crate) struct FlushState {
     pub is_tick_due: bool,
     /// The age of the running sync, or 0.
     pub sync_age_us: u64,
-    /// The count of the disk's syncs that make up that one.
-    pub disk_sync_count: u64,
 }
 
 /// Messages with their receivers.
@@ -219,7 +217,7 @@ impl FailureDetector {
         self.stall_meter.record_interval(
             normalize(now_us - read_at_us),
             if is_measuring { normalize(stall_us) } else { 0 },
-            is_measuring && normalize(state.sync_age_us) > MAX_SYNC_US * state.disk_sync_count,
+            is_measuring && normalize(state.sync_age_us) > MAX_SYNC_US,
         );
         if is_measuring && normalize(state.sync_age_us) > STALLED_SYNC_US {
             self.stall_meter.record_stalled_sync();

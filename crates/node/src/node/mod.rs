@@ -74,7 +74,7 @@ pub struct Node {
     next_tick_us: u64,
     tick_count: u64,
     sync_started_at_us: u64,
-    disk_sync_count: u64,
+    max_sync_age_us: u64,
     /// A sync has ended since the last flush.
     has_new_sync: bool,
     /// When the next lane ends for a cutover.
@@ -131,7 +131,7 @@ impl Node {
             next_tick_us: 0,
             tick_count: 0,
             sync_started_at_us: 0,
-            disk_sync_count: 1,
+            max_sync_age_us: u64::MAX,
             has_new_sync: false,
             next_lane_end_us: u64::MAX,
         }
@@ -289,8 +289,11 @@ impl Node {
                 || self.requests.get_count() > 0
                 || self.context.streams.has_recent_request(now_us),
             is_tick_due: now_us >= self.next_tick_us,
-            sync_age_us: if log.is_syncing() { now_us - self.sync_started_at_us } else { 0 },
-            disk_sync_count: self.disk_sync_count,
+            sync_age_us: if log.is_syncing() {
+                (now_us - self.sync_started_at_us).min(self.max_sync_age_us)
+            } else {
+                0
+            },
         };
         if self.failure_detector.detect_failures(state, &mut self.context) {
             self.wake_ranges();
@@ -298,9 +301,9 @@ impl Node {
         }
     }
 
-    /// Sets how many consecutive syncs of the disk one batch takes, so that the limit for a slow disk holds for each.
-    pub fn set_disk_sync_count(&mut self, count: u64) {
-        self.disk_sync_count = count;
+    /// Sets the time since the disk's latest sync began. A batch takes several, and the limits for a slow disk hold for each.
+    pub fn set_max_sync_age(&mut self, age: std::time::Duration) {
+        self.max_sync_age_us = age.as_micros().try_into().unwrap_or(u64::MAX);
     }
 
     /// Returns false while a sync runs, and while only records with slack wait for the next one.

@@ -48,6 +48,7 @@ pub struct CoreLoop {
     pub node: Node,
     pub cluster_record: super::cluster_record::ClusterRecord,
     pub log_writer: LogWriter,
+    pub sync_delay: epochkv_storage::SyncDelay,
     pub sockets: PeerSockets,
     pub executors: Executors,
     pub thread_policy: ThreadPolicy,
@@ -160,6 +161,7 @@ impl CoreLoop {
     /// Runs a cycle if one is due, and otherwise a pass.
     pub fn run_step(&mut self) -> Result<(), ServerError> {
         let start_us = get_monotonic_us();
+        self.node.set_max_sync_age(self.sync_delay.get_last_sync_age());
         if self.schedule.is_cycle_due(start_us) {
             self.send_held_frames();
             return self.run_cycle(start_us);

@@ -43,7 +43,7 @@ pub fn start_runtime(
 ) -> Result<(NodeHandle, impl Future<Output = ServerError> + use<>), ServerError> {
     let faults = config.fault_injection.clone().map(FaultInjector::new);
     let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
-    let data = OsFileSystem::open(&config.data_directory)?.with_sync_delay(sync_delay);
+    let data = OsFileSystem::open(&config.data_directory)?.with_sync_delay(sync_delay.clone());
     let (node, storage, mut worker, cluster_record) = recover_node(config, data.clone())?;
     let (sockets, handle, peer_poll) = create_transport(config, listener, tls, faults)
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
@@ -54,6 +54,7 @@ pub fn start_runtime(
         node,
         cluster_record,
         log_writer,
+        sync_delay,
         sockets,
         executors: Executors::default(),
         thread_policy: ThreadPolicy::new(machine::get_core_count(), settings.thread_toggle_ms),
@@ -135,7 +136,6 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
             record.add_durable_copy(read_record(directory)?);
         }
     }
-    node.set_disk_sync_count(epochkv_storage::SYNCS_PER_BATCH);
     node.set_previous_cluster_id(record.get_cluster_id());
     Ok((node, storage, worker, record))
 }
