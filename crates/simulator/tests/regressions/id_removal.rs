@@ -105,6 +105,19 @@ fn removal_keeps_a_young_request_id_from_a_restarted_slow_node_while_two_are_dow
     }
 }
 
+/// Node 2 has no time yet, so it forwards the booking without a first use, and the receiver's stamp decides.
+#[test]
+fn removal_keeps_a_young_request_id_that_a_starting_node_forwards_to_a_slow_one() {
+    for slow_nodes in [[1, 3], [4, 5]] {
+        let set_offset = |node| (1_000_000, Action::SetWallOffset(NodeId(node), -HOUR_MS));
+        assert_young_id_stays(&[
+            slow_nodes.map(set_offset).into(),
+            inject_fault(110_000, &[2], NodeFault::Kill, 1_000),
+            send_booking(111_005, 2),
+        ]);
+    }
+}
+
 #[test]
 fn removal_keeps_a_request_id_that_was_used_while_all_clocks_had_jumped_back() {
     let set_offsets = |time_ms: u64, offset_ms| -> Script {
