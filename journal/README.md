@@ -285,7 +285,7 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | C |  | [A table's output error was ignored](bug-table-output-error.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | None |
 | C |  | [A request's timeout started again when a stalled sync ended](bug-timeout-restarts-after-stall.md) | Fixed | `requests_from_a_stall_expire_after_its_end_and_later_ones_do_not` | Such a write is unknown also if the node could have refused it |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and three of this release remain to tighten or replace | Partly fixed | See the entry |  |
-| D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
+| D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Partly fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
 | D | FD3 | [A slow worker could not finish the verification of many ranges](bug-digest-job-per-range.md) | Fixed | `slow_worker_hashes_many_ranges_between_two_verifications` | None is known |
 | D | FD4 | [The audit missed a commit below a majority](bug-audit-misses-a-small-quorum.md) | Fixed | See the entry | 11 s of a run of 435 s, on a debug build and an overloaded machine |

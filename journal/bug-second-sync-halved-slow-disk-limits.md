@@ -14,6 +14,8 @@ The limits were compared with the duration of a batch, which now takes two syncs
 
 The node measures the age of the disk's latest sync instead of the batch's, and the warning divides a batch's time by two.
 
+A scrape of `/metrics` also waited for three batches in sequence, which now exceeded that test's scrape timeout of 1 s. It waits for one.
+
 ## Failed attempt
 
 Doubling the limit per batch was not enough: a batch that starts a segment takes more syncs, which made the node slow about every 20 s.

@@ -105,9 +105,7 @@ impl RangeData {
     /// Returns whether the named members may still be opening the epoch.
     pub(super) fn is_opening(&self, context: &NodeContext) -> bool {
         let grace_us = context.backoff.scale_failure_timeout(OPENING_GRACE_US);
-        // A member whose syncs are tolerated must also have the time for those of an opening.
-        let age_us = context.get_time_us().saturating_sub(self.supervision.opened_at_us);
-        context.get_settings().normalize_stall_us(age_us) < grace_us
+        context.get_time_us() < self.supervision.opened_at_us + grace_us
     }
 
     /// Returns the boot of `node` that a successor could name.

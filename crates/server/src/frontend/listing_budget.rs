@@ -25,7 +25,8 @@ impl Default for ListingBudget {
 impl ListingBudget {
     /// Waits until there is room for a list of every range that `node` knows.
     pub async fn reserve_listing(&self, node: &NodeHandle) -> OwnedSemaphorePermit {
-        let route_count = node.call(|node| node.get_directory().get_route_count()).await;
+        let route_count =
+            node.read_without_sync(|node| node.get_directory().get_route_count()).await;
         let permit = self.0.clone().acquire_many_owned(route_count.min(MAX_ENTRY_COUNT) as u32);
         permit.await.expect("the semaphore is never closed")
     }

@@ -281,6 +281,19 @@ impl NodeHandle {
         }
     }
 
+    /// Like [`Self::call`], but does not wait for the sync. It is for a result that no client sees.
+    pub async fn read_without_sync<R: Send + 'static>(
+        &self,
+        function: impl FnOnce(&Node) -> R + Send + 'static,
+    ) -> R {
+        let (sender, receiver) = oneshot::channel();
+        let call = self.call(move |node| drop(sender.send(function(node))));
+        tokio::select! {
+            Ok(result) = receiver => result,
+            result = async { call.await; std::future::pending().await } => result,
+        }
+    }
+
     /// Like [`Self::call`], but returns `None` if the core thread or its disk has stalled. `function` may still run later.
     pub async fn call_with_timeout<R: Send + 'static>(
         &self,

@@ -58,11 +58,16 @@ struct Snapshot {
 pub async fn get_metrics(
     State((context, budget)): State<(FrontendContext, ListingBudget)>,
 ) -> Result<impl IntoResponse, HttpError> {
-    let (mut node, processing_delay_ms) =
-        read_node(&context, |node| (node.get_status(), node.get_max_processing_delay_ms())).await?;
+    // Each call waits for a batch of the log, so calls in sequence would exceed a scrape's timeout on a slow disk.
+    let read_status =
+        read_node(&context, |node| (node.get_status(), node.get_max_processing_delay_ms()));
+    let read_replicas = async {
+        let permit = budget.reserve_listing(&context.node).await;
+        Ok((permit, context.node.list_replica_statuses().await))
+    };
+    let ((mut node, processing_delay_ms), (_permit, replicas)) =
+        tokio::try_join!(read_status, read_replicas)?;
     node.health = context.health.get_health();
-    let _permit = budget.reserve_listing(&context.node).await;
-    let replicas = context.node.list_replica_statuses().await;
     let requests = context.node.get_request_metrics().get_totals();
     let mut registry = Registry::with_prefix("epochkv");
     let snapshot = Snapshot {
