@@ -7,9 +7,10 @@ use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::NodeInfo;
 use epochkv_kv::{Command, Operation};
 use epochkv_node::{
-    ClusterVersion, Node, NodeConfig, OpenError, Request, Response, Storage, Time, open_node,
+    ClusterVersion, Node, NodeConfig, OpenError, Request, Response, SnapshotWorker, Storage, Time,
+    open_node,
 };
-use epochkv_storage::{MarkedPosition, Marker, OsFileSystem};
+use epochkv_storage::{MarkedPosition, Marker, OsFileSystem, SnapshotHeader, Snapshots};
 use tempfile::TempDir;
 
 const RECORDED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testdata");
@@ -19,6 +20,7 @@ const WALL_MS: u64 = 1_799_376_650_000;
 struct Process {
     node: Node,
     storage: Storage<OsFileSystem>,
+    worker: SnapshotWorker<OsFileSystem>,
     now: Time,
 }
 
@@ -38,12 +40,13 @@ impl Process {
             settings: Default::default(),
             supported_version,
         };
-        let data = OsFileSystem::open(directory)?;
+        // Another test's child process would keep an inherited lock until it executes `tar`.
+        let data = OsFileSystem::open_unlocked(directory)?;
         let markers = OsFileSystem::open_unlocked(directory.join("markers"))?;
         let now = Time { monotonic_us: 1, wall_ms: WALL_MS };
-        let (node, storage, _) =
+        let (node, storage, worker) =
             open_node(config, BootId(boot), data, (markers, "marker", "kernel"), now)?;
-        Ok(Self { node, storage, now })
+        Ok(Self { node, storage, worker, now })
     }
 
     /// Runs the node until it has answered `request`, which it does within its request timeout.
@@ -58,6 +61,21 @@ impl Process {
             }
             if let Some((_, response)) = outputs.responses.into_iter().next() {
                 return response;
+            }
+        }
+    }
+
+    /// Runs the node and its jobs for 2 s.
+    fn run_jobs(&mut self) {
+        for _ in 0..40 {
+            self.now.monotonic_us += 50_000;
+            self.node.set_time(self.now);
+            let outputs = self.node.flush();
+            if let Some(batch) = outputs.batch {
+                self.node.finish_sync(self.storage.persist_batch(batch).unwrap());
+            }
+            for job in outputs.jobs {
+                self.node.handle_job_result(self.worker.run(job, drop));
             }
         }
     }
@@ -121,6 +139,34 @@ fn check_data_directory(version: ClusterVersion, other_version: u64) {
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     process.check_contents(other_version);
+}
+
+/// Gives the snapshot of range 2 in `directory` the writer `boot`, and returns the count of replicas that a start then loses.
+fn count_losses_with_snapshot_boot(directory: &Path, boot: u64) -> u64 {
+    let mut snapshots = Snapshots::new(OsFileSystem::open_unlocked(directory).unwrap());
+    let (header, chunks) = snapshots.read(2).unwrap();
+    let chunks: Vec<_> = chunks.map(Result::unwrap).collect();
+    snapshots.write(SnapshotHeader { boot, ..header }, [(2, chunks)]).unwrap();
+    let process = Process::start(directory, ClusterVersion::LATEST, 2).unwrap();
+    process.node.get_status().counters.get("replica_lost").copied().unwrap_or(0)
+}
+
+#[test]
+fn snapshot_of_a_boot_that_an_earlier_release_has_not_logged_is_not_used() {
+    for version in [ClusterVersion::V2, ClusterVersion::V3] {
+        let directory = extract_data_directory(version);
+        assert_eq!(count_losses_with_snapshot_boot(directory.path(), 99), 1, "version {version}");
+    }
+}
+
+/// Boot 0 stands for a peer's file of the first release.
+#[test]
+fn first_start_logs_the_boots_of_the_snapshots_of_an_earlier_release() {
+    for version in [ClusterVersion::V1, ClusterVersion::V2, ClusterVersion::V3] {
+        let directory = extract_data_directory(version);
+        Process::start(directory.path(), ClusterVersion::V3, 1).unwrap().run_jobs();
+        assert_eq!(count_losses_with_snapshot_boot(directory.path(), 0), 1, "version {version}");
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use epochkv_storage::{SnapshotHeader, SpareSpace, StorageError};
 
 use super::checkpoint_trigger::{CheckpointTrigger, MIN_LIMIT_BYTES};
 use super::file_queue::{FileGroup, FileQueue};
+use super::log_summary::LogSummary;
 use super::verification::VerificationCursor;
 use crate::context::NodeContext;
 use crate::format::LogRecord;
@@ -68,6 +69,15 @@ pub(super) fn create_header(position: LogPosition, context: &NodeContext) -> Sna
         boot: context.get_boot().0,
         cluster_id: context.get_metadata().cluster_id.unwrap_or(0),
         cluster_version: context.get_cluster_version().0,
+    }
+}
+
+/// Makes the next checkpoint rewrite the file of range `id`.
+fn invalidate_file(id: RangeId, ranges: &mut RangeTable) {
+    if let Some(removed) = ranges.removed.get_mut(&id) {
+        removed.dirty_since = Some(LogPosition(0));
+    } else if let Some(range) = ranges.find_mut(id) {
+        range.data.dirty_since = Some(LogPosition(0));
     }
 }
 
@@ -146,12 +156,27 @@ impl Checkpointer {
 
     /// Logs that recovery needs the current files, or later ones.
     pub(super) fn log_files(&self, context: &mut NodeContext) {
-        let positions =
-            self.files.iter().map(|(&id, header)| (id, LogPosition(header.position))).collect();
-        context.log.append_record(&LogRecord::Checkpoint(positions));
+        let positions = self.files.iter().map(|(&id, header)| (id, LogPosition(header.position)));
+        let boots = self.files.iter().map(|(&id, header)| (id, BootId(header.boot)));
         if context.get_cluster_version() >= ClusterVersion::V4 {
-            let boots = self.files.iter().map(|(&id, header)| (id, BootId(header.boot))).collect();
-            context.log.append_record(&LogRecord::CheckpointBoots(boots));
+            context.log.append_record(&LogRecord::Checkpoint(positions.collect()));
+            context.log.append_record(&LogRecord::CheckpointBoots(boots.collect()));
+        } else {
+            let boots = boots.map(|(id, boot)| (id, LogPosition(boot.0)));
+            context.log.append_record(&LogRecord::Checkpoint(boots.chain(positions).collect()));
+        }
+    }
+
+    /// Requests a checkpoint if the log of `summary` does not name the boot of a file. Files of the first release have no
+    /// boot, so that checkpoint rewrites them.
+    pub(super) fn request_missing_boots(&mut self, summary: &LogSummary, ranges: &mut RangeTable) {
+        for (&id, header) in &self.files {
+            if header.boot == 0 {
+                invalidate_file(id, ranges);
+            }
+            if header.boot == 0 || summary.lacks_required_boot(id) {
+                self.trigger.request_checkpoint();
+            }
         }
     }
 
@@ -246,11 +271,7 @@ impl Checkpointer {
         for (id, error) in verified.failures {
             tracing::error!(range = id.0, %error, "a snapshot fails its verification and is rewritten");
             context.count_event("damaged_snapshot_found");
-            if let Some(removed) = ranges.removed.get_mut(&id) {
-                removed.dirty_since = Some(LogPosition(0));
-            } else if let Some(range) = ranges.find_mut(id) {
-                range.data.dirty_since = Some(LogPosition(0));
-            }
+            invalidate_file(id, ranges);
             // The new target includes the parts of a split since the last one, which depend on the damaged file.
             self.checkpoint = Some(Checkpoint::new(context));
         }

@@ -30,6 +30,11 @@ impl CheckpointTrigger {
         self.is_disk_full = is_disk_full;
     }
 
+    /// Makes a checkpoint due, whatever it would free.
+    pub fn request_checkpoint(&mut self) {
+        self.is_requested = true;
+    }
+
     /// Returns the size that the log of `node` reaches before a checkpoint.
     pub fn get_limit_bytes(&self, node: NodeId) -> u64 {
         // Nodes that share a disk fill their logs at the same rate, so each takes a different limit.

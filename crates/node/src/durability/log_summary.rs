@@ -8,6 +8,7 @@ use epochkv_storage::{FileSystem, LogOutline, SnapshotHeader};
 
 use super::OpenError;
 use super::parallel::{DecodedBatch, LogWindows};
+use super::trust::MAX_BOOT_COUNT;
 use crate::format::LogRecord;
 
 /// What the sound batches of a log say about its data directory.
@@ -29,8 +30,13 @@ pub(super) struct LogSummary {
     checkpoint_position: LogPosition,
     /// The position of each file at that checkpoint.
     pub required_files: BTreeMap<RangeId, LogPosition>,
-    /// The boot that wrote each of those files. It is empty before cluster version 4.
+    /// The boot that wrote each of those files. It is empty if a release before 0.3.0 wrote the checkpoint.
     required_boots: BTreeMap<RangeId, BootId>,
+    /// The boots of the latest metadata record, and those of the one before the latest checkpoint record.
+    listed_boots: Vec<BootId>,
+    checkpoint_boots: Vec<BootId>,
+    /// A checkpoint record follows a gap, as after a start with a damaged log, which keeps the files of lost boots.
+    may_have_lost_boots: bool,
     /// The checkpoint that truncated the log may be lost. Nothing then shows that a file from before the first batch is
     /// the base of the records that follow.
     pub may_lack_checkpoint: bool,
@@ -85,7 +91,8 @@ impl LogSummary {
         DecodedBatch { position, records, error, .. }: DecodedBatch,
         supported_version: ClusterVersion,
     ) -> Result<(), OpenError> {
-        if position != self.last_position + 1 {
+        let follows_gap = position != self.last_position + 1;
+        if follows_gap {
             self.boots.insert(self.last_position + 1, None);
         }
         self.last_position = position;
@@ -102,11 +109,19 @@ impl LogSummary {
                     self.format_version = Some(metadata.format_version);
                     self.log_id = metadata.log_id;
                     self.boots.insert(position, metadata.boots.last().map(|(boot, _)| boot.0));
+                    self.listed_boots = metadata.boots.iter().map(|&(boot, _)| boot).collect();
                 }
                 LogRecord::Checkpoint(files) => {
                     self.checkpoint_position = position;
-                    self.required_files = files.into_iter().collect();
+                    self.checkpoint_boots.clone_from(&self.listed_boots);
+                    self.may_have_lost_boots |= follows_gap;
+                    self.required_files.clear();
                     self.required_boots.clear();
+                    for (range, value) in files {
+                        if let Some(earlier_value) = self.required_files.insert(range, value) {
+                            self.required_boots.insert(range, BootId(earlier_value.0));
+                        }
+                    }
                 }
                 LogRecord::CheckpointBoots(boots) => self.required_boots.extend(boots),
                 _ => {}
@@ -146,6 +161,27 @@ impl LogSummary {
         // The checkpoint has truncated the records that follow an older file.
         (position < self.checkpoint_position)
             .then(|| format!("the snapshot has the outdated log position {position}"))
+    }
+
+    /// Returns whether the checkpoint lists the file of `range` without its boot.
+    pub fn lacks_required_boot(&self, range: RangeId) -> bool {
+        self.required_files.contains_key(&range) && !self.required_boots.contains_key(&range)
+    }
+
+    /// Returns why a usable replica's file of `range` with `header` is not the one that a checkpoint without boots lists,
+    /// if the metadata shows that. Other files can remain from boots whose metadata was lost to damage.
+    pub fn find_unknown_boot(&self, range: RangeId, header: SnapshotHeader) -> Option<String> {
+        let boot = header.boot;
+        let is_list_complete =
+            !self.may_have_lost_boots && (1..MAX_BOOT_COUNT).contains(&self.checkpoint_boots.len());
+        let is_unknown = self.lacks_required_boot(range)
+            && self.required_files[&range].0 == header.position
+            && boot != 0
+            && is_list_complete
+            && !self.checkpoint_boots.contains(&BootId(boot));
+        is_unknown.then(|| {
+            format!("the snapshot was written by boot {boot:x}, which has not run on this log")
+        })
     }
 
     /// Returns whether nothing shows that this node wrote the file of `range` that has `header`: it is of the first

@@ -98,7 +98,7 @@ pub(crate) fn recover_node<F: FileSystem>(
             .map_err(OpenError::from_save_error)?;
         set_aside_snapshots(&rejected_files, &data, &mut node)?;
     }
-    let (mut salvage_position, mut outline) = (None, summary.outline);
+    let (mut salvage_position, mut outline) = (None, summary.outline.clone());
     if let Some(reason) = &log_damage {
         tracing::error!(
             reason,
@@ -130,6 +130,7 @@ pub(crate) fn recover_node<F: FileSystem>(
         range.data.is_quarantined = range.replica.get_trust() == DiskTrust::Unusable;
     }
     node.checkpointer = Checkpointer::new(files);
+    node.checkpointer.request_missing_boots(&summary, &mut node.ranges);
     if let Some(position) = salvage_position {
         node.context.log.record_batch(LogPosition(position), 0);
         node.checkpointer.log_files(&mut node.context);

@@ -146,6 +146,12 @@ impl Replay {
             )));
         }
         let mismatch = summary.find_mismatch(self.node.context.get_own_id(), id, header);
+        let mismatch = mismatch.or_else(|| match &content {
+            Some(SnapshotContent::Replica(file)) if file.header.trust != DiskTrust::Unusable => {
+                summary.find_unknown_boot(id, header)
+            }
+            _ => None,
+        });
         let is_continued = mismatch.is_none();
         let defect = damage.or(mismatch.map(Defect::new));
         let RecoveredNode { ranges, context, .. } = &mut self.node;

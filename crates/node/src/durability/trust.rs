@@ -23,7 +23,7 @@ use crate::range::{Range, RangeTable};
 
 /// The count of earlier boots whose trust levels are kept, besides those that a replica refers to. In a crash loop, a
 /// switch can take many boots to finish. A dropped boot cannot be distinguished from one of another directory.
-const MAX_BOOT_COUNT: usize = 1_024;
+pub(super) const MAX_BOOT_COUNT: usize = 1_024;
 /// The count of earlier boots whose last log positions are kept for the comparison with a peer's late report.
 const MAX_END_POSITION_COUNT: usize = 64;
 

@@ -156,6 +156,8 @@ pub(crate) enum LogRecord<R = Record> {
         epoch_number: EpochNumber,
     },
     /// The log before this checkpoint is no longer needed, provided that each range has a file of at least this position.
+    /// Below cluster version 4 each range has two entries, and the first holds its file's boot in place of the position.
+    /// Earlier releases write one entry, and read only the last.
     Checkpoint(Vec<(RangeId, LogPosition)>),
     /// The replicas of `discarded` end here, because their files are damaged. `boots` replaces the node's
     /// list of lost replicas.

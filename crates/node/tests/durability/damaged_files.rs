@@ -240,6 +240,24 @@ fn snapshot_of_another_boot_at_the_position_of_the_checkpoint_is_not_used() {
     fixture.check_losses(1, &[0, 3]);
 }
 
+/// The file is from a continuation of boot 1, which the metadata lists.
+#[test]
+fn snapshot_of_another_boot_is_not_used_below_cluster_version_4() {
+    let (data, marker, version) =
+        (MemoryFileSystem::new(), MemoryFileSystem::new(), ClusterVersion::V3);
+    Process::start_at(version, 1, &data, &marker).apply_genesis_at(version);
+    let mut fixture =
+        Fixture { process: Process::start_at(version, 2, &data, &marker), data, marker };
+    fixture.write_until(|fixture| fixture.process.get_counter("checkpoint") == 2);
+    (1..=2).for_each(|number| fixture.run_step([create_large_put(number)]));
+    let count_losses = |data: &MemoryFileSystem| {
+        Process::start_at(version, 3, data, &MemoryFileSystem::new()).get_counter("replica_lost")
+    };
+    assert_eq!(count_losses(&fixture.data.create_deep_copy()), 0);
+    replace_header(&fixture.data, 1, SnapshotHeader { boot: 1, ..read_header(&fixture.data, 1) });
+    assert_eq!(count_losses(&fixture.data), 1);
+}
+
 #[test]
 fn version_1_snapshot_that_the_checkpoint_does_not_list_is_not_trusted() {
     let fixture = Fixture::new();
