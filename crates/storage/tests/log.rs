@@ -165,6 +165,27 @@ fn crash_never_lowers_the_synced_position() {
     }
 }
 
+/// Otherwise a single replica would need an operator after two power losses.
+#[test]
+fn power_loss_during_the_opening_keeps_the_evidence_of_a_torn_frame() {
+    let mut torn_count = 0;
+    for seed in 0..2_000 {
+        let disk = MemoryFileSystem::new();
+        let mut log = recover_log(&disk).unwrap().0;
+        write_batches(&mut log, 1..2);
+        disk.fail_after(Some(seed % 4));
+        _ = log.append(2, &[7; 144]).and_then(|()| log.sync());
+        disk.lose_power(seed);
+        disk.fail_after(Some(seed / 4 % 16));
+        _ = Log::open(disk.clone());
+        disk.lose_power(!seed);
+        let reader = read_log(&disk).unwrap();
+        torn_count += u32::from(reader.get_outline().has_invalid_last_frame());
+        assert!(!reader.get_outline().may_lack_synced_frame(), "seed {seed}");
+    }
+    assert!(torn_count > 0);
+}
+
 #[test]
 fn opening_records_the_position_of_an_earlier_release_and_resets_that_of_a_removed_log() {
     let disk = MemoryFileSystem::new();

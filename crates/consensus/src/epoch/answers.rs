@@ -35,11 +35,14 @@ impl Answers {
             || (self.is_complete_majority(epoch, lost) && !self.needs_confirmation(epoch, lost))
     }
 
-    /// Returns whether these answers of the configuration log are no quorum until an operator confirms the disks.
+    /// Returns whether these answers are no quorum until an operator confirms the disks.
     ///
-    /// An unusable member may have been the only one that knew of a later epoch. A key range reads its recorded epoch from
-    /// the configuration log instead, which cannot do that for itself.
+    /// A single member's dropped frame may have been the only copy of a write. An unusable member of the configuration log
+    /// may have been the only one that knew of a later epoch. A key range reads its recorded epoch from that log instead.
     pub fn needs_confirmation(&self, epoch: &Epoch, lost: MemberSet) -> bool {
+        if epoch.members.len() == 1 && !self.with_dropped_frame.is_empty() {
+            return true;
+        }
         epoch.range == RangeId::CONFIGURATION
             && self.is_complete_majority(epoch, lost)
             && !self.tolerates_rollback(epoch)

@@ -90,7 +90,9 @@ impl Environment for RangeHost<'_> {
     }
 
     fn reports_dropped_frame(&self) -> bool {
-        self.context.get_cluster_version() >= crate::ClusterVersion::V4
+        // A single member sends its answer to no other node.
+        (self.context.get_cluster_version() >= crate::ClusterVersion::V4
+            || self.data.nodes.len() == 1)
             && self.context.get_metadata().predates_dropped_frame(&self.data.durable.named_boots)
     }
 

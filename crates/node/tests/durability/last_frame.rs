@@ -187,3 +187,45 @@ fn stale_synced_position_is_ignored_only_with_a_matching_marker() {
     assert_eq!(process.get_counter("damaged_log_found"), 1);
     assert_trust(&mut Process::start_at(version, 2, &data, &marker), DiskTrust::Trusted);
 }
+
+/// Returns directories of an earlier release that lack the synced frame of a write.
+fn create_directories_without_last_frame() -> [MemoryFileSystem; 2] {
+    let [damaged, truncated] = [true, false].map(|is_damaged| {
+        remove_synced_position(create_directory_at(ClusterVersion::V3, is_damaged))
+    });
+    cut_last_frame(&truncated);
+    [damaged, truncated]
+}
+
+fn count_voting_replicas_after_steps(process: &mut Process) -> usize {
+    (0..500).for_each(|_| drop(process.run_step([])));
+    process.node.get_status().voting_replica_count as usize
+}
+
+#[test]
+fn only_replica_of_an_earlier_release_serves_once_its_dropped_frame_is_accepted() {
+    for data in create_directories_without_last_frame() {
+        let marker = MemoryFileSystem::new();
+        assert_eq!(count_voting_replicas_after_steps(&mut Process::start(2, &data, &marker)), 0);
+        let mut process = Process::start(3, &data, &marker);
+        process.node.confirm_directory(BootId(3), false).unwrap();
+        assert_eq!(count_voting_replicas_after_steps(&mut process), 0);
+        process.node.accept_dropped_frame(BootId(3)).unwrap();
+        process.node.confirm_directory(BootId(3), false).unwrap();
+        assert_eq!(count_voting_replicas_after_steps(&mut process), 2);
+        let mut process = Process::start(4, &data, &MemoryFileSystem::new());
+        assert_eq!(count_voting_replicas_after_steps(&mut process), 2);
+    }
+}
+
+#[test]
+fn salvage_reports_that_the_only_replica_of_an_earlier_release_may_lack_a_frame() {
+    let find_defect = |data: MemoryFileSystem| {
+        epochkv_node::salvage_directories(&[data]).unwrap().remove(0).description.defect
+    };
+    for data in create_directories_without_last_frame() {
+        assert!(find_defect(data).unwrap().contains("may have lost its end"));
+    }
+    let intact = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
+    assert_eq!(find_defect(intact), None);
+}

@@ -59,15 +59,15 @@ pub(super) struct SyncedPositionFile<F: FileSystem> {
 impl<F: FileSystem> SyncedPositionFile<F> {
     /// Opens the file that has `slots`, or creates it, and records the synced `position`. It writes both
     /// slots, the older one first, so that a later write needs no free space.
-    pub fn open(
-        file_system: &F,
-        PositionSlots(slots): PositionSlots,
-        position: u64,
-    ) -> Result<Self> {
+    pub fn open(file_system: &F, position_slots: PositionSlots, position: u64) -> Result<Self> {
+        let PositionSlots(slots) = position_slots;
         let file = file_system.create_file(SYNCED_POSITION_NAME, Caching::Direct)?;
         let mut file = Self { file, next_slot_index: usize::from(slots[1] < slots[0]) };
-        for _ in slots {
-            file.write_position(position)?;
+        if position_slots.is_synced_end(position) {
+            // A torn write would destroy the evidence that an invalid frame beyond `position` was never synced.
+            file.file.sync_data()?;
+        } else {
+            slots.iter().try_for_each(|_| file.write_position(position))?;
         }
         file_system.sync_directory()?;
         Ok(file)

@@ -114,13 +114,23 @@ fn collect_reports(
 }
 
 /// Checks that the `reports` still intersect every majority if the invalid last frames were damaged and not torn. If all
-/// members report, no further directory could tell.
+/// members report, no further directory could tell, but a single member's frame has no second copy.
 fn check_log_ends(
     epoch: &Epoch,
     reports: &BTreeMap<MemberIndex, Report>,
     with_dropped_frame: MemberSet,
     surveys: &[DirectorySurvey],
 ) -> Result<(), String> {
+    if let [member] = &epoch.members[..]
+        && surveys.iter().any(|survey| {
+            survey.find_node() == Some(member.node) && survey.may_lack_synced_frame(epoch)
+        })
+    {
+        return Err(format!(
+            "the log of node {}, the only member of range {}, may have lost its end; it is complete if a power loss has torn its last frame, or if an earlier release's segment was never truncated",
+            member.node, epoch.range
+        ));
+    }
     let complete_count =
         reports.keys().filter(|&&member| !with_dropped_frame.contains(member)).count();
     let is_bare_majority = reports.len() == epoch.get_quorum_size();

@@ -24,6 +24,7 @@ pub(super) struct DirectoryContent {
     /// `None` if no file has it.
     pub cluster_id: Option<u64>,
     has_uncertain_end: bool,
+    may_lack_synced_frame: bool,
 }
 
 /// Replays `data`, and adds the result of each file operation to `digest`.
@@ -38,15 +39,28 @@ pub(super) fn read_directory<F: FileSystem>(
     let mut replayed = replay_view(&own_view, &summary)?;
     let dropped_frames = DroppedFrameFiles::read(&view, replayed.node.context.get_metadata())?;
     replayed.node.context.update_metadata(|metadata| dropped_frames.restore_boot(metadata));
-    let has_uncertain_end = summary.outline.has_invalid_last_frame()
+    let may_lack_synced_frame = summary.outline.may_lack_synced_frame()
         || summary.outline.is_truncated()
         || dropped_frames.has_unknown_boot;
+    let has_uncertain_end = may_lack_synced_frame || summary.outline.has_invalid_last_frame();
     let mut damages: Vec<_> = replayed.log_damage.iter().cloned().collect();
+    if damages.is_empty() && summary.outline.may_lack_synced_frame() {
+        damages.push(format!(
+            "the frame after log position {} is invalid; it was torn by a power loss, or damaged after its sync",
+            summary.last_position
+        ));
+    }
     let unused_files =
         foreign_files.iter().filter(|(id, _)| !replayed.lost.contains_key(&RangeId(*id)));
     damages.extend(unused_files.map(|(id, reason)| format!("range {id}: {reason}")));
     damages.extend(replayed.lost.iter().map(|(id, reason)| format!("range {id}: {reason}")));
-    let mut content = DirectoryContent { replayed, damages, cluster_id, has_uncertain_end };
+    let mut content = DirectoryContent {
+        replayed,
+        damages,
+        cluster_id,
+        has_uncertain_end,
+        may_lack_synced_frame,
+    };
     // A start that has set aside another cluster's snapshot may have saved the records of that file.
     let foreign_ids = content.add_earlier_states(&view)?;
     let files = Snapshots::for_salvaged(view);
@@ -137,6 +151,8 @@ pub struct DirectorySurvey {
     cluster_id: Option<u64>,
     /// Whether the log may end as it does because of a power loss, or because of damage.
     has_uncertain_end: bool,
+    /// The end is uncertain, and `synced-position` does not show that it lacks no synced frame.
+    may_lack_synced_frame: bool,
     has_damaged_log: bool,
     /// The number and the trust level of the latest replica of each key.
     latest_epochs: IntervalMap<(EpochNumber, DiskTrust)>,
@@ -153,7 +169,13 @@ impl DirectorySurvey {
     }
 
     pub(super) fn from_content(content: DirectoryContent) -> Self {
-        let DirectoryContent { replayed, damages, cluster_id, has_uncertain_end } = content;
+        let DirectoryContent {
+            replayed,
+            damages,
+            cluster_id,
+            has_uncertain_end,
+            may_lack_synced_frame,
+        } = content;
         let Replayed { node, lost, remnants, log_damage, .. } = replayed;
         let (mut replicas, mut latest_epochs) = (Vec::new(), IntervalMap::default());
         for range in node.ranges.iter().filter(|range| range.data.id != RangeId::CONFIGURATION) {
@@ -171,6 +193,7 @@ impl DirectorySurvey {
             metadata: Some(node.context.get_metadata().clone()),
             cluster_id,
             has_uncertain_end,
+            may_lack_synced_frame,
             has_damaged_log: log_damage.is_some(),
             latest_epochs,
             removed_ranges: removed.map(|(&id, removed)| (id, removed.epoch_number)).collect(),
@@ -189,7 +212,12 @@ impl DirectorySurvey {
 
     /// Returns whether a last frame that is invalid or cut off, or that a start has dropped, may have held a record of `epoch`.
     pub(super) fn may_lack_frame(&self, epoch: &Epoch) -> bool {
-        self.has_uncertain_end
+        self.has_uncertain_end || self.may_lack_synced_frame(epoch)
+    }
+
+    /// Returns whether such a frame may also have been synced.
+    pub(super) fn may_lack_synced_frame(&self, epoch: &Epoch) -> bool {
+        self.may_lack_synced_frame
             || self.metadata.as_ref().is_some_and(|metadata| {
                 // A member that the epoch does not name has no votes in it.
                 let boot = find_member_boot(epoch, metadata.node);
