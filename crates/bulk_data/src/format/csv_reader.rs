@@ -3,6 +3,7 @@
 //! The header row decides the delimiter and the columns. Title rows above it and empty rows are skipped.
 
 use std::io::{self, BufRead, Cursor, Read};
+use std::sync::mpsc::Sender;
 
 use bytes::Bytes;
 use csv::ByteRecord;
@@ -39,22 +40,26 @@ pub(super) struct CsvReader<R> {
     parser: csv::Reader<LineCounter<Input<R>>>,
     header: Header,
     row: ByteRecord,
+    ambiguities: Sender<String>,
 }
 
 impl<R: BufRead> CsvReader<R> {
-    pub(super) fn new(mut input: R) -> Result<Self, FormatError> {
+    pub(super) fn new(mut input: R, ambiguities: Sender<String>) -> Result<Self, FormatError> {
         let mut preamble = Vec::new();
         input.by_ref().take(MAX_PREAMBLE_SIZE).read_to_end(&mut preamble)?;
         let header = find_header(&preamble)?;
         let input = LineCounter::new(Cursor::new(preamble).chain(input).chain(END_MARKER));
         let parser = create_parser(header.delimiter, input);
-        let mut reader = Self { parser, header, row: ByteRecord::new() };
+        let mut reader = Self { parser, header, row: ByteRecord::new(), ambiguities };
         let mut line_number = 1;
         let mut first_record_line = None;
+        let mut ambiguous_lines = Vec::new();
         for row_number in 1..=reader.header.row_count {
             line_number = reader.read_row()?.unwrap_or(line_number);
             if row_number < reader.header.row_count && reader.has_key_and_value() {
                 first_record_line.get_or_insert(line_number);
+            } else if row_number < reader.header.row_count && reader.has_key_and_value_field() {
+                ambiguous_lines.push(line_number);
             }
         }
         if let Some(record_line) = first_record_line {
@@ -66,6 +71,13 @@ impl<R: BufRead> CsvReader<R> {
         }
         check_column_names(&reader.header.names)
             .map_err(|message| FormatError::InvalidRecord { line_number, message })?;
+        if let Some(first_line) = ambiguous_lines.first() {
+            _ = reader.ambiguities.send(format!(
+                "line {first_line}: the row is skipped as a title (title_count {}); if it is a record \
+                 with an empty value, move the header on line {line_number} above it",
+                ambiguous_lines.len()
+            ));
+        }
         Ok(reader)
     }
 
@@ -81,15 +93,24 @@ impl<R: BufRead> CsvReader<R> {
         indexes.iter().all(|&index| self.row.get(index).is_some_and(|field| !is_blank(field)))
     }
 
+    /// Returns whether the row would be a valid record below the header, possibly with an empty value.
+    fn has_key_and_value_field(&self) -> bool {
+        self.row.get(self.header.key_index).is_some_and(|field| !is_blank(field))
+            && self.header.value_index < self.row.len()
+    }
+
+    fn lacks_line_end(&self) -> bool {
+        self.parser.get_ref().get_text_from(self.parser.position().byte()) == &END_MARKER[1..]
+    }
+
     /// Returns whether the file ends inside the row, before a column or before the name of the
     /// row's encoding.
     fn is_row_truncated(&self) -> bool {
-        let Self { header, row, parser } = self;
+        let Self { header, row, .. } = self;
         let lacks_encoding = header.encoding_index.is_some_and(|index| {
             index + 1 == row.len() && row[index].is_empty() && row.as_slice().contains(&b'%')
         });
-        (row.len() < header.column_count || lacks_encoding)
-            && parser.get_ref().get_text_from(parser.position().byte()) == &END_MARKER[1..]
+        (row.len() < header.column_count || lacks_encoding) && self.lacks_line_end()
     }
 
     fn decode_row(&self) -> Result<(Bytes, Bytes), String> {
@@ -147,6 +168,12 @@ impl<R: BufRead> Iterator for CsvReader<R> {
             };
             let content = self.row.as_slice();
             if !is_blank(content) && content != &END_MARKER[1..] {
+                if self.lacks_line_end() {
+                    _ = self.ambiguities.send(format!(
+                        "line {line_number}: the last row has no line end, and is taken as complete; \
+                         if the file was truncated, its last field is cut off and rows are missing"
+                    ));
+                }
                 return Some(Record::from_fields(self.decode_row(), line_number));
             }
         }

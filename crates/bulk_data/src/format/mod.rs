@@ -9,6 +9,7 @@ mod json_lines;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 use std::str::FromStr;
+use std::sync::mpsc::{self, Sender};
 
 use bytes::Bytes;
 pub use encoding_rs::Encoding as Charset;
@@ -83,6 +84,16 @@ impl Format {
         input: impl Read + Send + 'static,
         charset: Option<&'static Charset>,
     ) -> Result<Records, FormatError> {
+        self.read_records_and_ambiguities(input, charset, mpsc::channel().0)
+    }
+
+    /// Like [`Self::read_records`]. It sends `ambiguities` a message for each row that a faulty file could have as well.
+    pub(crate) fn read_records_and_ambiguities(
+        self,
+        input: impl Read + Send + 'static,
+        charset: Option<&'static Charset>,
+        ambiguities: Sender<String>,
+    ) -> Result<Records, FormatError> {
         let mut input = BufReader::new(input);
         let marked = Charset::for_bom(input.fill_buf()?).map(|(charset, _)| charset);
         let source = marked.or(charset).filter(|&charset| charset != encoding_rs::UTF_8);
@@ -95,7 +106,7 @@ impl Format {
             .build(input);
         let text = BufReader::with_capacity(1 << 16, text);
         let records: Records = match self {
-            Self::Csv => Box::new(csv_reader::CsvReader::new(text)?),
+            Self::Csv => Box::new(csv_reader::CsvReader::new(text, ambiguities)?),
             Self::JsonLines => Box::new(json_lines::read_records(text)),
         };
         Ok(match source {

@@ -6,6 +6,7 @@ mod lock;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
+use std::sync::mpsc;
 use std::time::Instant;
 
 use epochkv_client::AdminClient;
@@ -81,9 +82,12 @@ struct CheckedFile {
 }
 
 impl ImportSource {
+    fn open_file(&self) -> Result<impl std::io::Read + use<>> {
+        Ok(ChecksumReader::new(fs_err::File::open(&self.path)?.into_file(), self.checksum))
+    }
+
     fn read_records(&self) -> Result<Records> {
-        let file = fs_err::File::open(&self.path)?.into_file();
-        Ok(self.format.read_records(ChecksumReader::new(file, self.checksum), self.charset)?)
+        Ok(self.format.read_records(self.open_file()?, self.charset)?)
     }
 
     /// Reads the file again, and gives an error in place of a record that differs from `record_hashes`.
@@ -106,7 +110,10 @@ impl ImportSource {
         let (mut key_hashes, mut hasher, mut sample) =
             (Vec::new(), Xxh3::new(), KeySample::default());
         let mut record_hashes = Vec::new();
-        for record in self.read_records()? {
+        let (sender, ambiguities) = mpsc::channel();
+        for record in
+            self.format.read_records_and_ambiguities(self.open_file()?, self.charset, sender)?
+        {
             let Record { key, value, .. } = record?;
             let key_hash = xxh3_128(&key);
             hasher.update(&key_hash.to_le_bytes());
@@ -124,6 +131,7 @@ impl ImportSource {
         if let Some(pair) = key_hashes.windows(2).find(|pair| pair[0] == pair[1]) {
             self.report_duplicate(pair[0])?;
         }
+        ambiguities.try_iter().for_each(|message| progress.report_notice(&message));
         Ok(CheckedFile { record_hashes, content_hash: hasher.digest128(), sample })
     }
 
@@ -211,6 +219,37 @@ mod tests {
     impl ProgressReporter for NoProgress {
         fn report_progress(&self, _: &'static str, _: u64, _: u64) {}
         fn report_notice(&self, _: &str) {}
+    }
+
+    impl ProgressReporter for mpsc::Sender<String> {
+        fn report_progress(&self, _: &'static str, _: u64, _: u64) {}
+        fn report_notice(&self, message: &str) {
+            self.send(message.to_owned()).unwrap();
+        }
+    }
+
+    #[test]
+    fn check_names_each_row_that_a_faulty_file_could_have() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let path = file.path().to_owned();
+        let source = ImportSource { path, format: Format::Csv, charset: None, checksum: None };
+        for (content, expected) in [
+            ("key,value\nseats,50", Some("line 2: the last row has no line end")),
+            (
+                "a,\nb,\nkey,value\nseats,50\n",
+                Some("line 1: the row is skipped as a title (title_count 2)"),
+            ),
+            ("Title\n,\nkey,value\nseats,50\n", None),
+            ("key,value\r\nseats,50\r\n", None),
+            ("key,value\rseats,50\r", None),
+        ] {
+            fs_err::write(file.path(), content).unwrap();
+            let (sender, receiver) = mpsc::channel();
+            assert_eq!(check_import(&source, &sender).unwrap(), 1);
+            let notices = Vec::from_iter(receiver.try_iter());
+            assert_eq!(notices.len(), usize::from(expected.is_some()), "{content:?}: {notices:?}");
+            assert!(expected.is_none_or(|start| notices[0].starts_with(start)), "{notices:?}");
+        }
     }
 
     #[test]
