@@ -152,6 +152,10 @@ impl Disk {
         }
     }
 
+    pub fn has_backup(&self) -> bool {
+        !self.backups.is_empty()
+    }
+
     /// Durably damages the file `name` of the data directory, if it exists.
     pub fn damage_file(&mut self, name: &str, random: &mut Random) -> FileDamage {
         use FileDamage::{FlippedBit, OlderCopy, Removal, Truncation};

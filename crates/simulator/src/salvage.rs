@@ -2,8 +2,9 @@
 //!
 //! Every range that the salvage calls complete must have the writes that were acknowledged until then. Without a lost
 //! disk, all directories together must give only complete ranges. Both also hold if one read fails or returns a wrong bit, and the
-//! first if a sector becomes unreadable during the salvage.
+//! first if a sector becomes unreadable during the salvage, unless that leaves a range with a majority only through an older copy.
 
+use epochkv_consensus::RangeId;
 use epochkv_node::{SalvagedRange, salvage_directories};
 use epochkv_storage::{MemoryFileSystem, ReadFault};
 
@@ -35,25 +36,24 @@ impl Simulation {
     pub(crate) fn check_salvage(&mut self, indexes: &[usize]) -> Result<(), Failure> {
         let copy_directory = |&index: &usize| self.machines[index].disk.data.create_deep_copy();
         let directories = Vec::from_iter(indexes.iter().map(copy_directory));
-        for SalvagedRange { description, .. } in
-            self.salvage_copies(indexes, &directories, false)?
-        {
+        for SalvagedRange { description, .. } in self.salvage_copies(indexes, &directories, None)? {
             let is_complete = description.defect.is_none();
             let name = if is_complete { "sim_salvage_complete" } else { "sim_salvage_incomplete" };
             self.counters.add_count(name, 1);
         }
         let mut random = Random::new(!self.scenario.seed ^ self.get_time_us().rotate_left(32));
-        let read_counts = directories.iter().map(|data| (data, data.get_read_count()));
-        let candidates = Vec::from_iter(read_counts.filter(|&(_, read_count)| read_count > 0));
-        if let Some((data, read_count)) = random.find_item(&candidates)
+        let read_counts = (indexes.iter().zip(&directories))
+            .map(|(index, data)| (index, data, data.get_read_count()));
+        let candidates = Vec::from_iter(read_counts.filter(|&(.., read_count)| read_count > 0));
+        if let Some((faulty_index, data, read_count)) = random.find_item(&candidates)
             && random.draw_bool(READ_FAULT_PROBABILITY)
         {
             let wrong_bit = ReadFault::WrongBit(random.draw_bits());
             let fault = random.choose_item(&[ReadFault::Error, wrong_bit]);
             data.inject_read_fault(random.draw_uniform(0..=read_count - 1), fault);
-            self.salvage_copies(indexes, &directories, false)?;
+            self.salvage_copies(indexes, &directories, None)?;
             data.inject_read_fault(random.draw_uniform(0..=read_count - 1), ReadFault::BadSector);
-            self.salvage_copies(indexes, &directories, true)?;
+            self.salvage_copies(indexes, &directories, Some(*faulty_index))?;
             self.counters.add_count("sim_salvage_read_fault", 1);
         }
         Ok(())
@@ -64,18 +64,23 @@ impl Simulation {
         &self,
         indexes: &[usize],
         directories: &[MemoryFileSystem],
-        has_bad_sector: bool,
+        bad_sector_index: Option<usize>,
     ) -> Result<Vec<SalvagedRange>, Failure> {
         let ranges = salvage_directories(directories).map_err(|error| {
             self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
         })?;
-        // A bad sector can reduce the usable directories to a bare majority, as omitting one does in `draw_salvage`.
-        if has_bad_sector && self.has_rolled_back_disk() {
-            return Ok(ranges);
-        }
+        let has_bad_sector = bad_sector_index.is_some();
+        // A salvage cannot detect an older copy, so it needs a majority besides that and the directory with the bad sector.
+        let readable = Vec::from_iter(
+            indexes.iter().copied().filter(|&index| Some(index) != bad_sector_index),
+        );
+        let is_exempt = |range| {
+            let epoch = self.monitor.find_epoch(range);
+            has_bad_sector && epoch.is_some_and(|epoch| self.needs_older_copy(epoch, &readable))
+        };
         let has_lost_data = self.machines.iter().any(|machine| machine.last_damage.is_some());
         let is_whole = indexes.len() == self.machines.len() && !has_lost_data && !has_bad_sector;
-        self.check_salvaged_ranges(&ranges, is_whole).map_err(|message| {
+        self.check_salvaged_ranges(&ranges, is_whole, is_exempt).map_err(|message| {
             let message = format!("the salvage of the machines {indexes:?}: {message}");
             self.create_failure(FailureKind::History, message)
         })?;
@@ -86,12 +91,14 @@ impl Simulation {
         &self,
         ranges: &[SalvagedRange],
         is_whole: bool,
+        is_exempt: impl Fn(RangeId) -> bool,
     ) -> Result<(), String> {
         let mut intervals = Vec::new();
         for SalvagedRange { description, store } in ranges {
             match &description.defect {
                 Some(defect) if is_whole => return Err(format!("it is incomplete: {defect}")),
                 Some(_) => {}
+                None if is_exempt(description.range) => {}
                 None => description.intervals.iter().try_for_each(|keys| {
                     self.backups.check_request_records(description.range, keys, store, u64::MAX)
                 })?,

@@ -37,6 +37,8 @@ pub(crate) struct DamageRecord {
     /// The epochs that the node held at that time, and those that it had copied as the target of a move. A restarted
     /// target deletes its copy, but an accepted closing may still make it a member.
     held_epochs: Vec<Epoch>,
+    /// The directory was replaced by an older copy, and not just corrupted.
+    pub is_older_copy: bool,
     /// The boots that started after it.
     pub later_boots: Vec<BootId>,
 }
@@ -45,10 +47,20 @@ pub(crate) struct DamageRecord {
 pub(crate) type DamagedNodes = BTreeMap<usize, Damage>;
 
 impl Simulation {
-    /// Returns whether the latest damage of any machine is a [`Damage::Rollback`].
-    pub(crate) fn has_rolled_back_disk(&self) -> bool {
-        let mut records = self.machines.iter().filter_map(|machine| machine.last_damage.as_ref());
-        records.any(|record| record.damage == Damage::Rollback)
+    /// Notes that the admitted damage of the machine at `index` has replaced its directory by an older copy.
+    pub(super) fn record_older_copy(&mut self, index: usize) {
+        self.machines[index].last_damage.iter_mut().for_each(|record| record.is_older_copy = true);
+    }
+
+    /// Returns whether the `readable` machines have a majority of `epoch` only together with an older copy of a directory,
+    /// from which the cluster has not recovered.
+    pub(crate) fn needs_older_copy(&self, epoch: &Epoch, readable: &[usize]) -> bool {
+        let members = epoch.members.iter().map(|member| get_machine_index(member.node));
+        let (damaged, intact): (Vec<_>, Vec<_>) = (members
+            .filter(|index| readable.contains(index)))
+        .partition(|index| self.faults.damaged.contains_key(index));
+        let mut records = damaged.iter().flat_map(|&index| &self.machines[index].last_damage);
+        intact.len() < epoch.get_quorum_size() && records.any(|record| record.is_older_copy)
     }
 
     /// Returns the count of replicas that a range can lose.
@@ -118,6 +130,7 @@ impl Simulation {
             damage,
             detection_deadline_us,
             held_epochs,
+            is_older_copy: false,
             later_boots: Vec::new(),
         });
     }

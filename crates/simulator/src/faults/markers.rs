@@ -88,6 +88,7 @@ impl Simulation {
         match disk.image.take().filter(|_| is_evident) {
             Some(image) => {
                 disk.restore_image(image);
+                self.record_older_copy(index);
                 self.count_event(index, "sim_machine_reverted");
             }
             None => disk.image = Some(MachineImage::from_disk(disk)),

@@ -213,6 +213,9 @@ impl Simulation {
             NodeFault::Corruption => drop(disk.data.corrupt(self.random.draw_bits())),
             _ => disk.erase_data(),
         }
+        if fault == NodeFault::Rollback && disk.has_backup() {
+            self.record_older_copy(index);
+        }
         Ok(())
     }
 
