@@ -1,19 +1,31 @@
-# A retry of a removed permanent ID executes again
+# A retry of a removed permanent ID executed again
 
-Found by an independent test of the manual's admitted limits, by a model. Open: no rule both frees all memory of an ID and recognizes it. The same script showed that an ID which was answered as expired executed after a second
-removal; [that is fixed](bug-final-answers-that-did-not-last.md).
+FA24 and FA31. Found by an independent test of the manual's admitted limits, by a model. The same script showed that an ID which was answered as expired executed after a second
+removal; [that has its own fix](bug-final-answers-that-did-not-last.md).
 
-**Symptom.** `add seats 1 --request-id booking-1`, `request-id remove --all --older-than 0s` and the same `add` leave the counter at 2.
+**Symptom.** `add seats 1 --request-id booking-1`, `request-id remove --all --older-than 0s` and the same `add` left the counter at 2.
 
-**Why.** A removal exists to free the memory of IDs. Take two executions: the first write has the ID `booking-1` in one, and `booking-2` in the other. A permanent ID has no time or order, so
-a store that keeps nothing per ID is equal in both after the removal. `booking-1` then arrives. It is a retry in the first and a new write in the second, and gets the same answer.
+**Cause.** A removal kept nothing per ID. Take two executions: the first write has the ID `booking-1` in one, and `booking-2` in the other. A permanent ID has no time or order, so
+such a store is equal in both after the removal. `booking-1` then arrives. It is a retry in the first and a new write in the second, and gets the same answer.
 
-| Option | Verdict |
+**Fix.** At cluster version 4 the command sends `RemovalStep::ReplaceWithFingerprints`, which keeps 64 bits of each permanent ID in a third map of the store (`store/fingerprint_table.rs`).
+A write or a `resolve` with such an ID is answered as expired. The blocks belong to a key, so a split divides them, and snapshots, deltas, digests, backups and salvage carry them like records.
+The fingerprints are exact, so the removal needs no key interval for permanent IDs: `resolve` cancels an unused ID again, and a join of over 64 intervals no longer concerns them.
+
+The released manual tells operators to remove only IDs "that no client will send again", so no documented use needs the second execution. It also promises that a removal frees a full node.
+So `--drop-fingerprints` makes the earlier removal, and deletes the selected fingerprints too.
+
+| Rejected option | Reason |
 |---|---|
-| Refuse every permanent ID without a record under a removed prefix | Safe, but the prefix then takes no permanent ID ever again. `resolve` answers that way. |
-| Keep a hash of each ID, or a Bloom filter | The memory still grows with each ID, or the filter fills and refuses new IDs. A range at its data limit could not recover. |
-| Keep a compact filter, and accept its growth | Possible, and not built. It needs at least log2(1/p) bits per removed ID for a share p of new IDs that are wrongly answered as expired: 3.75 bytes at one in a billion. Stores, splits, deltas and backups would all have to carry it, and nothing could ever free it. It would not cover earlier removals. |
-| Refuse the command without a further confirmation | It prevents no execution after the confirmation, and breaks existing scripts. |
-| Never remove | That is the default: only an operator's command, with the admin role, removes a permanent ID. |
+| Refuse every permanent ID without a record under a removed prefix | The prefix would take no permanent ID ever again. |
+| Shrink each record to a minimal one | It would keep its key, its stamp and the map's overhead, which is over half of a typical record. |
+| One set of hashes of key and ID per range | A split could not divide it, so each part would need all of it. |
+| A Bloom filter | It fills, and then refuses new IDs. |
 
-The command is the operator's statement that no client will send those IDs again. An ID with a lifetime needs no such statement: it has a time, so after its removal it is answered as expired.
+**Limit.** An ID that was removed below cluster version 4 left nothing, so by the argument above its retry cannot be recognized. The same holds after `--drop-fingerprints`.
+
+**Tests.** `retry_of_a_removed_permanent_id_never_executes_also_after_a_restart_or_a_restore` in `crates/epochkv/tests/request_ids/removal.rs`, and the last four tests of
+`crates/kv/tests/id_removal.rs`. The simulator's odd seeds keep fingerprints, and allow no second execution; the mutant is `removed-permanent-id-executes-again`.
+
+**Cost.** 8 bytes per removed ID, and the key plus about 15 bytes per key and block, stay in memory. So a removal frees little where each key has one short ID. A write with a new permanent
+ID takes one more lookup in a range with fingerprints. A removed ID cannot be used again on its key.

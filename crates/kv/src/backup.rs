@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Operation, WriteResult};
+use crate::{Command, IdFingerprint, Operation, WriteResult};
 
 /// One key record or request record of a [`Store`](crate::Store).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub enum RestoredRecord {
     /// The Unix second before which every request ID of the key's whole range counts as expired, whatever the clocks
     /// say. It takes effect at the next closing, and until then the status is `ConditionFailed`.
     ExpiryFloor(u32),
+    /// Since cluster version 4: some of the permanent request IDs that were removed from the key. They are answered as expired.
+    Fingerprints(Vec<IdFingerprint>),
 }
 
 /// An item that [`BackupItem::decode_items`] cannot decode.

@@ -31,7 +31,7 @@ pub use request_id::{
     is_permanent_id,
 };
 pub use store::{
-    ACCESS_GROUP_SIZE, Access, ExpiryChange, KeyChange, MAX_COPIED_VALUE_SIZE, MemoryUse,
-    PermanentRequestStats, Store, StoreChunks, StoreStats, prefetch_accesses,
+    ACCESS_GROUP_SIZE, Access, ExpiryChange, IdFingerprint, KeyChange, MAX_COPIED_VALUE_SIZE,
+    MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats, prefetch_accesses,
 };
 pub use validation::{InvalidCommand, validate_key, validate_lifetime};

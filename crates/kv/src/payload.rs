@@ -8,7 +8,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::codec::{Reader, Scratch, Writer, select_flag};
 use crate::records::RequestRecord;
 use crate::request_id::EncodedId;
-use crate::{Command, Condition, MAX_KEY_SIZE, Operation, RemovalStep, RestoredRecord};
+use crate::{
+    Command, Condition, IdFingerprint, MAX_KEY_SIZE, Operation, RemovalStep, RestoredRecord,
+};
 
 const KIND_MASK: u8 = 0x0f;
 const PUT: u8 = 0;
@@ -21,6 +23,7 @@ const RESTORE_VERSION_FLOOR: u8 = 6;
 const RESTORE_EXPIRY_FLOOR: u8 = 7;
 const REMOVE_REQUEST_IDS: u8 = 8;
 const REMOVAL_STEP: u8 = 9;
+const RESTORE_FINGERPRINTS: u8 = 10;
 
 const RETURNS_PREVIOUS_FLAG: u8 = 0x10;
 const MIN_FLAG: u8 = 0x10;
@@ -110,6 +113,10 @@ fn encode_restored_record(record: &RestoredRecord, output: &mut Vec<u8>) {
             output.push(RESTORE_EXPIRY_FLOOR);
             output.write_slice(&floor_s.to_le_bytes());
         }
+        RestoredRecord::Fingerprints(fingerprints) => {
+            output.push(RESTORE_FINGERPRINTS);
+            output.write_slice(fingerprints.as_flattened());
+        }
         RestoredRecord::VersionFloor(version) => {
             output.push(RESTORE_VERSION_FLOOR);
             output.write_varint(*version);
@@ -138,6 +145,7 @@ pub(crate) enum OperationView<'a> {
     RestoreRequest { id: EncodedId<'a>, record: RequestRecord<'a> },
     RestoreVersionFloor(u64),
     RestoreExpiryFloor(u32),
+    RestoreFingerprints(&'a [IdFingerprint]),
     RemoveRequestIds { end: Option<&'a [u8]>, min_age_s: u32 },
     Removal(Box<RemovalStep>),
 }
@@ -232,6 +240,11 @@ fn read_operation<'a>(reader: &mut Reader<'a>) -> Option<OperationView<'a>> {
         },
         RESTORE_VERSION_FLOOR => OperationView::RestoreVersionFloor(reader.read_varint()?),
         RESTORE_EXPIRY_FLOOR => OperationView::RestoreExpiryFloor(reader.read_u32()?),
+        RESTORE_FINGERPRINTS => {
+            let fingerprints;
+            (fingerprints, reader.0) = reader.0.as_chunks();
+            OperationView::RestoreFingerprints(fingerprints)
+        }
         REMOVE_REQUEST_IDS => OperationView::RemoveRequestIds {
             min_age_s: reader.read_u32()?,
             end: (tag & END_FLAG != 0).then(|| reader.read_rest()),

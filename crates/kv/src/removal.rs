@@ -42,12 +42,15 @@ pub struct SelectionQuery {
     /// Those of them that stay.
     #[serde(default)]
     pub exemptions: IdExemptions,
+    /// Whether the fingerprints of earlier removals count as records.
+    #[serde(default)]
+    pub drops_fingerprints: bool,
 }
 
 impl SelectionQuery {
     /// Returns the same query for `keys`.
     pub fn replace_keys(&self, keys: KeyInterval) -> Self {
-        Self { selection: IdSelection { keys, ..self.selection }, exemptions: self.exemptions }
+        Self { selection: IdSelection { keys, ..self.selection }, ..*self }
     }
 }
 
@@ -62,11 +65,15 @@ pub enum RemovalStep {
     RemoveRecords(IdSelection),
     /// Adopts the removals of a backup's source. The status is `ConditionFailed` until that is in effect.
     AdoptRemovedIds(RemovedIdSet),
-    /// Since cluster version 4: like [`Self::RemoveRecords`], without the exempt records.
+    /// Since cluster version 4: like [`Self::RemoveRecords`], without the exempt records. It also removes the blocks of
+    /// fingerprints whose IDs are all selected.
     RemoveUnlessExempt(IdSelection, IdExemptions),
     /// Since cluster version 4: adopts the expired IDs of a backup's source. Those without a record are answered as
     /// expired. The status is `ConditionFailed` until that is in effect.
     AdoptExpiredIds(ExpiredIdSet),
+    /// Since cluster version 4: removes the records that [`Self::RemoveUnlessExempt`] does, and keeps a fingerprint of each
+    /// permanent ID, which is then answered as expired.
+    ReplaceWithFingerprints(IdSelection, IdExemptions),
 }
 
 impl RemovalStep {
@@ -76,9 +83,9 @@ impl RemovalStep {
             |keys: &KeyInterval| keys.start.len() + keys.end.as_ref().map_or(0, |end| end.len());
         match self {
             Self::RaiseStampFloor(_) => 0,
-            Self::RemoveRecords(selection) | Self::RemoveUnlessExempt(selection, _) => {
-                get_size(&selection.keys)
-            }
+            Self::RemoveRecords(selection)
+            | Self::RemoveUnlessExempt(selection, _)
+            | Self::ReplaceWithFingerprints(selection, _) => get_size(&selection.keys),
             Self::AdoptRemovedIds(set) => set.0.iter().map(|ids| get_size(&ids.keys)).sum(),
             Self::AdoptExpiredIds(set) => set.get_size(),
         }
@@ -104,7 +111,7 @@ pub struct SelectionStats {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RemovedIds {
     pub keys: KeyInterval,
-    /// Whether a permanent ID was removed. Those have no time, so that could have been any of them.
+    /// Whether a permanent ID was removed without a fingerprint. Those have no time, so that could have been any of them.
     pub has_permanent_ids: bool,
     /// Every removed ID with a long lifetime has an earlier embedded time.
     pub created_before_s: u32,

@@ -133,6 +133,7 @@ impl Command {
                 }
                 RestoredRecord::Key { .. }
                 | RestoredRecord::VersionFloor(_)
+                | RestoredRecord::Fingerprints(_)
                 | RestoredRecord::ExpiryFloor(_) => Ok(()),
             },
             _ => Ok(()),
@@ -179,6 +180,9 @@ impl Command {
                     RestoredRecord::Key { value, .. } => value,
                     RestoredRecord::Request { result, .. } => &result.previous_value,
                     RestoredRecord::VersionFloor(_) | RestoredRecord::ExpiryFloor(_) => &None,
+                    RestoredRecord::Fingerprints(fingerprints) => {
+                        return [fingerprints.as_flattened().len(), 0];
+                    }
                 };
                 [value.as_ref().map_or(0, |value| value.len()), 0]
             }

@@ -3,7 +3,10 @@
 mod timed_commands;
 
 use epochkv_kv::WriteStatus::{Applied, Cancelled, ConditionFailed, IdExpired};
-use epochkv_kv::{Command, IdExemptions, IdSelection, Operation, RemovalStep, Store, WriteStatus};
+use epochkv_kv::{
+    Command, IdExemptions, IdSelection, Operation, RemovalStep, SelectionQuery, Store, WriteStatus,
+    encode_command,
+};
 use epochkv_types::KeyInterval;
 use timed_commands::*;
 
@@ -204,4 +207,128 @@ fn short_lived_id_that_was_answered_as_expired_never_executes_after_a_removal() 
     assert_eq!(increment_counter(&mut store, &id, NOW_S, Some(NOW_S)).status, IdExpired);
     store = remove_unless_exempt(store, NOW_S + 1, exemptions);
     assert_eq!(increment_counter(&mut store, &id, NOW_S, Some(NOW_S - 70)).status, IdExpired);
+}
+
+/// Makes both steps, and every closing of the second on a copy.
+fn replace_with_fingerprints(store: &mut Store, prefix: &str, cutoff_s: u32) {
+    execute_step(store, RemovalStep::RaiseStampFloor(cutoff_s));
+    close_epoch(store, NOW_S);
+    let selection = select_prefix(prefix, cutoff_s);
+    execute_step(store, RemovalStep::ReplaceWithFingerprints(selection, IdExemptions::default()));
+    while store.is_removing_requests() {
+        *store = copy_store(store);
+        close_epoch(store, NOW_S);
+    }
+}
+
+fn increment_key(store: &mut Store, key: &str, request_id: &str) -> WriteStatus {
+    execute_command(store, key, request_id, INCREMENT, NOW_S, Some(NOW_S)).status
+}
+
+/// Every second ID is on one key, which needs many blocks. The others have a key each.
+fn iter_bookings(indexes: std::ops::Range<u32>) -> impl Iterator<Item = (String, String)> {
+    indexes.map(|index| {
+        let key = if index % 2 == 0 { "counter".to_owned() } else { format!("key/{index}") };
+        (key, format!("booking-{index}"))
+    })
+}
+
+fn assert_statuses(store: &mut Store, indexes: std::ops::Range<u32>, expected: WriteStatus) {
+    for (key, id) in iter_bookings(indexes) {
+        assert_eq!(increment_key(store, &key, &id), expected, "{key} {id}");
+    }
+}
+
+#[test]
+fn removed_permanent_id_never_executes_in_a_copy_a_part_or_a_restored_store() {
+    let mut store = Store::create_first(NOW_S);
+    for (indexes, cutoff_s) in [(0..10_000, NOW_S + 1), (10_000..13_000, NOW_S + 2)] {
+        assert_statuses(&mut store, indexes, Applied);
+        replace_with_fingerprints(&mut store, "", cutoff_s);
+    }
+    assert_eq!(count_records(&store), 0);
+    assert_eq!(find_status(&store, "booking-0", INCREMENT, NOW_S), Some(IdExpired));
+
+    // The delta replaces blocks of the first half of the restore.
+    let mut items: Vec<_> = store.iter_backup_items().collect();
+    items.reverse();
+    let (mut restored, mut follower) = (Store::create_first(NOW_S), Store::default());
+    for (first_index, horizon_s) in [(0, NOW_S), (1, NOW_S + 10)] {
+        follower = copy_store(&restored);
+        for item in items.iter().skip(first_index).step_by(2) {
+            let mut payload = Vec::new();
+            encode_command(&item.clone().into_command(), &mut payload);
+            assert_eq!(
+                restored.apply_at(&payload, horizon_s, Some(NOW_S)).unwrap().status,
+                Applied
+            );
+        }
+    }
+    let delta = restored.clone().into_chunks(Some(NOW_S + 10));
+    delta.for_each(|chunk| follower.load_chunk(&chunk).unwrap());
+    assert_eq!(follower.compute_digest(), restored.compute_digest());
+
+    let mut parts = store.split_at_keys(&["key/5".into()]);
+    let part_bytes: u64 = parts.iter().map(|part| part.get_stats().data_bytes).sum();
+    assert_eq!(part_bytes, store.get_stats().data_bytes);
+    for (key, id) in iter_bookings(0..13_000) {
+        assert_eq!(increment_key(&mut parts[usize::from(*key >= *"key/5")], &key, &id), IdExpired);
+    }
+    for mut store in [copy_store(&store), restored] {
+        assert_eq!(resolve_id(&mut store, "counter", "booking-2"), IdExpired);
+        assert_eq!(resolve_id(&mut store, "counter", "unused"), Cancelled);
+        assert_statuses(&mut store, 0..13_000, IdExpired);
+        assert_statuses(&mut store, 13_000..14_000, Applied);
+        assert_eq!(increment_key(&mut store, "counter", "booking-1"), Applied);
+    }
+}
+
+#[test]
+fn removed_uuid_never_executes_in_any_letter_case() {
+    let (mut store, id) = (Store::create_first(NOW_S), "6f9619ff-8b86-4d01-b42d-00cf4fc964ff");
+    let spellings = [id.replace("6f", "6F"), id.to_uppercase(), id.to_owned()];
+    // Cluster version 1 stores the ID as it was sent.
+    increment_counter(&mut store, &spellings[0], NOW_S, None);
+    replace_with_fingerprints(&mut store, "", NOW_S + 1);
+    assert_eq!(
+        spellings.map(|id| increment_key(&mut store.clone(), "counter", &id)),
+        [IdExpired; 3]
+    );
+}
+
+#[test]
+fn fingerprints_count_as_data_until_a_removal_drops_them() {
+    let (mut store, id_count) = (Store::create_first(NOW_S), 210_000);
+    for index in 0..id_count {
+        increment_key(&mut store, "counter", &format!("booking-{index}"));
+    }
+    replace_with_fingerprints(&mut store, "", NOW_S + 1);
+    for size in [store.get_stats().data_bytes, store.get_memory_use().stored_bytes] {
+        assert!((8 * id_count..9 * id_count).contains(&size), "size {size}");
+    }
+    let (selection, exemptions) = (select_prefix("", NOW_S + 1), IdExemptions::default());
+    let query = SelectionQuery { selection, exemptions, drops_fingerprints: true };
+    assert_eq!(store.measure_query(&query).record_count, id_count);
+
+    // The ID is later than the cutoff, so its fingerprint stays.
+    increment_key(&mut store, "later", "booking");
+    replace_with_fingerprints(&mut store, "", NOW_S + 2);
+    store = remove_unless_exempt(store, NOW_S + 1, exemptions);
+    assert!(store.get_stats().data_bytes < 100);
+    assert_eq!(resolve_id(&mut store, "counter", "booking-0"), IdExpired);
+    assert_eq!(increment_key(&mut store, "later", "booking"), IdExpired);
+}
+
+#[test]
+fn removals_of_permanent_ids_under_many_prefixes_expire_no_unused_id() {
+    let mut store = Store::create_first(NOW_S);
+    for index in 0..100 {
+        let prefix = format!("{index:03}/");
+        increment_key(&mut store, &prefix, "booking");
+        replace_with_fingerprints(&mut store, &prefix, NOW_S + 1 + index);
+    }
+    assert_eq!(count_records(&store), 0);
+    for index in 0..100 {
+        assert_eq!(resolve_id(&mut store, &format!("{index:03}x"), "booking"), Cancelled);
+    }
 }

@@ -42,6 +42,8 @@ pub struct IdRemovalOptions {
     pub min_age_s: Option<u32>,
     /// Whether the permanent IDs that were answered as cancelled or expired are selected too.
     pub includes_cancellations: bool,
+    /// Whether it keeps no fingerprint of a permanent ID, and removes the selected ones of earlier removals.
+    pub drops_fingerprints: bool,
     /// Whether it repeats a removal of cluster version 2, which left no trace of the records that it deleted.
     pub is_repetition: bool,
 }
@@ -70,6 +72,7 @@ impl IdRemovalPlan {
             started_at_s,
             min_age_s,
             includes_cancellations,
+            drops_fingerprints,
             is_repetition,
         } = options;
         let cluster_time_s = get_earliest_time_s(survey)?;
@@ -91,7 +94,7 @@ impl IdRemovalPlan {
             time_s: Some(now_s),
         };
         let mut plan = Self {
-            query: SelectionQuery { selection, exemptions },
+            query: SelectionQuery { selection, exemptions, drops_fingerprints },
             removed_ids: match is_repetition {
                 true => RemovedIdSet::from_interval(keys.clone(), cutoff_s.min(now_s)),
                 false => RemovedIdSet::default(),
@@ -171,14 +174,17 @@ impl IdRemovalPlan {
 
     /// The records are removed only after the stamp floor was seen, so no delay of that step lets it reach a later record.
     fn iter_next_steps(&self, part: &Part) -> impl Iterator<Item = RemovalStep> {
-        let SelectionQuery { selection, exemptions } = &self.query;
+        let SelectionQuery { selection, exemptions, drops_fingerprints } = &self.query;
         let cutoff_s = selection.stamped_before_s;
         let adoption =
             (!part.has_removed_ids).then(|| RemovalStep::AdoptRemovedIds(self.removed_ids.clone()));
         let removal =
             (part.stats.record_count > 0).then(|| match part.stats.stamp_floor_s < cutoff_s {
                 true => RemovalStep::RaiseStampFloor(cutoff_s),
-                false => RemovalStep::RemoveUnlessExempt(selection.clone(), *exemptions),
+                false if *drops_fingerprints => {
+                    RemovalStep::RemoveUnlessExempt(selection.clone(), *exemptions)
+                }
+                false => RemovalStep::ReplaceWithFingerprints(selection.clone(), *exemptions),
             });
         adoption.into_iter().chain(removal).filter(|_| !part.stats.has_pending_steps)
     }

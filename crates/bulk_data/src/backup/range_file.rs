@@ -43,7 +43,7 @@ impl RangeWriter {
                     continue;
                 }
                 self.entry.key_count += 1;
-            } else {
+            } else if matches!(item.record, RestoredRecord::Request { .. }) {
                 self.entry.request_count += 1;
             }
             item.encode_item(&mut bytes);

@@ -43,6 +43,8 @@ pub(super) async fn verify_restore(
             for item in items.iter().filter(|item| keys.contains(&item.key)) {
                 match item.record {
                     RestoredRecord::Key { value: None, .. } => continue,
+                    // Their blocks depend on the order of the restore, and no client writes them.
+                    RestoredRecord::Fingerprints(_) => continue,
                     RestoredRecord::Key { .. } => key_count += 1,
                     _ if target.has_request_record(item) => continue,
                     _ => {}

@@ -29,7 +29,7 @@ pub enum RequestIdCommand {
         #[arg(long, default_value = "1day", value_name = "DURATION", value_parser = parse_lifetime_s)]
         lifetime: u32,
     },
-    /// Remove request IDs that are permanent or live for over an hour; a write that is retried with a removed permanent ID executes again
+    /// Remove request IDs that are permanent or live for over an hour; a write that is retried with a removed ID is answered as expired
     Remove(RemoveArguments),
 }
 
@@ -50,9 +50,12 @@ pub struct RemoveArguments {
     /// Every ID that exists when its range is counted, also if wrong clocks have dated it in the future; stop the writers first
     #[arg(long, group = "age")]
     any_age: bool,
-    /// Also the IDs that were answered as cancelled or expired; their writes can then execute
+    /// Also the IDs that were answered as cancelled or expired
     #[arg(long)]
     include_cancelled: bool,
+    /// Keep no 8-byte fingerprint of a permanent ID, and remove those of earlier removals; a retried write then executes again
+    #[arg(long)]
+    drop_fingerprints: bool,
     /// Repeat a removal of cluster version 2: treat every ID before the cutoff as removed, even if no record is selected
     #[arg(long)]
     repeat_version_2: bool,
@@ -117,6 +120,7 @@ async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) 
         started_at_s: u32::try_from(get_unix_ms() / 1000).unwrap_or(u32::MAX),
         min_age_s: arguments.older_than,
         includes_cancellations: arguments.include_cancelled,
+        drops_fingerprints: arguments.drop_fingerprints,
         is_repetition: arguments.repeat_version_2,
     };
     let (admin, progress) = (connection.create_admin()?, Progress::start());

@@ -58,6 +58,34 @@ async fn no_answer_denies_a_write_whose_id_was_removed_also_after_a_restore() {
 }
 
 #[tokio::test]
+async fn retry_of_a_removed_permanent_id_never_executes_also_after_a_restart_or_a_restore() {
+    let (source, target) = (TestCluster::start(3, &[]).await, TestCluster::start(1, &[]).await);
+    let keys = ["a", "z"];
+    let create_line = |key, request_id| format!("add {key} 1 --request-id {request_id}");
+    for key in keys {
+        source.run_successfully(&create_line(key, "booking-1"));
+    }
+    let removed = source.run_successfully("request-id remove --all --any-age");
+    assert_eq!(removed["permanent_id_count"], 0);
+    source.run_successfully("range split m");
+    source.restart_with_offset(0).await;
+    let directory = TempDir::new().unwrap();
+    let backup_path = directory.path().join("backup");
+    source.run_successfully(&format!("backup {}", backup_path.display()));
+    target.run_successfully(&format!("restore {}", backup_path.display()));
+
+    for cluster in [&source, &target] {
+        for key in keys {
+            assert_eq!(cluster.run_line(&create_line(key, "booking-1")).0, ID_EXPIRED);
+            cluster.run_successfully(&create_line(key, "booking-2"));
+            assert_eq!(cluster.run_successfully(&format!("get {key}"))["value"], "2");
+        }
+    }
+    let line = "request-id remove --all --any-age --include-cancelled --drop-fingerprints";
+    assert_eq!(target.run_successfully(line)["permanent_id_bytes"], 0);
+}
+
+#[tokio::test]
 async fn fast_clocks_remove_no_young_id_and_ids_from_the_future_are_removable() {
     let cluster = TestCluster::start(3, &[]).await;
     let result = cluster.run_successfully("add seats 1 --request-id booking-1");

@@ -5,6 +5,7 @@
 //! prefix, a count, and (key suffix, record) pairs.
 
 use super::Store;
+use super::fingerprint_table::is_valid_block_entry;
 use super::id_removal::IdRemoval;
 use super::key_table::PurgeState;
 use super::request_table::split_request_key;
@@ -21,6 +22,8 @@ const REQUESTS_KIND: u8 = 2;
 const RETENTION_KIND: u8 = 3;
 /// Since cluster version 3. It follows the fields.
 const REMOVAL_KIND: u8 = 4;
+/// Since cluster version 4. It follows the request records.
+const FINGERPRINTS_KIND: u8 = 5;
 
 /// A chunk ends with the page that takes it to this size.
 const TARGET_CHUNK_SIZE: usize = 120 << 10;
@@ -35,6 +38,7 @@ pub struct StoreChunks {
     since_s: u32,
     key_cursor: PageCursor,
     request_cursor: PageCursor,
+    fingerprint_cursor: PageCursor,
     has_started: bool,
 }
 
@@ -54,6 +58,7 @@ impl Store {
             since_s: since_s.unwrap_or(0),
             key_cursor: PageCursor::default(),
             request_cursor: PageCursor::default(),
+            fingerprint_cursor: PageCursor::default(),
             has_started: false,
         }
     }
@@ -97,6 +102,11 @@ impl Store {
                     read_entries(&mut reader, is_valid_request_entry, &mut entries)
                         .ok_or(DecodeError::Malformed("request records"))?;
                     self.requests.load_entries(&entries);
+                }
+                FINGERPRINTS_KIND => {
+                    read_entries(&mut reader, is_valid_block_entry, &mut entries)
+                        .ok_or(DecodeError::Malformed("fingerprints"))?;
+                    self.fingerprints.load_entries(&entries);
                 }
                 _ => return Err(DecodeError::Malformed("section tag")),
             }
@@ -147,10 +157,13 @@ impl Iterator for StoreChunks {
         let mut entries = Vec::new();
         for _ in 0..MAX_CHUNK_PAGE_COUNT {
             let (keys, requests) = (&self.store.keys, &self.requests);
+            let fingerprints = self.store.fingerprints.get_map();
             let (tag, page) = if let Some(page) = keys.get_map().read_page(&mut self.key_cursor) {
                 (KEYS_KIND, page)
             } else if let Some(page) = requests.read_page(&mut self.request_cursor) {
                 (REQUESTS_KIND, page)
+            } else if let Some(page) = fingerprints.read_page(&mut self.fingerprint_cursor) {
+                (FINGERPRINTS_KIND, page)
             } else {
                 break;
             };

@@ -87,6 +87,11 @@ impl Store {
                 let status = self.restore_request(*id, command.key, record, horizon_s, time_s);
                 describe_state(status, self.keys.get_state(position))
             }
+            &OperationView::RestoreFingerprints(fingerprints) => {
+                let stamp_s = horizon_s.max(time_s.unwrap_or(0)).max(self.get_stamp_floor_s());
+                self.fingerprints.insert_fingerprints(command.key, fingerprints.to_vec(), stamp_s);
+                describe_state(WriteStatus::Applied, self.keys.get_state(position))
+            }
             &OperationView::RestoreVersionFloor(version) => {
                 let requested = &mut self.keys.purge_state.requested_version_floor;
                 *requested = version.max(*requested);
@@ -134,7 +139,10 @@ impl Store {
         let (id, record) = (slot.get_id(), self.requests.get_record(&slot));
         let is_expired = match record {
             Some(_) => id.expiry_s < time_s,
-            None => self.requests.removal.must_expire(id, command.key, false),
+            None => {
+                self.requests.removal.must_expire(id, command.key, false)
+                    || self.fingerprints.contains_id(command.id, command.key)
+            }
         };
         if is_expired || self.requests.is_given_up(id) {
             return Some(describe_state(WriteStatus::IdExpired, state));
@@ -170,7 +178,8 @@ impl Store {
                 false => answer_duplicate(&record, change.map(|_| fingerprint), state),
             };
         }
-        let is_removed = self.requests.removal.must_expire(id, command.key, change.is_none());
+        let is_removed = self.requests.removal.must_expire(id, command.key, change.is_none())
+            || self.fingerprints.contains_id(command.id, command.key);
         // An expired ID gets a record too: a slower attempt with a lower horizon or time must not execute.
         let result = match change {
             _ if is_expired || is_removed => describe_state(WriteStatus::IdExpired, state),

@@ -5,14 +5,18 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use epochkv_types::KeyInterval;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
+use super::fingerprint_table::{FingerprintBatch, copy_block_command_key, get_block_fingerprints};
+use crate::packed_map::Entry;
 use crate::records::{RequestRecord, get_stamp_s};
 use crate::removal::RemovedIds;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY};
 use crate::{
-    ExpiredIdSet, IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionStats, WriteStatus,
+    ExpiredIdSet, IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery,
+    SelectionStats, WriteStatus,
 };
 
 /// The count of request records that one closing examines for removal.
@@ -30,6 +34,9 @@ pub(super) struct IdRemoval {
     /// It follows the other fields unless it is the default.
     #[serde(skip)]
     extension: IdRemovalExtension,
+    /// Like [`IdRemovalExtension::scans`], for [`RemovalStep::ReplaceWithFingerprints`]. It follows the extension unless it is empty.
+    #[serde(skip)]
+    fingerprint_scans: BTreeSet<(IdSelection, IdExemptions, Bytes)>,
 }
 
 /// The fields of [`IdRemoval`] since cluster version 4.
@@ -76,10 +83,21 @@ impl IdExemptions {
     }
 }
 
+/// Returns whether a removal that keeps no fingerprints selects every ID of the fingerprint block `entry`.
+fn is_block_selected(selection: &IdSelection, exemptions: IdExemptions, entry: Entry) -> bool {
+    let stamp_s = get_stamp_s(entry.value);
+    stamp_s < selection.stamped_before_s
+        && exemptions.permanent_from_s.is_none_or(|from_s| stamp_s < from_s)
+        && selection.keys.contains(&copy_block_command_key(entry))
+}
+
 impl IdRemoval {
     /// Returns the encoding, or `None` for the default, with which older snapshots and digests must not change.
     pub fn encode_changes(&self) -> Option<Vec<u8>> {
         let bytes = match self.extension == IdRemovalExtension::default() {
+            _ if !self.fingerprint_scans.is_empty() => {
+                postcard::to_extend(&(self, &self.extension, &self.fingerprint_scans), Vec::new())
+            }
             true if *self == Self::default() => return None,
             true => postcard::to_extend(self, Vec::new()),
             false => postcard::to_extend(&(self, &self.extension), Vec::new()),
@@ -89,9 +107,12 @@ impl IdRemoval {
 
     /// Decodes the result of [`Self::encode_changes`].
     pub fn decode_changes(bytes: &[u8]) -> Option<Self> {
-        let (mut removal, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        let (mut removal, mut rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
         if !rest.is_empty() {
-            removal.extension = postcard::from_bytes(rest).ok()?;
+            (removal.extension, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            removal.fingerprint_scans = postcard::from_bytes(rest).ok()?;
         }
         Some(removal)
     }
@@ -104,7 +125,7 @@ impl IdRemoval {
     }
 
     /// Returns whether a command with `id`, which has no record on `key`, must be answered as expired because the record
-    /// may have been removed. A write with a permanent ID executes, because it cannot be told from a new one.
+    /// may have been removed. A write with a permanent ID executes, because without a fingerprint it cannot be told from a new one.
     #[inline]
     pub fn must_expire(&self, id: EncodedId, key: &[u8], is_resolve: bool) -> bool {
         let includes_id = |ids: &RemovedIds| match id.expiry_s {
@@ -135,10 +156,13 @@ impl IdRemoval {
                 WriteStatus::ConditionFailed
             }
             RemovalStep::RemoveRecords(selection) => {
-                self.request_scan(selection, IdExemptions::default())
+                self.request_scan(selection, IdExemptions::default(), false)
             }
             RemovalStep::RemoveUnlessExempt(selection, exemptions) => {
-                self.request_scan(selection, *exemptions)
+                self.request_scan(selection, *exemptions, false)
+            }
+            RemovalStep::ReplaceWithFingerprints(selection, exemptions) => {
+                self.request_scan(selection, *exemptions, true)
             }
             RemovalStep::RaiseStampFloor(_)
             | RemovalStep::AdoptRemovedIds(_)
@@ -146,25 +170,42 @@ impl IdRemoval {
         }
     }
 
-    fn request_scan(&mut self, selection: &IdSelection, exemptions: IdExemptions) -> WriteStatus {
+    fn request_scan(
+        &mut self,
+        selection: &IdSelection,
+        exemptions: IdExemptions,
+        keeps_fingerprints: bool,
+    ) -> WriteStatus {
         if selection.stamped_before_s > self.stamp_floor_s {
             return WriteStatus::ConditionFailed;
         }
-        self.insert_scan(selection.clone(), exemptions, Bytes::new());
+        self.insert_scan(selection.clone(), exemptions, Bytes::new(), keeps_fingerprints);
         WriteStatus::Applied
     }
 
-    fn insert_scan(&mut self, selection: IdSelection, exemptions: IdExemptions, cursor: Bytes) {
+    fn insert_scan(
+        &mut self,
+        selection: IdSelection,
+        exemptions: IdExemptions,
+        cursor: Bytes,
+        keeps_fingerprints: bool,
+    ) {
         match exemptions == IdExemptions::default() {
+            _ if keeps_fingerprints => {
+                self.fingerprint_scans.insert((selection, exemptions, cursor))
+            }
             true => self.scans.insert((selection, cursor)),
             false => self.extension.scans.insert((selection, exemptions, cursor)),
         };
     }
 
-    fn take_scan(&mut self) -> Option<(IdSelection, IdExemptions, Bytes)> {
+    /// Returns the next scan, and whether it keeps fingerprints.
+    fn take_scan(&mut self) -> Option<((IdSelection, IdExemptions, Bytes), bool)> {
         (self.scans.pop_first())
             .map(|(selection, cursor)| (selection, IdExemptions::default(), cursor))
             .or_else(|| self.extension.scans.pop_first())
+            .map(|scan| (scan, false))
+            .or_else(|| Some((self.fingerprint_scans.pop_first()?, true)))
     }
 
     pub fn has_pending_steps(&self) -> bool {
@@ -172,6 +213,7 @@ impl IdRemoval {
             || !self.requested_adoptions.is_empty()
             || !self.scans.is_empty()
             || !self.extension.scans.is_empty()
+            || !self.fingerprint_scans.is_empty()
             || !self.extension.requested_expired.is_empty()
     }
 }
@@ -200,7 +242,7 @@ impl Store {
         self.requests.removal.stamp_floor_s
     }
 
-    /// Returns whether a removal may have deleted the record of a permanent ID on `key`.
+    /// Returns whether a removal may have deleted the record of a permanent ID on `key`, and kept no fingerprint.
     pub fn has_removed_permanent_ids(&self, key: &[u8]) -> bool {
         self.get_removed_ids().iter_at_key(key).any(|ids| ids.has_permanent_ids)
     }
@@ -227,6 +269,19 @@ impl Store {
         stats
     }
 
+    /// Like [`Self::measure_selection`], with the fingerprints that `query` selects.
+    pub fn measure_query(&self, query: &SelectionQuery) -> SelectionStats {
+        let SelectionQuery { selection, exemptions, drops_fingerprints } = query;
+        let mut stats = self.measure_selection(selection, *exemptions);
+        let blocks = self.fingerprints.get_map().iter_entries().take_while(|_| *drops_fingerprints);
+        for entry in blocks.filter(|&entry| is_block_selected(selection, *exemptions, entry)) {
+            stats.record_count += get_block_fingerprints(entry.value).len() as u64;
+            stats.record_bytes += (entry.get_key_size() + entry.value.len()) as u64;
+            stats.max_stamp_s = stats.max_stamp_s.max(get_stamp_s(entry.value));
+        }
+        stats
+    }
+
     /// Returns whether [`Self::advance_request_removal`] has work left.
     pub fn is_removing_requests(&self) -> bool {
         self.requests.removal.has_pending_steps() || self.requests.retention.has_removals_by_age()
@@ -243,12 +298,20 @@ impl Store {
         for set in std::mem::take(&mut removal.extension.requested_expired) {
             removal.extension.expired.insert_set(&set);
         }
-        let Some((selection, exemptions, cursor)) = removal.take_scan() else { return };
+        let Some(((selection, exemptions, cursor), keeps_fingerprints)) = removal.take_scan()
+        else {
+            return;
+        };
         // Replicas differ in which expired records they still hold; the count of examined records must not.
         self.requests.remove_expired(horizon_s);
         let (keys, imminent) = (selection.keys.clone(), self.requests.get_imminent_expiries());
-        let mut ids = RemovedIds { keys, has_permanent_ids: false, created_before_s: 0 };
-        let mut has_removed = false;
+        let mut has_removed = !keeps_fingerprints
+            && cursor.is_empty()
+            && self
+                .fingerprints
+                .remove_blocks(|entry| is_block_selected(&selection, exemptions, entry));
+        let mut ids = RemovedIds { keys, has_permanent_ids: has_removed, created_before_s: 0 };
+        let mut batch = FingerprintBatch::default();
         let next_cursor =
             self.requests.remove_selected(&cursor, MAX_EXAMINED_RECORD_COUNT, |id, key, record| {
                 if imminent.contains(&id.expiry_s)
@@ -257,7 +320,9 @@ impl Store {
                 {
                     return false;
                 }
-                if id.expiry_s == NO_EXPIRY {
+                if id.expiry_s == NO_EXPIRY && keeps_fingerprints {
+                    batch.add_id(id, key, get_stamp_s(record), &mut self.fingerprints);
+                } else if id.expiry_s == NO_EXPIRY {
                     ids.has_permanent_ids = true;
                 } else if id.has_long_lifetime() {
                     ids.created_before_s = ids.created_before_s.max(id.get_created_s() + 1);
@@ -265,11 +330,16 @@ impl Store {
                 has_removed = true;
                 true
             });
+        batch.flush_ids(&mut self.fingerprints);
         let removal = &mut self.requests.removal;
         if let Some(cursor) = next_cursor {
-            removal.insert_scan(selection, exemptions, cursor);
+            removal.insert_scan(selection, exemptions, cursor, keeps_fingerprints);
         }
         if has_removed {
+            if keeps_fingerprints && ids.created_before_s == 0 {
+                // The fingerprints are exact, so no interval is needed. A non-empty set still shows that there was a removal.
+                ids.keys = KeyInterval { start: Bytes::new(), end: None };
+            }
             removal.removed.insert_ids(ids);
             self.forbid_earlier_deltas(horizon_s);
         }

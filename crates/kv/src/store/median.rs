@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::Store;
+use super::fingerprint_table::copy_block_command_key;
 use super::request_table::split_request_key;
 use crate::packed_map::{Entry, PackedMap};
 
@@ -13,7 +14,10 @@ impl Store {
     /// Returns a key that divides the key records and request records into halves by size; never the lowest key.
     pub fn find_median_key(&self) -> Option<Bytes> {
         let (keys, requests) = (self.keys.get_map(), &self.requests.get_map().to_tree());
-        let interval_bytes = (keys.get_size() + requests.get_size()).div_ceil(SAMPLE_COUNT).max(1);
+        let fingerprints = self.fingerprints.get_map();
+        let interval_bytes = (keys.get_size() + requests.get_size() + fingerprints.get_size())
+            .div_ceil(SAMPLE_COUNT)
+            .max(1);
         let copy_key = |entry: Entry| Bytes::copy_from_slice(&entry.copy_key());
         let copy_command_key = |entry: Entry| {
             let request_key = copy_key(entry);
@@ -22,6 +26,7 @@ impl Store {
         };
         let mut samples: Vec<Bytes> = iter_samples(keys, interval_bytes).map(copy_key).collect();
         samples.extend(iter_samples(requests, interval_bytes).map(copy_command_key));
+        samples.extend(iter_samples(fingerprints, interval_bytes).map(copy_block_command_key));
         samples.sort_unstable();
         let median = samples.get(samples.len() / 2)?.clone();
         // If the lowest key holds half of the size, the split gives it a store of its own.

@@ -3,6 +3,7 @@
 mod chunks;
 mod execution;
 mod expired_intervals;
+mod fingerprint_table;
 mod id_removal;
 mod key_table;
 mod median;
@@ -20,6 +21,8 @@ use crate::request_id::NO_EXPIRY;
 use crate::{BackupItem, ReadResult, RestoredRecord, Scan, ScanEntry, ScanPage};
 pub use chunks::StoreChunks;
 pub use execution::KeyChange;
+pub use fingerprint_table::IdFingerprint;
+use fingerprint_table::{FingerprintTable, copy_block_command_key, get_block_fingerprints};
 use key_table::KeyTable;
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
 pub use request_table::PermanentRequestStats;
@@ -42,7 +45,7 @@ const MAX_SCAN_PAGE_SIZE: usize = 1 << 20;
 pub struct StoreStats {
     /// The number of present keys.
     pub key_count: u64,
-    /// The size of present keys, their values, and the request records that never expire.
+    /// The size of present keys, their values, the request records that never expire, and the fingerprints of removed ones.
     pub data_bytes: u64,
     /// The size of the tombstones.
     pub tombstone_bytes: u64,
@@ -64,6 +67,7 @@ pub struct MemoryUse {
 pub struct Store {
     keys: KeyTable,
     requests: RequestTable,
+    fingerprints: FingerprintTable,
 }
 
 impl std::fmt::Debug for Store {
@@ -160,12 +164,15 @@ impl Store {
     pub fn split_at_keys(&self, split_keys: &[Bytes]) -> Vec<Store> {
         let parts =
             self.keys.split_at_keys(split_keys).zip(self.requests.split_at_keys(split_keys));
-        parts.map(|(keys, requests)| Store { keys, requests }).collect()
+        (parts.zip(self.fingerprints.split_at_keys(split_keys)))
+            .map(|((keys, requests), fingerprints)| Store { keys, requests, fingerprints })
+            .collect()
     }
 
     /// Returns the size that counts towards the limits of a node and of a range, in constant time.
     pub fn get_memory_use(&self) -> MemoryUse {
-        let request_bytes = self.requests.get_map().get_size();
+        let request_bytes =
+            self.requests.get_map().get_size() + self.fingerprints.get_map().get_size();
         MemoryUse {
             stored_bytes: self.keys.get_map().get_size() + request_bytes,
             record_bytes: self.keys.get_stats().tombstone_bytes + request_bytes,
@@ -181,7 +188,9 @@ impl Store {
 
     /// Returns the count and size of the request records that never expire, in constant time.
     pub fn get_permanent_request_stats(&self) -> PermanentRequestStats {
-        self.requests.get_permanent_stats()
+        let mut stats = self.requests.get_permanent_stats();
+        stats.record_bytes += self.fingerprints.get_map().get_size();
+        stats
     }
 
     /// Hashes the version floor, the key records and the request records that never expire.
@@ -205,10 +214,11 @@ impl Store {
         self.requests.iter_unexpired(floor_s).for_each(|entry| hash_entry(entry, &mut hasher));
         hasher.update(&self.requests.retention.encode_changes().unwrap_or_default());
         hasher.update(&self.requests.removal.encode_changes().unwrap_or_default());
+        self.fingerprints.get_map().iter_entries().for_each(|entry| hash_entry(entry, &mut hasher));
         hasher.digest128()
     }
 
-    /// Iterates over all key records, tombstones included, and then all request records.
+    /// Iterates over all key records, tombstones included, then all request records, and then all fingerprints.
     pub fn iter_backup_items(&self) -> impl Iterator<Item = BackupItem> + '_ {
         let keys = self.keys.get_map().iter_entries_from(&[]).map(|(entry, page)| {
             let KeyRecord { value, version, .. } = KeyRecord::decode_stored(entry.value);
@@ -227,7 +237,11 @@ impl Store {
             };
             BackupItem { key: Bytes::copy_from_slice(key), record }
         });
-        keys.chain(requests)
+        let fingerprints = self.fingerprints.get_map().iter_entries().map(|entry| BackupItem {
+            key: copy_block_command_key(entry),
+            record: RestoredRecord::Fingerprints(get_block_fingerprints(entry.value).to_vec()),
+        });
+        keys.chain(requests).chain(fingerprints)
     }
 }
 

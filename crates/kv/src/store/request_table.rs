@@ -34,7 +34,7 @@ pub(super) struct RequestTable {
 pub struct PermanentRequestStats {
     /// The count of records.
     pub record_count: u64,
-    /// Their size, which is a part of `data_bytes`.
+    /// Their size and that of the fingerprints of removed ones, which is a part of `data_bytes`.
     pub record_bytes: u64,
 }
 

@@ -136,11 +136,11 @@ fn salvage_snapshot(
     Ok(content)
 }
 
-/// Returns the first and the last key of a store's `chunk`, and whether it has request records.
+/// Returns the first and the last key of a store's `chunk`, and whether it has request records or fingerprints.
 fn inspect_chunk(chunk: &[u8]) -> Result<(Option<(Bytes, Bytes)>, bool), SnapshotError> {
     let mut store = Store::new(0);
     store.load_chunk(chunk)?;
     let has_requests =
-        store.iter_backup_items().any(|item| matches!(item.record, RestoredRecord::Request { .. }));
+        store.iter_backup_items().any(|item| !matches!(item.record, RestoredRecord::Key { .. }));
     Ok((super::salvage::find_key_bounds(&store), has_requests))
 }

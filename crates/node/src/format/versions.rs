@@ -291,14 +291,15 @@ impl VersionedContent for Operation {
                 RemovalStep::RaiseStampFloor(_)
                 | RemovalStep::RemoveRecords(_)
                 | RemovalStep::AdoptRemovedIds(_) => ClusterVersion::V3,
-                RemovalStep::RemoveUnlessExempt(..) | RemovalStep::AdoptExpiredIds(_) => {
-                    ClusterVersion::V4
-                }
+                RemovalStep::RemoveUnlessExempt(..)
+                | RemovalStep::ReplaceWithFingerprints(..)
+                | RemovalStep::AdoptExpiredIds(_) => ClusterVersion::V4,
             },
             Self::Restore(record) => match &**record {
                 RestoredRecord::Request { result, .. } => result.status.get_min_version(),
                 RestoredRecord::Key { .. } | RestoredRecord::VersionFloor(_) => V1,
                 RestoredRecord::ExpiryFloor(_) => V2,
+                RestoredRecord::Fingerprints(_) => ClusterVersion::V4,
             },
         }
     }

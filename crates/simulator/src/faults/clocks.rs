@@ -154,6 +154,7 @@ impl Simulation {
     }
 
     /// Returns the second step of a removal, as the command line of the cluster's version sends it.
+    /// An even seed drops the fingerprints.
     pub(super) fn create_removal_step(
         &self,
         selection: IdSelection,
@@ -161,6 +162,9 @@ impl Simulation {
     ) -> RemovalStep {
         let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         match processes.any(|process| process.node.get_cluster_version() >= ClusterVersion::V4) {
+            true if self.scenario.seed % 2 == 1 => {
+                RemovalStep::ReplaceWithFingerprints(selection, exemptions)
+            }
             true => RemovalStep::RemoveUnlessExempt(selection, exemptions),
             false => RemovalStep::RemoveRecords(selection),
         }

@@ -1,6 +1,6 @@
 //! An operator who removes request IDs while clients book, and whose steps arrive again much later.
 //!
-//! A removed permanent ID may execute again, which no history may show. So the bookings have a key and checks of their own.
+//! A permanent ID that is removed without a fingerprint may execute again, which no history may show. So the bookings have a key and checks of their own.
 
 use bytes::Bytes;
 use epochkv_consensus::KeyInterval;
@@ -31,6 +31,7 @@ struct Booking {
 struct Removal {
     cutoff_s: u32,
     sent_us: u64,
+    keeps_fingerprints: bool,
 }
 
 #[derive(Debug)]
@@ -105,7 +106,6 @@ impl Simulation {
         if state.next_cutoff_s.take_if(|next_s| *next_s == cutoff_s).is_none() {
             return;
         }
-        state.removals.push(Removal { cutoff_s, sent_us });
         let selection = IdSelection {
             keys: KeyInterval::from_prefix(REMOVAL_KEY),
             stamped_before_s: cutoff_s,
@@ -116,7 +116,10 @@ impl Simulation {
             permanent_from_s: Some(cutoff_s),
             time_s: Some(now_s),
         };
-        let removal = create_step(self.create_removal_step(selection, exemptions));
+        let step = self.create_removal_step(selection, exemptions);
+        let keeps_fingerprints = matches!(step, RemovalStep::ReplaceWithFingerprints(..));
+        self.faults.late_removals.removals.push(Removal { cutoff_s, sent_us, keeps_fingerprints });
+        let removal = create_step(step);
         self.send_to_any_node(removal.clone());
         self.schedule_late_duplicates(&removal);
         self.schedule_late_duplicates(&create_step(RemovalStep::RaiseStampFloor(cutoff_s)));
@@ -181,7 +184,11 @@ impl Simulation {
         let is_valid = match result.status {
             _ if result == *first => true,
             WriteStatus::IdExpired => may_be_removed || (!is_permanent && !has_right_time),
-            WriteStatus::Applied => may_be_removed && is_permanent,
+            WriteStatus::Applied => {
+                may_be_removed
+                    && is_permanent
+                    && !removals.iter().all(|removal| removal.keeps_fingerprints)
+            }
             _ => false,
         };
         if !is_valid {

@@ -67,11 +67,10 @@ pub async fn start_backup(
         )));
     }
     let (sender, receiver) = mpsc::channel(1);
-    if let Some(SelectionQuery { selection, exemptions }) = selection {
+    if let Some(query) = selection {
         tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            let selection_stats =
-                encode_json(&copy.store.measure_selection(&selection, exemptions));
+            let selection_stats = encode_json(&copy.store.measure_query(&query));
             let header = create_header(&copy);
             _ = sender.try_send(Ok(BackupChunk { selection_stats, is_last: true, ..header }));
         });
