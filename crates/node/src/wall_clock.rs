@@ -52,7 +52,7 @@ pub(crate) struct WallClock {
     last_step: Option<(i64, u64)>,
     /// The agreed offset until [`Self::has_reference`], and then the latest one of settled clocks.
     trusted_offset_ms: Option<i64>,
-    /// Whether the clocks of a majority have shown the same time, or have settled.
+    /// Whether the clocks of a majority have shown the same time, or a settled one lies between them.
     has_reference: bool,
     is_settled: bool,
     /// The offset of the stamp time after its last jump.
@@ -178,11 +178,16 @@ impl WallClock {
         self.get_trusted_s(now_us).unwrap_or(0).min(convert_to_unix_s(wall_ms, 0))
     }
 
-    /// Returns the Unix seconds that have passed by the trusted time and not by this node's `wall_ms`. Either its clock is
-    /// behind, or the peers' readings are from before a correction, so it cannot judge an ID that expires at those times.
+    /// Returns the Unix seconds that may have passed by a majority of the clocks, and not by a command's time. This node
+    /// cannot judge an ID that expires at them: its `wall_ms` is behind, the peers' readings are from before a correction,
+    /// or no time has had a majority yet. The result is `None` until enough clocks have reported once.
     pub fn find_disputed_times(&self, wall_ms: u64, now_us: u64) -> Option<Range<u32>> {
-        Some(convert_to_unix_s(wall_ms, 0)..self.get_trusted_s(now_us)?)
-            .filter(|times| !times.is_empty())
+        let trusted_s = self.convert_to_trusted_s(self.last_step?.0, now_us)?;
+        let end_s = match self.has_reference {
+            true => trusted_s,
+            false => convert_to_unix_s(now_us / 1000, self.upper_offset_ms?),
+        };
+        Some(convert_to_unix_s(wall_ms, 0).min(trusted_s)..end_s)
     }
 
     /// Takes the offsets of the clocks that have reported. Fewer than `min_quorum_size` decide nothing.
@@ -219,8 +224,9 @@ impl WallClock {
         }
         // One clock that is behind decides the agreed offset of the first few readings after a start. The rise to the
         // majority's time is then no jump.
+        let is_decided = self.is_settled && is_near(offsets_ms[quorum_size - 1]);
         let near_count = offsets_ms.into_iter().filter(|&other_ms| is_near(other_ms)).count();
-        self.has_reference |= self.is_settled || near_count >= quorum_size;
+        self.has_reference |= is_decided || near_count >= quorum_size;
     }
 
     /// Returns the time of a majority of the clocks.
@@ -230,7 +236,11 @@ impl WallClock {
 
     /// Returns the time of a majority of the clocks, without a forward jump that has not settled.
     pub fn get_trusted_s(&self, now_us: u64) -> Option<u32> {
-        let (trusted_ms, agreed_ms) = (self.trusted_offset_ms?, self.agreed_offset_ms?);
+        self.convert_to_trusted_s(self.agreed_offset_ms?, now_us)
+    }
+
+    fn convert_to_trusted_s(&self, agreed_ms: i64, now_us: u64) -> Option<u32> {
+        let trusted_ms = self.trusted_offset_ms?;
         let has_jumped = agreed_ms > trusted_ms.saturating_add(MAX_DRIFT_MS);
         Some(convert_to_unix_s(now_us / 1000, if has_jumped { trusted_ms } else { agreed_ms }))
     }
@@ -378,6 +388,28 @@ mod tests {
         clock.record_offsets(vec![TRUE_OFFSET_MS, TRUE_OFFSET_MS, fast_ms], 2, 1_000, SETTLING_MS);
         clock.record_offsets(vec![TRUE_OFFSET_MS, fast_ms], 2, 2_000, SETTLING_MS);
         assert_eq!(clock.get_trusted_s(2_000_000), Some(1_800_000_002));
+    }
+
+    #[test]
+    fn times_between_two_first_readings_are_disputed_until_one_has_a_majority() {
+        let (mut clock, slow_ms) = (WallClock::default(), TRUE_OFFSET_MS - HOUR_MS);
+        assert_eq!(clock.find_disputed_times(slow_ms as u64, 0), None);
+        let ticks = [
+            (0, vec![slow_ms, TRUE_OFFSET_MS], 3_600),
+            (2_000, vec![slow_ms, TRUE_OFFSET_MS], 3_600),
+            (3_000, vec![slow_ms, TRUE_OFFSET_MS, TRUE_OFFSET_MS], 0),
+            (4_000, vec![slow_ms], 0),
+        ];
+        for (now_ms, offsets_ms, duration_s) in ticks {
+            clock.record_offsets(offsets_ms, 2, now_ms, 1_500);
+            let now_s = convert_to_unix_s(now_ms, TRUE_OFFSET_MS);
+            for (own_ms, start_s) in
+                [(slow_ms, now_s - 3_600), (TRUE_OFFSET_MS, now_s - duration_s)]
+            {
+                let times = clock.find_disputed_times(now_ms + own_ms as u64, now_ms * 1000);
+                assert_eq!(times, Some(start_s..now_s), "now_ms {now_ms}");
+            }
+        }
     }
 
     #[test]

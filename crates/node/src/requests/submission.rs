@@ -134,7 +134,7 @@ impl RequestRouter {
         let id_time_ms = context.get_wall_clock().get_request_id_time_ms(context.get_time_us());
         (command.validate_times(wall_ms.max(id_time_ms.unwrap_or(0))))
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
-        // Until enough clocks have reported, a command carries no time, so an ID of any age would execute. This node's
+        // While too few clocks report, a command carries no time, so an ID of any age would execute. This node's
         // clock alone must not expire it either.
         let is_past = |expiry_s| u64::from(expiry_s) < wall_ms / 1000;
         if agreed_ms.is_none()
@@ -243,11 +243,8 @@ pub(super) fn find_carried_result(
 pub(super) fn has_command_time(request: &Request, context: &NodeContext) -> bool {
     let Request::Write(command) = request else { return true };
     let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
-    if clock.get_latest_time_s(now_us).is_none() && is_permanent_id(&command.request_id) {
-        return false;
-    }
     let disputed_times = clock.find_disputed_times(context.get_wall_ms(), now_us);
-    disputed_times.is_none_or(|times| {
+    disputed_times.is_some_and(|times| {
         get_request_expiry_s(&command.request_id).is_none_or(|expiry_s| !times.contains(&expiry_s))
     })
 }

@@ -193,3 +193,31 @@ fn node_that_starts_late_executes_no_expired_id() {
     let counters = run_passing_scenario(scenario).load_counters;
     assert_eq!(counters.get_count("sim_response_write_expired"), 1, "{counters:?}");
 }
+
+/// No restarted node has an earlier time, and one slow clock of three readings looks like two fast ones.
+#[test]
+fn nodes_that_start_without_a_majority_for_any_time_execute_no_expired_id() {
+    let send_write = |time_ms: u64, node_id: u32| {
+        let random = (time_ms + u64::from(node_id)).into();
+        let request_id = format_request_id(START_WALL_MS + time_ms - 70_000, random);
+        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        let command = Command { key: "key-00/removed".into(), request_id, operation };
+        create_script(time_ms, Action::SendOnce(NodeId(node_id), Request::Write(command)))
+    };
+    let times_ms = (5_200..7_000).step_by(50).chain([12_000, 15_000, 23_000]);
+    let write_count = 2 * times_ms.clone().count() as u64;
+    let script = [
+        create_script(1_000, Action::SetWallOffset(NodeId(3), -900_000)),
+        inject_fault(4_000, &[2, 4], NodeFault::Kill, 16_000),
+        inject_fault(5_000, &[1, 3, 5], NodeFault::Kill, 100),
+        times_ms
+            .flat_map(|time_ms| [send_write(time_ms, 1), send_write(time_ms, 3)].concat())
+            .collect(),
+    ];
+    let mut scenario = create_idle_scenario(LEADER, &script);
+    (scenario.duration_us, scenario.settings.clock_settling_ms) = (25_000_000, 8_000);
+    let counters = run_passing_scenario(scenario).load_counters;
+    let counts = ["sim_response_write_expired", "sim_response_refused", "sim_response_unknown"]
+        .map(|name| counters.get_count(name));
+    assert!(counts[0] > 0 && counts.iter().sum::<u64>() >= write_count, "{counters:?}");
+}
