@@ -16,5 +16,12 @@ steadily for that long, so that the IDs have expired whichever time was right. T
 
 **Cost.** Nodes that started with fast clocks stay full for the lifetime of their IDs, counted from the correction or a later restart.
 
-**Limit.** The abandoned interval has a margin of 30 s, so an ID can expire that much early. Clocks that jump forward to the right time and wrongly step back before it has settled still look like
-a wrong forward jump, and a full range then gives up the results of those times.
+**Limit.** The abandoned interval has a margin of 30 s, so an ID can expire that much early.
+
+**After a forward jump.** Clocks that jumped forward to the right time, and wrongly back before it had settled, still made a full range give up live IDs. The nodes' inputs equal those of a wrong
+jump and its correction, so no rule can free the records in one case and keep them in the other. Now the lifetime must have elapsed after every step. A rare lifetime waits for the most frequent one,
+unless it is at most a minute, because each takes one of seven intervals. The test is `backward_step_after_a_correction_frees_no_record_whose_lifetime_has_not_elapsed`.
+
+That costs the early recovery from a wrong jump: a node stays full for the lifetime of its IDs, as it would under right clocks, but counted from the correction or a later restart.
+Three process tests required the deletion of records whose lifetimes of 600 s to a day had not elapsed. Unit tests in `crates/node/src/range/horizon.rs` replace them, with the
+same lifetimes and the elapsed time as an input, and `records_with_other_lifetimes_from_a_forward_jump_do_not_keep_a_node_full` now has lifetimes below a minute.

@@ -9,10 +9,10 @@ after a forward jump that it had seen.
 
 **Fix.** A full range abandons the most frequent lifetime first, of any length. A node also stores the times since its start if a backward step ends them before they have settled.
 
-**Tests.** `records_with_a_long_lifetime_from_a_forward_jump_do_not_keep_a_node_full`, `records_with_many_lifetimes_from_a_forward_jump_do_not_keep_a_node_full` and
+**Tests.** `records_from_a_forward_jump_are_freed_when_their_lifetime_has_elapsed` and `rare_lifetimes_leave_an_interval_for_the_most_frequent` in `crates/node/src/range/horizon.rs`, and
 `records_from_a_start_with_fast_clocks_do_not_keep_a_node_full` in `crates/epochkv/tests/request_ids/clock_jumps.rs`.
 
-**Cost.** Each search reads up to 20,000 further records. The part for a start [deleted live records](bug-backward-step-deleted-live-records.md), and now frees a record only after its lifetime.
+**Cost.** Each search reads up to 20,000 further records. The fix [deleted live records](bug-backward-step-deleted-live-records.md), and now frees a record only after its lifetime.
 
 **Open.** The records stay if they are spread over more than seven distant lifetimes, or if the fast clocks settle or are corrected while the nodes are down. Abandoning by creation time
-would fix the first, and needs a new field in stores and backups. The expected failures are `future_records_other_lifetimes.py` and `fast_clocks_at_start_fill_node.py` in `tests/known_issues/core/`.
+would fix the first, and needs a new field in stores and backups. The expected failures are `records_of_many_distant_lifetimes_are_freed` in `horizon.rs` and `tests/known_issues/core/fast_clocks_at_start_fill_node.py`.

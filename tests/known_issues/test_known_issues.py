@@ -25,7 +25,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "scale/packet_loss_fails_nodes.py",
     "stress/switches_sustain_overload.py",
     "stress/overload_after_majority_returns.py",
-    "core/future_records_other_lifetimes.py",
     "core/generated_ids_copyset_clocks.py",
     "moves/drain_target_loss_stalls_range.py",
     "tools/removal_after_future_init.py",

@@ -150,21 +150,10 @@ async fn records_from_a_forward_jump_do_not_keep_a_node_full() {
     assert_full_node_recovers(&[60], None).await;
 }
 
+/// A lifetime above a minute must elapse first, which the unit tests of the horizon cover.
 #[tokio::test]
 async fn records_with_other_lifetimes_from_a_forward_jump_do_not_keep_a_node_full() {
-    assert_full_node_recovers(&[600, 3_600], None).await;
-}
-
-#[tokio::test]
-async fn records_with_a_long_lifetime_from_a_forward_jump_do_not_keep_a_node_full() {
-    assert_full_node_recovers(&[86_400], None).await;
-}
-
-/// The rare lifetimes are the shortest, and more than a range has intervals.
-#[tokio::test]
-async fn records_with_many_lifetimes_from_a_forward_jump_do_not_keep_a_node_full() {
-    let rare_lifetimes_s = (1..=9).map(|index| 300 * index);
-    assert_full_node_recovers(&Vec::from_iter(rare_lifetimes_s.chain([3_600; 991])), None).await;
+    assert_full_node_recovers(&[25, 45], None).await;
 }
 
 #[tokio::test]
@@ -174,10 +163,25 @@ async fn records_from_a_start_with_fast_clocks_do_not_keep_a_node_full() {
     fill_node_and_assert_recovery(cluster, &[60], None).await;
 }
 
-/// The long lifetime is the most frequent, so a range that may abandon it does so first.
 #[tokio::test]
 async fn backward_step_after_a_start_frees_no_record_whose_lifetime_has_not_elapsed() {
+    assert_backward_step_keeps_live_ids(TestCluster::start(1, &["max_data_bytes=40000"]).await)
+        .await;
+}
+
+#[tokio::test]
+async fn backward_step_after_a_correction_frees_no_record_whose_lifetime_has_not_elapsed() {
     let cluster = TestCluster::start(1, &["max_data_bytes=40000"]).await;
+    cluster.restart_with_offset(-7_200).await;
+    wait_for_request_id_time(&cluster, -7_200).await;
+    cluster.run_successfully("put key value");
+    cluster.set_all_offsets(0);
+    wait_for_request_id_time(&cluster, 0).await;
+    assert_backward_step_keeps_live_ids(cluster).await;
+}
+
+/// The long lifetime is the most frequent, so a range that may abandon it does so first.
+async fn assert_backward_step_keeps_live_ids(cluster: TestCluster) {
     let line = format!("add booked 1 --request-id {}", create_request_id(0, 30 * 86_400));
     let result = cluster.run_successfully(&line);
     let client = connect_client(&cluster.local, None).await;

@@ -113,17 +113,17 @@ impl HorizonState {
             }
         });
         let steady_duration_s = now_s.saturating_sub(steady_since_s);
-        let find_abandonment =
+        let plan_change =
             || is_full.then(|| plan_abandonment(store, steady_duration_s, context))?;
-        Some((next_s, change.or_else(find_abandonment)))
+        Some((next_s, change.or_else(plan_change)))
     }
 }
 
 /// Returns the change that frees the records of the IDs that were generated during a forward jump, which would otherwise
 /// stay until its times really come. Other IDs that expire at those times lose their results, so only a full range makes it.
 ///
-/// The times before a mere backward step may be the right ones. Their records stay until their lifetime has elapsed, for
-/// which `steady_duration_s`, the time since the last jump, is a lower bound.
+/// Those times may be the right ones, and the backward step that ended them wrong. So their records stay until their lifetime
+/// has elapsed, for which `steady_duration_s`, the time since the last jump, is a lower bound.
 fn plan_abandonment(
     store: &Store,
     steady_duration_s: u32,
@@ -132,22 +132,25 @@ fn plan_abandonment(
     // A minority of slow clocks must not make the present look like the future.
     let now_s = context.get_wall_clock().get_latest_time_s(context.get_time_us())?;
     let extension = &context.get_metadata().extension;
-    let elapsed_lifetime_s = steady_duration_s.max(GENERATED_LIFETIME_S);
-    let after_jumps = extension.stamp_history.abandoned_times.iter().map(|times| (times, u32::MAX));
-    let before_steps =
-        extension.times_before_backward_steps.iter().map(|times| (times, elapsed_lifetime_s));
-    after_jumps.chain(before_steps).find_map(|(times, max_lifetime_s)| {
-        if times.start <= now_s.saturating_add(MIN_ABANDONED_LEAD_S) {
-            return None;
-        }
-        let created_s =
-            times.start - MAX_MISALIGNMENT_S..times.end.saturating_add(MAX_MISALIGNMENT_S);
-        // Each lifetime takes one of the range's few intervals.
-        let lifetime_s = store.find_most_frequent_lifetime_s(created_s.clone(), max_lifetime_s)?;
-        let [start_s, end_s] =
-            [created_s.start, created_s.end].map(|time_s| time_s.saturating_add(lifetime_s));
-        store.can_abandon(start_s..end_s).then_some(ExpiryChange::Abandon { start_s, end_s })
-    })
+    (extension.stamp_history.abandoned_times.iter().chain(&extension.times_before_backward_steps))
+        .filter(|times| times.start > now_s.saturating_add(MIN_ABANDONED_LEAD_S))
+        .find_map(|times| find_abandonment(store, times, steady_duration_s))
+}
+
+/// Returns the change that frees the records of one lifetime that were created at `times`, at least `elapsed_s` ago.
+fn find_abandonment(
+    store: &Store,
+    times: &std::ops::Range<u32>,
+    elapsed_s: u32,
+) -> Option<ExpiryChange> {
+    let created_s = times.start - MAX_MISALIGNMENT_S..times.end.saturating_add(MAX_MISALIGNMENT_S);
+    let find_lifetime_s = |max_s| store.find_most_frequent_lifetime_s(created_s.clone(), max_s);
+    // Each lifetime takes one of the range's few intervals, so a rare one waits for the most frequent.
+    let lifetime_s = (find_lifetime_s(u32::MAX).filter(|&lifetime_s| lifetime_s <= elapsed_s))
+        .or_else(|| find_lifetime_s(GENERATED_LIFETIME_S))?;
+    let [start_s, end_s] =
+        [created_s.start, created_s.end].map(|time_s| time_s.saturating_add(lifetime_s));
+    store.can_abandon(start_s..end_s).then_some(ExpiryChange::Abandon { start_s, end_s })
 }
 
 impl Range {
@@ -230,5 +233,62 @@ impl Range {
         let next_us = &mut self.data.volatile.coordination.horizon.next_switch_us;
         restart_timer(next_us, RETENTION_SWITCH_INTERVAL_US, now_us)
             .then(|| Intent::from_transition(Transition::Compaction, reason.to_owned()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_kv::{encode_command, format_request_id_with_lifetime};
+
+    use super::*;
+
+    const NOW_S: u32 = 1_800_000_000;
+    const JUMPED_S: u32 = NOW_S + 365 * 86_400;
+
+    /// Stores 1,000 records of `lifetimes_s`, and returns the count that the abandonments leave at each of `elapsed_times_s`.
+    fn count_remaining_records(lifetimes_s: &[u32], elapsed_times_s: &[u32]) -> Vec<usize> {
+        let mut store = Store::new(0);
+        for (random, &lifetime_s) in (0..1_000).zip(lifetimes_s.iter().cycle()) {
+            let request_id =
+                format_request_id_with_lifetime(u64::from(JUMPED_S) * 1000, random, lifetime_s);
+            let command = Command { key: "key".into(), request_id, operation: Operation::Resolve };
+            let mut payload = Vec::new();
+            encode_command(&command, &mut payload);
+            store.apply_at(&payload, NOW_S, Some(NOW_S)).unwrap();
+        }
+        let count_records = |&elapsed_s: &u32| {
+            while let Some(change) = find_abandonment(&store, &(JUMPED_S..JUMPED_S + 3), elapsed_s)
+            {
+                store.request_expiry_change(Some(change), NOW_S);
+                store.activate_expiry_changes(NOW_S);
+            }
+            store.iter_backup_items().count()
+        };
+        elapsed_times_s.iter().map(count_records).collect()
+    }
+
+    #[test]
+    fn records_from_a_forward_jump_are_freed_when_their_lifetime_has_elapsed() {
+        assert_eq!(count_remaining_records(&[86_400], &[86_399, 86_400]), [1_000, 0]);
+        assert_eq!(
+            count_remaining_records(&[600, 600, 3_600, 60], &[0, 600, 3_600]),
+            [750, 250, 0]
+        );
+    }
+
+    /// The rare lifetimes are the shortest, and more than a range has intervals.
+    #[test]
+    fn rare_lifetimes_leave_an_interval_for_the_most_frequent() {
+        let lifetimes_s = Vec::from_iter((1..=9).map(|index| 300 * index).chain([3_600; 991]));
+        let counts = count_remaining_records(&lifetimes_s, &[3_599, 3_600]);
+        assert!(counts[0] == 1_000 && counts[1] < 9, "{counts:?}");
+    }
+
+    /// A known issue: each lifetime takes an interval, and a range has too few.
+    #[test]
+    #[should_panic(expected = "records stay")]
+    fn records_of_many_distant_lifetimes_are_freed() {
+        let lifetimes_s = Vec::from_iter((1..=20).map(|index| 300 * index));
+        assert_eq!(count_remaining_records(&lifetimes_s, &[86_400]), [0], "records stay");
     }
 }
