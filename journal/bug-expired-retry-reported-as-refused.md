@@ -7,6 +7,6 @@ several: one that applies and whose outcome is lost, and a later one that finds 
 
 **Fix.** A node with more than one open attempt answers its peer with "unknown" instead of *expired*.
 
-**Test.** `peer_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired` in `crates/node/src/requests/generated_ids.rs`. It covers the rule, not the whole schedule.
+**Test.** `caller_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired` in `crates/node/src/requests/generated_ids.rs`. It covers the rule, not the whole schedule.
 
 **Cost.** An expired ID that is forwarded during a switch can take one more retry.

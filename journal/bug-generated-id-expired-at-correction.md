@@ -11,7 +11,7 @@ contradicts. That extends the [rule for a starting node](bug-generated-ids-expir
 
 **Rejected.** Dating IDs by the own clock after its step: one clock that jumps a year ahead would then fail its node's writes.
 
-**Limit.** A node whose own clock is corrected after the others' has no such evidence until its next readings.
+A node whose own clock was corrected after the others' had no such evidence until its next readings. So it now refuses every expired ID that has its present time.
 
 **Test.** `id_that_was_generated_during_a_correction_of_slow_clocks_is_not_answered_as_expired` in the simulator's regressions.
 

@@ -17,8 +17,11 @@ of the two readings. Now a node keeps its trusted time as long as the readings h
 `slow_clock_and_stopped_nodes_execute_no_expired_id` in the simulator's regressions and `one_wrong_clock_of_two_readings_neither_moves_nor_settles_the_time` in `wall_clock.rs`.
 The cost: if trusted fast clocks are corrected on one node while another is down, the fast time stays until a majority shows the correction.
 
-**Remaining for a minority.** A node that starts while the readings have no majority has no earlier time. One slow and one right clock look like one right and one fast clock, and it takes
-the lower reading, so an ID can execute once after its lifetime.
+**After a start.** A node that started while the readings had no majority had no earlier time, and took the lower reading. One slow and one right clock look like one right and one fast
+clock, so it now judges no ID that expires between the two, and neither time becomes its reference by settling. A node that has never had enough readings proposes no write, and one whose
+readings have lapsed compares its clock with the last agreed time. The tests are `nodes_that_start_without_a_majority_for_any_time_execute_no_expired_id` in the simulator's regressions
+and `times_between_two_first_readings_are_disputed_until_one_has_a_majority` in `wall_clock.rs`.
+The cost: if every running replica has started beside a fast clock, and stopped nodes leave no majority of right clocks, writes with IDs of the right time wait until a node returns or the clock is corrected.
 
 **No fix exists while most clocks are behind.** Take two executions in which every node's clock shows T, and an ID arrives that was created at T + 300 s and lives for 60 s.
 

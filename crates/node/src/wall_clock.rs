@@ -39,7 +39,9 @@ pub(crate) struct WallClock {
     upper_offset_ms: Option<i64>,
     /// This node's own offset if it is near the majority's, and otherwise the nearest that is.
     cluster_offset_ms: Option<i64>,
-    /// The value of `cluster_offset_ms` before its last forward step, and the monotonic time of that step in microseconds.
+    /// The offset of [`Self::get_request_id_time_ms`] at the last tick at which it had a result.
+    pub announced_offset_ms: Option<i64>,
+    /// The value of `announced_offset_ms` before its last forward step, and the monotonic time of that step in microseconds.
     replaced_offset: Option<(i64, u64)>,
     /// This node's own offset at the last tick.
     own_offset_ms: Option<i64>,
@@ -100,17 +102,20 @@ impl WallClock {
         if let Some((lower_ms, upper_ms)) = self.agreed_offset_ms.zip(self.upper_offset_ms) {
             // The peers' readings are late by the time of their delivery, so the own clock is more precise.
             let nearest_ms = own_offset_ms.clamp(lower_ms, upper_ms);
-            let offset_ms = if is_far(nearest_ms) { nearest_ms } else { own_offset_ms };
-            if let Some(previous_ms) = self.cluster_offset_ms.replace(offset_ms)
-                && offset_ms > previous_ms.saturating_add(MAX_DRIFT_MS)
-            {
-                self.replaced_offset = Some((previous_ms, now_us));
-            }
+            self.cluster_offset_ms =
+                Some(if is_far(nearest_ms) { nearest_ms } else { own_offset_ms });
             self.has_time_since_us.get_or_insert(now_us);
             self.own_step_at_ms.take_if(|at_ms| *at_ms + STALE_READING_MS < now_us / 1000);
         } else if self.own_step_at_ms.is_some() && self.cluster_offset_ms.is_some_and(is_far) {
             // The other clocks may have been corrected together with this one, and too few readings can show that.
             self.has_time_since_us = None;
+        }
+        let Some(time_ms) = self.get_request_id_time_ms(now_us) else { return };
+        let offset_ms = (time_ms as i64).wrapping_sub((now_us / 1000) as i64);
+        if let Some(previous_ms) = self.announced_offset_ms.replace(offset_ms)
+            && offset_ms > previous_ms.saturating_add(MAX_DRIFT_MS)
+        {
+            self.replaced_offset = Some((previous_ms, now_us));
         }
     }
 

@@ -163,3 +163,42 @@ async fn clients_do_not_keep_the_time_of_an_isolated_first_endpoint() {
     let new_client = connect_client(&cluster.local, None).await;
     assert!(has_right_time(&new_client));
 }
+
+/// The client reads the time once per second, so the write starts with an ID from before the correction.
+#[tokio::test]
+async fn library_writes_right_after_slow_clocks_are_corrected() {
+    let cluster = TestCluster::start(1, &[]).await;
+    let client = connect_client(&cluster.local, None).await;
+    let admin = cluster.local.create_admin_client().unwrap();
+    for (counter, offset_s) in (1..).zip([-600, -400, -200]) {
+        cluster.set_all_offsets(offset_s);
+        let has_slow_time = async || {
+            let expiry_s = get_request_expiry_s(&client.create_request_id(0)).unwrap();
+            (i64::from(expiry_s) - (get_unix_ms() / 1000) as i64 - offset_s).abs() < 60
+        };
+        wait_until("the client has the slow time", has_slow_time).await;
+        cluster.set_all_offsets(0);
+        let has_right_time =
+            async || admin.get_cluster_time_ms().await.unwrap().abs_diff(get_unix_ms()) < 60_000;
+        wait_until("the node has the right time", has_right_time).await;
+        assert_eq!(client.add("a", 1).await.unwrap().counter, Some(counter));
+    }
+}
+
+/// With one replica per range, the two nodes share no range, like the members of different copysets.
+#[tokio::test]
+async fn node_learns_the_time_of_a_range_that_finds_its_ids_expired() {
+    let cluster = TestCluster::start(2, &[ALLOW_COUNTERS]).await;
+    for node in cluster.nodes.chunks(1) {
+        cluster.local.kill_nodes(&cluster.nodes).await.unwrap();
+        cluster.set_node_offsets(&cluster.nodes, 0);
+        cluster.set_node_offsets(node, -300);
+        cluster.local.start_nodes(&cluster.nodes).await.unwrap();
+        wait_until_ready(&cluster.local).await;
+        wait_for_clock_readings().await;
+        let has_results = async || {
+            increment_through_each_node(&cluster).iter().all(|reply| reply.starts_with(':'))
+        };
+        wait_until("writes work through both nodes", has_results).await;
+    }
+}

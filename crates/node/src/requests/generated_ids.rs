@@ -1,34 +1,56 @@
-//! The answer to a write whose request ID a frontend generated before the node knew the cluster's time, or its correction.
+//! The answer to a write whose request ID was generated with a time that the key's range does not share.
 
 use epochkv_kv::{GENERATED_LIFETIME_S, WriteStatus, get_request_expiry_s};
 
 use super::{Caller, PendingRequest};
 use crate::context::NodeContext;
-use crate::{Refusal, Request, Response};
+use crate::format::PeerMessage;
+use crate::{ClusterVersion, Refusal, Request, Response};
 
 /// How long after a frontend has read the time its request can reach the node.
 const MAX_SUBMISSION_DELAY_US: u64 = 1_000_000;
 /// How far the time of such an ID can be from its clock's time at the request's arrival.
 const MAX_ID_AGE_S: u64 = 2;
+/// The ages of a generated ID at which its origin is told a later time. This node's time may be the wrong one, so they end
+/// at the lead that every node accepts in an ID.
+const LATE_ID_AGES_S: std::ops::Range<u32> = GENERATED_LIFETIME_S / 2..3_600;
 
 fn is_expired(response: &Response) -> bool {
     matches!(response, Response::Write(result) if result.status == WriteStatus::IdExpired)
 }
 
 impl PendingRequest {
+    fn find_expiry_s(&self) -> Option<u32> {
+        let Request::Write(command) = &self.request else { return None };
+        get_request_expiry_s(&command.request_id)
+    }
+
+    /// Tells a peer this node's time if its write's ID is late. The clocks of the peer's copyset may be behind, and its next
+    /// IDs then skip the times in between.
+    pub(super) fn send_expired_times(&self, context: &mut NodeContext) {
+        let Caller::Peer { node, .. } = self.caller else { return };
+        if let Some(expiry_s) = self.find_expiry_s()
+            && let Some(now_s) = context.get_wall_clock().get_trusted_s(context.get_time_us())
+            && let created_s = expiry_s.saturating_sub(GENERATED_LIFETIME_S)
+            && LATE_ID_AGES_S.contains(&now_s.saturating_sub(created_s))
+            && context.get_cluster_version() >= ClusterVersion::V3
+        {
+            context.links.send_early_message(node, &PeerMessage::ExpiredTimes(created_s..now_s));
+        }
+    }
+
     /// Returns whether the request's ID may have been generated from this machine's clock, which may be wrong, or from a
-    /// time of the cluster that has since been corrected.
-    fn may_have_local_time(&self, context: &NodeContext) -> bool {
-        let (Request::Write(command), Caller::Client { .. }) = (&self.request, self.caller) else {
-            return false;
-        };
-        let Some(expiry_s) = get_request_expiry_s(&command.request_id) else { return false };
+    /// time of the cluster that has since been corrected. If the ID `is_expired`, the node's present time is wrong too.
+    fn may_have_local_time(&self, is_expired: bool, context: &NodeContext) -> bool {
+        let Caller::Client { .. } = self.caller else { return false };
+        let Some(expiry_s) = self.find_expiry_s() else { return false };
         let own_offset_ms =
             (context.get_wall_ms() as i64).wrapping_sub((context.get_time_us() / 1000) as i64);
         let submitted_at_us = self.arrived_at_us.saturating_sub(MAX_SUBMISSION_DELAY_US);
         let clock = context.get_wall_clock();
         (clock.iter_outdated_offsets_ms(submitted_at_us, own_offset_ms))
             .chain((!clock.had_cluster_time(submitted_at_us)).then_some(own_offset_ms))
+            .chain(clock.announced_offset_ms.filter(|_| is_expired))
             .map(|offset_ms| (self.arrived_at_us / 1000).saturating_add_signed(offset_ms) / 1000)
             .any(|arrived_at_s| {
                 let expected_expiry_s = arrived_at_s + u64::from(GENERATED_LIFETIME_S);
@@ -36,12 +58,13 @@ impl PendingRequest {
             })
     }
 
-    /// Replaces `IdExpired` by "unknown" if an earlier attempt for a peer may have executed. The peer counts all of this node's
-    /// attempts as one, and [`Self::replace_clock_error`] would report that one as refused.
+    /// Replaces `IdExpired` by "unknown" if another attempt may have executed. The caller counts all of this node's attempts
+    /// as one, so a peer would report that one as refused, and a library would send the write again with a new ID.
     pub(super) fn replace_uncertain_expiry(&self, response: Response) -> Response {
-        let is_uncertain =
-            matches!(self.caller, Caller::Peer { .. }) && self.open_attempt_count > 1;
-        if is_uncertain && is_expired(&response) { Response::Unknown } else { response }
+        let is_uncertain = self.open_attempt_count > 1
+            && is_expired(&response)
+            && (matches!(self.caller, Caller::Peer { .. }) || self.find_expiry_s().is_some());
+        if is_uncertain { Response::Unknown } else { response }
     }
 
     /// Replaces a final `response` that only this node's time has caused by a refusal, which clients retry.
@@ -53,7 +76,7 @@ impl PendingRequest {
         let is_expired = is_expired(&response);
         let is_future =
             matches!(response, Response::Refused(Refusal::Invalid(_))) && !self.tried.is_empty();
-        if !(is_expired || is_future) || !self.may_have_local_time(context) {
+        if !(is_expired || is_future) || !self.may_have_local_time(is_expired, context) {
             return response;
         }
         context.count_event("local_time_refused");
@@ -72,19 +95,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn peer_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired() {
-        for (open_attempt_count, is_unknown) in [(1, false), (2, true)] {
+    fn caller_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired() {
+        let peer = Caller::Peer {
+            node: NodeId(2),
+            boot: BootId::default(),
+            request_number: 1,
+            path: None,
+            first_use_s: 0,
+        };
+        let client = Caller::Client { client: 1, call_id: 1 };
+        let callers = [(peer, "id".into()), (client, epochkv_kv::format_request_id(1_000, 1))];
+        let cases = callers.iter().flat_map(|caller| [(caller, 1, false), (caller, 2, true)]);
+        for ((caller, request_id), open_attempt_count, is_unknown) in cases {
             let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
-            let command = Command { key: "key".into(), request_id: "id".into(), operation };
+            let command = Command { key: "key".into(), request_id: request_id.clone(), operation };
             let pending = PendingRequest {
                 request: Request::Write(command),
-                caller: Caller::Peer {
-                    node: NodeId(2),
-                    boot: BootId::default(),
-                    request_number: 1,
-                    path: None,
-                    first_use_s: 0,
-                },
+                caller: *caller,
                 location: Location::Queued,
                 charge: WriteCharge::from_size(0),
                 arrived_at_us: 0,

@@ -221,3 +221,20 @@ fn nodes_that_start_without_a_majority_for_any_time_execute_no_expired_id() {
         .map(|name| counters.get_count(name));
     assert!(counts[0] > 0 && counts.iter().sum::<u64>() >= write_count, "{counters:?}");
 }
+
+/// The range's only replica does not count the clock of node 5, which starts with it and so takes it for the cluster's.
+#[test]
+fn id_with_the_time_of_another_copyset_is_not_answered_as_expired() {
+    const OFFSET_MS: i64 = -300_000;
+    let request_id = format_request_id((START_WALL_MS + 8_000).saturating_add_signed(OFFSET_MS), 1);
+    let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+    let command = Command { key: "key-00/removed".into(), request_id, operation };
+    let script = [
+        create_script(1_000, Action::SetWallOffset(NodeId(5), OFFSET_MS)),
+        inject_fault(3_000, &[5], NodeFault::Kill, 100),
+        create_script(8_000, Action::SendOnce(NodeId(5), Request::Write(command))),
+    ];
+    let scenario = Scenario { replica_count: 1, ..create_idle_scenario(LEADER, &script) };
+    let counters = run_passing_scenario(scenario).load_counters;
+    assert_eq!(counters.get_count("local_time_refused"), 1, "{counters:?}");
+}
