@@ -46,7 +46,7 @@ impl Node {
                 self.set_aside_files.handle_saved_remnant((remnant, end), result, ranges, context)
             }
             JobOutcome::Digest(digests) => {
-                self.digest_jobs.start_next_job(context);
+                self.digest_jobs.finish_job(context);
                 for (id, digest) in digests {
                     let Some(range) = ranges.find_mut(id) else { continue };
                     range.data.volatile.digest = Some(digest);
