@@ -33,9 +33,22 @@ for `salvage`, at every cluster version. A frame directly beyond the position [c
 | A checksum per sector | A torn sector can hold garbage, as a damaged one does. |
 | A gate on cluster version 4 | Earlier releases ignore the file and only append, so its position stays a lower bound after a downgrade. |
 
-**No fix is possible** for a log that an earlier release wrote last. Let frame F follow the log L in a zeroed segment. In one history the power fails after only
-F's first sector is written, and nothing is acknowledged. In the other F is synced and acknowledged, and the disk then zeroes its other sectors. The directories are equal,
-and one replica must serve after the first. The same holds if this release's `synced-position` is lost together with the frame.
+**Third fix.** A log that an earlier release wrote last has no such file. Let frame F follow the log L in a zeroed segment. In one history the power fails after only
+F's first sector is written, and nothing is acknowledged. In the other F is synced and acknowledged, and the disk then zeroes its other sectors. The directories are equal, so
+a range with one replica now waits for `confirm-disks --accept-dropped-frames` in both, and its salvage has status 1. The same holds for a segment that ends at its last frame.
+`salvage` also prints a `damage` line for each such invalid frame. An opening no longer rewrites a current `synced-position`: a second power loss could tear that write, and this
+release's own torn frame would then need the operator. The tests are `only_replica_of_an_earlier_release_serves_once_its_dropped_frame_is_accepted`,
+`salvage_reports_that_the_only_replica_of_an_earlier_release_may_lack_a_frame` and `power_loss_during_the_opening_keeps_the_evidence_of_a_torn_frame`. Each fails without its fix.
+The cost is one command if a single replica reboots for its upgrade after a torn or a large write.
+
+**No fix is possible** for the rest of those logs. It also applies if this release's `synced-position` is lost together with the frame.
+
+| Faulty history | Equal directories | Why they must serve |
+|---|---|---|
+| The disk zeroes all of F, with its header. | F was never written. | That is every clean log of an earlier release after a reboot. |
+| F is damaged on a whole majority of a range's members, and all members answer. | One power loss has torn F on those members. | A cluster must serve after a power loss, and damage on a majority is outside the fault model. |
+
+The expected failure is `only_replica_of_an_earlier_release_does_not_serve_without_an_erased_frame`.
 
 **Tests.** `every_wrong_bit_in_the_last_frame_is_reported` and `confirmation_does_not_trust_a_log_that_has_dropped_a_frame_even_after_a_restart` for the first fix; they now
 remove the file. For the second, `synced_last_frame_that_is_erased_in_part_or_whole_is_damage` and `crash_never_lowers_the_synced_position` in the storage tests, and

@@ -24,6 +24,7 @@ release does not.
 
 A node with its own `marker_directory` keeps the copy only if `XDG_STATE_HOME` is set, as in the unit. Test clusters isolate themselves with that field, and
 reuse names and paths. No fix is possible if every file of every node is gone, as in new containers without their volumes: the processes then have exactly the inputs of a first installation.
+Refusing both would refuse every `cluster init`. The expected failure is `init_after_loss_of_all_files.py` in `tests/known_issues/tools/`.
 
 ## Test
 

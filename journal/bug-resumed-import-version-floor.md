@@ -8,7 +8,8 @@
 
 **Change.** The import now prints how many records it has skipped, and the manual states the case. It still stops, which is safe.
 
-**Not built.** One floor in the checkpoint is wrong, because floors differ between ranges: a key that was written and deleted in a range with a lower floor would be written again. A fix needs the
-floor of each range of the block, or a read of every key before its block.
+**Not built.** One floor in the checkpoint is wrong, because floors differ between ranges: a key that was written and deleted in a range with a lower floor would be written again. The floor of each
+range is wrong too: a key's version can be below its range's floor, so a put, a delete and a purge can leave the key at that floor again. A fix needs a read of every key before its block.
 
-**Test.** `import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_record` checks the count. There is no expected failure for the stop.
+**Test.** `import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_record` checks the count. The expected failure is
+`import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys`.

@@ -25,13 +25,15 @@ messages. So it answers alike in both: either with `old`, which is wrong in the 
 |---|---|---|---|
 | A reverted machine, or a resumed image | A and B acknowledge `new`. A fails. B is reverted with its memory. C starts. | Nothing is written. B is frozen from the save until the time of the revert. A fails. C starts. | The loss of one replica stops a range whose other two are intact. |
 | Two rollbacks | A and B acknowledge `new`, and both reboot on copies from before it. C starts. | A and B are off for the same time, and reboot. C starts. | No cluster serves after a power loss. |
+| `salvage` with an older copy | A and B acknowledge `new`. The command gets the earlier copy of B, and C. | Nothing is written. The command gets B and C. | No salvage of a majority has status 0. |
 
-In the first row `new` is only on A, and in the second it exists nowhere. Both are the loss of a majority of the range's copies of that write, which the durability promise excludes.
+In the first and third row `new` is only on A or on disks that are not given, and in the second it exists nowhere. All are the loss of a majority of the range's copies of that write, which the durability promise excludes.
 
 | Further evidence | Verdict |
 |---|---|
 | Peers' records of positions on disk | Only A saw the later position, and it is down or rolled back itself. |
 | A step between the wall clock and the boot clock, or against the peers' clocks | The frozen machine of the second execution has the same step. Distrusting it would make a bare majority wait after any freeze or clock step, which the fault model allows. Not built. |
-| The VM generation ID, or a counter in a TPM | It would tell the first row's executions apart, on platforms that have one. Not built: it needs access to a device, and no test here can revert a virtual machine. |
+| A gap between `CLOCK_BOOTTIME` and `CLOCK_MONOTONIC` | It shows a suspension by the guest's own kernel, and neither a pause nor a clock step. A hypervisor's snapshot leaves none, so it covers only the revert to a hibernated machine. The process would have to exit and drop its marker after every suspension, because a boot that votes cannot become unverified. Possible, but not built: no test can suspend a machine. |
+| The VM generation ID, or a counter in a TPM | It would tell the first row's executions apart, on platforms that have one. Linux's `vmgenid` driver has no file with the ID. It sends an event some time after the processes run again, so a vote can precede it. Possible in part, but not built: no test can revert a virtual machine. |
 
-The expected failures are `machine_reverted_with_marker.py` and `two_undetected_rollbacks.py` in `tests/known_issues/tools/`.
+The expected failures are `machine_reverted_with_marker.py`, `two_undetected_rollbacks.py` and `salvage_older_copy.py` in `tests/known_issues/tools/`.

@@ -13,8 +13,8 @@ within its last frame is therefore damage for `salvage`. An older one, and any l
 majority with such a directory needs one more member's. Checking only that the size is a multiple of a sector was rejected, because an interrupted
 copy usually ends at one.
 
-With one replica, an uncertain end gives status 0, because a power loss must not make the only directory incomplete. [The synced position](bug-damaged-last-frame.md)
-now decides whether such an end lacks an acknowledged write, unless an earlier release wrote the log last.
+With one replica, [the synced position](bug-damaged-last-frame.md) decides whether an uncertain end lacks an acknowledged write. If an earlier release
+wrote the log last, nothing decides it, and the status is 1.
 
 **Tests.** `salvage_reports_a_segment_that_was_cut_short`, `salvage_needs_one_more_directory_beside_an_invalid_last_frame` and
 `only_a_cut_lets_the_newest_segment_end_at_its_frames`.

@@ -16,6 +16,27 @@ the directory unverified, like a possible rollback, so it cannot prove that a wr
 
 **Cost.** About 11 bytes per file in each checkpoint. A version 1 node that was stopped during a checkpoint starts as after a reboot.
 
-**Limit.** The checkpoint of an earlier version has no boots. Until its first checkpoint at version 4, a node accepts a wrong file of its own, or a version 1 file of a peer, that has exactly the listed position.
-An earlier release's checkpoint holds only that position, so it is the same for both files. Rejecting a file whose boot the metadata does not list was considered. It would also discard the sound files that a start
-keeps after damage to the log, whose boots are lost, and it misses a copy that was taken while its boot ran. A separate file with the boots would cover only this release's checkpoints below version 4, and was not built.
+## Checkpoints below version 4
+
+The first fix left every directory open until its first checkpoint at version 4.
+
+| Checkpoint | Fix | Test |
+|---|---|---|
+| Of this release, below version 4 | Its record lists each range twice, first with the boot. Earlier releases collect the entries in a map, and so keep the second. | `snapshot_of_another_boot_is_not_used_below_cluster_version_4` |
+| Of an earlier release, after this one has started | The first start requests a checkpoint, which also rewrites every file of version 1. | `first_start_logs_the_boots_of_the_snapshots_of_an_earlier_release` |
+| Of an earlier release, at that first start | A file whose boot the checkpoint's metadata does not list is set aside. | `checkpoint_without_boots_rejects_the_file_of_a_boot_that_has_not_run_on_the_log` |
+
+The last rule must not discard the sound files that a start keeps after damage to the log, whose boots may be lost. So it skips files of removed or unusable
+replicas, a log with a checkpoint record after a gap, and a list of 1,024 boots. A separate file with the boots was rejected, because it cannot change atomically with the checkpoint.
+
+**Cost.** One checkpoint per node at the upgrade.
+
+**No fix is possible** for two kinds of file that replace one of an earlier release's checkpoint, have exactly its position, and arrive before this release's first checkpoint has ended.
+In each row the two directories have the same log, and headers with the same position and writer. The log has no digest of the file, so refusing the first would refuse every upgrade of the second.
+
+| Wrong file | Sound file |
+|---|---|
+| A peer's file of version 1, which names no writer | The node's own file of version 1 |
+| A file that boot X wrote after the directory was copied, while X ran | A file that X wrote before it stopped; the log no longer shows where X ended |
+
+The expected failure is `version_1_snapshot_at_the_position_of_a_checkpoint_without_boots_is_not_used`.

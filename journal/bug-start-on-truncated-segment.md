@@ -9,7 +9,8 @@ acknowledged additions. The start extended the file, so `salvage` then called th
 
 **Fix.** The first pass over the log, which both share, reports the cut as damage from cluster version 4. The start sets the log aside, and its replicas are unusable.
 
-Below version 4 an intact file can end at its last frame. [The synced position](bug-truncation-before-upgrade-record.md) exposes a cut there.
+Below version 4 an intact file can end at its last frame. [The synced position](bug-truncation-before-upgrade-record.md) exposes a cut there. Without that file the node counts as having
+[dropped a frame](bug-damaged-last-frame.md), so a single replica waits for the operator.
 
 **Test.** `start_treats_a_truncated_segment_as_damage`.
 

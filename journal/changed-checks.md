@@ -41,13 +41,14 @@ A model that had not written the change read each one. It also ran the test unle
 | `57a6328` | The simulator's operator confirms the configuration log's disks, and two scripts follow the new rule. | The scripts and the safety checks are as strict (read only). The operator acts on a cumulative counter, so it could also end an unrelated later stall. It should require a member that is unusable now. | To tighten |
 | `e6b32a9` | A Redis drain's test bounds all replies instead of the first. | As strict (read only). The old test required the early error that reversed writes. | Kept |
 | `22665d5` | A test of abandoned times also names their kind. | Stricter (read only). Its change to the time made the mutant `slowest-reporting-clock-ages-a-permanent-id` easier to catch, which is undone. | Kept |
-| `83f94f8` | [Below](#an-exemption-for-salvages-after-a-rollback) | The old check was wrong (read only), but the exemption is too wide: it includes corruption, outlasts the recovery, and skips ranges with an intact majority. | To tighten |
+| `83f94f8` | [Below](#an-exemption-for-salvages-after-a-rollback) | The old check was wrong (read only), but the exemption is too wide: it includes corruption, outlasts the recovery, and skips ranges with an intact majority. | Tightened |
 
 ## An exemption for salvages after a rollback
 
 Default seed 17292 of `b0ef548` failed: a salvage called a range complete that lacked an acknowledged write. Of the write's three voters, one had been emptied and one rolled back, and the
-check itself made a sector of the third unreadable. A salvage is documented not to detect an older copy, and the check already omits no directory after a rollback. It now also
-leaves the records of the salvage with a bad sector unchecked if a disk was rolled back. That salvage must still succeed, and the others are checked as before.
+check itself made a sector of the third unreadable. A salvage is documented not to detect an older copy, and the check already omits no directory after a rollback. In the salvage
+with a bad sector it now leaves a range's records unchecked under two conditions. A member's directory was replaced by an older copy, from which the cluster has not recovered.
+And the undamaged members' directories, without the one with the bad sector, are no majority. That salvage must still succeed, and the others are checked as before.
 
 ## Leads that were examined
 

@@ -31,6 +31,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "core/fast_clocks_at_start_fill_node.py",
     "tools/copy_with_same_name_rejects_original.py",
     "tools/duplicate_id_displaces_stopped_node.py",
+    "tools/init_after_loss_of_all_files.py",
     "tools/machine_reverted_with_marker.py",
     "tools/remnants_need_disk_space.py",
     "tools/resent_write_without_id.py",

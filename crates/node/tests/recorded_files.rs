@@ -151,12 +151,12 @@ fn count_losses_with_snapshot_boot(directory: &Path, boot: u64) -> u64 {
     process.node.get_status().counters.get("replica_lost").copied().unwrap_or(0)
 }
 
+/// An expected failure: the checkpoint of an earlier release cannot tell a peer's file of the first release from its own.
 #[test]
-fn snapshot_of_a_boot_that_an_earlier_release_has_not_logged_is_not_used() {
-    for version in [ClusterVersion::V2, ClusterVersion::V3] {
-        let directory = extract_data_directory(version);
-        assert_eq!(count_losses_with_snapshot_boot(directory.path(), 99), 1, "version {version}");
-    }
+#[should_panic(expected = "the snapshot is used")]
+fn version_1_snapshot_at_the_position_of_a_checkpoint_without_boots_is_not_used() {
+    let directory = extract_data_directory(ClusterVersion::V3);
+    assert_eq!(count_losses_with_snapshot_boot(directory.path(), 0), 1, "the snapshot is used");
 }
 
 /// Boot 0 stands for a peer's file of the first release.

@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::common;
 use crate::runner::{Runner, create_counter_csv, run_command};
 
+const EXPIRED_ID: &str = "01700000-0000-7000-8000-000000000000/600";
+
 #[tokio::test]
 async fn rerun_keeps_live_counters_unless_told_to_overwrite() {
     let runner = Runner::start(3).await;
@@ -113,7 +115,10 @@ async fn start_import(runner: &Runner, options: &str) -> Child {
 
 /// Kills an import of 1,000 records within its first block.
 async fn interrupt_import(options: &str) -> Runner {
-    let runner = Runner::start(1).await;
+    interrupt_import_in(Runner::start(1).await, options).await
+}
+
+async fn interrupt_import_in(runner: Runner, options: &str) -> Runner {
     runner.write_file("a.csv", create_counter_csv(1_000));
     let mut import = start_import(&runner, &format!("--max-rate 10 {options}")).await;
     import.kill().unwrap();
@@ -204,7 +209,6 @@ async fn resumed_import_does_not_undo_a_delete() {
 
 #[tokio::test]
 async fn import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_record() {
-    const EXPIRED_ID: &str = "01700000-0000-7000-8000-000000000000/600";
     for (action, key_count) in [("skip", 999), ("write", 1_000)] {
         let runner = interrupt_import("").await;
         runner.run_line("del cap/000000", 0);
@@ -224,6 +228,29 @@ async fn import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_reco
         assert_eq!(output.stderr.contains("skipped 1 uncertain records"), action == "skip");
         assert_eq!(runner.run_line("scan", 0).get_text().lines().count(), key_count);
     }
+}
+
+/// An expected failure: after a restore, a key that never had a value has a version above 0.
+#[tokio::test]
+#[should_panic(expected = "the import stops")]
+async fn import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys() {
+    let (source, runner) = (Runner::start(1).await, Runner::start(1).await);
+    source.run_line("backup backup", 0);
+    runner.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+    let runner = interrupt_import_in(runner, "").await;
+    let mut checkpoint = read_checkpoint(&runner);
+    checkpoint["finished_count"] = 0.into();
+    checkpoint["started_block"] = json!({"record_count": 1_000, "request_id": EXPIRED_ID});
+    let position = json!({"finished_count": 0, "started_block": checkpoint["started_block"]});
+    let fields = json!([checkpoint["identity"], position]).to_string();
+    checkpoint["checksum"] = xxh3_64(fields.as_bytes()).into();
+    runner.write_file("a.csv.progress", checkpoint.to_string());
+    let output = runner.create_command("import a.csv").output().unwrap();
+    assert!(
+        !String::from_utf8_lossy(&output.stderr).contains("--uncertain-records"),
+        "the import stops"
+    );
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[tokio::test]

@@ -196,3 +196,37 @@ impl LogSummary {
         boot.filter(|_| position <= self.last_position)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::DiskTrust;
+
+    use super::*;
+    use crate::durability::trust::tests::create_metadata;
+    use crate::format::Metadata;
+
+    /// Returns whether a file of `file_boot` is rejected by an earlier release's log, which starts at position 10, lists the
+    /// boots 1 to `boot_count`, and has its checkpoint at `checkpoint_position`.
+    fn is_rejected(file_boot: u64, boot_count: u64, checkpoint_position: u64) -> bool {
+        let boots = (1..=boot_count).map(|boot| (BootId(boot), DiskTrust::Trusted)).collect();
+        let metadata = LogRecord::Metadata(Box::new(Metadata { boots, ..create_metadata() }));
+        let checkpoint = LogRecord::Checkpoint(vec![(RangeId(1), LogPosition(9))]);
+        let mut summary = LogSummary::default();
+        for (position, record) in [(10, metadata), (checkpoint_position, checkpoint)] {
+            let (position, records) = (LogPosition(position), vec![record]);
+            let batch = DecodedBatch { position, size: 0, records, error: None };
+            summary.add_batch(batch, ClusterVersion::LATEST).unwrap();
+        }
+        let header = SnapshotHeader { position: 9, node: 1, boot: file_boot, ..Default::default() };
+        assert_eq!(summary.find_mismatch(NodeId(1), RangeId(1), header), None);
+        summary.find_unknown_boot(RangeId(1), header).is_some()
+    }
+
+    #[test]
+    fn checkpoint_without_boots_rejects_the_file_of_a_boot_that_has_not_run_on_the_log() {
+        assert!(is_rejected(9_999, 2, 11));
+        assert!(!is_rejected(1, 2, 11));
+        assert!(!is_rejected(9_999, 1_025, 11), "the list may have dropped the boot");
+        assert!(!is_rejected(9_999, 2, 12), "the gap may have held the boot");
+    }
+}

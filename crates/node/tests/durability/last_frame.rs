@@ -229,3 +229,17 @@ fn salvage_reports_that_the_only_replica_of_an_earlier_release_may_lack_a_frame(
     let intact = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
     assert_eq!(find_defect(intact), None);
 }
+
+/// An expected failure: the directory equals that of an earlier release which has never written the frame.
+#[test]
+#[should_panic(expected = "the range serves without the synced write")]
+fn only_replica_of_an_earlier_release_does_not_serve_without_an_erased_frame() {
+    let data = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
+    cut_last_frame(&data);
+    let mut file = data.open_file("0.segment", Caching::Buffered).unwrap();
+    file.write_at(file.get_size().unwrap(), &[0; 4096]).unwrap();
+    file.sync_data().unwrap();
+    let mut process = Process::start(2, &data, &MemoryFileSystem::new());
+    let voting_count = count_voting_replicas_after_steps(&mut process);
+    assert_eq!(voting_count, 0, "the range serves without the synced write");
+}
