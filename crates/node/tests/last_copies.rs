@@ -1,7 +1,7 @@
 //! After damage to a majority, which the simulator's fault model excludes, the nodes keep what a salvage can recover.
 
 use epochkv_consensus::{BootId, NodeId, Pin, PinnedProtocol, RangeId};
-use epochkv_control::{ClusterVersion, ConfigCommand, Genesis, NodeInfo};
+use epochkv_control::{ClusterVersion, ConfigCommand, Genesis, NodeInfo, NodeState};
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::{
     Node, NodeConfig, Request, Response, Settings, SnapshotWorker, Storage, Time, open_node,
@@ -273,6 +273,29 @@ fn remnant_stays_until_the_directory_has_a_later_route() {
     assert_eq!(list_set_aside_files(&data).unwrap(), ["1.salvaged"]);
     let split = ConfigCommand::Split { keys: vec!["m".into()], reason: "test".into() };
     cluster.run_request(Request::Configure(split));
+    cluster.run_for(20);
+    assert_eq!(list_set_aside_files(&data).unwrap(), [""; 0]);
+}
+
+/// The directory assigns range 1 to the other node, as after a move that is not recorded.
+#[test]
+fn snapshot_with_a_damaged_header_stays_until_the_node_votes_in_its_range() {
+    let mut cluster = Cluster::start(2, 1, 300_000);
+    let holder = usize::from(cluster.get_node(1).list_range_ids().contains(&RangeId(1)));
+    let other = 1 - holder;
+    cluster.run_checkpoints(holder);
+    cluster.stop_nodes();
+    let mut content = read_file(&cluster.machines[holder].data, "1.snapshot");
+    content[..16].fill(0xff);
+    let data = cluster.machines[other].data.clone();
+    data.create_file("1.snapshot", Caching::Buffered).unwrap().write_at(0, &content).unwrap();
+
+    cluster.start_nodes(&[0, 1]);
+    cluster.run_for(20);
+    assert!(cluster.get_node(other).get_status().is_ready);
+    assert_eq!(list_set_aside_files(&data).unwrap().len(), 1);
+    let (node, state) = (create_info(holder).id, NodeState::Draining);
+    cluster.run_request(Request::Configure(ConfigCommand::SetNodeState { node, state }));
     cluster.run_for(20);
     assert_eq!(list_set_aside_files(&data).unwrap(), [""; 0]);
 }

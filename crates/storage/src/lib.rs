@@ -25,8 +25,8 @@ pub use log::{
 };
 pub use marker::{MarkedPosition, Marker};
 pub use set_aside::{
-    group_set_aside_files, list_set_aside_files, remove_set_aside_files, set_aside_log,
-    set_aside_snapshots,
+    group_set_aside_files, list_set_aside_files, list_set_aside_snapshots, remove_set_aside_files,
+    set_aside_log, set_aside_snapshots,
 };
 pub use snapshots::{SnapshotChunks, SnapshotHeader, Snapshots};
 

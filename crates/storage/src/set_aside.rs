@@ -1,6 +1,6 @@
 //! Keeps the files that recovery cannot use, until peers have replaced their data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::error::Result;
 use crate::file_system::FileSystem;
@@ -41,6 +41,12 @@ pub fn list_set_aside_files<F: FileSystem>(file_system: &F) -> Result<Vec<String
             || snapshots::is_salvaged_file(name)
     };
     Ok(file_system.list_files()?.into_iter().filter(is_set_aside).collect())
+}
+
+/// Returns the IDs of the snapshots that were set aside.
+pub fn list_set_aside_snapshots<F: FileSystem>(file_system: &F) -> Result<BTreeSet<u64>> {
+    let parse_id = |name: &String| snapshots::parse_snapshot_id(name.split_once(NAME_INFIX)?.0);
+    Ok(file_system.list_files()?.iter().filter_map(parse_id).collect())
 }
 
 /// Returns the files that were set aside with each tag, as a map from the original name to the present one.

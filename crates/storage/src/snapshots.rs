@@ -36,8 +36,12 @@ fn parse_name(name: &str, suffix: &str) -> Option<u64> {
     digits.parse().ok().filter(|id: &u64| id.to_string() == digits)
 }
 
+pub(crate) fn parse_snapshot_id(name: &str) -> Option<u64> {
+    parse_name(name, NAME_SUFFIX)
+}
+
 pub(crate) fn is_snapshot_file(name: &str) -> bool {
-    parse_name(name, NAME_SUFFIX).is_some()
+    parse_snapshot_id(name).is_some()
 }
 
 pub(crate) fn is_salvaged_file(name: &str) -> bool {

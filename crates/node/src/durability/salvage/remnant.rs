@@ -168,22 +168,30 @@ impl SalvagedRange {
         files.write(SnapshotHeader::default(), [(id, iter_chunks())])
     }
 
-    /// Returns what the salvaged files of `data` hold. A file that cannot be read now may hold anything.
+    /// Returns what the salvaged files of `data` hold. A file that cannot be read now may hold anything, and so may a
+    /// key range's snapshot that was set aside without a remnant.
     pub(crate) fn read_extents<F: FileSystem>(data: &F) -> Result<Vec<RemnantExtent>, OpenError> {
         let files = Snapshots::for_salvaged(data.clone());
+        let create_unknown_extent = |id| {
+            let intervals = vec![KeyInterval::default()];
+            RemnantExtent { range: RangeId(id), epoch_number: None, intervals }
+        };
         let read_extent =
             |id| match files.read(id).and_then(|(_, mut chunks)| chunks.next().transpose()) {
                 Ok(chunk) => {
                     let chunk = chunk.ok_or(SnapshotError::Incomplete)?;
                     Ok(postcard::from_bytes::<SalvageDescription>(&chunk)?.get_extent())
                 }
-                Err(error) if error.is_damage() => {
-                    let intervals = vec![KeyInterval::default()];
-                    Ok(RemnantExtent { range: RangeId(id), epoch_number: None, intervals })
-                }
+                Err(error) if error.is_damage() => Ok(create_unknown_extent(id)),
                 Err(error) => Err(error.into()),
             };
-        files.list()?.into_iter().map(read_extent).collect()
+        let salvaged_ids = files.list()?;
+        let mut unread_ids = epochkv_storage::list_set_aside_snapshots(data)?;
+        for id in salvaged_ids.iter().chain([&RangeId::CONFIGURATION.0]) {
+            unread_ids.remove(id);
+        }
+        let unread = unread_ids.into_iter().map(|id| Ok(create_unknown_extent(id)));
+        salvaged_ids.into_iter().map(read_extent).chain(unread).collect()
     }
 
     pub(super) fn read_file<F: FileSystem>(
