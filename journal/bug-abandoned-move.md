@@ -26,8 +26,12 @@ node that is down is one way to finish it.
 
 A removal of only lost nodes needs no verification. They stay `lost` and fenced, so it changes nothing that an abandoned move could meet.
 
-Still open: the command line of an earlier release does not do this. A move that was abandoned before the rise is also forgotten after it, so a removal at version 4 has only the
-members' checks if that move's switch is still undecided then.
+A move that was abandoned before the rise stays forgotten after it. So the rise to version 4 (`RaiseVersionAndTrackMoves`) stores the last change ID that was approved until then. Each range whose
+recorded `last_change_id` is lower counts as a replica of every draining node, and a drain queues its verification. That holds for every command line. The rise is a new command, so that
+a log that already has the former one replays to the same state.
+
+Still open: below version 4, the command line of an earlier release removes a node without a verification. No fix is possible there: that program and the nodes of its release are unchanged,
+and a new replica of the log that refused the command would diverge from them.
 
 Rejected: an expiry of stored plans, and a refusal by the removed node. Both depend on timing or on a current directory, and neither covers
 a closing that is already accepted. Making every abandonment a switch needs no new state, but costs a switch per refused range every 10 s.
@@ -39,6 +43,7 @@ a closing that is already accepted. Making every abandonment a switch needs no n
   `moves::abandoned_move_that_is_recorded_during_the_drain_of_its_target_is_reversed` in `crates/control/tests/state`
 
 All three fail without the fix, and so does `removal_below_version_4_first_records_a_later_change_of_every_range` in the upgrade suite.
+`moves::target_of_a_move_that_was_abandoned_below_version_4_is_removed_only_after_a_later_change` covers the rise.
 
 The simulator had missed this (FD4), because it never removed a node. It now fails any run in which a removed node is a member of a current epoch. The
 family `abandoned-moves` refuses and interrupts moves, abandons them late, and removes their targets. Of its first 300 seeds, 45 fail with the mutant
@@ -48,4 +53,4 @@ family `abandoned-moves` refuses and interrupts moves, abandons them late, and r
 ## Cost
 
 A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority. A new
-coordinator continues a move up to 2 s later. Below cluster version 4, a removal switches every range once, and needs the majority of each.
+coordinator continues a move up to 2 s later. Below cluster version 4, a removal switches every range once, and needs the majority of each. So does the first drain after the rise.

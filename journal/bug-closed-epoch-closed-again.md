@@ -1,6 +1,6 @@
 # An epoch from before a move was closed a second time
 
-An independent test of the core, by a model, found two schedules on real processes. The second was a lead of an earlier test. Two variants are open.
+An independent test of the core, by a model, found two schedules on real processes. The second was a lead of an earlier test.
 
 ## Symptom
 
@@ -13,8 +13,8 @@ move. They closed the old epoch again, served an overwritten value, and acknowle
 | Had a damaged log, and answered from quarantine | That member | Fixed |
 | Was emptied or lost, and the ballot preceded the directory, or the members were cut off | The configuration log | Fixed by the second fix |
 | Was emptied, the new member was down, and the same three nodes were the configuration log | No running node | Fixed by the third fix |
-| Was a member of the configuration log and is declared lost, and the new member is down | No running node | **Open** |
-| Was emptied, the new member is down, and the configuration log serves but has not recorded the move | No running node | **Open** |
+| Was a member of the configuration log and is declared lost, and the new member is down | No running node | Fixed by the fourth fix |
+| Was emptied, the new member is down, and the configuration log serves but has not recorded the move | The configuration log, as a plan | Fixed by the fourth fix |
 
 ## Cause
 
@@ -65,19 +65,28 @@ So "no wrong answer" and "a rebooted majority serves once the others answer, eve
 
 Availability gives way, as an independent check by a model proposed. An unusable member that is not declared lost no longer completes a bare unverified majority of the
 configuration log (`Answers::needs_confirmation`). Both executions now stall with `unverified-disks` until `cluster confirm-disks`, and the sealer counts
-`closing_awaits_confirmation`. Key ranges in that state already wait for the log. The rule only withholds a quorum. The model check's scenarios use a key range, and do not reach it.
+`closing_awaits_confirmation`. Key ranges in that state already wait for the log. The rule only withholds a quorum.
 
-## The open variants
+## Fourth fix
 
-| Variant | Untried or rejected fix |
+| Variant | Rule |
 |---|---|
-| A former member of the log is declared lost | `declare-lost` could require `confirm-disks`. That contradicts the fault test `rebooted_majority_serves_once_the_others_are_declared_lost`. |
-| The log has not recorded a key range's move | The third fix could apply to all ranges. A trial for all ranges, which also covered lost members, stalled eight existing scripts. It was not repeated for unusable members alone. |
+| A former member of the log is declared lost | A lost member no longer completes a bare unverified majority of the log either. The two executions above also apply with `declare-lost 2` in place of emptying node 2, so no rule keeps both safety and availability. |
+| The log has not recorded a key range's move | The log has approved every move, and keeps it until a recorded epoch excludes it. `RangePageWithMoves` returns a bound on those change IDs with each epoch. A sealer whose epoch's `last_change_id` is below the bound waits, and counts `closing_awaits_unrecorded_move`. |
+
+A move that closed the epoch before the members' current boots was approved before the query, so the answer shows it as recorded, planned or abandoned. Below cluster version 4 the log forgets
+[abandoned moves](bug-abandoned-move.md), so any range may have moved, until its first approved change at version 4.
+
+| Choice | Reason |
+|---|---|
+| A sealer that knows of a later epoch does not wait | It can only choose the closing that leads there. The first trial waited, and stalled `member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_quarantined`. |
+| A single replica does not wait for a move | Each reboot during a move would need an operator. Its rollback is the loss of all old members, which the fault model excludes. |
+| The third fix was not applied to all ranges | With three replicas, any reboot during the rebuild of a replaced disk would need an operator. A trial had stalled eight existing scripts. |
 
 ## Tests
 
-`closed_epochs.rs` in the simulator's regressions has scripts for each row. They catch the mutants `closing-ignores-every-later-epoch`, `closing-ignores-the-directory`,
-`closing-ignores-the-recorded-epoch` and `emptied-member-completes-a-ballot-of-the-configuration-log`. Those of the last two rows are marked as expected to fail. The simulator does not inject the variant without a move, which is the loss of a majority.
+`closed_epochs.rs` in the simulator's regressions has scripts for each row. They catch the mutants `closing-ignores-every-later-epoch`, `closing-ignores-the-directory`, `closing-ignores-an-unrecorded-move`, `lost-member-completes-a-ballot-of-the-configuration-log`,
+`closing-ignores-the-recorded-epoch` and `emptied-member-completes-a-ballot-of-the-configuration-log`. Those of the last two rows were expected failures until the fourth fix. The model check's bound `choice-2-lost-members` chooses two closings without it. The simulator does not inject the variant without a move, which is the loss of a majority.
 
 `rebooted_majority_with_emptied_peers_serves_only_after_a_confirmation` checks the status and the command on real processes. The third fix changed these tests:
 
@@ -87,10 +96,19 @@ configuration log (`Answers::needs_confirmation`). Both executions now stall wit
 | `dependency_epoch_closes_after_two_emptied_disks_and_three_reboots` | Runs on a key range whose members do not hold the log. Its former schedule is a new test that requires the confirmation. |
 | `quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_its_move` | Requires the new counter, since no closing is proposed. A new script with an unrecorded move requires the former one. |
 
+The fourth fix changed these:
+
+| Test | Change |
+|---|---|
+| The simulator's operator | Confirms a disk only if its sealed epoch has a member that is unusable or lost at that time, has no trusted majority, and a running member has counted the wait of that kind of range. It now also acts for key ranges. |
+| `rebooted_majority_serves_once_the_others_are_declared_lost` | Requires the counter and `unverified-disks` after the declarations, and runs `confirm-disks`. The former steps required the unsafe closing. |
+| `sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others` | Runs on a key range whose members do not hold the log. The [original reproduction](bug-fence-unknown-to-sealer.md) declares members of the log lost, and now needs `confirm-disks`. |
+| `lost_former_member_does_not_complete_a_ballot_of_a_closed_epoch_of_the_configuration_log` | The operator wrongly confirms the restored disk, so that the script still depends on the directory alone. |
+
 ## Cost
 
 Such members wait for a holder of the later epoch. A bare unverified majority, and a rebooted range with one replica, also wait for the configuration log, or for
 `cluster confirm-disks`. Each such node reads pages of up to 8,192 epochs from the log's leader.
 
-The configuration log needs an operator if only a bare majority of it is usable, one of those has rebooted, and another member is emptied or damaged. With five members, two emptied
-disks and one reboot suffice. Key ranges with a trusted majority keep serving meanwhile.
+The configuration log needs an operator if only a bare majority of it is usable, one of those has rebooted, and another member is emptied, damaged or lost. With five members, two emptied
+or lost disks and one reboot suffice, so `declare-lost` no longer ends that stall. A key range in that state needs an operator if it may have moved, which includes the planned replacement of a lost member. Key ranges with a trusted majority keep serving meanwhile.

@@ -14,4 +14,7 @@ repeating the command while the node runs still ends the stall.
 **Test.** The script `sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others`, which fails without the fix, and the
 mutant `sealer-is-not-told-of-lost-nodes`.
 
+**Since then.** Three rebooted members of the configuration log [need `cluster confirm-disks`](bug-closed-epoch-closed-again.md#fourth-fix) although the others are declared lost, so the
+script runs on a key range.
+
 **Cost.** One small message per seal and member, while a range has a lost member.

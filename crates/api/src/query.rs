@@ -17,6 +17,8 @@ pub enum ConfigQuery {
     Events(u32),
     /// Gives [`ConfigAnswer::Ranges`]: a bounded count of ranges, from the one that holds the key on.
     RangePage(Bytes),
+    /// Gives [`ConfigAnswer::RangesWithMoves`] for the same page. It needs cluster version 4.
+    RangePageWithMoves(Bytes),
 }
 
 /// The answer to a [`ConfigQuery`].
@@ -29,6 +31,9 @@ pub enum ConfigAnswer {
     Ranges(Vec<Epoch>),
     /// Recorded epochs.
     Epochs(Vec<HistoryEntry>),
+    /// Latest recorded epochs in key order, each with an upper bound on the change IDs of its range's unrecorded moves.
+    /// No such move can follow an epoch whose `last_change_id` has reached that bound.
+    RangesWithMoves(Vec<(Epoch, u64)>),
 }
 
 /// A recorded epoch.

@@ -131,6 +131,9 @@ pub enum ConfigCommand {
         /// The target that has refused the replica.
         node: NodeId,
     },
+    /// Like [`Self::RaiseClusterVersion`], to version 4 or later. It also records that any change which was approved
+    /// below version 4 may be an abandoned move.
+    RaiseVersionAndTrackMoves(ClusterVersion),
 }
 
 impl From<OperatorCommand> for ConfigCommand {

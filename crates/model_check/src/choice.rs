@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use epochkv_consensus::{Closing, DiskTrust, Epoch, MemberIndex, Message, SwitchMessage};
+use epochkv_consensus::{
+    Closing, DiskTrust, Epoch, MemberIndex, MemberSet, Message, SwitchMessage,
+};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -19,6 +21,7 @@ use crate::{MEMBER_COUNT, QUORUM_SIZE, Statistics, Violation, ensure};
 
 struct Checker {
     epoch: Epoch,
+    lost_members: MemberSet,
     /// A majority, less the disks that the scenario empties or rolls back.
     min_holder_count: usize,
     closings: Closings,
@@ -48,8 +51,9 @@ pub fn check_choice(scenario: &Scenario) -> Result<Statistics, Violation> {
     };
     let min_holder_count = QUORUM_SIZE - scenario.scripts.iter().filter(loses_data).count();
     let (closings, chosen_by_withheld, checked) = Default::default();
-    let epoch = scenario.build_epoch();
-    let mut checker = Checker { epoch, min_holder_count, closings, chosen_by_withheld, checked };
+    let (epoch, lost_members) = (scenario.build_epoch(), scenario.lost_members);
+    let mut checker =
+        Checker { epoch, lost_members, min_holder_count, closings, chosen_by_withheld, checked };
     let initial = State::from_scenario(scenario, &mut sites);
     let state_count =
         visit_states(initial, &mut sites, |state, sites| checker.check_state(state, sites))?;
@@ -112,6 +116,7 @@ impl Checker {
             // The index of no member and this trust level keep the learner from adding an acceptance of its own.
             let mut learner =
                 Member::new(&self.epoch, MEMBER_COUNT as MemberIndex, DiskTrust::Unusable);
+            learner.host.lost_members = self.lost_members;
             for envelope in answers.iter().chain([proposal]) {
                 learner.handle_input(envelope.sender, envelope.input.clone());
             }

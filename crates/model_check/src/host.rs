@@ -76,6 +76,7 @@ pub struct ModelHost {
     pub clock: Timestamp,
     pub links: [LinkState; MEMBER_COUNT],
     pub lease: Option<Lease>,
+    pub lost_members: MemberSet,
     /// Whether the closing before the epoch, at log position 1, is still unsynced.
     pub has_unsynced_opening: bool,
     pub outbox: Vec<(MemberSet, Input)>,
@@ -98,6 +99,7 @@ impl ModelHost {
             boot_count,
             clock,
             links,
+            lost_members: MemberSet::default(),
             lease: None,
             has_unsynced_opening: false,
             outbox,
@@ -170,7 +172,7 @@ impl Environment for ModelHost {
     }
 
     fn get_lost_members(&self) -> MemberSet {
-        MemberSet::default()
+        self.lost_members
     }
 }
 

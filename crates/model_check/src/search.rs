@@ -100,7 +100,9 @@ impl State {
 fn run_setup(scenario: &Scenario) -> [Member; MEMBER_COUNT] {
     let epoch = scenario.build_epoch();
     let mut members = std::array::from_fn(|index| {
-        Member::open_voter(&epoch, index as MemberIndex, scenario.slow_openers)
+        let mut member = Member::open_voter(&epoch, index as MemberIndex, scenario.slow_openers);
+        member.host.lost_members = scenario.lost_members;
+        member
     });
     for (index, input, participants) in &scenario.setup {
         let mut queue = VecDeque::from([(*index, *index, input.clone())]);

@@ -45,6 +45,7 @@ fn one_closing_is_chosen_and_held() {
         "choice-1-dependency",
         "choice-sealer-restart",
         "choice-2-lease",
+        "choice-2-lost-members",
     ]);
 }
 

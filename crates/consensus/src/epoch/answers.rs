@@ -37,8 +37,8 @@ impl Answers {
 
     /// Returns whether these answers are no quorum until an operator confirms the disks.
     ///
-    /// A single member's dropped frame may have been the only copy of a write. An unusable member of the configuration log
-    /// may have been the only one that knew of a later epoch. A key range reads its recorded epoch from that log instead.
+    /// A single member's dropped frame may have been the only copy of a write. An unusable or lost member of the
+    /// configuration log may have been the only one that knew of a later epoch. A key range asks that log instead.
     pub fn needs_confirmation(&self, epoch: &Epoch, lost: MemberSet) -> bool {
         if epoch.members.len() == 1 && !self.with_dropped_frame.is_empty() {
             return true;
@@ -46,7 +46,7 @@ impl Answers {
         epoch.range == RangeId::CONFIGURATION
             && self.is_complete_majority(epoch, lost)
             && !self.tolerates_rollback(epoch)
-            && !lost.contains_all(self.answered.subtract(self.usable))
+            && self.usable != epoch.get_all_members()
     }
 
     fn is_complete_majority(&self, epoch: &Epoch, lost: MemberSet) -> bool {

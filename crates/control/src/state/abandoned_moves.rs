@@ -9,7 +9,7 @@ use epochkv_consensus::{NodeId, RangeId};
 use serde::{Deserialize, Serialize};
 
 use super::ConfigState;
-use crate::{ClusterVersion, NodeState};
+use crate::{Change, ClusterVersion, NodeState};
 
 /// The abandoned moves of one range that no recorded epoch excludes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,6 +31,44 @@ impl ConfigState {
             moves.last_change_id = change_id;
             moves.nodes.extend(nodes);
         }
+    }
+
+    /// Runs before the rise to version 4. Any change that was approved until then may be an abandoned move, of any range
+    /// and to any node.
+    pub(super) fn record_untracked_changes(&mut self) {
+        if self.get_cluster_version() < ClusterVersion::V4 {
+            self.extension.last_untracked_change_id = self.last_change_id;
+            self.queue_untracked_move_exclusions();
+        }
+    }
+
+    /// Iterates over the ranges whose latest epoch does not exclude the moves that were abandoned below version 4.
+    pub(super) fn iter_untracked_ranges(&self) -> impl Iterator<Item = RangeId> {
+        let change_id = self.extension.last_untracked_change_id;
+        let epochs = self.epochs.values().take_while(move |_| change_id > 0);
+        epochs.filter(move |epoch| epoch.last_change_id < change_id).map(|epoch| epoch.range)
+    }
+
+    /// Queues a verification for each range of [`Self::iter_untracked_ranges`], if a drain waits for them.
+    pub(super) fn queue_untracked_move_exclusions(&mut self) {
+        if self.iter_draining_nodes().next().is_some() {
+            for range in self.iter_untracked_ranges().collect::<Vec<_>>() {
+                self.queued.entry(range).or_default().needs_verification = true;
+            }
+        }
+    }
+
+    /// Returns an upper bound on the change IDs of the planned and abandoned moves of `range`.
+    pub(super) fn get_max_move_id(&self, range: RangeId) -> u64 {
+        if self.get_cluster_version() < ClusterVersion::V4 {
+            return self.last_change_id;
+        }
+        let planned = self.planned.get(&range);
+        let planned = planned.filter(|planned| matches!(planned.change, Change::Move { .. }));
+        let abandoned = self.extension.abandoned_moves.get(&range);
+        (self.extension.last_untracked_change_id)
+            .max(planned.map_or(0, |planned| planned.id))
+            .max(abandoned.map_or(0, |moves| moves.last_change_id))
     }
 
     /// Forgets the abandoned moves of `range` if its latest epoch excludes them, or all parts of its split are recorded.

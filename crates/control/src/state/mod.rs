@@ -109,6 +109,8 @@ struct ConfigExtension {
     abandoned_moves: BTreeMap<RangeId, AbandonedMoves>,
     /// Since version 4. The nodes that have had no room for each range since its last move.
     refusing_nodes: BTreeMap<RangeId, BTreeSet<NodeId>>,
+    /// Since version 4. The last change ID that was approved below that version, which keeps no abandoned moves.
+    last_untracked_change_id: u64,
 }
 
 impl ConfigState {
@@ -234,6 +236,10 @@ impl ConfigState {
             ConfigCommand::AddNode(info) => self.add_node(info)?,
             ConfigCommand::SetNodeState { node, state } => self.set_node_state(*node, *state)?,
             ConfigCommand::RaiseClusterVersion(version) => self.raise_cluster_version(*version),
+            ConfigCommand::RaiseVersionAndTrackMoves(version) => {
+                self.record_untracked_changes();
+                self.raise_cluster_version(*version)
+            }
             ConfigCommand::Ticketed(ticket, command) => self.apply_once(*ticket, command)?,
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! Changes to the node list.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -61,7 +62,7 @@ impl ConfigState {
             self.check_remaining_nodes(node)?;
         }
         if state == NodeState::Removed {
-            self.check_no_replicas(node)?;
+            self.check_no_replicas(node, old_state)?;
         }
         match state {
             NodeState::Active => self.placement.activate_node(&info, self.get_cluster_version()),
@@ -71,19 +72,32 @@ impl ConfigState {
         if old_state != NodeState::Lost {
             Arc::make_mut(&mut self.directory).set_node(NodeEntry { info, state });
         }
+        if state == NodeState::Draining {
+            self.queue_untracked_move_exclusions();
+        }
         Ok(())
     }
 
     /// Counts each node's replicas, those that a planned move creates included. For a node that is not active, those of
-    /// abandoned moves count too, so that its drain waits for them.
+    /// abandoned moves count too, so that its drain waits for them. For a draining node, so does each range that may have
+    /// abandoned a move below version 4.
     pub(super) fn count_replicas(&self) -> BTreeMap<NodeId, u32> {
         let members = self.epochs.values().flat_map(|epoch| &epoch.members);
         let count_members = || count_occurrences(members.map(|member| member.node));
         let mut counts = self.member_counts.get_or_build(count_members).clone();
         let targets = self.iter_learners().chain(self.iter_leaving_targets().map(|(_, node)| node));
         targets.for_each(|node| *counts.entry(node).or_default() += 1);
+        let untracked_count = LazyCell::new(|| self.iter_untracked_ranges().count() as u32);
+        for node in self.iter_draining_nodes() {
+            *counts.entry(node).or_default() += *untracked_count;
+        }
         counts.retain(|_, count| *count > 0);
         counts
+    }
+
+    pub(super) fn iter_draining_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let entries = self.directory.iter_nodes();
+        entries.filter(|entry| entry.state == NodeState::Draining).map(|entry| entry.info.id)
     }
 
     /// Iterates over the nodes that planned moves add, once per move.
@@ -108,9 +122,11 @@ impl ConfigState {
         Ok(())
     }
 
-    fn check_no_replicas(&self, node: NodeId) -> Result<(), Rejection> {
+    fn check_no_replicas(&self, node: NodeId, state: NodeState) -> Result<(), Rejection> {
         let abandoned = self.iter_abandoned_targets().filter(|&(_, target)| target == node);
-        match self.count_replicas().remove(&node).unwrap_or_else(|| abandoned.count() as u32) {
+        let untracked = self.iter_untracked_ranges().take_while(|_| state == NodeState::Active);
+        let count_moves = || (abandoned.count() + untracked.count()) as u32;
+        match self.count_replicas().remove(&node).unwrap_or_else(count_moves) {
             0 => Ok(()),
             replica_count => Err(Rejection::NodeHasReplicas { node, replica_count }),
         }

@@ -20,6 +20,14 @@ impl ConfigState {
             ConfigQuery::RangePage(start) => {
                 ConfigAnswer::Ranges(self.list_epochs(start.clone(), RANGES_PER_PAGE))
             }
+            ConfigQuery::RangePageWithMoves(start) => {
+                let epochs = self.list_epochs(start.clone(), RANGES_PER_PAGE).into_iter();
+                let add_move_id = |epoch: Epoch| {
+                    let move_id = self.get_max_move_id(epoch.range);
+                    (epoch, move_id)
+                };
+                ConfigAnswer::RangesWithMoves(epochs.map(add_move_id).collect())
+            }
             ConfigQuery::History(key) => ConfigAnswer::Epochs(self.get_chain(key)),
             ConfigQuery::Events(count) => {
                 ConfigAnswer::Epochs(self.history.get_latest_epochs(*count as usize))

@@ -55,6 +55,53 @@ fn abandoned_move_that_is_recorded_during_the_drain_of_its_target_is_reversed() 
 }
 
 #[test]
+fn target_of_a_move_that_was_abandoned_below_version_4_is_removed_only_after_a_later_change() {
+    for is_drained_before_rise in [false, true] {
+        let mut cluster = create_cluster_with_moves(ClusterVersion::V3);
+        abandon_changes(&mut cluster);
+        if is_drained_before_rise {
+            cluster.set_node_state(6, NodeState::Draining).unwrap();
+        }
+        let rise = ConfigCommand::RaiseVersionAndTrackMoves(ClusterVersion::V4);
+        cluster.execute_command(rise).unwrap();
+        cluster.state = ConfigState::decode(&cluster.state.encode()).unwrap();
+        cluster.set_node_state(6, NodeState::Removed).unwrap_err();
+        cluster.set_node_state(6, NodeState::Draining).unwrap();
+        cluster.set_node_state(6, NodeState::Removed).unwrap_err();
+        cluster.finish_changes();
+        assert_eq!(cluster.moved_count, 0);
+        cluster.set_node_state(6, NodeState::Removed).unwrap();
+    }
+}
+
+#[test]
+fn move_id_bound_covers_planned_abandoned_and_untracked_moves() {
+    let count_possible_moves = |cluster: &Cluster| match cluster
+        .state
+        .query(&ConfigQuery::RangePageWithMoves(Default::default()))
+    {
+        ConfigAnswer::RangesWithMoves(page) => {
+            page.iter().filter(|(epoch, move_id)| *move_id > epoch.last_change_id).count()
+        }
+        answer => panic!("unexpected answer {answer:?}"),
+    };
+    for version in [ClusterVersion::V3, ClusterVersion::V4] {
+        let mut cluster = create_cluster_with_moves(version);
+        let planned = cluster.state.iter_planned_changes();
+        let move_count = planned.filter(|(_, epoch)| epoch.range != RangeId::CONFIGURATION).count();
+        let expected_count = if version == ClusterVersion::V4 { move_count } else { 8 };
+        assert_eq!(count_possible_moves(&cluster), expected_count);
+        abandon_changes(&mut cluster);
+        let rise = ConfigCommand::RaiseVersionAndTrackMoves(ClusterVersion::V4);
+        cluster.execute_command(rise).unwrap();
+        assert_eq!(count_possible_moves(&cluster), expected_count);
+        cluster.set_node_state(6, NodeState::Draining).unwrap();
+        cluster.finish_changes();
+        assert_eq!(count_possible_moves(&cluster), 0);
+    }
+}
+
+#[test]
 fn cluster_version_3_stores_no_abandoned_move() {
     let mut cluster = create_cluster_with_moves(ClusterVersion::V3);
     abandon_changes(&mut cluster);

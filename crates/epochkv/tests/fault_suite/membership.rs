@@ -3,6 +3,7 @@
 use std::process::Stdio;
 
 use epochkv_consensus::NodeId;
+use futures::future::join_all;
 
 use crate::common;
 use crate::directories::{DirectoryCopy, check_no_answers};
@@ -17,6 +18,29 @@ async fn run_cluster_command(cluster: &TestCluster, subcommand: &str, node: Node
     let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
     println!("cluster {subcommand} {node}: {}", String::from_utf8_lossy(&output.stderr));
     output.status.success()
+}
+
+/// Runs `epochkv cluster` with `arguments`, and returns its standard output and error.
+async fn read_cluster_command(cluster: &TestCluster, arguments: &[&str]) -> String {
+    let mut command = common::create_client_command(cluster);
+    command.arg("cluster").args(arguments).stdin(Stdio::null());
+    let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+/// Waits until `confirm-disks` lists exactly `nodes`, and confirms that none of them was restored.
+async fn confirm_disks(cluster: &TestCluster, nodes: &str) {
+    let mut output = String::new();
+    common::wait_until("confirm-disks lists the nodes", async || {
+        output = read_cluster_command(cluster, &["confirm-disks"]).await;
+        output.contains(&format!("node {nodes} are unverified"))
+    })
+    .await;
+    let listing = output.split_whitespace().skip_while(|&word| word != "--listing").nth(1).unwrap();
+    // The kill may have torn a frame.
+    let arguments =
+        ["confirm-disks", "--listing", listing, "--none-restored", "--accept-dropped-frames"];
+    println!("cluster confirm-disks: {}", read_cluster_command(cluster, &arguments).await);
 }
 
 /// Waits until no range, and not the configuration log, has a replica on `node`.
@@ -86,8 +110,19 @@ async fn rebooted_majority_serves_once_the_others_are_declared_lost(protocol: Pr
     cluster.start_nodes(survivors).await.unwrap();
     check_no_answers(&cluster, &load, survivors).await;
 
-    // The first command cannot reach the configuration log, which also waits for the second node.
-    assert!(!run_cluster_command(&cluster, "declare-lost", lost[0]).await);
+    // The commands cannot reach the configuration log, whose lost members may have known of a later epoch.
+    let declare_lost = |&node| run_cluster_command(&cluster, "declare-lost", node);
+    assert_eq!(join_all(lost.iter().map(declare_lost)).await, [false; 2]);
+    common::wait_until("a sealer of the configuration log awaits a confirmation", async || {
+        let get_count = |&node| cluster.get_event_count(node, "closing_awaits_confirmation");
+        join_all(survivors.iter().map(get_count)).await.iter().any(|&count| count > 0)
+    })
+    .await;
+    common::wait_until("the status reports the unverified disks", async || {
+        read_cluster_command(&cluster, &["status"]).await.contains("unverified-disks")
+    })
+    .await;
+    confirm_disks(&cluster, "3, 4, 5").await;
     for &node in lost.iter().rev() {
         common::wait_until(&format!("node {node} is recorded as lost"), async || {
             run_cluster_command(&cluster, "declare-lost", node).await

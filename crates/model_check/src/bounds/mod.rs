@@ -4,7 +4,9 @@ mod cutover;
 mod openings;
 mod streams;
 
-use epochkv_consensus::{DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, Timestamp};
+use epochkv_consensus::{
+    DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, RangeId, SwitchMessage, Timestamp,
+};
 
 use crate::choice::{check_choice, select_switch_route};
 use crate::host::Command;
@@ -68,9 +70,17 @@ impl Bound {
             ProtocolKind::Timestamp { proposers } => proposers,
             ProtocolKind::Dependency => MemberSet::default(),
         });
-        let (setup, slow_openers) = Default::default();
-        let scenario =
-            Scenario { protocol, scripts, setup, slow_openers, interchangeable, select_route };
+        let (range, (lost_members, setup, slow_openers)) = (RangeId(1), Default::default());
+        let scenario = Scenario {
+            range,
+            protocol,
+            lost_members,
+            scripts,
+            setup,
+            slow_openers,
+            interchangeable,
+            select_route,
+        };
         Self { name, method, scenario }
     }
 
@@ -91,6 +101,15 @@ impl Bound {
         scenario.interchangeable.remove(ORIGIN);
         scenario.setup.push((ORIGIN, Input::RequestLease, (ORIGIN..ORIGIN + 3).collect()));
         self
+    }
+
+    /// Makes the epoch one of the configuration log, whose last two members are declared lost.
+    fn with_lost_configuration_members(mut self) -> Self {
+        let scenario = &mut self.scenario;
+        (scenario.range, scenario.protocol) = (RangeId::CONFIGURATION, MULTI_PAXOS);
+        scenario.lost_members = MemberSet::from_iter([3, 4]);
+        scenario.select_route = select_partitioned_switch_route;
+        self.without_symmetry()
     }
 
     /// Makes no members interchangeable, for a network that treats them differently.
@@ -313,6 +332,7 @@ fn list_choice_bounds() -> Vec<Bound> {
         build_bound("choice-2-lease", &[0, 1], &[]).with_lease(),
         build_bound("choice-2-restart", &[0, 1], &[(2, restart.clone())]),
         build_bound("choice-2-rollback", &[0, 1], &rollback),
+        build_bound("choice-2-lost-members", &[0, 3], &rollback).with_lost_configuration_members(),
         build_bound("choice-2-empty-disk", &[0, 1], &[(2, Input::Restart(DiskTrust::Unusable))]),
         build_bound("choice-sealer-restart", &[0], &[(0, restart), (0, Input::StartSwitch)]),
     ]
@@ -330,6 +350,20 @@ fn build_writes(origins: &[MemberIndex]) -> Script {
 fn add_read(mut scripts: Script, reader: MemberIndex) -> Script {
     scripts.push((reader, Input::Read));
     scripts
+}
+
+/// The ballots of member 3 reach members 2 to 4, and those of member 0 all but member 3.
+fn select_partitioned_switch_route(receiver: MemberIndex, input: &Input) -> Route {
+    let Input::Message(Message::Switch(
+        SwitchMessage::Seal(ballot) | SwitchMessage::Close { ballot, .. },
+    )) = input
+    else {
+        return select_switch_route(receiver, input);
+    };
+    match (ballot.member, receiver) {
+        (3, 0 | 1) | (0, 3) => Route::Dropped,
+        _ => select_switch_route(receiver, input),
+    }
 }
 
 /// Ordered links that carry everything but a switch.

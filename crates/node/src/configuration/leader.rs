@@ -2,7 +2,7 @@
 //! cluster version.
 
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::{ConfigCommand, NodeState};
+use epochkv_control::{ClusterVersion, ConfigCommand, NodeState};
 use rustc_hash::FxHashMap;
 
 use super::relay::send_to_node;
@@ -40,8 +40,12 @@ impl ConfigurationLeader {
         context: &NodeContext,
     ) -> Option<DueEntry> {
         let (state, version) = (find_local_state(ranges)?, context.get_cluster_version());
-        let rise = (state.get_cluster_version() < version)
-            .then_some(ConfigCommand::RaiseClusterVersion(version));
+        let rise = (state.get_cluster_version() < version).then_some(
+            match version >= ClusterVersion::V4 {
+                true => ConfigCommand::RaiseVersionAndTrackMoves(version),
+                false => ConfigCommand::RaiseClusterVersion(version),
+            },
+        );
         let has_work = has_waiting_commands || rise.is_some() || state.has_plannable_work();
         let log = ranges.find(RangeId::CONFIGURATION)?.replica.get_log();
         let is_backlogged = log.get_unexecuted_count() >= MAX_UNEXECUTED_COUNT;

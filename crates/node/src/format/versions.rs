@@ -247,6 +247,7 @@ impl VersionedContent for Request {
                 | ConfigQuery::Events(_),
             ) => V1,
             Self::Query(ConfigQuery::RangePage(_)) => V2,
+            Self::Query(ConfigQuery::RangePageWithMoves(_)) => ClusterVersion::V4,
         }
     }
 }
@@ -259,6 +260,7 @@ impl VersionedContent for Response {
             Self::Write(result) => result.status.get_min_version(),
             Self::Query(answer) => match **answer {
                 ConfigAnswer::Summary(_) | ConfigAnswer::Ranges(_) | ConfigAnswer::Epochs(_) => V1,
+                ConfigAnswer::RangesWithMoves(_) => ClusterVersion::V4,
             },
             Self::Get(_)
             | Self::Scan(_)
@@ -338,6 +340,7 @@ impl VersionedContent for ConfigCommand {
             Self::RaiseClusterVersion(version) => V2.max(*version),
             Self::Ticketed(..) => ClusterVersion::V3,
             Self::AbandonRefusedMove { .. } => ClusterVersion::V4,
+            Self::RaiseVersionAndTrackMoves(version) => ClusterVersion::V4.max(*version),
         }
     }
 }

@@ -1,45 +1,70 @@
-//! The operator's response to a configuration log that waits for `cluster confirm-disks`.
+//! The operator's response to a range that waits for `cluster confirm-disks`, because the configuration log cannot show
+//! that its epoch is the latest.
 
-use epochkv_consensus::{DiskTrust, RangeId};
+use epochkv_consensus::{DiskTrust, Epoch, RangeId};
 use epochkv_node::{ReplicaState, ReplicaStatus};
 
 use super::damage::Damage;
+use crate::machine::get_machine_index;
 use crate::simulation::Simulation;
 
 /// The time from the end of the faults until the confirmation. The operator looks for an undecidable closing first.
 const CONFIRMATION_DELAY_US: u64 = 16_000_000;
 
 impl Simulation {
-    /// Confirms the unverified members of the configuration log with the true answer, if the log is sealed and a
-    /// sealer has counted `closing_awaits_confirmation`. That sealer's own disk may be trusted.
+    /// Confirms with the true answer each disk that has a sealed and unverified replica in an epoch for which
+    /// [`Self::awaits_confirmation`] holds.
     pub fn confirm_configuration_disks(&mut self) {
         if self.faults.is_running || self.get_time_us() < self.faults.end_us + CONFIRMATION_DELAY_US
         {
             return;
         }
         let is_stalled = |status: &ReplicaStatus| {
-            status.epoch.range == RangeId::CONFIGURATION
-                && status.state == ReplicaState::Sealed
-                && status.trust == DiskTrust::Unverified
+            status.state == ReplicaState::Sealed && status.trust == DiskTrust::Unverified
         };
-        let stalled = self.list_machines(|machine| machine.statuses.iter().any(is_stalled));
-        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        if stalled.is_empty()
-            || !processes.any(|process| {
-                process.node.get_status().counters.contains_key("closing_awaits_confirmation")
-            })
-        {
-            return;
+        let mut stalled = Vec::new();
+        for (index, machine) in self.machines.iter().enumerate() {
+            let mut statuses = machine.statuses.iter().filter(|status| is_stalled(status));
+            let status = statuses.find(|status| self.awaits_confirmation(&status.epoch));
+            stalled.extend(status.map(|status| (index, status.epoch.clone())));
         }
-        for index in stalled {
+        for (index, epoch) in stalled {
             let is_restored = self.faults.damaged.get(&index) == Some(&Damage::Rollback);
             // The observation of a node with an unsynced batch may precede the last confirmation.
             if let Some(process) = &mut self.machines[index].process
-                && process.node.get_replica_statuses().iter().any(is_stalled)
+                && (process.node.get_replica_statuses().iter())
+                    .any(|status| status.epoch == epoch && is_stalled(status))
             {
                 process.node.confirm_directory(process.boot, is_restored).expect("the boot runs");
                 self.count_event(index, "sim_configuration_disk_confirmed");
             }
         }
+    }
+
+    /// Returns whether the members' statuses show the documented stall of `epoch`: a member is unusable or lost now, no
+    /// majority is trusted, and a running sealer has counted the wait. That sealer's own disk may be trusted.
+    fn awaits_confirmation(&self, epoch: &Epoch) -> bool {
+        let counter = match epoch.range {
+            RangeId::CONFIGURATION => "closing_awaits_confirmation",
+            _ => "closing_awaits_unrecorded_move",
+        };
+        let machines = epoch.members.iter().map(|m| &self.machines[get_machine_index(m.node)]);
+        // A quarantined member also answers from a later epoch, which may be that of a part of a split.
+        let is_unusable = |status: &ReplicaStatus| {
+            let ranges = [status.epoch.range, epoch.range];
+            status.trust == DiskTrust::Unusable
+                && match ranges.contains(&RangeId::CONFIGURATION) {
+                    true => ranges[0] == ranges[1],
+                    false => status.epoch.interval.overlaps(&epoch.interval),
+                }
+        };
+        let is_trusted =
+            |status: &ReplicaStatus| status.epoch == *epoch && status.trust == DiskTrust::Trusted;
+        let (remaining, lost): (Vec<_>, Vec<_>) = machines.partition(|machine| machine.is_member());
+        let mut statuses = remaining.iter().flat_map(|machine| &machine.statuses);
+        let mut processes = remaining.iter().filter_map(|machine| machine.process.as_ref());
+        statuses.clone().filter(|status| is_trusted(status)).count() < epoch.get_quorum_size()
+            && (!lost.is_empty() || statuses.any(is_unusable))
+            && processes.any(|process| process.node.get_status().counters.contains_key(counter))
     }
 }

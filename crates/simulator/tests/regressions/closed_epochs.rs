@@ -43,7 +43,8 @@ fn lost_former_member_does_not_complete_a_ballot_of_an_epoch_that_the_directory_
     assert_ne!(counters.get_count("closing_of_recorded_epoch_refused"), 0);
 }
 
-/// Node 5 or 7 replaces node 2 in the configuration log, which cannot be asked about its own epoch.
+/// Node 5 or 7 replaces node 2 in the configuration log, which cannot be asked about its own epoch. The operator confirms
+/// the restored disk as intact, so only the directory prevents a second closing.
 #[test]
 fn lost_former_member_does_not_complete_a_ballot_of_a_closed_epoch_of_the_configuration_log() {
     let script = [
@@ -53,6 +54,7 @@ fn lost_former_member_does_not_complete_a_ballot_of_a_closed_epoch_of_the_config
         inject_fault(15_000, &[4, 6], NodeFault::Kill, 100),
         inject_fault(17_500, &[5, 7], NodeFault::Kill, 20_000),
         cut_links(15_000, &[1, 3], &[1, 3], 10_000),
+        create_script(24_000, Action::ConfirmDisk(NodeId(1))),
     ];
     let counters = assert_passes(Scenario {
         replica_count: 3,
@@ -125,10 +127,8 @@ fn emptied_member_does_not_complete_a_ballot_of_an_epoch_before_its_move() {
     assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
 }
 
-/// An open bug. Node 4 replaces node 2 and stops, and the operator declares node 2 lost at nodes 1 and 3. See
-/// `journal/bug-closed-epoch-closed-again.md`.
+/// Node 4 replaces node 2 and stops, and the operator declares node 2 lost at nodes 1 and 3.
 #[test]
-#[should_panic(expected = "two epochs have the same number")]
 fn lost_former_member_does_not_complete_a_ballot_while_no_running_node_knows_of_the_move() {
     let script = [
         create_move_script(1, 3, 2),
@@ -136,12 +136,13 @@ fn lost_former_member_does_not_complete_a_ballot_while_no_running_node_knows_of_
         inject_fault(15_000, &[4], NodeFault::Kill, 20_000),
         [1, 3].map(|node| create_script(20_000, Action::Fence(NodeId(node), NodeId(2)))).concat(),
     ];
-    assert_passes(Scenario {
+    let counters = assert_passes(Scenario {
         replica_count: 3,
         machine_regions: vec![0, 1, 2, 1],
         initial_node_count: 3,
         ..create_idle_scenario(LEADER, &script)
     });
+    assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
 }
 
 /// The keys move from node 4 to node 7, and their members are cut off before the configuration log records that. Node 7
@@ -175,10 +176,9 @@ fn quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_an_unrecorde
     assert_ne!(assert_passes(scenario).get_count("closing_of_closed_epoch_refused"), 0);
 }
 
-/// An open bug. See `journal/bug-closed-epoch-closed-again.md`.
 #[test]
-#[should_panic(expected = "two epochs have the same number")]
 fn emptied_member_does_not_complete_a_ballot_of_an_epoch_before_an_unrecorded_move() {
     let faults = inject_fault(17_000, &[5], NodeFault::Wipe, 1_000);
-    assert_passes(create_unrecorded_move_scenario(faults));
+    let counters = assert_passes(create_unrecorded_move_scenario(faults));
+    assert_ne!(counters.get_count("closing_awaits_unrecorded_move"), 0);
 }

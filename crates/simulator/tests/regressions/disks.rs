@@ -163,19 +163,23 @@ fn confirmation_of_a_disk_outlasts_its_catch_up() {
     assert_last_request_is_answered(Scenario { duration_us: 20_000_000, ..scenario });
 }
 
-/// The backoffs have saturated, so only node 1 starts ballots.
+/// The keys are on nodes 6 to 10. The backoffs have saturated, so only node 6 starts ballots.
 #[test]
 fn sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others() {
     let fence_nodes =
         |(node, lost)| create_script(30_000, Action::Fence(NodeId(node), NodeId(lost)));
     let script = [
-        inject_fault(START_MS, &[1, 2, 3], NodeFault::PowerLoss, 100),
-        inject_fault(START_MS, &[4, 5], NodeFault::PowerLoss, 50_000),
-        [(2, 4), (2, 5), (3, 4), (3, 5)].map(fence_nodes).concat(),
-        send_reads(40_000..40_020, 2),
-        [4, 5].map(|node| create_script(50_000, Action::DeclareLost(NodeId(node)))).concat(),
+        inject_fault(START_MS, &[6, 7, 8], NodeFault::PowerLoss, 100),
+        inject_fault(START_MS, &[9, 10], NodeFault::PowerLoss, 50_000),
+        [(7, 9), (7, 10), (8, 9), (8, 10)].map(fence_nodes).concat(),
+        send_reads(40_000..40_020, 7),
+        [9, 10].map(|node| create_script(50_000, Action::DeclareLost(NodeId(node)))).concat(),
     ];
-    assert_last_request_is_answered(create_idle_scenario(pin_leader_to_node_1(), &script));
+    assert_last_request_is_answered(Scenario {
+        machine_regions: (0..10).map(|index| index % 5).collect(),
+        initial_node_count: 10,
+        ..create_idle_scenario(pin_leader_to_node_1(), &script)
+    });
 }
 
 #[test]

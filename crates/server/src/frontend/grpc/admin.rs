@@ -137,6 +137,7 @@ impl Admin for AdminService {
             epochkv_node::Response::Query(answer) => {
                 let entry_count = match &*answer {
                     ConfigAnswer::Ranges(ranges) => ranges.len(),
+                    ConfigAnswer::RangesWithMoves(ranges) => ranges.len(),
                     ConfigAnswer::Epochs(entries) => entries.len(),
                     ConfigAnswer::Summary(summary) => summary.nodes.len(),
                 };
