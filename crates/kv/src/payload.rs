@@ -107,7 +107,7 @@ fn encode_restored_record(record: &RestoredRecord, output: &mut Vec<u8>) {
         RestoredRecord::Request { request_id, fingerprint, result } => {
             output.push(RESTORE_REQUEST);
             EncodedId::write(request_id, output);
-            RequestRecord::write(0, *fingerprint, result, output);
+            RequestRecord::write(0, None, *fingerprint, result, output);
         }
         RestoredRecord::ExpiryFloor(floor_s) => {
             output.push(RESTORE_EXPIRY_FLOOR);
@@ -136,6 +136,8 @@ pub(crate) struct CommandView<'a> {
     pub id: EncodedId<'a>,
     operation_bytes: &'a [u8],
     pub operation: OperationView<'a>,
+    /// Whether its record may have a [`RequestRecord::first_use_s`]. It is no part of the payload.
+    pub keeps_first_use: bool,
 }
 
 pub(crate) enum OperationView<'a> {
@@ -179,7 +181,13 @@ impl<'a> CommandView<'a> {
         let id = EncodedId::read(&mut reader)?;
         let operation_bytes = reader.0;
         let operation = read_operation(&mut reader)?;
-        reader.0.is_empty().then_some(Self { key, id, operation_bytes, operation })
+        reader.0.is_empty().then_some(Self {
+            key,
+            id,
+            operation_bytes,
+            operation,
+            keeps_first_use: false,
+        })
     }
 
     /// Returns the hash that tells a duplicate from another operation with the same request ID.

@@ -11,6 +11,8 @@ const STATUS_MASK: u8 = 0x0f;
 const WAS_PRESENT_FLAG: u8 = 0x10;
 const COUNTER_FLAG: u8 = 0x20;
 const PREVIOUS_VALUE_FLAG: u8 = 0x40;
+/// Since cluster version 4.
+const FIRST_USE_FLAG: u8 = 0x80;
 
 /// The statuses by their stored code.
 const STATUSES: [WriteStatus; 9] = [
@@ -86,6 +88,8 @@ impl<'a> KeyRecord<'a> {
 pub(crate) struct RequestRecord<'a> {
     pub fingerprint: u64,
     pub status: WriteStatus,
+    /// The Unix second of the request, if its horizon was far ahead of that.
+    pub first_use_s: Option<u32>,
     version: u64,
     was_present: bool,
     counter: Option<i64>,
@@ -93,11 +97,18 @@ pub(crate) struct RequestRecord<'a> {
 }
 
 impl<'a> RequestRecord<'a> {
-    pub fn write(stamp_s: u32, fingerprint: u64, result: &WriteResult, output: &mut impl Writer) {
+    pub fn write(
+        stamp_s: u32,
+        first_use_s: Option<u32>,
+        fingerprint: u64,
+        result: &WriteResult,
+        output: &mut impl Writer,
+    ) {
         let code = STATUSES.iter().position(|&status| status == result.status);
         let tag = code.expect("STATUSES lists every status") as u8
             | select_flag(result.was_present, WAS_PRESENT_FLAG)
             | select_flag(result.counter.is_some(), COUNTER_FLAG)
+            | select_flag(first_use_s.is_some(), FIRST_USE_FLAG)
             | select_flag(result.previous_value.is_some(), PREVIOUS_VALUE_FLAG);
         output.write_slice(&stamp_s.to_le_bytes());
         output.write_slice(&fingerprint.to_le_bytes());
@@ -105,6 +116,9 @@ impl<'a> RequestRecord<'a> {
         output.write_varint(result.version);
         if let Some(counter) = result.counter {
             output.write_signed(counter);
+        }
+        if let Some(first_use_s) = first_use_s {
+            output.write_slice(&first_use_s.to_le_bytes());
         }
         if let Some(value) = &result.previous_value {
             output.write_slice(value);
@@ -122,6 +136,7 @@ impl<'a> RequestRecord<'a> {
             version: reader.read_varint()?,
             was_present: tag & WAS_PRESENT_FLAG != 0,
             counter: reader.read_signed_if(tag & COUNTER_FLAG != 0)?,
+            first_use_s: if tag & FIRST_USE_FLAG == 0 { None } else { Some(reader.read_u32()?) },
             previous_value: (tag & PREVIOUS_VALUE_FLAG != 0).then_some(reader.0),
         })
     }

@@ -4,8 +4,8 @@ mod timed_commands;
 
 use epochkv_kv::WriteStatus::{Applied, Cancelled, ConditionFailed, IdExpired};
 use epochkv_kv::{
-    Command, IdExemptions, IdSelection, Operation, RemovalStep, SelectionQuery, Store, WriteStatus,
-    encode_command,
+    Command, ExpiryChange, IdExemptions, IdSelection, Operation, RemovalStep, SelectionQuery,
+    Store, WriteStatus, encode_command,
 };
 use epochkv_types::KeyInterval;
 use timed_commands::*;
@@ -331,4 +331,51 @@ fn removals_of_permanent_ids_under_many_prefixes_expire_no_unused_id() {
     for index in 0..100 {
         assert_eq!(resolve_id(&mut store, &format!("{index:03}x"), "booking"), Cancelled);
     }
+}
+
+/// The horizon is a year ahead of the expiry time.
+#[test]
+fn age_counts_from_the_first_use_and_from_the_horizon_whichever_is_later() {
+    let horizon_s = NOW_S + YEAR_S;
+    let mut store = Store::create_first(horizon_s);
+    let change = ExpiryChange::Realign { now_s: NOW_S, start_s: NOW_S, unreached_s: None };
+    store.request_expiry_change(Some(change), horizon_s);
+    close_epoch(&mut store, horizon_s);
+    let increment_at = |store: &mut Store, id: &str, elapsed_s: u32, time_s: u32| {
+        let command = Command {
+            key: "counter".into(),
+            request_id: id.to_owned().into(),
+            operation: INCREMENT,
+        };
+        let mut payload = Vec::new();
+        encode_command(&command, &mut payload);
+        store
+            .apply_with_first_use(&payload, horizon_s + elapsed_s, time_s, &mut |_| {})
+            .unwrap()
+            .status
+    };
+    let long_lived = create_id(NOW_S, 86_400);
+    let writes = [
+        ("old", 0, NOW_S),
+        (&long_lived, 0, NOW_S),
+        ("idle-range", 0, NOW_S + 100),
+        ("slow-clocks", 100, NOW_S),
+    ];
+    for (id, elapsed_s, time_s) in writes {
+        increment_at(&mut store, id, elapsed_s, time_s);
+    }
+    let selection = select_prefix("", NOW_S + 50);
+    let [exemptions, after_slow_clocks] = [NOW_S + 100, horizon_s + 100]
+        .map(|time_s| IdExemptions { time_s: Some(time_s), ..IdExemptions::default() });
+    assert_eq!(store.measure_selection(&selection, exemptions).record_count, 2);
+    assert_eq!(store.measure_selection(&selection, after_slow_clocks).record_count, 0);
+    execute_step(&mut store, RemovalStep::RaiseStampFloor(NOW_S + 50));
+    close_epoch(&mut store, horizon_s);
+    increment_at(&mut store, "after-the-floor", 0, NOW_S);
+    execute_step(&mut store, RemovalStep::ReplaceWithFingerprints(selection, exemptions));
+    store = copy_store(&store);
+    close_epoch(&mut store, horizon_s);
+    assert_eq!(count_records(&store), 3);
+    let statuses = writes.map(|(id, ..)| increment_at(&mut store, id, 100, NOW_S + 100));
+    assert_eq!(statuses, [IdExpired, IdExpired, Applied, Applied]);
 }

@@ -18,6 +18,8 @@ const HORIZON_KIND: u8 = 1;
 const TIMED_COMMAND_KIND: u8 = 2;
 /// The first byte of a payload since cluster version 2: a new horizon, and an optional [`ExpiryChange`].
 const EXPIRY_KIND: u8 = 3;
+/// The first byte of a payload since cluster version 4: like [`TIMED_COMMAND_KIND`], for [`Store::apply_with_first_use`].
+const FIRST_USE_COMMAND_KIND: u8 = 4;
 
 /// Up to this size, the copy of an encoded command costs less than an allocation of its own and one for its first clone.
 const MAX_COPIED_COMMAND_SIZE: usize = 512;
@@ -82,7 +84,11 @@ pub(crate) fn encode_write(command: &Command, time_s: u32, version: ClusterVersi
     }
     let encode_payload = |payload: &mut Vec<u8>| {
         if version >= ClusterVersion::V2 {
-            payload.push(TIMED_COMMAND_KIND);
+            payload.push(if version >= ClusterVersion::V4 {
+                FIRST_USE_COMMAND_KIND
+            } else {
+                TIMED_COMMAND_KIND
+            });
             payload.extend_from_slice(&time_s.to_le_bytes());
         } else {
             payload.push(COMMAND_KIND);
@@ -124,9 +130,8 @@ pub(crate) fn encode_horizon(
 /// Returns the encoded command, unless `instance` only advances the horizon.
 pub(crate) fn find_command(instance: &Instance) -> Option<&[u8]> {
     match &instance.proposal.payload[..] {
-        [COMMAND_KIND, command @ ..] | [TIMED_COMMAND_KIND, _, _, _, _, command @ ..] => {
-            Some(command)
-        }
+        [COMMAND_KIND, command @ ..]
+        | [TIMED_COMMAND_KIND | FIRST_USE_COMMAND_KIND, _, _, _, _, command @ ..] => Some(command),
         _ => None,
     }
 }
@@ -165,12 +170,20 @@ impl StateMachine {
                     decode_exact(entry).map_err(PayloadError::Configuration)?;
                 Outcome::Configuration(state.apply(&commands, wall_ms))
             }
-            (Some((&TIMED_COMMAND_KIND, timed)), Contents::Keys(store)) => {
+            (
+                Some((&kind @ (TIMED_COMMAND_KIND | FIRST_USE_COMMAND_KIND), timed)),
+                Contents::Keys(store),
+            ) => {
                 let (time, command) = timed
                     .split_first_chunk()
                     .ok_or(epochkv_kv::DecodeError::Malformed("command time"))?;
-                let time_s = Some(u32::from_le_bytes(*time));
-                Outcome::Write(store.apply_with_changes(command, horizon_s, time_s, push_change)?)
+                let time_s = u32::from_le_bytes(*time);
+                Outcome::Write(match kind {
+                    TIMED_COMMAND_KIND => {
+                        store.apply_with_changes(command, horizon_s, Some(time_s), push_change)?
+                    }
+                    _ => store.apply_with_first_use(command, horizon_s, time_s, push_change)?,
+                })
             }
             (Some((&EXPIRY_KIND, expiry)), Contents::Keys(store)) => {
                 let (horizon_s, change) = decode_exact(expiry).map_err(PayloadError::Horizon)?;

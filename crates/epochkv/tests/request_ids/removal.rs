@@ -100,6 +100,31 @@ async fn fast_clocks_remove_no_young_id_and_ids_from_the_future_are_removable() 
     assert_eq!(removed["permanent_id_count"], 0);
 }
 
+#[tokio::test]
+async fn removal_by_age_selects_ids_of_a_cluster_that_was_initialized_a_year_ahead() {
+    let cluster = TestCluster::start(1, &["clock_settling_ms=500"]).await;
+    cluster.local.wipe_nodes(&cluster.nodes).await.unwrap();
+    cluster.local.remove_markers().await.unwrap();
+    cluster.set_all_offsets(YEAR_S);
+    cluster.local.start_nodes(&cluster.nodes).await.unwrap();
+    let endpoints =
+        format!("--endpoints {}", cluster.local.load_cluster_file().unwrap().nodes[0].grpc);
+    let run_line = |line: &str| cluster.run_line(&format!("{line} {endpoints}"));
+    cluster.run_successfully(&format!("cluster init --replicas 1 {endpoints}"));
+    cluster.set_all_offsets(0);
+    let mut index = 0;
+    wait_until("an ID is old enough", async || {
+        index += 1;
+        run_line(&format!("add seats 1 --request-id booking-{index}"));
+        let output = run_line("request-id remove --all --older-than 1s --dry-run").1;
+        output["selected_id_count"].as_u64() > Some(0)
+    })
+    .await;
+    assert_eq!(run_line("request-id remove --all --older-than 1h").1["selected_id_count"], 0);
+    let output = run_line("request-id remove --all --older-than 1s").1;
+    assert!(output["selected_id_count"].as_u64() > Some(0), "{output}");
+}
+
 /// The paused node delays the command's survey, so the ranges are counted seconds after its start.
 #[tokio::test(flavor = "multi_thread")]
 async fn removal_keeps_the_ids_from_after_its_cutoff() {

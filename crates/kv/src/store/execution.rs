@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::Store;
+use super::id_removal::is_removable;
 use super::request_table::RequestSlot;
 use super::retention::RemovalByAge;
 use crate::codec::Scratch;
@@ -11,6 +12,9 @@ use crate::payload::{Addition, Change, CommandView, ConditionView, OperationView
 use crate::records::{KeyRecord, RequestRecord, parse_counter};
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{Command, DecodeError, WriteResult, WriteStatus, encode_command};
+
+/// A record has a separate first use if its horizon is further ahead of the command's time.
+const MAX_HORIZON_LEAD_S: u32 = 60;
 
 /// The state of a key after a command has changed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +63,21 @@ impl Store {
         Ok(self.execute_command(command, horizon_s, time_s, handle_change))
     }
 
+    /// Like [`Self::apply_with_changes`], since cluster version 4. If wrong clocks have left `horizon_s` far ahead of
+    /// `time_s`, a record keeps `time_s` too, from which a removal counts its age.
+    pub fn apply_with_first_use(
+        &mut self,
+        payload: &[u8],
+        horizon_s: u32,
+        time_s: u32,
+        handle_change: ChangeHandler,
+    ) -> Result<WriteResult, DecodeError> {
+        let mut command = CommandView::decode(payload).ok_or(DecodeError::Malformed("command"))?;
+        command.keeps_first_use =
+            time_s > 0 && horizon_s.saturating_sub(time_s) > MAX_HORIZON_LEAD_S;
+        Ok(self.execute_command(command, horizon_s, Some(time_s), handle_change))
+    }
+
     fn execute_command(
         &mut self,
         command: CommandView,
@@ -84,7 +103,7 @@ impl Store {
                 self.restore_key(position, command.key, record, handle_change)
             }
             OperationView::RestoreRequest { id, record } => {
-                let status = self.restore_request(*id, command.key, record, horizon_s, time_s);
+                let status = self.restore_request(*id, &command, record, horizon_s, time_s);
                 describe_state(status, self.keys.get_state(position))
             }
             &OperationView::RestoreFingerprints(fingerprints) => {
@@ -188,7 +207,7 @@ impl Store {
                 self.execute_change(command.key, change, position, horizon_s, handle_change)
             }
         };
-        self.store_result(&slot, fingerprint, &result, horizon_s, time_s);
+        self.store_result(&slot, fingerprint, &result, horizon_s, time_s, command.keeps_first_use);
         result
     }
 
@@ -199,6 +218,7 @@ impl Store {
         result: &WriteResult,
         horizon_s: u32,
         time_s: u32,
+        keeps_first_use: bool,
     ) {
         // An idle range's horizon is old, so a removal by age would take a young record. A later stamp only puts the
         // record into more deltas.
@@ -207,7 +227,9 @@ impl Store {
         let stamp_s =
             self.requests.removal.apply_stamp_floor(slot.get_id(), result.status, stamp_s);
         let mut record = Scratch::new();
-        RequestRecord::write(stamp_s, fingerprint, result, &mut record);
+        let first_use_s = (keeps_first_use && is_removable(slot.get_id(), || result.status))
+            .then(|| time_s.max(self.get_stamp_floor_s()));
+        RequestRecord::write(stamp_s, first_use_s, fingerprint, result, &mut record);
         self.requests.insert(slot, &record);
     }
 
@@ -271,12 +293,12 @@ impl Store {
     fn restore_request(
         &mut self,
         id: EncodedId,
-        key: &[u8],
+        command: &CommandView,
         record: &RequestRecord,
         horizon_s: u32,
         time_s: Option<u32>,
     ) -> WriteStatus {
-        let slot = self.requests.find_slot(id, key);
+        let slot = self.requests.find_slot(id, command.key);
         // Replicas differ in which expired records they still hold; the status must not.
         if !self.requests.retention.has_given_up(id, horizon_s)
             && self.requests.get_record(&slot).is_some()
@@ -289,6 +311,7 @@ impl Store {
             &record.to_result(),
             horizon_s,
             time_s.unwrap_or(0),
+            command.keeps_first_use,
         );
         WriteStatus::Applied
     }

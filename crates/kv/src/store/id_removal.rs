@@ -57,17 +57,26 @@ pub(super) fn is_removable(id: EncodedId, get_status: impl FnOnce() -> WriteStat
     id.expiry_s == NO_EXPIRY || id.has_long_lifetime() || get_status() == WriteStatus::IdExpired
 }
 
+/// Returns the stamp of `record` that a removal compares, in a range whose horizon is `horizon_lead_s` ahead of its expiry time.
+///
+/// Slow clocks make a separate first use too early, and an idle range the horizon, so it is the later of both.
+fn compute_age_stamp_s(record: &[u8], horizon_lead_s: u32) -> u32 {
+    let stamp_s = get_stamp_s(record);
+    (RequestRecord::decode_stored(record).first_use_s)
+        .map_or(stamp_s, |first_use_s| first_use_s.max(stamp_s.saturating_sub(horizon_lead_s)))
+}
+
 impl IdSelection {
-    fn contains_record(&self, id: EncodedId, key: &[u8], record: &[u8]) -> bool {
+    fn contains_record(&self, id: EncodedId, key: &[u8], record: &[u8], stamp_s: u32) -> bool {
         self.keys.contains(key)
-            && get_stamp_s(record) < self.stamped_before_s
+            && stamp_s < self.stamped_before_s
             && is_removable(id, || RequestRecord::decode_stored(record).status)
             && (id.expiry_s == NO_EXPIRY || id.get_created_s() < self.created_before_s)
     }
 }
 
 impl IdExemptions {
-    fn contains_record(&self, id: EncodedId, record: &[u8]) -> bool {
+    fn contains_record(&self, id: EncodedId, record: &[u8], stamp_s: u32) -> bool {
         if id.expiry_s != NO_EXPIRY {
             // Such an ID is selected only if it was answered as expired, and its removal leaves no trace.
             if self.keeps_cancellations && !id.has_long_lifetime() {
@@ -79,7 +88,7 @@ impl IdExemptions {
         let status = RequestRecord::decode_stored(record).status;
         (self.keeps_cancellations
             && matches!(status, WriteStatus::Cancelled | WriteStatus::IdExpired))
-            || self.permanent_from_s.is_some_and(|from_s| get_stamp_s(record) >= from_s)
+            || self.permanent_from_s.is_some_and(|from_s| stamp_s >= from_s)
     }
 }
 
@@ -247,6 +256,14 @@ impl Store {
         self.get_removed_ids().iter_at_key(key).any(|ids| ids.has_permanent_ids)
     }
 
+    /// Returns how far `horizon_s` is ahead of the expiry time. Both move together between two closings.
+    ///
+    /// It is 0 once the removal's time has reached the horizon: the expiry time of an idle range may be that of slow clocks.
+    fn get_horizon_lead_s(&self, horizon_s: u32, exemptions: IdExemptions) -> u32 {
+        let is_ahead = exemptions.time_s.is_some_and(|time_s| time_s < horizon_s);
+        if is_ahead { horizon_s.saturating_sub(self.get_expiry_time_s(horizon_s)) } else { 0 }
+    }
+
     /// Counts the records that a removal of `selection` would remove now. It reads every long-lived record.
     pub fn measure_selection(
         &self,
@@ -258,12 +275,15 @@ impl Store {
             has_pending_steps: self.is_removing_requests(),
             ..SelectionStats::default()
         };
+        let horizon_lead_s = self.get_horizon_lead_s(self.requests.get_floor_s(), exemptions);
         self.requests.visit_lasting_records(|id, key, record| {
-            if selection.contains_record(id, key, record) && !exemptions.contains_record(id, record)
+            let stamp_s = compute_age_stamp_s(record, horizon_lead_s);
+            if selection.contains_record(id, key, record, stamp_s)
+                && !exemptions.contains_record(id, record, stamp_s)
             {
                 stats.record_count += 1;
                 stats.record_bytes += (id.bytes.len() + key.len() + record.len()) as u64;
-                stats.max_stamp_s = stats.max_stamp_s.max(get_stamp_s(record));
+                stats.max_stamp_s = stats.max_stamp_s.max(stamp_s);
             }
         });
         stats
@@ -311,17 +331,19 @@ impl Store {
                 .fingerprints
                 .remove_blocks(|entry| is_block_selected(&selection, exemptions, entry));
         let mut ids = RemovedIds { keys, has_permanent_ids: has_removed, created_before_s: 0 };
+        let horizon_lead_s = self.get_horizon_lead_s(horizon_s, exemptions);
         let mut batch = FingerprintBatch::default();
         let next_cursor =
             self.requests.remove_selected(&cursor, MAX_EXAMINED_RECORD_COUNT, |id, key, record| {
+                let stamp_s = compute_age_stamp_s(record, horizon_lead_s);
                 if imminent.contains(&id.expiry_s)
-                    || !selection.contains_record(id, key, record)
-                    || exemptions.contains_record(id, record)
+                    || !selection.contains_record(id, key, record, stamp_s)
+                    || exemptions.contains_record(id, record, stamp_s)
                 {
                     return false;
                 }
                 if id.expiry_s == NO_EXPIRY && keeps_fingerprints {
-                    batch.add_id(id, key, get_stamp_s(record), &mut self.fingerprints);
+                    batch.add_id(id, key, stamp_s, &mut self.fingerprints);
                 } else if id.expiry_s == NO_EXPIRY {
                     ids.has_permanent_ids = true;
                 } else if id.has_long_lifetime() {
