@@ -23,7 +23,7 @@ check, so it was withdrawn. It would also miss clusters that are at version 3 al
 
 - The range has purged a tombstone at some time, and has had a compaction over 10 minutes after the removal or a purge for memory after it.
 - The range was reopened, or has the trace of a later removal.
-- The answer, a backup or a salvage precedes the adoption, which follows the rise to version 4 by a switch.
+- The answer precedes the rise to version 4.
 
 Two executions under version 2 show that no exact rule covers the first case. In the first, `booking-1` sets a key and is removed. In the second, an ID that has since expired made the same write, and `booking-1` was never sent. The
 removal also sets `complete_since_s`, but so does a purge of tombstones. With a purge in both, the stores are equal. So `resolve` of `booking-1` says *cancelled* in both, which is wrong in the first,
@@ -34,10 +34,22 @@ or in neither. Only the operator knows which it was, and `--repeat-version-2` st
 
 **Cost.** A removal switches every range of its prefix once, and `resolve` of an unknown permanent ID there then answers *expired* instead of *cancelled*.
 
-## Open cases of the automatic trace
+## Gaps of the automatic trace
 
-An independent test of that fix, by a model, found these. Neither has an expected failure, because both need the executable of `9e211bb`.
+An independent test of that fix, by a model, found these.
 
-- A retry of a removed ID still executes twice after a downtime of three days, because the cutoff is capped, and on an idle range in the 60 s before its sweep.
-- Clocks that are briefly fast at the upgrade set a cutoff in the future, so new IDs with lifetimes above an hour are answered as expired until then. The fix stays, because
-  the wrong *cancelled* and the second execution that it prevents are worse.
+**Symptom.** A retry of a removed ID executed twice on an idle range in the 60 s before its sweep, and after a downtime of three days. Clocks that were briefly fast at the upgrade made new IDs with
+lifetimes above an hour expire. A backup or a salvage from before the adoption lacked the trace.
+
+**Cause.** The range served while it lacked the trace. Its cutoff came from unsettled clocks, capped at a day after the expiry time, which is too early after a downtime and too late under fast clocks.
+
+**Fix.** A range refuses what it cannot answer yet. At version 4, while the trace is missing, a replica refuses a `resolve` of a permanent ID and every command with a long-lived ID, unless the ID has a
+record, and proposes the trace itself. The cutoff is set only by clocks that have settled, or that are within 120 s of the expiry time. Until then the trace has an *open* cutoff, which a purge cannot hide, and
+long-lived IDs stay refused. Backups and salvages carry an open trace, which the restored cluster closes.
+
+**Rejected.** To treat every range that might have had a removal in the same way, as in the failed attempt above. Every upgraded cluster that has deleted a key could then never cancel a permanent ID again,
+and would expire its unsent long-lived IDs. That breaks a promise for clusters that have never run a removal, so it is the worse bug.
+
+**Tests.** `crates/epochkv/tests/upgrade/removed_ids.rs`, and `id_that_the_second_release_removed_is_not_cancelled_after_a_salvage` in `upgrade/stored_data.rs`.
+
+**Cost.** Once, in a range that had such a removal and was idle or down, new IDs with a lifetime of over an hour are refused for up to `clock_settling_ms` of steady clocks. Those that were created before the end of that time are then expired.

@@ -11,6 +11,10 @@ use crate::ExpiredIdSet;
 /// Above this count, a range joins the [`RemovedIds`] of neighboring intervals.
 const MAX_REMOVED_INTERVAL_COUNT: usize = 64;
 
+/// The [`RemovedIds::created_before_s`] of a removal of cluster version 2 whose cutoff is yet to be set. Any ID with a long
+/// lifetime may have been removed.
+const OPEN_CUTOFF_S: u32 = 1;
+
 /// The request records that a removal selects. The result of an ID that lives for at most an hour is never selected.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct IdSelection {
@@ -139,6 +143,22 @@ impl RemovedIdSet {
     /// Returns the permanent IDs of `keys`, and their IDs with a long lifetime and an embedded time before `created_before_s`.
     pub fn from_interval(keys: KeyInterval, created_before_s: u32) -> Self {
         Self(vec![RemovedIds { keys, has_permanent_ids: true, created_before_s }])
+    }
+
+    /// Like [`Self::from_interval`], with a cutoff that [`Self::close_cutoffs`] sets later.
+    pub fn from_open_interval(keys: KeyInterval) -> Self {
+        Self::from_interval(keys, OPEN_CUTOFF_S)
+    }
+
+    /// Returns the intervals whose cutoff is open, with the cutoff `created_before_s`. Their insertion closes them.
+    pub fn close_cutoffs(&self, created_before_s: u32) -> Self {
+        let set_cutoff =
+            |ids: &RemovedIds, created_before_s| RemovedIds { created_before_s, ..ids.clone() };
+        let open = self.0.iter().filter(|ids| {
+            ids.created_before_s == OPEN_CUTOFF_S
+                && !self.contains_ids(&set_cutoff(ids, OPEN_CUTOFF_S + 1))
+        });
+        Self(open.map(|ids| set_cutoff(ids, created_before_s)).collect())
     }
 
     /// Returns whether nothing was removed.

@@ -170,7 +170,7 @@ fn write_range_file(
         range_id: description.range.0,
         epoch_number: description.epoch_number,
         max_version: store.get_version_floor(),
-        removed_ids: store.get_removed_ids().clone(),
+        removed_ids: store.export_removed_ids(keys),
         expired_ids: store
             .find_expired_ids(description.horizon_s)
             .filter(|_| description.horizon_s > 0),

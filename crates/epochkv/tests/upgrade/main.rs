@@ -10,5 +10,7 @@ mod scenario;
 #[cfg(target_arch = "x86_64")]
 mod future_horizon;
 mod releases;
+#[cfg(target_arch = "x86_64")]
+mod removed_ids;
 mod rolling;
 mod stored_data;

@@ -169,6 +169,21 @@ async fn id_that_the_second_release_removed_is_not_cancelled_after_a_restore() {
     Current.run_line(&target, "put a 2 --request-id next-booking").await;
 }
 
+/// The salvage precedes the trace that the range gets at version 4.
+#[tokio::test]
+async fn id_that_the_second_release_removed_is_not_cancelled_after_a_salvage() {
+    let (source, target) = (write_and_remove_id().await, Current.start_cluster(1, &[]).await);
+    let nodes = source.list_nodes();
+    source.terminate_nodes(&nodes).await.unwrap();
+    let layout = source.get_layout();
+    let line =
+        format!("salvage --output salvaged {}", layout.get_data_directory(nodes[0]).display());
+    Current.run_line(&source, &line).await;
+    let path = layout.get_directory().join("salvaged");
+    Current.run_line(&target, &format!("restore {}", path.display())).await;
+    assert!(has_resolved_status(&target, "booking", "id_expired").await);
+}
+
 /// That release's manifest has no field for the removed IDs.
 #[tokio::test]
 async fn backup_that_would_lack_the_removed_ids_is_refused() {

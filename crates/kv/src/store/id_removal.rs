@@ -10,13 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use super::Store;
 use super::fingerprint_table::{FingerprintBatch, copy_block_command_key, get_block_fingerprints};
+use crate::codec::{Reader, Scratch};
 use crate::packed_map::Entry;
 use crate::records::{RequestRecord, get_stamp_s};
 use crate::removal::RemovedIds;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY};
 use crate::{
-    ExpiredIdSet, IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery,
-    SelectionStats, WriteStatus,
+    Command, ExpiredIdSet, IdExemptions, IdSelection, Operation, RemovalStep, RemovedIdSet,
+    SelectionQuery, SelectionStats, WriteStatus,
 };
 
 /// The count of request records that one closing examines for removal.
@@ -228,9 +229,35 @@ impl IdRemoval {
 }
 
 impl Store {
-    /// Returns the IDs whose records may have been removed. A backup must carry them.
+    /// Returns the IDs whose records may have been removed.
     pub fn get_removed_ids(&self) -> &RemovedIdSet {
         &self.requests.removal.removed
+    }
+
+    /// Like [`Self::get_removed_ids`], with an untraced removal in `keys`, the store's interval. A backup must carry them.
+    pub fn export_removed_ids(&self, keys: &KeyInterval) -> RemovedIdSet {
+        match self.has_untraced_removal() {
+            true => RemovedIdSet::from_open_interval(keys.clone()),
+            false => self.get_removed_ids().clone(),
+        }
+    }
+
+    /// Returns whether the trace of a removal of cluster version 2 is missing, or has no cutoff yet. It changes only at a closing.
+    pub fn has_incomplete_trace(&self) -> bool {
+        self.has_untraced_removal() || !self.get_removed_ids().close_cutoffs(0).is_empty()
+    }
+
+    /// Returns whether the answer to `command` may depend on the missing part of that trace.
+    pub fn needs_complete_trace(&self, command: &Command) -> bool {
+        let mut bytes = Scratch::new();
+        EncodedId::write(&command.request_id, &mut bytes);
+        let id = EncodedId::read(&mut Reader(&bytes));
+        let is_resolve = matches!(command.operation, Operation::Resolve);
+        let is_affected = id.is_some_and(|id| match id.expiry_s {
+            NO_EXPIRY => is_resolve && self.has_untraced_removal(),
+            _ => id.has_long_lifetime() && self.has_incomplete_trace(),
+        });
+        is_affected && self.find_result(command, 0).is_none()
     }
 
     /// Returns whether the store shows a removal of cluster version 2, which left no trace in [`Self::get_removed_ids`]. Such a

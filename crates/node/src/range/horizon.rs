@@ -5,18 +5,16 @@
 //! clocks have settled far from it, after a jump or a downtime, a switch realigns it and leaves the horizon as it is.
 
 use bytes::Bytes;
-use epochkv_kv::{
-    Command, ExpiryChange, GENERATED_LIFETIME_S, Operation, RemovalStep, RemovedIdSet, Store,
-};
+use epochkv_kv::{Command, ExpiryChange, GENERATED_LIFETIME_S, Operation, RemovalStep, Store};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Range;
 use super::coordinator::restart_timer;
 use super::successors::Intent;
-use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::format::Transition;
 use crate::state_machine::{HORIZON_REQUEST_NUMBER, encode_horizon, encode_write};
+use crate::{ClusterVersion, Request};
 
 /// The expiry time needs no realignment if it is this near to a time that the settled clocks have shown. It is below
 /// the lifetime of generated request IDs.
@@ -27,8 +25,8 @@ const REOPENING_DELAY_US: u64 = 30_000_000;
 const MIN_ABANDONED_LEAD_S: u32 = 3_600;
 /// The time in which a range serves between two switches that change its request records.
 const RETENTION_SWITCH_INTERVAL_US: u64 = 1_000_000;
-/// How far the trace of a version 2 removal may reach beyond the expiry time. It bounds the effect of fast clocks.
-const MAX_TRACE_LEAD_S: u32 = 86_400;
+/// How far unsettled clocks may be from the expiry time when they set the cutoff of a version 2 removal's trace.
+const MAX_TRACE_CLOCK_ERROR_S: u32 = 120;
 
 /// The timers of the horizon.
 #[derive(Debug, Default)]
@@ -196,19 +194,37 @@ impl Range {
         has_work
     }
 
-    /// Proposes the trace that a removal of cluster version 2 did not leave. Returns whether the range still lacks it.
-    pub(super) fn trace_version_2_removal(&mut self, context: &mut NodeContext) -> bool {
-        let (state, keys) = (&self.data.durable.state, &self.get_epoch().interval);
+    /// Returns whether `request` must be refused, because it may repeat a write whose record a removal of cluster version 2 has deleted.
+    pub fn needs_removal_trace(&self, request: &Request, context: &NodeContext) -> bool {
+        let Request::Write(command) = request else { return false };
+        self.data.has_incomplete_trace
+            && context.get_cluster_version() >= ClusterVersion::V4
+            && self
+                .data
+                .durable
+                .state
+                .find_store()
+                .is_some_and(|store| store.needs_complete_trace(command))
+    }
+
+    /// Proposes the trace that a removal of cluster version 2 did not leave. Returns whether the range still lacks a part of it.
+    pub fn trace_version_2_removal(&mut self, context: &mut NodeContext) -> bool {
         let (version, now_us) = (context.get_cluster_version(), context.get_time_us());
-        let Some(store) = state
-            .find_store()
-            .filter(|store| version >= ClusterVersion::V4 && store.has_untraced_removal())
-        else {
+        if version < ClusterVersion::V4 || !self.data.has_incomplete_trace {
             return false;
-        };
+        }
+        let (state, keys) = (&self.data.durable.state, &self.get_epoch().interval);
+        let Some(store) = state.find_store() else { return false };
         let Some(now_s) = context.get_wall_clock().get_trusted_s(now_us) else { return true };
-        let limit_s = store.get_expiry_time_s(state.horizon_s).saturating_add(MAX_TRACE_LEAD_S);
-        let removed_ids = RemovedIdSet::from_interval(keys.clone(), now_s.min(limit_s));
+        let mut removed_ids = store.export_removed_ids(keys);
+        // The cutoff is final: an early one misses removed IDs, and a late one expires new IDs.
+        if context.get_wall_clock().find_settled_since_s().is_some()
+            || now_s.abs_diff(store.get_expiry_time_s(state.horizon_s)) <= MAX_TRACE_CLOCK_ERROR_S
+        {
+            removed_ids = removed_ids.close_cutoffs(now_s);
+        } else if !store.has_untraced_removal() {
+            return true;
+        }
         let command = Command {
             key: keys.start.clone().max(Bytes::from_static(b"\0")),
             request_id: "removal".into(),

@@ -103,6 +103,8 @@ pub(crate) struct RangeData {
     pub version_floor: u64,
     /// See [`Store::get_stamp_floor_s`].
     pub stamp_floor_s: u32,
+    /// See [`Store::has_incomplete_trace`].
+    pub has_incomplete_trace: bool,
     pub volatile: VolatileState,
     pub supervision: Supervision,
     slack: slack::Slack,
@@ -174,6 +176,10 @@ impl Range {
             is_streaming: false,
             version_floor: durable.state.find_store().map_or(0, Store::get_version_floor),
             stamp_floor_s: durable.state.find_store().map_or(0, Store::get_stamp_floor_s),
+            has_incomplete_trace: durable
+                .state
+                .find_store()
+                .is_some_and(Store::has_incomplete_trace),
             durable,
             volatile,
             slack: slack::Slack::new(epoch),

@@ -196,12 +196,20 @@ impl RequestRouter {
                 let floor_s = range.data.stamp_floor_s;
                 return self.renew_first_use(request_number, pending, floor_s, ranges, context);
             }
+            if range.needs_removal_trace(&pending.request, context) {
+                // The coordinator of an idle range would not propose it before its next sweep.
+                range.trace_version_2_removal(context);
+                context.count_event("request_before_removal_trace");
+                return self.refuse_request(pending, Refusal::Unavailable, context);
+            }
             if let Err(refusal) = self.submit_request(range, request_number, &mut pending, context)
             {
                 return self.refuse_request(pending, refusal, context);
             }
         } else if is_about_to_serve {
-            self.submit_to_next_leader(range, request_number, &mut pending, context);
+            if !range.needs_removal_trace(&pending.request, context) {
+                self.submit_to_next_leader(range, request_number, &mut pending, context);
+            }
         } else {
             return self.forward_request(request_number, pending, ranges, context);
         }

@@ -112,12 +112,12 @@ fn needs_id_sets(RangeCopy { store, horizon_s, .. }: &RangeCopy) -> bool {
 }
 
 fn create_header(RangeCopy { epoch, store, horizon_s }: &RangeCopy) -> BackupChunk {
-    let removed_ids = Some(store.get_removed_ids()).filter(|ids| !ids.is_empty());
+    let removed_ids = Some(store.export_removed_ids(&epoch.interval)).filter(|ids| !ids.is_empty());
     BackupChunk {
         epoch: encode_json(epoch),
         version_floor: store.get_version_floor(),
         is_confirmed: true,
-        removed_ids: removed_ids.map(encode_json).unwrap_or_default(),
+        removed_ids: removed_ids.as_ref().map(encode_json).unwrap_or_default(),
         expired_ids: store
             .find_expired_ids(*horizon_s)
             .as_ref()
