@@ -51,5 +51,6 @@ long-lived IDs stay refused. Backups and salvages carry an open trace, which the
 and would expire its unsent long-lived IDs. That breaks a promise for clusters that have never run a removal, so it is the worse bug.
 
 **Tests.** `crates/epochkv/tests/upgrade/removed_ids.rs`, and `id_that_the_second_release_removed_is_not_cancelled_after_a_salvage` in `upgrade/stored_data.rs`.
+The finder's script for the downtime ends with that refusal, because it waits for less than `clock_settling_ms`; the first of those tests replaces it.
 
 **Cost.** Once, in a range that had such a removal and was idle or down, new IDs with a lifetime of over an hour are refused for up to `clock_settling_ms` of steady clocks. Those that were created before the end of that time are then expired.

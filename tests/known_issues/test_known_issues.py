@@ -27,7 +27,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "stress/overload_after_majority_returns.py",
     "core/generated_ids_copyset_clocks.py",
     "moves/drain_target_loss_stalls_range.py",
-    "tools/removal_after_future_init.py",
     "core/fast_clocks_at_start_fill_node.py",
     "tools/copy_with_same_name_rejects_original.py",
     "tools/duplicate_id_displaces_stopped_node.py",

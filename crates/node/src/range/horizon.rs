@@ -38,6 +38,7 @@ pub(crate) struct HorizonState {
     next_switch_us: u64,
     next_trace_us: u64,
     has_reported_future: bool,
+    has_reported_open_trace: bool,
 }
 
 impl HorizonState {
@@ -223,6 +224,13 @@ impl Range {
         {
             removed_ids = removed_ids.close_cutoffs(now_s);
         } else if !store.has_untraced_removal() {
+            let horizon = &mut self.data.volatile.coordination.horizon;
+            if !std::mem::replace(&mut horizon.has_reported_open_trace, true) {
+                tracing::warn!(
+                    range = %self.data.id,
+                    "request IDs were removed under cluster version 2; new IDs with a lifetime of over an hour are refused as unavailable until the clocks have settled"
+                );
+            }
             return true;
         }
         let command = Command {
