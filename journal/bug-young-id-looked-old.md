@@ -13,11 +13,18 @@ metadata (cluster version 4), and the removal lowers its cutoff for permanent ID
 downtime, so a restart counts as a jump too, from the last time that the previous process stored. At first that held only for clocks that had never settled, and settled slow clocks
 that were corrected during a restart still aged an ID by a day.
 
-**Limit.** The evidence is in the directories of the nodes that had the slow time, so one of them must answer the command. Before its clocks first settle, only a node that
-gave a stamp stores its time.
+**Lost evidence.** The jumps are only in the directories of the nodes that had the slow time, and one node can be the only such node. A removal took young IDs if those were down,
+emptied or removed. Each node now stores when it started a new log or last saw a node leave (`MetadataExtension::history_gap`). The command refuses to remove by age if that is after its
+cutoff, or if a node does not answer, unless it gets `--trust-past-clocks`. A new node cannot tell that it was not emptied, so it counts too.
+
+**Rejected.** Passing the jumps on to other nodes: a node that hears of a jump before it follows it would count it twice, and a stale copy would bring back a jump that fast clocks had dated in the future.
+
+**Limit.** Nodes store no jumps below cluster version 4, and the rise does not count as a gap.
 
 **Tests.** `correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart`, `restart_that_corrects_unsettled_clocks_does_not_age_an_id` and
 `restart_that_corrects_settled_clocks_does_not_age_an_id` in
-`crates/epochkv/tests/request_ids/removal.rs`, and those of `crates/api/src/clock_jumps.rs`.
+`crates/epochkv/tests/request_ids/removal.rs`, and those of `crates/api/src/clock_jumps.rs`. For the refusal: `removal_is_refused_after_the_nodes_that_had_slow_clocks_were_emptied` and
+`removal_by_age_is_refused_while_a_node_is_down` in `crates/epochkv/tests/request_ids/clock_jumps.rs`, and `gap_follows_a_new_log_a_removed_node_and_a_correction_of_fast_clocks` in `stamp_history.rs`.
 
 **Cost.** After a forward jump, removals keep IDs for longer by its size, and after a restart by the node's downtime plus up to a minute. A node logs its metadata once a minute. Until its clocks have settled, a node that takes permanent IDs logs its metadata every 5 s.
+After a change of the nodes, a removal by age needs the option until the change is older than `--older-than`.

@@ -68,6 +68,10 @@ pub struct NodeStatus {
     /// The forward jumps of that time, which a removal of request IDs does not count as a part of their age.
     #[serde(default)]
     pub clock_jumps: crate::ClockJumps,
+    /// The Unix time at which the node's directory was new, or it last saw a node leave the cluster. The jumps before it may
+    /// be lost. Unset until enough clocks have reported to this process.
+    #[serde(default)]
+    pub clock_jumps_since_s: Option<u32>,
     /// The keys and values in unanswered requests, and in the commands that the replicas' logs retain.
     #[serde(default)]
     pub in_flight_bytes: u64,

@@ -17,7 +17,7 @@ use crate::network::Links;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::proposal_streams::ProposalStreams;
-use crate::stamp_history::{StampHistory, add_abandoned_times};
+use crate::stamp_history::{HistoryGap, StampHistory, add_abandoned_times};
 use crate::wall_clock::AbandonedTimes;
 use crate::wall_clock::WallClock;
 use crate::{NodeConfig, ReadMode, Settings, Time};
@@ -300,6 +300,10 @@ impl NodeContext {
     pub fn adopt_cluster_version(&mut self, version: ClusterVersion) {
         if version > self.get_cluster_version() {
             tracing::info!(cluster_version = version.0, "the cluster version has risen");
+            if version >= ClusterVersion::V4 && self.metadata.extension.history_gap.is_none() {
+                // The first stamp time dates it.
+                self.metadata.extension.history_gap = Some(self.find_history_gap(u32::MAX));
+            }
             self.update_metadata(|metadata| metadata.format_version = version);
         }
     }
@@ -363,6 +367,9 @@ impl NodeContext {
         self.wall_clock.handle_tick(&self.links, self.now, replica_count, settling_ms, fullness);
         let time = self.wall_clock.take_stamp_time(self.now.monotonic_us);
         self.update_stamp_history(|history| history.advance_time(time?));
+        if let Some(time) = time.filter(|_| self.get_cluster_version() >= ClusterVersion::V4) {
+            self.update_history_gap(time.time_s);
+        }
         let times = self.wall_clock.take_abandoned_times(self.now.monotonic_us);
         if let Some(times) = times.filter(|_| self.get_cluster_version() >= ClusterVersion::V4) {
             self.update_metadata(|metadata| match times {
@@ -374,6 +381,23 @@ impl NodeContext {
                     add_abandoned_times(&mut metadata.extension.times_before_backward_steps, times)
                 }
             });
+        }
+    }
+
+    fn find_history_gap(&self, now_s: u32) -> HistoryGap {
+        let is_gone = |state| matches!(state, NodeState::Removed | NodeState::Lost);
+        let gone_count = self.directory.iter_nodes().filter(|entry| is_gone(entry.state)).count();
+        let empty_boot = (self.metadata.log_id == self.boot.0).then_some(self.boot);
+        let previous = self.metadata.extension.history_gap;
+        HistoryGap::advance_time(previous, now_s, empty_boot, gone_count as u32)
+    }
+
+    fn update_history_gap(&mut self, now_s: u32) {
+        let gap = self.find_history_gap(now_s);
+        let previous = self.metadata.extension.history_gap.replace(gap);
+        // An earlier time can wait for the next record, because the stored one only refuses more removals.
+        if previous.is_none_or(|previous| previous.time_s < gap.time_s) {
+            self.log_metadata();
         }
     }
 

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use epochkv_api::ClockJumps;
+use epochkv_consensus::BootId;
 use serde::{Deserialize, Serialize};
 
 /// The time has jumped if it differs from the monotonic clock's prediction by more than this.
@@ -27,6 +28,34 @@ pub(crate) struct StampHistory {
     last_time_s: Option<u32>,
     /// The Unix seconds that the clocks showed during forward jumps without having settled. IDs were generated at them.
     pub abandoned_times: Vec<Range<u32>>,
+}
+
+/// The latest event by which stored jumps may have been lost: this node started a new log, or some node left the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HistoryGap {
+    /// The stamp time at which this node noticed it, or 0 if there was none.
+    pub time_s: u32,
+    /// The latest boot that could not use the earlier log.
+    empty_boot: Option<BootId>,
+    /// The count of nodes that are removed or declared lost.
+    gone_node_count: u32,
+}
+
+impl HistoryGap {
+    /// Returns the successor of `previous` at the stamp time `now_s`. `empty_boot` is this boot, if it has started a new log.
+    pub fn advance_time(
+        previous: Option<Self>,
+        now_s: u32,
+        empty_boot: Option<BootId>,
+        gone_node_count: u32,
+    ) -> Self {
+        let gap = previous.unwrap_or(Self { time_s: 0, empty_boot: None, gone_node_count });
+        let empty_boot = empty_boot.or(gap.empty_boot);
+        let is_new = empty_boot != gap.empty_boot || gone_node_count > gap.gone_node_count;
+        // Clocks that were ahead have dated it in the future.
+        let time_s = if is_new || gap.time_s > now_s { now_s } else { gap.time_s };
+        Self { time_s, empty_boot, gone_node_count: gone_node_count.max(gap.gone_node_count) }
+    }
 }
 
 /// A node's stamp time at one tick.
@@ -83,6 +112,25 @@ pub(crate) fn add_abandoned_times(abandoned_times: &mut Vec<Range<u32>>, times: 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn gap_follows_a_new_log_a_removed_node_and_a_correction_of_fast_clocks() {
+        let boot = Some(BootId(1));
+        let ticks = [
+            ((100, None, 2), 0),
+            ((200, boot, 2), 200),
+            ((300, boot, 2), 200),
+            ((400, None, 1), 200),
+            ((9_000, None, 3), 9_000),
+            ((500, None, 3), 500),
+            ((600, None, 3), 500),
+        ];
+        let mut gap = None;
+        for ((now_s, empty_boot, gone_node_count), expected_s) in ticks {
+            let next = HistoryGap::advance_time(gap, now_s, empty_boot, gone_node_count);
+            assert_eq!(gap.insert(next).time_s, expected_s, "now_s {now_s}");
+        }
+    }
 
     #[test]
     fn restart_counts_as_a_jump_of_the_downtime_and_not_of_the_uptime() {

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochkv_api::{ClusterVersion, EpochNumber, KeyInterval, format_count};
+use epochkv_api::{ClusterVersion, EpochNumber, KeyInterval, NodeState, format_count};
 use epochkv_client::{AdminClient, Client, Operation, Refusal, RefusalReason, Survey};
 use epochkv_kv::{
     IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,
@@ -46,6 +46,8 @@ pub struct IdRemovalOptions {
     pub drops_fingerprints: bool,
     /// Whether it repeats a removal of cluster version 2, which left no trace of the records that it deleted.
     pub is_repetition: bool,
+    /// Whether the ages count although some node's jumps of the clocks are missing.
+    pub trusts_past_clocks: bool,
 }
 
 /// The request IDs that a removal will remove. Its cutoff is fixed.
@@ -74,6 +76,7 @@ impl IdRemovalPlan {
             includes_cancellations,
             drops_fingerprints,
             is_repetition,
+            trusts_past_clocks,
         } = options;
         let cluster_time_s = get_earliest_time_s(survey)?;
         let now_s = started_at_s.min(cluster_time_s);
@@ -102,6 +105,12 @@ impl IdRemovalPlan {
             parts: Vec::new(),
         };
         plan.parts = plan.measure_parts(admin, vec![keys], progress).await?;
+        if let Some(stamp_s) = exemptions.permanent_from_s
+            && plan.get_id_count() > 0
+            && !trusts_past_clocks
+        {
+            check_clock_jumps(survey, stamp_s)?;
+        }
         // Every later record gets at least this stamp, so it must be no higher than necessary.
         let max_stamp_s = plan.parts.iter().map(|part| part.stats.max_stamp_s).max();
         plan.query.selection.stamped_before_s = (plan.query.selection.stamped_before_s)
@@ -214,6 +223,30 @@ impl IdRemovalPlan {
 fn find_lowest_stamp_s(survey: &Survey, time_s: u32) -> Option<u32> {
     let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
     statuses.map(|status| status.clock_jumps.get_lowest_stamp_s(time_s)).min()
+}
+
+/// Refuses the removal unless `survey` has every jump that a node has stored since the stamp `stamp_s`. Only the nodes whose
+/// clocks were behind have stored their correction.
+fn check_clock_jumps(survey: &Survey, stamp_s: u32) -> Result<()> {
+    for node in survey.nodes.iter().filter(|node| node.entry.state != NodeState::Lost) {
+        let cause = match node.status.as_ref().map(|status| status.clock_jumps_since_s) {
+            Ok(Some(since_s)) if since_s <= stamp_s => continue,
+            Ok(Some(since_s)) => {
+                let lag_s = since_s - stamp_s;
+                format!(
+                    "was added or emptied, or saw a node leave, after the cutoff; wait for {lag_s} s"
+                )
+            }
+            Ok(None) => "has heard too few clocks; try again".into(),
+            Err(_) => "does not answer; start it".into(),
+        };
+        let message = format!(
+            "the ages of the selected IDs are uncertain, because node {} {cause}, or pass --trust-past-clocks if no node's clock was behind since the cutoff",
+            node.entry.info.id
+        );
+        return Err(Error::Precondition(message));
+    }
+    Ok(())
 }
 
 /// Returns the earliest of the times that the nodes trust, so that no fast clock ages an ID.

@@ -59,6 +59,9 @@ pub struct RemoveArguments {
     /// Repeat a removal of cluster version 2: treat every ID before the cutoff as removed, even if no record is selected
     #[arg(long)]
     repeat_version_2: bool,
+    /// Remove by age although a node is down, or one was added, emptied or removed since the cutoff; only if no clock was behind since then
+    #[arg(long)]
+    trust_past_clocks: bool,
     /// Count the selected IDs, and remove nothing
     #[arg(long)]
     dry_run: bool,
@@ -122,6 +125,7 @@ async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) 
         includes_cancellations: arguments.include_cancelled,
         drops_fingerprints: arguments.drop_fingerprints,
         is_repetition: arguments.repeat_version_2,
+        trusts_past_clocks: arguments.trust_past_clocks,
     };
     let (admin, progress) = (connection.create_admin()?, Progress::start());
     let initial = admin.survey_cluster().await?;

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use serde_json::Value;
 
 use crate::cluster::{TestCluster, YEAR_S, create_request_id};
-use crate::common::{connect_client, wait_until};
+use crate::common::{connect_client, wait_until, wait_until_ready};
 
 /// How long the clocks stay wrong: enough for every node to hear of them, and for several advances of the horizon.
 const JUMP_DURATION: Duration = Duration::from_secs(3);
@@ -247,6 +247,52 @@ async fn wait_for_request_id_time(cluster: &TestCluster, offset_s: i64) {
         let request_id = connect_client(&cluster.local, None).await.create_request_id(0);
         let time_s = i64::from(epochkv_kv::get_request_expiry_s(&request_id).unwrap());
         time_s.abs_diff((get_unix_ms() / 1000) as i64 + offset_s) < 600
+    })
+    .await;
+}
+
+/// Only the directories of the nodes that had the slow time hold its correction.
+#[tokio::test]
+async fn removal_is_refused_after_the_nodes_that_had_slow_clocks_were_emptied() {
+    let cluster = TestCluster::start(3, &["clock_settling_ms=500"]).await;
+    let result = cluster.run_successfully("add seats 1 --request-id booking-1");
+    cluster.set_all_offsets(3_600);
+    for node in cluster.nodes.chunks(1) {
+        cluster.local.wipe_nodes(node).await.unwrap();
+        cluster.local.start_nodes(node).await.unwrap();
+        wait_until_ready(&cluster.local).await;
+    }
+    let line = "request-id remove --all --older-than 30min";
+    let is_selected = async || {
+        cluster.run_line(&format!("{line} --trust-past-clocks --dry-run")).1["selected_id_count"]
+            == 1
+    };
+    wait_until("the ID looks old", is_selected).await;
+    wait_for_refusal(&cluster, line, "added or emptied").await;
+    assert_eq!(cluster.run_successfully("add seats 1 --request-id booking-1"), result);
+    let removed = cluster.run_successfully(&format!("{line} --trust-past-clocks"));
+    assert_eq!(removed["selected_id_count"], 1);
+}
+
+#[tokio::test]
+async fn removal_by_age_is_refused_while_a_node_is_down() {
+    let cluster = TestCluster::start(3, &[]).await;
+    cluster.run_successfully("add seats 1 --request-id booking-1");
+    let line = "request-id remove --all --older-than 1s";
+    let is_selected =
+        async || cluster.run_line(&format!("{line} --dry-run")).1["selected_id_count"] == 1;
+    wait_until("the ID is old enough", is_selected).await;
+    cluster.local.kill_nodes(&cluster.nodes[2..]).await.unwrap();
+    wait_for_refusal(&cluster, line, "node 3 does not answer").await;
+}
+
+/// Repeats the removal `line`, which must be refused each time, until its error names `cause`.
+async fn wait_for_refusal(cluster: &TestCluster, line: &str, cause: &str) {
+    const REFUSED: i32 = 3;
+    wait_until(cause, async || {
+        let (status, output) = cluster.run_line(line);
+        assert_eq!(status, REFUSED, "{output}");
+        output.to_string().contains(cause)
     })
     .await;
 }

@@ -67,6 +67,8 @@ pub(crate) struct MetadataExtension {
     pub log_ends: LogEnds,
     /// Since cluster version 4: the Unix seconds that unsettled clocks showed before backward steps, without a forward jump.
     pub times_before_backward_steps: Vec<std::ops::Range<u32>>,
+    /// Since cluster version 4.
+    pub history_gap: Option<crate::stamp_history::HistoryGap>,
 }
 
 /// What the latest starts have found at the end of the log.

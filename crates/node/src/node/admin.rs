@@ -306,6 +306,8 @@ impl Node {
             is_slow: context.is_slow(),
             trusted_time_s: context.get_wall_clock().get_trusted_s(now_us),
             clock_jumps: context.get_metadata().extension.stamp_history.jumps.clone(),
+            clock_jumps_since_s: (context.get_wall_clock().get_stamp_time(now_us))
+                .and(context.get_metadata().extension.history_gap.map(|gap| gap.time_s)),
             health: Default::default(),
             http_port: None,
             in_flight_bytes: totals.log_bytes + self.requests.get_bytes() as u64,
