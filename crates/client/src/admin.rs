@@ -9,9 +9,10 @@ use bytes::Bytes;
 use epochkv_api::{
     ClusterSummary, ConfigAnswer, ConfigQuery, Directory, Epoch, HistoryEntry, OperatorCommand,
 };
+use futures::TryFutureExt;
 
 use crate::{
-    ClientOptions, Error, NodeClient, Refusal, proto,
+    ClientOptions, Error, NodeClient, Refusal, RefusalReason, proto,
     transport::{Connector, call_with_failover},
 };
 
@@ -143,7 +144,15 @@ impl AdminClient {
         let deadline = tokio::time::Instant::now() + options.timeout;
         let first_index = (identity.pin_cluster(&self.endpoints, options, deadline).await?)
             .unwrap_or_else(|| self.preferred_index.load(Ordering::Relaxed));
-        let call = |index: usize| call(&self.endpoints[index]);
+        let call = |index: usize| {
+            let node = &self.endpoints[index];
+            call(node).inspect_err(move |error| {
+                // The node may be isolated, and a load balancer chooses another only for a new connection.
+                if matches!(error.get_refusal_reason(), None | Some(RefusalReason::Unavailable)) {
+                    node.release_connection();
+                }
+            })
+        };
         let (index, result) = call_with_failover(options, first_index, deadline, call).await?;
         self.preferred_index.store(index, Ordering::Relaxed);
         Ok(result)

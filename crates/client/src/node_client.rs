@@ -1,6 +1,6 @@
 //! Calls to one node.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use epochkv_api::{
     BootId, CommandTicket, ConfigAnswer, ConfigQuery, Directory, Epoch, Genesis, NodeId,
@@ -28,7 +28,7 @@ const TIMEOUT_PER_REPLICA: Duration = Duration::from_micros(250);
 pub struct NodeClient {
     address: Arc<str>,
     connector: Connector,
-    connection: Arc<OnceCell<Connection>>,
+    connection: Arc<Mutex<Arc<OnceCell<Connection>>>>,
 }
 
 impl NodeClient {
@@ -39,6 +39,15 @@ impl NodeClient {
 
     pub(crate) fn from_connector(address: &str, connector: Connector) -> Self {
         Self { address: address.into(), connector, connection: Arc::default() }
+    }
+
+    fn lock_connection(&self) -> MutexGuard<'_, Arc<OnceCell<Connection>>> {
+        self.connection.lock().expect("no holder of the lock panics")
+    }
+
+    /// Makes the next call open a new connection. The running calls keep theirs.
+    pub(crate) fn release_connection(&self) {
+        *self.lock_connection() = Arc::default();
     }
 
     /// Returns the node's `host:port`.
@@ -266,7 +275,8 @@ impl NodeClient {
         let timeout = self.connector.options.timeout;
         let attempt = async {
             let connect = || self.connector.connect(&self.address);
-            let connection = self.connection.get_or_try_init(connect).await?.clone();
+            let cell = self.lock_connection().clone();
+            let connection = cell.get_or_try_init(connect).await?.clone();
             let stub = Stub::new(connection).max_decoding_message_size(MAX_RESPONSE_SIZE);
             Ok(call(stub).await?.into_inner())
         };
