@@ -22,7 +22,8 @@ An independent test of the fix, by a model, found two gaps in its first form. Th
 it asked only the known members of a listed range, which may be down with the log. The tests are `stalled_range_does_not_hide_the_route_of_another` and
 `unrecorded_move_is_found_while_the_former_members_are_down`. A second such test filled the 16 searched keys with those of one stalled range. Now one key stands for each gap between
 the known routes, and the test is `many_keys_of_a_stalled_range_do_not_hide_a_distant_route`. It also measured 15.5 MB/s of answers with
-keys of 4 KB, so an answer now ends after 4 KiB.
+keys of 4 KB, so an answer now ends after 4 KiB, which `answer_has_a_route_and_at_most_9_kib_for_any_key_size` checks. The four scripts of those tests
+pass on the fixed build, in two runs each, and the answers now take 0.43 MB/s.
 
 ## Rejected
 

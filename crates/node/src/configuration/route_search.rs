@@ -90,12 +90,42 @@ pub(super) fn answer_query(
         .iter_from_key(Bytes::new())
         .take_while(|range| !range.get_epoch().interval.ends_after(&key));
     let listed = ranges.iter_from_key(key.clone()).chain(earlier);
+    let answer = build_answer(listed.map(|range| Route::from_epoch(range.get_epoch())));
+    send_to_node(source, answer, context);
+}
+
+/// Returns a message with the first of `routes`, up to the one that reaches [`MAX_ANSWER_BYTES`].
+fn build_answer(routes: impl Iterator<Item = Route>) -> RelayedMessage {
     let mut size = 0;
     let has_room = |route: &Route| {
         let new_size = size + route.estimate_size();
         std::mem::replace(&mut size, new_size) < MAX_ANSWER_BYTES
     };
-    let routes =
-        listed.map(|range| Route::from_epoch(range.get_epoch())).take_while(has_room).collect();
-    send_to_node(source, RelayedMessage::RouteHints(routes), context);
+    RelayedMessage::RouteHints(routes.take_while(has_room).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::{KeyInterval, RangeId};
+
+    use super::*;
+    use crate::encoding::encode_value;
+
+    #[test]
+    fn answer_has_a_route_and_at_most_9_kib_for_any_key_size() {
+        for key_size in [1, 100, 1_000, 4_096] {
+            let key = Bytes::from(vec![b'k'; key_size]);
+            let route = Route {
+                range: RangeId(1),
+                number: EpochNumber(1),
+                interval: KeyInterval { start: key.clone(), end: Some(key) },
+                nodes: (1..=5).map(NodeId).collect(),
+            };
+            let size = encode_value(&build_answer(std::iter::repeat_n(route, 10_000))).len();
+            assert!(
+                (2 * key_size + 5..9 << 10).contains(&size),
+                "key_size {key_size}: size {size}"
+            );
+        }
+    }
 }
