@@ -27,7 +27,8 @@ lasts for up to 11 s after the overload. After an outage of the configuration lo
 **Tests.** `simulator/tests/sustained_overload.rs` models the CPU time. Its load is served before the trigger, which separates the
 trigger from a plain lack of CPU time. With the backoff and the check of the peers turned off, 5 s at a quarter of the CPU time cause 240
 recoveries and 67 later failures in dependency order, against none, and a coordinator repeats its record 14 times in a minute, against 7.
-The tests under leaders and of a returning majority also pass without them. The limit on the policy has a unit test, and the parts of the
+The tests under leaders and of a returning majority also pass without them. In `policy_switches_few_ranges_while_the_nodes_are_overloaded`, 12 of 50 ranges
+escape within 5 s, against all 50 without the limit on the policy or without the overload. The parts of the
 history have `long_history_is_encoded_in_small_parts`. The leader's limit has no test.
 
 ## 300 nodes

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_consensus::{KeyInterval, NodeId, Pin, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::Request;
@@ -120,6 +120,57 @@ fn returning_majority_needs_little_more_than_one_ballot_per_range() {
         + report.load_counters.get_count("switch_takeover");
     assert!(ballot_count < range_count * 3 / 2, "ballot_count {ballot_count}");
     assert_eq!(count_failures(&report, 24..u64::MAX), 0);
+}
+
+/// Returns the count of ranges that leave dependency order after a simultaneous burst of conflicts in each, while the
+/// cycles of three peers of their coordinator last `cycle_us`.
+fn count_escapes(range_count: u64, cycle_us: u64) -> u64 {
+    const REQUEST_US: u64 = 10;
+    let (burst_us, end_us) = (8 * SECOND_US, 13 * SECOND_US);
+    let pin =
+        Some(Pin { protocol: PinnedProtocol::Dependency, is_strict: false, expires_at_ms: None });
+    let keys = (1..range_count).map(|index| format!("r{index:04}").into()).collect();
+    let configure = |command| Action::SendOnce(NodeId(1), Request::Configure(command));
+    let mut script = vec![
+        (0, configure(ConfigCommand::Pin { interval: KeyInterval::default(), pin })),
+        (2 * SECOND_US, configure(ConfigCommand::Split { keys, reason: "test".into() })),
+    ];
+    for index in 0..20 * range_count {
+        let Request::Write(command) = create_write(index, index % range_count) else {
+            unreachable!()
+        };
+        let write = Request::Write(Command { key: command.key.slice(..5), ..command });
+        let node = NodeId([1, 3][(index / range_count % 2) as usize]);
+        script.push((burst_us + index / range_count * 30_000, Action::Send(node, write)));
+    }
+    for node in [2, 4, 5].map(NodeId) {
+        script.push((LOAD_START_S * SECOND_US, Action::Fault(node, NodeFault::SlowCpu, end_us)));
+        let times_us = (LOAD_START_S * SECOND_US..end_us).step_by(cycle_us as usize + 10_000);
+        script.extend(
+            times_us.map(|time_us| (time_us, Action::Send(node, Request::Get("a".into())))),
+        );
+    }
+    let scenario = Scenario {
+        cpu_costs: CpuCosts {
+            request_us: REQUEST_US,
+            slowdown_factor: cycle_us / REQUEST_US,
+            ..CpuCosts::default()
+        },
+        operation_interval_us: u64::from(u32::MAX),
+        has_follow_up_reads: false,
+        initial_protocol: None,
+        ..Scenario::from_script(PinnedProtocol::Dependency, script)
+    };
+    let report = run_scenario(scenario.with_delmora_regions(1), false);
+    assert_eq!(report.failure, None);
+    report.load_counters.get_count("sim_cause_escape")
+}
+
+#[test]
+fn policy_switches_few_ranges_while_the_nodes_are_overloaded() {
+    assert_eq!(count_escapes(50, 10_000), 50);
+    let switch_count = count_escapes(50, 150_000);
+    assert!((1..20).contains(&switch_count), "switch_count {switch_count}");
 }
 
 #[test]
