@@ -123,6 +123,13 @@ impl Settings {
             / self.failure_timeout_ms.max(DEFAULT_FAILURE_TIMEOUT_MS)
     }
 
+    /// Returns for how long a raised `failure_timeout_ms` tolerates one slow log batch after another. The timers of a switch
+    /// do not grow with it, and a write waits for up to two batches.
+    pub(crate) fn find_slow_disk_timeout_us(&self) -> Option<u64> {
+        (self.failure_timeout_ms > DEFAULT_FAILURE_TIMEOUT_MS)
+            .then(|| self.failure_timeout_ms.saturating_mul(1000))
+    }
+
     /// Returns the size from which all limits on requests and responses in flight derive.
     pub fn get_buffer_budget_bytes(&self) -> usize {
         let bytes = (self.max_data_bytes / 8).max(MIN_BUFFER_BUDGET_BYTES);

@@ -368,15 +368,36 @@ fn stalls_far_below_a_raised_failure_timeout_cause_no_switch() {
     }
 }
 
-/// A known issue, so it is expected to fail.
 #[test]
-#[should_panic(expected = "slow syncs and a restart")]
 fn member_whose_syncs_a_raised_failure_timeout_tolerates_has_time_to_open_an_epoch() {
     let mut trial = Trial { failure_timeout_ms: Some(60_000), ..Trial::new(&[8, 9], 12_000) };
     trial.protocol = PinnedProtocol::Dependency;
     trial.add_action(0, Action::Fault(NodeId(9), NodeFault::Kill, 100_000));
     trial.add_action(0, Action::Fault(NodeId(8), NodeFault::DiskStall, 7_000_000));
     trial.run_trial().assert_cost(u64::MAX, 1, 5, "slow syncs and a restart");
+}
+
+#[test]
+fn leader_whose_batches_exceed_the_request_timeout_is_replaced_despite_a_raised_failure_timeout() {
+    let mut trial = Trial { failure_timeout_ms: Some(12_000), ..Trial::new(&[8], 21_000) };
+    trial.protocol = PinnedProtocol::MultiPaxos { leader_region: Some("region-2".into()) };
+    for offset_ms in (0..21_000).step_by(5_050) {
+        trial.add_action(offset_ms, Action::Fault(NodeId(8), NodeFault::DiskStall, 5_000_000));
+    }
+    let outcome = trial.run_trial();
+    assert_eq!(outcome.0.counters.get_count("node_slow"), 1);
+    let latency_ms = outcome.get_max_latency_ms(FAULT_MS + 18_000..u64::MAX);
+    assert!(latency_ms < 1_000, "latency_ms {latency_ms}");
+}
+
+#[test]
+fn series_of_slow_batches_makes_a_member_slow_despite_a_raised_failure_timeout() {
+    let mut trial = Trial { failure_timeout_ms: Some(8_000), ..Trial::new(&[8], 13_000) };
+    trial.protocol = PinnedProtocol::Dependency;
+    for offset_ms in (0..13_000).step_by(950) {
+        trial.add_action(offset_ms, Action::Fault(NodeId(8), NodeFault::DiskStall, 900_000));
+    }
+    trial.run_trial().assert_cost(u64::MAX, 1, 4, "series of slow batches");
 }
 
 #[test]

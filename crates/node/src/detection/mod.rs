@@ -15,7 +15,7 @@ use epochkv_consensus::{BootId, NodeId};
 use rustc_hash::FxHashMap;
 
 use self::peer_silence::PeerSilence;
-use self::stalls::StallMeter;
+use self::stalls::{SlowBatches, StallMeter};
 use self::watch_client::WatchClient;
 use self::watcher::Watcher;
 use crate::Settings;
@@ -56,6 +56,8 @@ pub(crate) struct FlushState {
     pub is_tick_due: bool,
     /// The age of the running sync, or 0.
     pub sync_age_us: u64,
+    /// The duration of the log batch that has ended since the previous flush.
+    pub batch_us: Option<u64>,
 }
 
 /// Messages with their receivers.
@@ -113,6 +115,7 @@ pub(crate) struct FailureDetector {
     stall_meter: StallMeter,
     /// The CPU time of the node's thread since the previous flush.
     processor_time_us: u64,
+    slow_batches: SlowBatches,
 }
 
 impl FailureDetector {
@@ -130,6 +133,7 @@ impl FailureDetector {
             flush_due_at_us: u64::MAX,
             stall_meter: StallMeter::default(),
             processor_time_us: 0,
+            slow_batches: SlowBatches::default(),
         }
     }
 
@@ -219,7 +223,11 @@ impl FailureDetector {
             if is_measuring { normalize(stall_us) } else { 0 },
             is_measuring && normalize(state.sync_age_us) > MAX_SYNC_US,
         );
-        if is_measuring && normalize(state.sync_age_us) > STALLED_SYNC_US {
+        let slow_disk_us = state.batch_us.and_then(|us| self.slow_batches.record_batch(us, now_us));
+        let timeout_us = context.get_settings().find_slow_disk_timeout_us();
+        if slow_disk_us.zip(timeout_us).is_some_and(|(slow_us, timeout_us)| slow_us > timeout_us)
+            || (is_measuring && normalize(state.sync_age_us) > STALLED_SYNC_US)
+        {
             self.stall_meter.record_stalled_sync();
         }
         let mut has_changed = self.update_own_speed(context);

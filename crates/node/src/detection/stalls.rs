@@ -22,6 +22,10 @@ const MAX_HOLD_US: u64 = 40_000_000;
 /// later stall is a fault of its own.
 const RELAPSE_WINDOW_US: u64 = 30_000_000;
 const NOTICE_INTERVAL_US: u64 = 1_000_000;
+/// A series of longer log batches, with two syncs each, makes a node slow under the default `failure_timeout_ms`.
+const SLOW_BATCH_US: u64 = 600_000;
+/// A longer time without a slow batch ends such a series.
+const MAX_SERIES_GAP_US: u64 = 2_000_000;
 
 /// A leaky bucket of the time for which this node did not run, or waited for a slow sync.
 #[derive(Debug, Default)]
@@ -75,6 +79,28 @@ impl StallMeter {
             let stalled_until_us = now_us + self.excess_us * 100 / TOLERATED_PERCENT;
             StallNotice { stalled_until_us, slow_until_us: self.slow_until_us }
         })
+    }
+}
+
+/// The latest series of slow log batches.
+#[derive(Debug, Default)]
+pub(super) struct SlowBatches {
+    times_us: Option<std::ops::Range<u64>>,
+}
+
+impl SlowBatches {
+    /// Records a batch of `duration_us` that ends at `now_us`. Returns the duration of the series that it continues, if
+    /// any. A single slow batch is a pause, and no series.
+    pub fn record_batch(&mut self, duration_us: u64, now_us: u64) -> Option<u64> {
+        if duration_us <= SLOW_BATCH_US {
+            return None;
+        }
+        let start_us = now_us - duration_us;
+        let series =
+            self.times_us.take().filter(|times_us| start_us < times_us.end + MAX_SERIES_GAP_US);
+        let series_start_us = series.map(|times_us| times_us.start);
+        self.times_us = Some(series_start_us.unwrap_or(start_us)..now_us);
+        series_start_us.map(|start_us| now_us - start_us)
     }
 }
 

@@ -58,7 +58,10 @@ impl Node {
             }
         };
         match message {
-            Message::Opened => range.data.supervision.holders.insert(member),
+            Message::Opened => {
+                range.data.supervision.holders.insert(member);
+                range.data.supervision.opened_or_reset.insert(member);
+            }
             Message::Switch(_) | Message::Cutover(_) => {
                 range.data.supervision.last_switch_message_us = context.get_time_us()
             }

@@ -74,6 +74,8 @@ pub struct Node {
     next_tick_us: u64,
     tick_count: u64,
     sync_started_at_us: u64,
+    /// The start of the batch that has ended since the last flush, which is the first to know the time again.
+    finished_sync_start_us: Option<u64>,
     max_sync_age_us: u64,
     /// A sync has ended since the last flush.
     has_new_sync: bool,
@@ -131,6 +133,7 @@ impl Node {
             next_tick_us: 0,
             tick_count: 0,
             sync_started_at_us: 0,
+            finished_sync_start_us: None,
             max_sync_age_us: u64::MAX,
             has_new_sync: false,
             next_lane_end_us: u64::MAX,
@@ -294,6 +297,7 @@ impl Node {
             } else {
                 0
             },
+            batch_us: self.finished_sync_start_us.take().map(|start_us| now_us - start_us),
         };
         if self.failure_detector.detect_failures(state, &mut self.context) {
             self.wake_ranges();
@@ -339,6 +343,7 @@ impl Node {
 
     /// Takes back the last batch. The next flush counts its votes and gives the outputs that waited for it.
     pub fn finish_sync(&mut self, batch: SyncedBatch) {
+        self.finished_sync_start_us = Some(self.sync_started_at_us);
         self.context.log.finish_sync(batch.0.log_position);
         self.release_batch(batch);
         self.has_new_sync = true;

@@ -11,6 +11,8 @@ use crate::context::NodeContext;
 
 /// How long after opening an epoch a named member may take to say that it has opened it too.
 pub(super) const OPENING_GRACE_US: u64 = 2_000_000;
+/// The most time that a raised `failure_timeout_ms` gives a member for that.
+const MAX_OPENING_GRACE_US: u64 = 8_000_000;
 /// A member that has been silent for this share of the failure timeout is the likelier one to blame for a broken link.
 const SILENCE_HINT_PER_MILLE: u64 = 560;
 /// A named member whose round trip to a majority exceeds this is distant. Each opening of an epoch would wait for it,
@@ -102,10 +104,22 @@ pub(crate) fn has_majority_of_peers(epoch: &Epoch, context: &NodeContext) -> boo
 }
 
 impl RangeData {
-    /// Returns whether the named members may still be opening the epoch.
-    pub(super) fn is_opening(&self, context: &NodeContext) -> bool {
+    /// Returns the named members that may still be opening the epoch.
+    ///
+    /// A raised `failure_timeout_ms` tolerates a longer sync, and so extends the time for a member whose `Opened` may be
+    /// waiting for one. Otherwise each successor would name that member again, and be replaced for it again.
+    pub(super) fn get_opening_members(&self, context: &NodeContext) -> MemberSet {
         let grace_us = context.backoff.scale_failure_timeout(OPENING_GRACE_US);
-        context.get_time_us() < self.supervision.opened_at_us + grace_us
+        let age_us = context.get_time_us().saturating_sub(self.supervision.opened_at_us);
+        if age_us < grace_us {
+            self.named_members
+        } else if context.get_settings().normalize_stall_us(age_us) < grace_us
+            && age_us < MAX_OPENING_GRACE_US
+        {
+            self.named_members.subtract(self.supervision.opened_or_reset)
+        } else {
+            MemberSet::default()
+        }
     }
 
     /// Returns the boot of `node` that a successor could name.
@@ -240,7 +254,7 @@ impl RangeData {
         context: &NodeContext,
     ) -> Selection {
         let running = self.get_running_members(epoch, context);
-        let mut candidates = if self.is_opening(context) { running } else { MemberSet::default() };
+        let mut candidates = running.intersect(self.get_opening_members(context));
         let mut silent = MemberSet::default();
         for (index, &node) in (0..).zip(&self.nodes) {
             let is_holder = node == context.get_own_id()

@@ -44,6 +44,8 @@ pub(crate) struct Supervision {
     pub opened_at_us: u64,
     /// The other members whose running boot holds the epoch, and could be named in the successor.
     pub holders: MemberSet,
+    /// The members whose `Opened` has arrived, or may have been lost in a reset of their link.
+    pub opened_or_reset: MemberSet,
     /// The nodes that are no members and have caught up.
     pub ready_learners: ReadyLearners,
     /// This replica follows a donor and has caught up with it.
@@ -321,11 +323,10 @@ impl Range {
         let epoch = self.get_epoch();
         let named = epoch.get_named_members();
         let mut working = self.data.get_running_members(epoch, context).intersect(selected);
-        if self.replica.is_voting()
-            && !self.replica.is_switching()
-            && !self.data.is_opening(context)
-        {
-            working = working.intersect(self.replica.get_connected_members());
+        if self.replica.is_voting() && !self.replica.is_switching() {
+            let unconnected = named.subtract(self.replica.get_connected_members());
+            working =
+                working.subtract(unconnected.subtract(self.data.get_opening_members(context)));
         }
         let failed = named.subtract(working);
         let returned =

@@ -105,6 +105,7 @@ impl Range {
         if let Some(member) = self.data.find_member(node) {
             self.replica.disconnect_member(member);
             self.data.supervision.holders.remove(member);
+            self.data.supervision.opened_or_reset.insert(member);
         }
     }
 }
