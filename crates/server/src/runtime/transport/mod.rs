@@ -83,7 +83,7 @@ enum ConnectionError {
     Checksum,
     #[error("no frame was completed within {} ms", stall::STALL_TIMEOUT_US / 1_000)]
     Stalled,
-    #[error("TCP is too far behind the datagrams, or their offsets are used up")]
+    #[error("TCP is too far behind or has persistent loss, or the datagrams' offsets are used up")]
     Replaced,
     #[error("frame kind {0} is unknown")]
     FrameKind(u8),

@@ -143,8 +143,11 @@ impl OutgoingConnections {
     ) -> Option<(Datagram, NodeId, String)> {
         let index = self.find_session_index(session)?;
         let connection = &mut self.connections[index];
-        let (datagram, region) =
-            connection.datagram_sender.as_mut()?.open_acknowledgement(bytes)?;
+        let sender = connection.datagram_sender.as_mut()?;
+        let (datagram, region) = sender.open_acknowledgement(bytes)?;
+        sender.set_stream_preference(
+            connection.channel == Channel::Bulk || region == self.endpoint.info.region,
+        );
         Some((datagram, connection.node, region))
     }
 
@@ -290,6 +293,13 @@ impl OutgoingConnections {
                         .is_some_and(|sender| sender.is_active(now_us))
             })
         });
+    }
+
+    #[cfg(test)]
+    pub fn record_lossy_samples(&mut self, now_us: u64) {
+        self.connections
+            .iter_mut()
+            .for_each(|(_, connection)| connection.record_lossy_sample(now_us));
     }
 
     #[cfg(test)]

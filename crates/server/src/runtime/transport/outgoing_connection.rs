@@ -19,6 +19,8 @@ use super::{ConnectionError, EXPIRY_INTERVAL_US, Endpoint, HANDSHAKE_TIMEOUT_US}
 
 /// The time without a frame after which a connection is closed and forgotten.
 const IDLE_TIMEOUT_US: u64 = 30_000_000;
+/// No datagram can repeat the frames that precede the session, so under persistent loss they must fit into one segment.
+const MAX_LOSSY_EARLY_BYTES: usize = 1_200;
 
 #[derive(Default)]
 pub enum State {
@@ -79,11 +81,15 @@ impl OutgoingConnection {
         }
     }
 
+    fn needs_session(&self, endpoint: &Endpoint, now_us: u64) -> bool {
+        endpoint.settings.use_datagrams
+            && (self.channel == Channel::Control || self.stream_loss.is_persistent(now_us))
+    }
+
     /// Starts the output of a new connection with its `Hello`.
     pub fn buffer_hello(&mut self, endpoint: &Endpoint, now_us: u64) {
-        let Endpoint { cluster_name, info, settings, .. } = endpoint;
-        self.session =
-            (settings.use_datagrams && self.channel == Channel::Control).then(rand::random);
+        let Endpoint { cluster_name, info, .. } = endpoint;
+        self.session = self.needs_session(endpoint, now_us).then(rand::random);
         let hello = Hello {
             cluster_name: cluster_name.clone(),
             sender: info.id,
@@ -98,11 +104,18 @@ impl OutgoingConnection {
         self.opened_at_us = now_us;
     }
 
-    /// Returns whether `frame` is buffered. It is dropped without a connection, and from `max_bytes` of output.
+    /// Returns whether `frame` is buffered. It is dropped without a connection, and from `max_bytes` of output. Under
+    /// persistent loss that limit is [`MAX_LOSSY_EARLY_BYTES`] during the handshake.
     pub fn buffer_frame(&mut self, frame: &OutgoingFrame, max_bytes: usize, now_us: u64) -> bool {
         self.last_frame_us = now_us;
         self.is_range_peer |= frame.is_range_peer;
-        if matches!(self.state, State::Closed) || self.output.len() >= max_bytes {
+        if matches!(self.state, State::Closed)
+            || self.output.len() >= max_bytes
+            || (self.session.is_some()
+                && self.datagram_sender.is_none()
+                && self.stream_loss.is_persistent(now_us)
+                && self.output.len() + frame.body.len() > MAX_LOSSY_EARLY_BYTES)
+        {
             return false;
         }
         let parts = [&frame.header[..], &frame.body];
@@ -206,10 +219,15 @@ impl OutgoingConnection {
         {
             let (counters, stream_counts) = (&endpoint.counters, stream.take_packet_counts());
             counters.add_packets(self.node, stream_counts);
+            let injected_counts = (self.channel == Channel::Control
+                && self.datagram_sender.is_some())
+            .then(|| counters.take_injected_counts(self.node));
+            let counts = injected_counts.flatten().unwrap_or(stream_counts);
+            let has_queue =
+                self.datagram_sender.as_ref().is_some_and(|sender| sender.has_datagram_queue());
+            self.stream_loss.record_sample(counts, has_queue, now_us);
             if let Some(sender) = &mut self.datagram_sender {
                 counters.add_packets(self.node, sender.take_packet_counts());
-                let counts = counters.take_injected_counts(self.node).unwrap_or(stream_counts);
-                self.stream_loss.record_sample(counts, now_us);
                 sender.set_stream_loss(self.stream_loss);
             }
         }
@@ -218,10 +236,17 @@ impl OutgoingConnection {
             self.state,
             State::Connecting { .. } | State::Open { is_established: false, .. }
         );
+        let needs_new_connection = match (&self.datagram_sender, &self.state) {
+            (Some(sender), _) => sender.needs_new_connection(now_us),
+            // Only a `Hello` can offer a session.
+            (None, State::Open { .. }) => {
+                self.session.is_none() && self.needs_session(endpoint, now_us)
+            }
+            (None, _) => false,
+        };
         if is_opening && now_us >= self.opened_at_us + HANDSHAKE_TIMEOUT_US {
             self.handle_failure(&io::Error::from(ErrorKind::TimedOut).into(), now_us);
-        } else if self.datagram_sender.as_ref().is_some_and(|sender| sender.needs_new_connection())
-        {
+        } else if needs_new_connection {
             self.handle_failure(&ConnectionError::Replaced, now_us);
         } else if self.output.is_empty() {
             self.output = BytesMut::new();
@@ -244,6 +269,12 @@ impl OutgoingConnection {
             }
             _ => {}
         }
+    }
+
+    #[cfg(test)]
+    pub fn record_lossy_sample(&mut self, now_us: u64) {
+        let counts = super::counters::PacketCounts { sent_count: 100, lost_count: 20 };
+        self.stream_loss.record_sample(counts, false, now_us);
     }
 
     /// Drops the connection and its buffered frames.

@@ -214,6 +214,22 @@ fn frames_use_tcp_while_udp_is_blocked() {
 }
 
 #[test]
+fn state_transfer_moves_to_datagrams_under_persistent_loss() {
+    let mut nodes = start_pair(None);
+    nodes[0].send_payload(2, Channel::Bulk, b"first");
+    poll_until(&mut nodes, |nodes| !nodes[1].payloads.is_empty());
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].transport.outgoing.record_lossy_samples(get_monotonic_us());
+        nodes[0].send_payload(2, Channel::Bulk, b"next");
+        nodes[0].get_event_count(DatagramEvent::SourceSent) > 0
+    });
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].send_payload(2, Channel::Bulk, b"last");
+        nodes[1].payloads.last().is_some_and(|payload| payload == b"last")
+    });
+}
+
+#[test]
 fn tcp_segments_are_counted() {
     let mut nodes = start_pair(None);
     poll_until(&mut nodes, |nodes| {

@@ -1,4 +1,5 @@
-//! A second carrier for the frames of a busy control connection between regions: UDP with forward error correction.
+//! A second carrier for the frames of a busy control connection between regions, and of any connection with persistent
+//! loss: UDP with forward error correction.
 //!
 //! TCP repairs a loss after more than a round trip, and holds all later frames until then. Here a repair datagram
 //! follows every few datagrams, from which the receiver rebuilds a lost one within milliseconds.

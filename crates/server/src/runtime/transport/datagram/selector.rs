@@ -16,7 +16,7 @@ const HOLD_DURATION_US: u64 = 3_000_000;
 /// A link is overloaded if the frames of an interval, or the unsent ones, need this time at that rate.
 const OVERLOAD_DURATION_US: u64 = INTERVAL_US * 3 / 4;
 
-/// On a shorter path TCP repairs a loss sooner than a repair datagram would.
+/// On a shorter path TCP repairs a loss sooner than a repair datagram would, unless its loss is persistent.
 const MIN_ROUND_TRIP_US: u64 = 8_000;
 
 /// The time from a connection's first frame to its first probe, which must not overtake the `Hello`. That probe is sent
@@ -77,6 +77,8 @@ pub struct CarrierSelector {
     busy_until_us: u64,
     overloaded_until_us: u64,
     stream_loss: StreamLoss,
+    /// Whether only persistent loss is a reason for datagrams.
+    prefers_stream: bool,
     /// The time since which the path is known to carry datagrams.
     confirmed_at_us: Option<u64>,
     /// The number of the first probe since the last fallback.
@@ -121,8 +123,10 @@ impl CarrierSelector {
         if self.interval_frame_count >= BUSY_FRAME_COUNT || self.interval_bytes[0] >= BUSY_BYTES {
             self.busy_until_us = now_us + HOLD_DURATION_US;
         }
+        // Under persistent loss TCP is slower than datagrams at any rate, so an overloaded link uses both.
+        let needs_both = self.confirmed_at_us.is_some() && self.has_persistent_loss(now_us);
         match (self.carriers, self.prefers_datagrams(now_us)) {
-            (Carriers::Stream, true) => {
+            (Carriers::Stream, is_preferred) if is_preferred || needs_both => {
                 self.start_trial(path, now_us);
                 self.datagram_trial_end_us += self.backoff_us.min(MAX_TRIAL_EXTENSION_US);
             }
@@ -135,14 +139,25 @@ impl CarrierSelector {
         self.stream_loss = loss;
     }
 
+    pub fn set_stream_preference(&mut self, prefers_stream: bool) {
+        self.prefers_stream = prefers_stream;
+    }
+
+    pub fn has_persistent_loss(&self, now_us: u64) -> bool {
+        self.stream_loss.is_persistent(now_us)
+    }
+
     pub fn is_stream_lossy(&self, now_us: u64) -> bool {
         self.stream_loss.is_heavy(now_us)
     }
 
     /// Returns false for a link that sends datagrams only because TCP is lossy. It is too light to congest a path, and its
-    /// small samples reach [`CONGESTED_LOSS_RATE`] by chance.
-    pub fn may_fall_back(&self, now_us: u64) -> bool {
-        now_us < self.busy_until_us || !self.is_stream_lossy(now_us)
+    /// small samples reach [`CONGESTED_LOSS_RATE`] by chance. Also for one whose loss is independent of a queue, up to that
+    /// rate: TCP could not carry its frames, and a node that is short of CPU time shows a queue too.
+    pub fn may_fall_back(&self, path: &PathState, now_us: u64) -> bool {
+        (now_us < self.busy_until_us || !self.is_stream_lossy(now_us))
+            && (!self.stream_loss.is_independent(now_us)
+                || path.get_loss_rate() >= CONGESTED_LOSS_RATE)
     }
 
     fn needs_datagrams(&self, now_us: u64) -> bool {
@@ -180,11 +195,13 @@ impl CarrierSelector {
 
     /// Records the answer to datagram `number`.
     pub fn record_answer(&mut self, number: u64, path: &PathState, now_us: u64) {
-        if path.get_round_trip_us() < MIN_ROUND_TRIP_US || path.compute_rate_bytes(INTERVAL_US) == 0
+        let prefers_stream = self.prefers_stream || path.get_round_trip_us() < MIN_ROUND_TRIP_US;
+        if (prefers_stream && !self.has_persistent_loss(now_us))
+            || path.compute_rate_bytes(INTERVAL_US) == 0
         {
-            self.confirmed_at_us = None;
+            (self.confirmed_at_us, self.fallback_cause) = (None, None);
         } else if self.first_probe_number.is_some_and(|first| number >= first)
-            && !(self.was_congested() && path.has_queue())
+            && !(self.was_congested() && path.has_queue() && self.may_fall_back(path, now_us))
         {
             self.confirmed_at_us.get_or_insert(now_us);
         }

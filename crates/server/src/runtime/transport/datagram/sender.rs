@@ -48,6 +48,8 @@ const ABANDONED_STREAM_LAG_US: u64 = 3_000_000;
 const MAX_STREAM_CHUNK_SIZE: usize = 64 << 10;
 /// The size of [`DatagramSender::stream_tail`]: the heartbeats of several seconds.
 const MAX_STREAM_TAIL_BYTES: u64 = 4 << 10;
+/// That size while TCP has persistent loss, and may need minutes for its backlog: the node's window.
+const MAX_LOSSY_STREAM_TAIL_BYTES: u64 = 16 << 20;
 /// The most copies of a backlog that wait for the TCP socket.
 const MAX_STREAM_OUTPUT_BYTES: usize = 1 << 20;
 
@@ -103,6 +105,8 @@ pub struct DatagramSender {
     /// A transmission by TCP whose arrival is awaited, and by how much it is known to be late.
     stream_marker: Option<Transmission>,
     stream_lag_us: u64,
+    /// Since when the datagrams wait at the receiver for bytes that only lossy TCP has.
+    blocked_since_us: Option<u64>,
     encoder: Encoder,
     /// The send time of the oldest source datagram that no repair datagram covers.
     unprotected_since_us: Option<u64>,
@@ -144,6 +148,7 @@ impl DatagramSender {
             stream_offset: 0,
             stream_marker: None,
             stream_lag_us: 0,
+            blocked_since_us: None,
             encoder: Encoder::default(),
             unprotected_since_us: None,
             paced_at_us: 0,
@@ -155,13 +160,19 @@ impl DatagramSender {
     }
 
     /// Returns whether the connection must be replaced: its offsets are nearly used up, or it depends on stalled TCP.
-    pub fn needs_new_connection(&self) -> bool {
+    pub fn needs_new_connection(&self, now_us: u64) -> bool {
+        let max_wait_us = self.path.get_round_trip_us() + MAX_STREAM_LAG_US;
         self.sent_offset > MAX_OFFSET / 2
+            || self.blocked_since_us.is_some_and(|since_us| now_us > since_us + max_wait_us)
             || (!self.uses_datagrams() && self.stream_lag_us > ABANDONED_STREAM_LAG_US)
     }
 
     pub fn uses_datagrams(&self) -> bool {
         self.selector.get_carriers() != Carriers::Stream
+    }
+
+    pub fn has_datagram_queue(&self) -> bool {
+        self.uses_datagrams() && self.path.has_repeated_queue()
     }
 
     /// Returns why the link has given up datagrams, until they have proved themselves again.
@@ -183,6 +194,11 @@ impl DatagramSender {
         self.selector.set_stream_loss(loss);
     }
 
+    /// Sets whether only persistent loss is a reason for datagrams.
+    pub fn set_stream_preference(&mut self, prefers_stream: bool) {
+        self.selector.set_stream_preference(prefers_stream);
+    }
+
     fn get_unsent_bytes(&self) -> u64 {
         self.retained.get_range().end - self.sent_offset
     }
@@ -198,8 +214,9 @@ impl DatagramSender {
     pub fn buffer_frame(&mut self, parts: &[&[u8]], output: &mut BytesMut, now_us: u64) {
         let size: usize = parts.iter().map(|part| part.len()).sum();
         self.selector.record_frame(size as u64, self.get_unsent_bytes(), &self.path, now_us);
-        // Datagrams behind a backlog of TCP would only wait in the receiver's memory.
-        let has_stream_backlog = self.retained.get_size() == 0
+        // Datagrams behind a backlog of TCP would only wait in the receiver's memory, unless they repeat it.
+        let has_stream_backlog = !self.selector.has_persistent_loss(now_us)
+            && self.retained.get_size() == 0
             && self.stream_offset == self.sent_offset
             && output.len() > MAX_STREAM_CHUNK_SIZE;
         if has_stream_backlog || self.retained.get_size() + size > MAX_UNACKNOWLEDGED_BYTES {
@@ -211,21 +228,25 @@ impl DatagramSender {
         }
         self.stop_datagrams(output, now_us);
         encode_frame(output, FrameKind::Payload, now_us, parts);
-        self.extend_stream_tail(parts, size);
+        self.extend_stream_tail(parts, size, now_us);
         self.skip_frame(size);
     }
 
     /// Keeps a copy of the frame that [`Self::skip_frame`] counts next, unless it is large.
-    fn extend_stream_tail(&mut self, parts: &[&[u8]], size: usize) {
-        if size as u64 > MAX_STREAM_TAIL_BYTES {
-            return;
-        }
+    fn extend_stream_tail(&mut self, parts: &[&[u8]], size: usize, now_us: u64) {
+        let max_bytes = match self.selector.has_persistent_loss(now_us) {
+            true => MAX_LOSSY_STREAM_TAIL_BYTES,
+            false => MAX_STREAM_TAIL_BYTES,
+        };
         let tail = &mut self.stream_tail;
+        if size as u64 > max_bytes {
+            return *tail = RetainedBytes::default();
+        }
         if tail.get_range().end != self.stream_offset {
             *tail = RetainedBytes::from_offset(self.stream_offset);
         }
         tail.append_frame(parts, size);
-        tail.release_bytes(tail.get_range().end.saturating_sub(MAX_STREAM_TAIL_BYTES));
+        tail.release_bytes(tail.get_range().end.saturating_sub(max_bytes));
     }
 
     /// Makes the first datagrams after a time on lossy TCP begin with the bytes that TCP may not have delivered.
@@ -449,8 +470,11 @@ impl DatagramSender {
             self.counters.add_events(DatagramEvent::Lost, counts.lost_count);
         }
         if !self.uses_datagrams() {
-            return;
+            return self.stream_tail.release_bytes(offset.min(self.stream_tail.get_range().end));
         }
+        let is_blocked =
+            offset < self.retained.get_range().start && self.selector.has_persistent_loss(now_us);
+        self.blocked_since_us = is_blocked.then(|| self.blocked_since_us.unwrap_or(now_us));
         self.echoed_offset = self.echoed_offset.max(self.find_sent_offset(echo_us));
         self.release_bytes(offset);
         if sample.is_some_and(|sample| !sample.has_heavy_loss)
@@ -470,7 +494,7 @@ impl DatagramSender {
             && self.has_overdue_bytes(now_us);
         let cause = self.selector.assess_carriers(sample, stream, &self.path, now_us);
         let cause = cause.or(is_congested.then_some(FallbackCause::Congestion));
-        match cause.filter(|_| self.selector.may_fall_back(now_us)) {
+        match cause.filter(|_| self.selector.may_fall_back(&self.path, now_us)) {
             Some(cause) => self.fall_back_to_stream(cause, output, now_us),
             None if self.uses_datagrams() => self.retransmit_gaps(gaps, echo_us, outbox, now_us),
             None => {
@@ -535,8 +559,13 @@ impl DatagramSender {
     /// Leaves the unacknowledged bytes to TCP.
     fn stop_datagrams(&mut self, output: &mut BytesMut, now_us: u64) {
         self.copy_to_stream(usize::MAX, output, now_us);
+        if self.retained.get_size() > 0 && self.selector.has_persistent_loss(now_us) {
+            let remainder = RetainedBytes::from_offset(self.stream_offset);
+            self.stream_tail = std::mem::replace(&mut self.retained, remainder);
+        }
         self.release_bytes(self.stream_offset);
         (self.unprotected_since_us, self.stream_marker, self.silence_us) = (None, None, 0);
+        self.blocked_since_us = None;
     }
 
     /// Uses only TCP until a probe is answered, after a backoff.

@@ -158,9 +158,7 @@ impl IncomingSessions {
         let region = &self.endpoint.info.region;
         for id in self.due_sessions.drain(..) {
             let Some(session) = self.sessions.get_mut(&id) else { continue };
-            // Within a region TCP repairs a loss sooner than a repair datagram would, so the sender is offered no buffer.
-            let burst_bytes =
-                if *region == session.hello.region { 0 } else { share_bytes.min(MAX_BURST_BYTES) };
+            let burst_bytes = share_bytes.min(MAX_BURST_BYTES);
             let acknowledgement = session.receiver.take_acknowledgement(region, burst_bytes);
             let Some((acknowledgement, (_, address))) = acknowledgement.zip(session.latest) else {
                 continue;

@@ -153,7 +153,11 @@ impl Simulation {
             self.receive_packets();
             if self.now_us.is_multiple_of(SECOND_US) {
                 let counts = std::mem::take(&mut self.stream_counts);
-                self.stream_loss.record_sample(counts, self.now_us);
+                self.stream_loss.record_sample(
+                    counts,
+                    self.sender.has_datagram_queue(),
+                    self.now_us,
+                );
                 self.sender.set_stream_loss(self.stream_loss);
             }
             for actual in self.payloads.drain(..) {
@@ -478,6 +482,81 @@ fn datagrams_overtake_the_heartbeats_that_lossy_tcp_has_not_delivered() {
     }
     simulation.deliver_all();
     assert!(simulation.compute_delay_quantile_us(1.0) <= SECOND_US);
+}
+
+#[test]
+fn link_within_a_region_uses_datagrams_only_while_tcp_has_heavy_loss() {
+    let mut simulation = Simulation::new(20);
+    simulation.sender.set_stream_preference(true);
+    simulation.send_frames(2_000, 3 * SECOND_US);
+    assert_eq!(simulation.counters.get_event_count(DatagramEvent::SourceSent), 0);
+
+    (simulation.faults.loss_rate, simulation.faults.stream_stall_rate) = (0.2, 0.2);
+    simulation.send_frames(2_000, 10 * SECOND_US);
+    simulation.extra_delays_us.clear();
+    simulation.send_frames(2_000, 5 * SECOND_US);
+    assert!(simulation.compute_delay_quantile_us(0.99) < 100_000);
+
+    simulation.faults = PathFaults::default();
+    simulation.send_frames(200, 35 * SECOND_US);
+    assert!(!simulation.sender.uses_datagrams());
+}
+
+#[test]
+fn datagrams_repeat_a_backlog_that_lossy_tcp_took_before_a_probe_was_answered() {
+    let mut simulation = Simulation::new(21);
+    (simulation.faults.loss_rate, simulation.faults.stream_stall_rate) = (1.0, 0.2);
+    simulation.send_frames(100, 5 * SECOND_US);
+    simulation.stream_free_us = simulation.now_us + 60 * SECOND_US;
+    simulation.send_frame(2 << 20);
+    simulation.faults.loss_rate = 0.2;
+    simulation.send_frames(100, 8 * SECOND_US);
+    simulation.deliver_all();
+    assert!(!simulation.sender.needs_new_connection(simulation.now_us));
+}
+
+#[test]
+fn loss_with_a_queue_causes_no_further_fallback_after_it_has_persisted_on_tcp() {
+    let mut simulation = Simulation::start_busy(23);
+    simulation.faults = PathFaults {
+        loss_rate: 0.2,
+        stream_stall_rate: 0.2,
+        jitter_us: 100_000,
+        ..PathFaults::default()
+    };
+    simulation.send_frames(500, 20 * SECOND_US);
+    let fallback_count = simulation.counters.get_event_count(DatagramEvent::Fallback);
+    assert_ne!(fallback_count, 0);
+    simulation.send_frames(500, 20 * SECOND_US);
+    assert_eq!(simulation.counters.get_event_count(DatagramEvent::Fallback), fallback_count);
+    assert!(simulation.sender.uses_datagrams());
+}
+
+#[test]
+fn queue_that_begins_during_persistent_loss_causes_no_fallback() {
+    let mut simulation = Simulation::start_busy(24);
+    (simulation.faults.loss_rate, simulation.faults.stream_stall_rate) = (0.2, 0.2);
+    simulation.send_frames(500, 10 * SECOND_US);
+    let fallback_count = simulation.counters.get_event_count(DatagramEvent::Fallback);
+    simulation.faults.jitter_us = 100_000;
+    simulation.send_frames(500, 10 * SECOND_US);
+    assert_eq!(simulation.counters.get_event_count(DatagramEvent::Fallback), fallback_count);
+}
+
+#[test]
+fn backlog_from_before_the_loss_was_detected_ends_the_connection() {
+    let mut simulation = Simulation::new(22);
+    simulation.stream_free_us = simulation.now_us + 60 * SECOND_US;
+    simulation.send_frame(2 << 20);
+    simulation.send_frames(100, 3 * SECOND_US);
+    assert!(!simulation.sender.needs_new_connection(simulation.now_us));
+    simulation.faults.stream_stall_rate = 0.2;
+    for _ in 0..4 {
+        let counts = PacketCounts { sent_count: 9, lost_count: 2 };
+        simulation.stream_loss.record_sample(counts, false, simulation.now_us);
+    }
+    simulation.send_frames(100, 3 * SECOND_US);
+    assert!(simulation.sender.needs_new_connection(simulation.now_us));
 }
 
 #[test]
