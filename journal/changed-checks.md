@@ -36,7 +36,7 @@ A model that had not written the change read each one. It also ran the test unle
 | `8b1e37d` | Local clusters set `reads = "lease"`. | Weaker: few process tests had the default, and `dev` had leases unasked. Local clusters now have the default. Leases run under faults in `leaders` and in the audit's odd seeds, of which CI runs one. The simulator's seeds draw both modes. | Restored |
 | `69796a0` | The large-switch tests have a failure timeout of 600 s instead of 18 s. | As strict (read only). The commands, kills, assertions and waits of 60 s are unchanged, and the survivors must now recover without a suspicion. The old timeout only raced the setup. | Kept |
 | `f7f4e36` | A backup's switch did not count as `switch_recovery`. | Weaker for the test of an overload, which requires that none is counted. `159ea06` counts it again. | Restored |
-| `0ca0f70` | A unit test replaces `policy_switches_few_ranges_while_the_nodes_are_overloaded`, which was new in this release. | Weaker. The commit raised the limit on purpose, and the old scenario now has 25 switches with the limit and without it. So no test shows that a cluster applies the limit. | To replace |
+| `0ca0f70` | A unit test replaces `policy_switches_few_ranges_while_the_nodes_are_overloaded`, which was new in this release. | Weaker. The commit raised the limit on purpose, and the old scenario now has 25 switches with the limit and without it. A test of that name now has a burst of escapes: 12 of 50 ranges switch with the limit, and all without it. Its bound is the old one. | Replaced |
 | `60665a9`, `985e295`, `a202d8d` | Tests of dropped frames remove `synced-position`, and one that required a bug is replaced. | As strict or stricter (read only), except that `two_replicas_with_dropped_frames_wait_for_the_fifth` no longer covered this release's logs. It has that variant too. | Restored |
 | `57a6328` | The simulator's operator confirms the configuration log's disks, and two scripts follow the new rule. | The scripts and the safety checks are as strict (read only). The operator acts on a cumulative counter, so it could also end an unrelated later stall. It now requires, in the stalled epoch, a member that is unusable or lost at that time, and no trusted majority. | Tightened |
 | `e6b32a9` | A Redis drain's test bounds all replies instead of the first. | As strict (read only). The old test required the early error that reversed writes. | Kept |
