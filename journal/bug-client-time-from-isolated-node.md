@@ -23,7 +23,7 @@ executed, and announces that from cluster version 4 (`can_replace_expired_ids`).
 ## Failed attempt
 
 Python's first search had the write's whole deadline, which silent endpoints used up; an independent test of the fix, by a model, found that. It now has a
-quarter of the timeout, and the test is `test_silent_endpoints_leave_time_for_a_write`.
+quarter of the timeout, and the test is `test_silent_endpoints_leave_time_for_a_write`. The tester's script, with twelve real nodes, was rerun and passes.
 
 ## Test
 

@@ -36,4 +36,4 @@ the IDs of right clocks must work. `clock_settling_ms` chooses between the two.
 The expected failure is `tests/known_issues/tools/slow_clocks_execute_expired_id.py`.
 
 An independent test of that fix, by a model, found that one fast clock of two readings brought back a time that a majority had corrected, so new IDs were answered as expired.
-The retained time is now at most the previous agreed one, and `fast_clock_of_two_readings_does_not_undo_a_correction` fails without that.
+The retained time is now at most the previous agreed one, and `fast_clock_of_two_readings_does_not_undo_a_correction` fails without that. The tester's script, with three real nodes, was rerun and passes.

@@ -157,3 +157,10 @@ def count_entries():
 threading.Thread(target=count_entries).start()
 """
     assert subprocess.check_output([sys.executable, "-c", program], timeout=TIMEOUT_S) == b"3\n"
+
+
+def test_new_client_passes_a_region_of_silent_endpoints(cluster: Cluster, prefix: str) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        silent_endpoints = [f"127.0.0.1:{server.getsockname()[1]}"] * 18
+        with Client([*silent_endpoints, *cluster.list_endpoints()]) as client:
+            assert client.add(prefix, 1).counter == 1

@@ -6,6 +6,8 @@ import random
 import threading
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from functools import partial
 from pathlib import Path
 
 import grpc
@@ -31,6 +33,9 @@ _MAX_BACKOFF_S = 0.5
 _PROBE_METHOD = "/epochkv.v1.KeyValue/Get"
 _PROBE_REQUEST = proto.GetRequest(key=b"epochkv-probe").SerializeToString()
 _PROBE_INTERVAL_S = 0.5
+# A search for a responsive endpoint asks this many times more of them in each round.
+_SEARCH_GROWTH_FACTOR = 4
+_SEARCH_ROUNDS_PER_ATTEMPT = 8
 _CHANNEL_OPTIONS = [
     # The pings find a dead idle connection, and keep a NAT from forgetting a live one.
     ("grpc.keepalive_time_ms", 10_000),
@@ -104,6 +109,14 @@ class _Endpoint:
             if refusal is None:
                 raise
             raise refusal from None
+
+    def is_responsive(self, timeout_s: float) -> bool:
+        """Returns whether the node answers a health check, with any status."""
+        try:
+            self.call(_HEALTH_METHOD, b"", (), timeout_s)
+        except (RefusedError, grpc.RpcError):
+            return False
+        return True
 
     def _connect(self, timeout_s: float) -> None:
         # gRPC gives one status for a failed connect and for a connection lost after the send. A
@@ -254,6 +267,30 @@ class Transport:
             self._next_probe_at = time.monotonic() + _PROBE_INTERVAL_S
             self._probe_lock.release()
 
+    def _find_next_index(self, silent_index: int, deadline: float) -> int:
+        """Returns the first endpoint after `silent_index` to answer, or else the next one.
+
+        A whole region can be silent, and one attempt at each of its nodes would pass `deadline`.
+        """
+        count = len(self._endpoints)
+        indices = [(silent_index + offset) % count for offset in range(1, count)]
+        deadline = min(deadline, time.monotonic() + self._attempt_timeout_s)
+        checks: dict[Future[bool], int] = {}
+        batch_size = 1
+        while count > 2 and (indices or checks) and (wait_s := deadline - time.monotonic()) > 0:
+            for index in indices[:batch_size]:
+                check = partial(self._endpoints[index].is_responsive, wait_s)
+                checks[start_task("epochkv-search", check, is_daemon=True)] = index
+            indices, batch_size = indices[batch_size:], batch_size * _SEARCH_GROWTH_FACTOR
+            if indices:
+                wait_s = min(wait_s, self._attempt_timeout_s / _SEARCH_ROUNDS_PER_ATTEMPT)
+            wait(checks, wait_s, FIRST_COMPLETED)
+            for finished in [future for future in checks if future.done()]:
+                index = checks.pop(finished)
+                if finished.result():
+                    return index
+        return (silent_index + 1) % count
+
     def had_unknown_attempt(self) -> bool:
         """Returns whether an attempt before this thread's latest result may have had an effect."""
         return bool(self._operation.has_unknown_attempt)
@@ -268,7 +305,8 @@ class Transport:
         refusal = RefusedError(RefusalReason.UNAVAILABLE, "no node answered")
         while time.monotonic() < deadline:
             endpoint = self._endpoints[index]
-            timeout_s = min(self._attempt_timeout_s, deadline - time.monotonic())
+            started_at = time.monotonic()
+            timeout_s = min(self._attempt_timeout_s, deadline - started_at)
             try:
                 metadata = (*self._metadata, self._identity.get_metadata(timeout_s))
                 timeout_s = min(timeout_s, deadline - time.monotonic())
@@ -288,7 +326,9 @@ class Transport:
             attempt_count += 1
             is_overloaded = refusal.reason is RefusalReason.OVERLOADED
             if not is_overloaded:
-                index = self._preferred_index = (index + 1) % len(self._endpoints)
+                is_silent = time.monotonic() - started_at > self._attempt_timeout_s / 2
+                index = self._find_next_index(index, deadline) if is_silent else index + 1
+                index = self._preferred_index = index % len(self._endpoints)
             if is_overloaded or attempt_count % len(self._endpoints) == 0:
                 delay_s = backoff_s * random.uniform(0.5, 1)
                 time.sleep(max(0, min(delay_s, deadline - time.monotonic())))

@@ -1,0 +1,15 @@
+# A new Python client never passed a silent region
+
+Found by an independent test of the clients, by a model.
+
+**Symptom.** With five or more silent endpoints at the start of the list, as when the nearest region loses power, every new client's first request was refused after 10 s.
+
+**Cause.** A call spent `attempt_timeout_s` on each endpoint in turn.
+
+**Fix.** After an attempt that took over half of `attempt_timeout_s`, the client checks the health of the following endpoints, four times as many in each round, and continues with the first to answer.
+
+**Rejected.** Starting at the first endpoint that named the cluster helps neither a client with `cluster_id` nor one that is already open.
+
+**Test.** `test_new_client_passes_a_region_of_silent_endpoints` in `clients/python/tests/test_connections.py`.
+
+**Cost.** A health check before such a failover. A new client's first request still takes about 3 s.
