@@ -163,3 +163,23 @@ fn drain_that_is_combined_with_balancing_moves_a_range_with_a_bare_majority() {
     // Node 1 is a member of the four key ranges and of the configuration log.
     assert_eq!(report.load_counters.get_count("sim_cause_move"), 5);
 }
+
+/// Any range may have abandoned a move to node 4 before the rise.
+#[test]
+fn first_drain_after_the_rise_to_version_4_verifies_the_ranges() {
+    let count_verifications = |drain: Script| {
+        let report = run_passing_scenario(Scenario {
+            replica_count: 3,
+            machine_regions: vec![0, 1, 2, 0],
+            initial_node_count: 4,
+            is_upgrade: true,
+            old_version: ClusterVersion::V3,
+            upgrade_start_us: 3_000_000,
+            duration_us: 40_000_000,
+            ..create_idle_scenario(LEADER, &[drain])
+        });
+        report.load_counters.get_count("sim_cause_verification")
+    };
+    assert_eq!(count_verifications(Script::new()), 0);
+    assert_ne!(count_verifications(drain_node(35_000, 4)), 0);
+}
