@@ -11,6 +11,12 @@ refused with status 3. One that loads the same file into another cluster runs, a
 
 **Test.** `running_import_refuses_a_second_one_only_in_the_same_cluster`, which fails without the fix.
 
+**Superseding.** A later change let an import replace the checkpoint of its path's earlier content. Another independent test, by a model, replaced the file by a rename
+while its import ran. The new file's lock was free, so both imports used `FILE.progress`, the first removed it, and a rerun of the second undid clients' writes. An import without
+records removed the checkpoint too. The path now has a lock file of its own, an import removes only its own checkpoint, and one that wrote nothing restores those that it superseded.
+A checkpoint also holds a hash of its input's path, so that one in the state directory is superseded alike. The tests are `import_of_a_renamed_file_keeps_the_checkpoint_of_a_running_one`,
+`import_without_records_keeps_the_checkpoint_of_an_interrupted_one` and `import_supersedes_a_checkpoint_of_its_path_in_the_state_directory`.
+
 **Limits.** Two users or machines exclude each other only through the input file, so only if its file system has locks and the first has saved `FILE.progress`.
 
 **Cost.** None measured.

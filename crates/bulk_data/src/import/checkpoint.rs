@@ -41,6 +41,8 @@ struct Content {
     #[serde(flatten)]
     position: ImportPosition,
     checksum: Option<u64>,
+    /// A hash of the input's absolute path. Absent for a pipe, and from the checkpoints of earlier releases.
+    path_hash: Option<u64>,
 }
 
 impl Content {
@@ -56,12 +58,15 @@ pub(super) struct Checkpoint {
     /// The possible paths, the preferred one first. Only one remains once a position is loaded or saved.
     paths: Vec<PathBuf>,
     identity: ImportIdentity,
+    path_hash: Option<u64>,
+    /// The checkpoints of interrupted imports of the input's earlier content, whose finished records this one may overwrite.
+    superseded: Vec<(PathBuf, Content)>,
     locks: Vec<ImportLock>,
 }
 
 impl Checkpoint {
-    /// Fails if the same import is running. The lock of the file at `input_path` stands for `options.checkpoint_path`, and
-    /// one in the state directory for the `identity`.
+    /// Fails if the same import is running. The locks of the file at `input_path` and of one beside it stand for
+    /// `options.checkpoint_path`, and one in the state directory for the `identity`.
     pub fn open(
         input_path: &Path,
         options: &ImportOptions,
@@ -71,24 +76,33 @@ impl Checkpoint {
         let mode = if *overwrites { "overwrite" } else { "keep" };
         let name = format!("import-{cluster_id}-{content_hash}-{mode}.progress");
         let state_path = options.state_directory.as_ref().map(|directory| directory.join(name));
-        let mut checkpoint = Self { paths: Vec::new(), identity, locks: Vec::new() };
+        let absolute_path =
+            options.checkpoint_path.as_ref().and_then(|path| std::path::absolute(path).ok());
+        let path_hash = absolute_path.map(|path| xxh3_64(path.as_os_str().as_encoded_bytes()));
+        let (paths, superseded, locks) = Default::default();
+        let mut checkpoint = Self { paths, identity, path_hash, superseded, locks };
         if let Some(path) = &options.checkpoint_path {
-            let lock = ImportLock::lock_input(input_path);
-            let own = &checkpoint.identity;
-            // This import supersedes one of the file's earlier content, whose finished records it may overwrite.
-            let is_current = |Content { identity, .. }: &Content| {
-                identity.cluster_id != own.cluster_id || identity.content_hash == own.content_hash
-            };
+            // A rename gives `input_path` to another file, whose lock is free.
+            let locks = ImportLock::create_file(path.with_extension("progress.lock"))
+                .and_then(|lock| Ok([lock, ImportLock::lock_input(input_path)?]));
+            let content = read_content(path)?;
             let is_own =
-                read_content(path)?.filter(is_current).map(|content| content.identity == *own);
-            match (lock, is_own) {
-                (Ok(lock), None | Some(true)) => {
-                    checkpoint.locks.extend(lock);
+                content.as_ref().is_some_and(|content| content.identity == checkpoint.identity);
+            match locks {
+                Ok(locks)
+                    if is_own
+                        || content
+                            .as_ref()
+                            .is_none_or(|content| checkpoint.supersedes(content)) =>
+                {
+                    checkpoint.locks.extend(locks.into_iter().flatten());
                     checkpoint.paths.push(path.clone());
+                    let superseded = content.filter(|_| !is_own);
+                    checkpoint.superseded.extend(superseded.map(|content| (path.clone(), content)));
                 }
-                (Err(_), Some(true)) => return Err(create_running_error()),
+                Err(_) if is_own => return Err(create_running_error()),
                 // `path` belongs to a running or interrupted import with another identity.
-                (Err(_), None) | (_, Some(false)) => {}
+                _ => {}
             }
         }
         if let Some(path) = state_path {
@@ -96,7 +110,37 @@ impl Checkpoint {
             checkpoint.locks.extend(lock.map_err(|_| create_running_error())?);
             checkpoint.paths.push(path);
         }
+        options
+            .state_directory
+            .iter()
+            .for_each(|directory| checkpoint.add_superseded_files(directory));
         Ok(checkpoint)
+    }
+
+    fn supersedes(&self, Content { identity, .. }: &Content) -> bool {
+        identity.cluster_id == self.identity.cluster_id
+            && identity.content_hash != self.identity.content_hash
+    }
+
+    /// Locks and lists the checkpoints in `state_directory` that this import supersedes, unless their import still runs.
+    fn add_superseded_files(&mut self, state_directory: &Path) {
+        let paths =
+            fs::read_dir(state_directory).into_iter().flatten().flatten().map(|entry| entry.path());
+        for path in paths.filter(|path| path.extension().is_some_and(|name| name == "progress")) {
+            let read_superseded = || {
+                let content = read_content(&path).ok()??;
+                let has_same_path = self.path_hash.is_some() && content.path_hash == self.path_hash;
+                (has_same_path && self.supersedes(&content)).then_some(content)
+            };
+            // The file can change until it is locked.
+            if read_superseded().is_some()
+                && let Ok(lock) = ImportLock::create_file(path.with_extension("lock"))
+                && let Some(content) = read_superseded()
+            {
+                self.locks.extend(lock);
+                self.superseded.push((path, content));
+            }
+        }
     }
 
     /// Returns the path that is in use, or else the preferred one.
@@ -109,6 +153,7 @@ impl Checkpoint {
         for path in self.paths.clone() {
             if let Some(content) = read_content(&path)?.filter(|c| c.identity == self.identity) {
                 self.paths = vec![path];
+                self.superseded.clear();
                 return Ok(Some(content.position));
             }
         }
@@ -121,6 +166,10 @@ impl Checkpoint {
         while !self.paths.is_empty() {
             let Err(error) = self.save(position.clone()) else {
                 self.paths.truncate(1);
+                for (path, _) in self.superseded.iter().filter(|(path, _)| *path != self.paths[0]) {
+                    // This import does not depend on the removal, which fails in a read-only directory.
+                    _ = fs::remove_file(path);
+                }
                 return Ok(());
             };
             causes += &format!("{error}; ");
@@ -135,18 +184,31 @@ impl Checkpoint {
 
     /// Replaces the loaded or created file atomically and durably.
     pub fn save(&self, position: ImportPosition) -> Result<()> {
-        let mut content = Content { identity: self.identity.clone(), position, checksum: None };
+        let (identity, path_hash) = (self.identity.clone(), self.path_hash);
+        let mut content = Content { identity, position, checksum: None, path_hash };
         content.checksum = content.compute_checksum();
-        let text = serde_json::to_vec(&content).expect("the content has only JSON types");
-        Ok(epochkv_storage::replace_file(&self.paths[0], &text)?)
+        write_content(&self.paths[0], &content)
     }
 
+    /// Restores the superseded checkpoints that are missing. Call it after [`Self::remove_file`], if no record was written.
+    pub fn restore_superseded_files(&self) -> Result<()> {
+        let mut missing = self.superseded.iter().filter(|(path, _)| !path.exists());
+        missing.try_for_each(|(path, content)| write_content(path, content))
+    }
+
+    /// Removes the file, unless it is another import's.
     pub fn remove_file(&self) -> Result<()> {
-        match self.find_path().map_or(Ok(()), fs::remove_file) {
+        let is_foreign = |path: &&Path| matches!(read_content(path), Ok(Some(content)) if content.identity != self.identity);
+        match self.find_path().filter(|path| !is_foreign(path)).map_or(Ok(()), fs::remove_file) {
             Err(error) if !is_absent(&error) => Err(error.into()),
             _ => Ok(()),
         }
     }
+}
+
+fn write_content(path: &Path, content: &Content) -> Result<()> {
+    let text = serde_json::to_vec(content).expect("the content has only JSON types");
+    Ok(epochkv_storage::replace_file(path, &text)?)
 }
 
 /// Returns `None` for a missing file. An unreadable one is an error, because starting again would repeat writes.

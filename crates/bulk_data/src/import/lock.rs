@@ -23,7 +23,8 @@ impl ImportLock {
 
     /// Like [`Self::lock_input`], for a file that is created at `path` and removed with the lock.
     pub fn create_file(path: PathBuf) -> Result<Option<Self>, LockConflict> {
-        let Ok(file) = File::create(&path) else { return Ok(None) };
+        // The file of another user can only be read.
+        let Ok(file) = File::create(&path).or_else(|_| File::open(&path)) else { return Ok(None) };
         let is_locked = lock_file(&file)?;
         // The previous holder may have removed the file since it was opened.
         if file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {

@@ -198,6 +198,9 @@ pub async fn import_records(
     if let Err(error) = writer.checkpoint.remove_file() {
         progress.report_notice(&format!("{error}; delete it before importing the file again"));
     }
+    if !writer.may_have_effect {
+        writer.checkpoint.restore_superseded_files()?;
+    }
     outcome?;
     Ok(ImportSummary { write_duration_s: started_at.elapsed().as_secs_f64(), ..writer.summary })
 }

@@ -197,6 +197,43 @@ async fn import_of_the_edited_file_supersedes_an_interrupted_one() {
 }
 
 #[tokio::test]
+async fn import_supersedes_a_checkpoint_of_its_path_in_the_state_directory() {
+    let (runner, other) = (Runner::start(1).await, interrupt_import("").await);
+    // The checkpoint of the other cluster keeps `a.csv.progress`.
+    fs::copy(other.get_path("a.csv.progress"), runner.get_path("a.csv.progress")).unwrap();
+    let runner = interrupt_import_in(runner, "--overwrite").await;
+    runner.write_file("a.csv", "key,value\ncap/000000,edited\n");
+    runner.run_line("import a.csv --overwrite", 0);
+    runner.write_file("a.csv", create_counter_csv(1_000));
+    runner.run_line("import a.csv --overwrite", 0);
+    assert_ne!(runner.run_line("get cap/000000", 0).get_text().trim(), "edited");
+}
+
+#[tokio::test]
+async fn import_without_records_keeps_the_checkpoint_of_an_interrupted_one() {
+    let runner = interrupt_import("").await;
+    let checkpoint = read_checkpoint(&runner);
+    runner.write_file("a.csv", "key,value\n");
+    runner.run_line("import a.csv", 0);
+    assert_eq!(read_checkpoint(&runner), checkpoint);
+}
+
+#[tokio::test]
+async fn import_of_a_renamed_file_keeps_the_checkpoint_of_a_running_one() {
+    let runner = Runner::start(1).await;
+    runner.write_file("a.csv", create_counter_csv(1_000));
+    let mut import = start_import(&runner, "--max-rate 1").await;
+    let identity = read_checkpoint(&runner)["identity"].take();
+    runner.write_file("b.csv", "key,value\nother,1\n");
+    fs::rename(runner.get_path("b.csv"), runner.get_path("a.csv")).unwrap();
+    let output = runner.create_command("import a.csv").output().unwrap();
+    import.kill().unwrap();
+    import.wait().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(read_checkpoint(&runner)["identity"], identity);
+}
+
+#[tokio::test]
 async fn resumed_import_does_not_undo_a_delete() {
     for options in ["", "--overwrite"] {
         let runner = interrupt_import(options).await;
