@@ -387,6 +387,10 @@ impl Node {
             Some(StreamEvent::Installed { had_requests }) => {
                 self.ended_ranges.extend(had_requests.then_some(id));
                 self.remove_outdated_ancestors(id);
+                while let Some(ancestor) = self.ranges.find_replaced_ancestor(id) {
+                    self.context.count_event("replaced_ancestor_removed");
+                    self.remove_range(ancestor);
+                }
             }
             Some(StreamEvent::Closed(closing)) => self.log_and_apply_closing(id, closing),
             Some(StreamEvent::CaughtUp) => self.replay_early_messages(id),

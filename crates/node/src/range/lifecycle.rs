@@ -151,6 +151,33 @@ impl RangeTable {
         self.insert_removed(id, RemovedRange { epoch_number, dirty_since, split: None, interval });
     }
 
+    /// Returns a replica from which splits have made range `id`, if each of its keys has a later replica here that is
+    /// trusted as much. The node then holds what executing those splits would have left.
+    pub fn find_replaced_ancestor(&self, id: RangeId) -> Option<RangeId> {
+        let is_replaced = |ancestor: &&Range| {
+            let mut key = &ancestor.data.interval.start;
+            loop {
+                let part = self.find_id_by_key(key).and_then(|id| self.find(id)).filter(|part| {
+                    part.data.epoch_number > ancestor.data.epoch_number
+                        && part.replica.get_trust() <= ancestor.replica.get_trust()
+                });
+                match part.map(|part| &part.data.interval.end) {
+                    Some(Some(end)) if ancestor.data.interval.contains(end) => key = end,
+                    end => return end.is_some(),
+                }
+            }
+        };
+        let records = self
+            .find(id)?
+            .data
+            .durable
+            .unrecorded
+            .iter()
+            .filter(|record| record.closing.range != id);
+        let mut ancestors = records.filter_map(|record| self.find(record.closing.range));
+        ancestors.find(is_replaced).map(|ancestor| ancestor.data.id)
+    }
+
     /// Drops the closings of the splits whose parts are all recorded, and so held by a majority.
     pub fn forget_recorded_splits(&mut self, context: &NodeContext) {
         let directory = context.get_directory();

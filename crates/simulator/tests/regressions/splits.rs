@@ -124,6 +124,15 @@ fn node_that_missed_a_switch_and_a_split_removes_the_parent_with_its_first_copy_
     assert_ne!(counters.get_count("outdated_ancestor_removed"), 0);
 }
 
+/// Node 6 holds the parent's last epoch, and lacks a write of it.
+#[test]
+fn node_that_cannot_execute_a_split_removes_the_parent_with_its_last_copy_of_a_part() {
+    let rest =
+        [send_put(15_300, 7, "key-00", 1), inject_fault(17_000, &[9, 10], NodeFault::Kill, 5_000)];
+    let counters = miss_split_of_full_range(14_000, rest.concat());
+    assert_ne!(counters.get_count("replaced_ancestor_removed"), 0);
+}
+
 /// Only node 1 executes the split. Nodes 2, 4 and 5 copy its empty part, and split that again. Nodes 3, 4 and 5 must then
 /// choose the first closing again for the large part, which no running node holds.
 #[test]
