@@ -40,7 +40,7 @@ pub(crate) async fn run_checks(context: FrontendContext) {
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         timer.tick().await;
-        let mut call = std::pin::pin!(context.node.call(|node| node.get_status()));
+        let mut call = std::pin::pin!(context.node.read_status(|node| node.get_status()));
         let status = loop {
             match timeout(CORE_TIMEOUT, &mut call).await {
                 Ok(status) => break status,

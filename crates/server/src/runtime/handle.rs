@@ -281,25 +281,12 @@ impl NodeHandle {
         }
     }
 
-    /// Like [`Self::call`], but does not wait for the sync. It is for a result that no client sees.
-    pub async fn read_without_sync<R: Send + 'static>(
-        &self,
-        function: impl FnOnce(&Node) -> R + Send + 'static,
-    ) -> R {
-        let (sender, receiver) = oneshot::channel();
-        let call = self.call(move |node| drop(sender.send(function(node))));
-        tokio::select! {
-            Ok(result) = receiver => result,
-            result = async { call.await; std::future::pending().await } => result,
-        }
-    }
-
-    /// Like [`Self::call`], but returns `None` if the core thread or its disk has stalled. `function` may still run later.
+    /// Like [`Self::read_status`], but returns `None` if the core thread or its disk has stalled. `function` may still run later.
     pub async fn call_with_timeout<R: Send + 'static>(
         &self,
-        function: impl FnOnce(&mut Node) -> R + Send + 'static,
+        function: impl FnOnce(&Node) -> R + Send + 'static,
     ) -> Option<R> {
-        tokio::time::timeout(CORE_TIMEOUT, self.call(function)).await.ok()
+        tokio::time::timeout(CORE_TIMEOUT, self.read_status(function)).await.ok()
     }
 
     /// Runs `future`, and returns `None` instead if the core thread reports meanwhile that its disk has stalled.

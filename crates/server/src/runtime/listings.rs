@@ -12,14 +12,14 @@ const REPLICAS_PER_PAGE: usize = 2_048;
 impl NodeHandle {
     /// Returns the state of every replica, by range ID.
     pub async fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {
-        let first_page = self.call(|node| {
+        let first_page = self.read_status(|node| {
             let mut ids = node.list_range_ids();
             let rest = ids.split_off(ids.len().min(REPLICAS_PER_PAGE));
             (node.describe_replicas(&ids), rest)
         });
         let (mut statuses, rest) = first_page.await;
         for ids in rest.chunks(REPLICAS_PER_PAGE).map(<[_]>::to_vec) {
-            statuses.extend(self.call(move |node| node.describe_replicas(&ids)).await);
+            statuses.extend(self.read_status(move |node| node.describe_replicas(&ids)).await);
         }
         statuses.sort_by_cached_key(|status| status.epoch.range);
         statuses
@@ -33,7 +33,7 @@ impl NodeHandle {
     /// Returns the changes to the node's directory after `since_version`.
     pub async fn get_directory_delta(&self, since_version: u64) -> DirectoryDelta {
         let get_page = |since_version| {
-            self.call(move |node| {
+            self.read_status(move |node| {
                 let directory = node.get_directory();
                 let page = directory.get_delta_page(since_version, DirectoryDelta::PAGE_BYTES);
                 (page, directory.get_version())

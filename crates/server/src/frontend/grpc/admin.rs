@@ -82,7 +82,7 @@ impl Admin for AdminService {
         let since_version = self.admit_call(request, Role::Read).await?.since_version;
         let cluster_id = self.get_node().get_cluster_id().await;
         // A client that is up to date, or only asks for the cluster's ID, must not wait behind whole directories.
-        let read_state = |node: &mut Node| {
+        let read_state = |node: &Node| {
             (
                 node.get_directory().get_version(),
                 node.get_cluster_time_ms(),
@@ -91,7 +91,7 @@ impl Admin for AdminService {
             )
         };
         let (version, unix_ms, is_time_outdated, can_replace_expired_ids) =
-            self.read_node(self.get_node().call(read_state)).await?;
+            self.read_node(self.get_node().read_status(read_state)).await?;
         let permit = match since_version < version {
             true => {
                 Some(self.read_node(self.directory_budget.reserve_listing(self.get_node())).await?)
@@ -168,7 +168,7 @@ impl Admin for AdminService {
 
     async fn get_node_status(&self, request: Request<Empty>) -> CallResult<Document<NodeStatus>> {
         self.admit_node_call(request, Role::Read).await?;
-        let status = self.read_node(self.get_node().call(|node| node.get_status())).await?;
+        let status = self.read_node(self.get_node().read_status(|node| node.get_status())).await?;
         let context = &self.gate.context;
         let (health, http_port) = (context.health.get_health(), Some(context.http_port));
         Ok(Response::new(Document::from_value(&NodeStatus { health, http_port, ..status })))

@@ -185,7 +185,7 @@ async fn read_node<R: Send + 'static>(
     context: &FrontendContext,
     read: impl FnOnce(&Node) -> R + Send + 'static,
 ) -> Result<R, HttpError> {
-    context.node.call_with_timeout(|node| read(node)).await.ok_or_else(|| {
+    context.node.call_with_timeout(read).await.ok_or_else(|| {
         let message = format!("the core thread or its disk did not answer in {CORE_TIMEOUT:?}\n");
         (StatusCode::SERVICE_UNAVAILABLE, message)
     })
