@@ -25,6 +25,10 @@ the known routes, and the test is `many_keys_of_a_stalled_range_do_not_hide_a_di
 keys of 4 KB, so an answer now ends after 4 KiB, which `answer_has_a_route_and_at_most_9_kib_for_any_key_size` checks. The four scripts of those tests
 pass on the fixed build, in two runs each, and the answers now take 0.43 MB/s.
 
+Two further such tests showed that stalled ranges still took the search's turns: a healthy range below a busy stalled one stayed unrouted, and with 600 stalled ranges about 3 routes were found per second.
+The search depended on the keys of requests. Now an answer with a new route is followed by a query for the next ones, so one search finds all routes of the answering node. The test is
+`one_search_finds_all_routes_of_the_answering_nodes`, which fails without that query. A lost message ends the sequence until another answer has a new route.
+
 ## Rejected
 
 Persisting the routes with the checkpoint: it misses the routes since then, and the unrecorded ones.

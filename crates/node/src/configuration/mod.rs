@@ -118,7 +118,9 @@ impl ConfigurationClient {
             RelayedMessage::FindRoutes { key, known_number } => {
                 route_search::answer_query(source, key, known_number, ranges, context)
             }
-            RelayedMessage::RouteHints(routes) => context.add_route_hints(routes),
+            RelayedMessage::RouteHints(routes) => {
+                route_search::handle_answer(source, routes, context)
+            }
         }
     }
 

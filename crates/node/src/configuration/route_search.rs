@@ -71,6 +71,23 @@ fn send_query(node: NodeId, key: &Bytes, context: &mut NodeContext) {
     }
 }
 
+/// Keeps the `routes` of `source`. If one is new, it asks for the next ones, until it knows all routes of `source`.
+///
+/// A search by the keys of requests alone would spend its turns on stalled ranges, which no answer has.
+pub(super) fn handle_answer(source: NodeId, routes: Vec<Route>, context: &mut NodeContext) {
+    let Some(last_route) = routes.last() else { return };
+    let key = last_route.interval.end.clone().unwrap_or_default();
+    let starts = Vec::from_iter(routes.iter().map(|route| route.interval.start.clone()));
+    let list_numbers = |context: &NodeContext| {
+        Vec::from_iter(starts.iter().map(|start| Some(context.find_route(start)?.number)))
+    };
+    let earlier_numbers = list_numbers(context);
+    context.add_route_hints(routes);
+    if list_numbers(context) != earlier_numbers && context.is_usable_peer(source) {
+        send_to_node(source, RelayedMessage::FindRoutes { key, known_number: None }, context);
+    }
+}
+
 /// Sends `source` the routes of the local replicas from `key` on, if that of `key` is later than `known_number`.
 ///
 /// A source without any route for `key` gets them in any case, because `key` may be in a stalled range, and another that it

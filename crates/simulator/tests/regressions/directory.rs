@@ -190,3 +190,27 @@ fn many_keys_of_a_stalled_range_do_not_hide_a_distant_route() {
     assert_ne!(expected_count, 0);
     assert_eq!(result_count, expected_count);
 }
+
+/// A search starts after 1.3 s, so a faster result shows that the route was known.
+#[test]
+fn one_search_finds_all_routes_of_the_answering_nodes() {
+    let send_reads = |time_ms: u64, indexes: std::ops::Range<u32>| -> Script {
+        let create_read = |index| Request::Get(format!("key-01/{index}").into());
+        indexes.map(|index| (time_ms * 1000, Action::Send(NodeId(4), create_read(index)))).collect()
+    };
+    let keys = (100..700).map(|index| format!("key-01/{index}").into()).collect();
+    let script = [
+        send_command(3_000, 2, ConfigCommand::Split { keys, reason: "test".into() }),
+        inject_fault(30_000, &[1, 5, 9, 2, 6, 10], NodeFault::Kill, 14_000),
+        inject_fault(30_000, &[3, 4, 7, 8, 11, 12], NodeFault::Kill, 1_000),
+        vec![(33_000_000, Action::Send(NodeId(4), Request::Get("key-00".into())))],
+        send_reads(39_000, 100..700),
+    ];
+    let requests =
+        run_passing_scenario(create_twelve_node_scenario(&script, 45_000)).scripted_requests;
+    let reads = requests.iter().filter(|read| read.time_us >= 39_000_000);
+    let latencies_us = Vec::from_iter(reads.filter_map(|read| read.latency_us));
+    assert!(latencies_us.len() >= 200, "{} results", latencies_us.len());
+    let searched_count = latencies_us.iter().filter(|&&latency_us| latency_us > 1_300_000).count();
+    assert_eq!(searched_count, 0);
+}
