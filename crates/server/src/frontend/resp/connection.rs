@@ -14,7 +14,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use super::ListenerState;
 use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
-use super::failed_keys::PauseTimer;
+use super::error_release::{ErrorRelease, InputState, Outcome};
 use super::output::Output;
 use super::pipeline::Pipeline;
 use super::reply::Reply;
@@ -28,6 +28,8 @@ use crate::{ClientConnection, NodeHandle};
 const MAX_CONNECTION_SIZE: usize = 32 << 20;
 /// The largest command of a client that has not authenticated.
 const MAX_UNAUTHENTICATED_SIZE: usize = 16 << 10;
+/// The largest discarded command that the session sees.
+const MAX_DISCARDED_SIZE: usize = MAX_UNAUTHENTICATED_SIZE;
 /// The free space of the input buffer before a read.
 const READ_SIZE: usize = 8 << 10;
 /// The time that a client may stall while it holds shared memory or has not authenticated.
@@ -46,7 +48,7 @@ struct Connection<'a> {
     session: Session<'a>,
     decoder: Decoder,
     pipeline: Pipeline,
-    pause_timer: PauseTimer,
+    error_release: ErrorRelease,
     input: BytesMut,
     output: Output,
     memory: &'a ClientMemory,
@@ -81,10 +83,21 @@ pub async fn serve_connection(
     let mut needs_flush = false;
     loop {
         let now = tokio::time::Instant::now().into_std();
-        let needs_input = connection.process_commands(now);
-        let pause_deadline = connection.update_pause_timer(needs_input, now);
-        let drain_deadlines = [connection.find_drain_deadline(), connection.find_reply_deadline()];
-        let drain_deadline = drain_deadlines.into_iter().flatten().find(|&deadline| now < deadline);
+        let mut input_state = connection.process_commands(now);
+        let needs_input = matches!(input_state, InputState::Idle | InputState::Busy)
+            || connection.is_discarding_input();
+        if input_state == InputState::Idle && connection.pipeline.has_releasable_failure() {
+            let stream = reader.unsplit(writer);
+            if has_unread_input(&stream)? {
+                input_state = InputState::Busy;
+                connection.error_release.record_input();
+            }
+            (reader, writer) = tokio::io::split(stream);
+        }
+        let Connection { error_release, pipeline, .. } = &mut connection;
+        let outcome =
+            error_release.apply_rules(pipeline, input_state, &listener_state.cursors, now);
+        let Outcome::Wait(deadline) = outcome else { continue };
         let needs_admission = submitter.submit_requests(now, || {
             connection.pipeline.take_requests(listener_state.context.node.get_request_id_time_ms())
         });
@@ -115,21 +128,9 @@ pub async fn serve_connection(
             }
             result = reader.read_buf(&mut input), if needs_input => {
                 connection.is_closing = result? == 0;
-                connection.pause_timer.record_input();
+                connection.error_release.record_input();
             }
-            () = async { sleep_until(pause_deadline.unwrap_or(now).into()).await }, if pause_deadline.is_some() => {
-                let stream = reader.unsplit(writer);
-                let has_input = has_unread_input(&stream)?;
-                (reader, writer) = tokio::io::split(stream);
-                if has_input {
-                    connection.pause_timer.record_input();
-                    tokio::task::yield_now().await;
-                } else if connection.is_between_commands() {
-                    connection.pipeline.release_failures();
-                    connection.pause_timer.record_release();
-                }
-            }
-            () = async { sleep_until(drain_deadline.unwrap_or(now).into()).await }, if drain_deadline.is_some() => {}
+            () = async { sleep_until(deadline.unwrap_or(now).into()).await }, if deadline.is_some() => {}
             () = &mut shutdown, if !connection.is_closing => connection.is_closing = true,
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
@@ -155,6 +156,8 @@ pub async fn serve_connection(
 fn has_unread_input(stream: &ClientConnection) -> io::Result<bool> {
     let socket = match stream {
         ClientConnection::Left(socket) => socket,
+        // The session has decrypted input that the connection has not read.
+        ClientConnection::Right(session) if !session.get_ref().1.wants_read() => return Ok(true),
         ClientConnection::Right(session) => session.get_ref().0,
     };
     Ok(rustix::io::ioctl_fionread(socket)? > 0)
@@ -173,7 +176,7 @@ impl<'a> Connection<'a> {
             session: Session::new(listener_state, cluster_id),
             decoder: Decoder::default(),
             pipeline: Pipeline::default(),
-            pause_timer: PauseTimer::default(),
+            error_release: ErrorRelease::default(),
             input: BytesMut::new(),
             output: Output::default(),
             memory,
@@ -185,22 +188,18 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// Admits buffered commands and encodes finished replies. Returns whether to read more input.
-    fn process_commands(&mut self, now: Instant) -> bool {
+    /// Admits buffered commands and encodes finished replies.
+    fn process_commands(&mut self, now: Instant) -> InputState {
         self.pipeline.remove_expired_ids(now);
-        if self.find_drain_deadline().is_some_and(|deadline| deadline <= now) {
-            self.pipeline.fail_unanswered_commands(&self.listener_state.cursors);
-        }
-        let deadlines = [self.pause_timer.find_error_deadline(), self.find_reply_deadline()];
-        let mut holds_failures = deadlines.into_iter().flatten().all(|deadline| now < deadline);
         self.session.refresh_role();
         // What the socket has taken counts as progress only if it is released before the output is refilled.
         self.update_charge();
-        loop {
-            self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2, holds_failures);
+        let blocked_state = loop {
+            self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2);
             self.update_charge();
             // Other threads change the result, and a second call could admit a command ahead of the refused ones.
-            let has_capacity = self.has_capacity();
+            let blocked_state = self.find_blocked_state();
+            let has_capacity = blocked_state.is_none();
             if self.refused_count > 0 && has_capacity {
                 self.refused_count -= 1;
                 let reply = Reply::from_error(
@@ -210,18 +209,12 @@ impl<'a> Connection<'a> {
                 continue;
             }
             if self.is_closing || !has_capacity {
-                // The input cannot end before these replies have made room for it.
-                if std::mem::take(&mut holds_failures) {
-                    continue;
-                }
-                if self.is_refusing && !self.is_closing {
+                if self.is_discarding_input() {
                     self.refuse_input();
-                    break;
                 }
-                self.release_large_buffer();
-                return false;
+                break blocked_state;
             }
-            let Some(action) = self.decode_action() else { break };
+            let Some(action) = self.decode_action() else { break None };
             let action = match self.activity.record_request(|| self.session.find_role()) {
                 Ok(()) => action,
                 Err(error) => Action::Close(Reply::from_error(error.format_redis_error())),
@@ -237,20 +230,39 @@ impl<'a> Connection<'a> {
                     self.pipeline.push_reply(reply, version);
                 }
             }
-        }
+        };
         self.update_charge();
         self.release_large_buffer();
-        self.input.reserve(READ_SIZE);
-        !self.is_closing
+        if blocked_state.is_none() || self.is_discarding_input() {
+            self.input.reserve(READ_SIZE);
+        }
+        match blocked_state {
+            _ if self.is_closing || self.is_refusing || self.refused_count > 0 => {
+                InputState::Discarding
+            }
+            Some(state) => state,
+            None if self.is_between_commands() => InputState::Idle,
+            None => InputState::Busy,
+        }
+    }
+
+    /// Returns whether the connection reads even if it has no capacity.
+    fn is_discarding_input(&self) -> bool {
+        self.is_refusing && !self.is_closing
     }
 
     /// Discards the buffered commands, and counts them.
     fn refuse_input(&mut self) {
-        loop {
-            match self.decoder.decode_input(&mut self.input, 0) {
-                Ok(Some(_)) => self.refused_count += 1,
+        while !self.is_closing {
+            match self.decoder.decode_input(&mut self.input, MAX_DISCARDED_SIZE) {
+                Ok(Some(input)) => {
+                    self.refused_count += 1;
+                    if let Input::Command(command) = input {
+                        self.is_closing = self.session.handle_discarded_command(&command);
+                    }
+                }
                 Ok(None) => return,
-                Err(_) => return self.is_closing = true,
+                Err(_) => self.is_closing = true,
             }
         }
     }
@@ -261,26 +273,6 @@ impl<'a> Connection<'a> {
         if self.input.try_reclaim(CONNECTION_ALLOWANCE + 2 * needed_size) {
             self.input = BytesMut::from(&self.input[..]);
         }
-    }
-
-    /// Returns when to release the failed keys, or to send their errors without that.
-    fn update_pause_timer(&mut self, is_reading: bool, now: Instant) -> Option<Instant> {
-        self.pause_timer.update_state(is_reading, self.pipeline.has_releasable_failure(), now);
-        self.pause_timer.record_oldest_command(self.pipeline.find_oldest_sequence(), now);
-        match is_reading && self.is_between_commands() {
-            true => self.pause_timer.find_release_time(),
-            false => self.pause_timer.find_error_deadline().filter(|&deadline| now < deadline),
-        }
-    }
-
-    /// Returns when a drain fails the running commands.
-    fn find_drain_deadline(&self) -> Option<Instant> {
-        self.pause_timer.find_drain_deadline().filter(|_| self.pipeline.is_draining())
-    }
-
-    /// Returns when a drain sends its errors although their keys stay refused.
-    fn find_reply_deadline(&self) -> Option<Instant> {
-        self.pause_timer.find_reply_deadline().filter(|_| self.pipeline.is_draining())
     }
 
     /// Returns whether all received input is admitted, and the socket has taken all encoded replies.
@@ -331,20 +323,28 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// Returns whether another command may be admitted. It is true whenever nothing is in flight but a few errors,
+    /// Returns why no further command may be admitted. It is `None` whenever nothing is in flight but a few errors,
     /// so a connection never waits for another one.
-    fn has_capacity(&self) -> bool {
+    fn find_blocked_state(&self) -> Option<InputState> {
         let size = self.pipeline.get_size() + self.output.get_size();
-        let reserved_size = self.pipeline.get_reserved_size();
         // One flush of the node copies at most an eighth of the budget for one client.
         let room_bytes = self.memory.get_room_bytes().min(self.memory.get_budget_bytes() / 8);
         let max_command_count =
             self.listener_state.context.limits.max_requests_per_connection.max(1);
-        !self.pipeline.has_scan()
-            && self.pipeline.get_command_count() < max_command_count
-            && size + reserved_size < MAX_CONNECTION_SIZE
-            && ((size < READ_SIZE && reserved_size == 0) || reserved_size < room_bytes)
-            && (size < CONNECTION_ALLOWANCE || self.session.is_authenticated())
+        let has_capacity = |reserved_size: usize| {
+            !self.pipeline.has_scan()
+                && self.pipeline.get_command_count() < max_command_count
+                && size + reserved_size < MAX_CONNECTION_SIZE
+                && ((size < READ_SIZE && reserved_size == 0) || reserved_size < room_bytes)
+                && (size < CONNECTION_ALLOWANCE || self.session.is_authenticated())
+        };
+        if !has_capacity(0) {
+            return Some(InputState::Full);
+        }
+        // A drain refuses every command, so it adds no reservation.
+        let is_admitted =
+            self.pipeline.is_draining() || has_capacity(self.pipeline.get_reserved_size());
+        (!is_admitted).then_some(InputState::Reserved)
     }
 
     fn has_stall_timeout(&self) -> bool {

@@ -9,6 +9,7 @@ mod catalog;
 mod connection;
 mod cursors;
 mod decoder;
+mod error_release;
 mod failed_keys;
 mod handshake;
 mod inline;

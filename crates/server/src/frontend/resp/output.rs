@@ -24,16 +24,10 @@ impl Output {
         self.chunk_bytes + self.tail.len()
     }
 
-    /// Takes the leading replies of `pipeline` until the output has `max_size` bytes. See
-    /// [`Pipeline::encode_replies`] for `holds_failures`.
-    pub fn encode_replies(
-        &mut self,
-        pipeline: &mut Pipeline,
-        max_size: usize,
-        holds_failures: bool,
-    ) {
+    /// Takes the leading replies of `pipeline` until the output has `max_size` bytes.
+    pub fn encode_replies(&mut self, pipeline: &mut Pipeline, max_size: usize) {
         while self.get_size() < max_size {
-            pipeline.encode_replies(&mut self.tail, CHUNK_SIZE, holds_failures);
+            pipeline.encode_replies(&mut self.tail, CHUNK_SIZE);
             if self.tail.len() < CHUNK_SIZE {
                 return;
             }

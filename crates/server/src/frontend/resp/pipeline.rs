@@ -77,10 +77,12 @@ pub struct Pipeline {
     /// A decaying maximum of the recent replies' sizes.
     value_estimate: Option<usize>,
     failed_keys: FailedKeys,
-    /// The errors from this sequence number on may wait for [`Self::release_failures`].
-    released_sequence: u64,
-    /// Whether such an error was encoded without waiting.
-    has_encoded_failure: bool,
+    /// The errors from this sequence number on wait for [`Self::release_failures`] or [`Self::send_errors`].
+    held_sequence: u64,
+    /// Whether [`Self::send_errors`] has run since the last release.
+    has_sent_errors: bool,
+    /// Whether a command was refused at its admission since the last release.
+    has_refused_command: bool,
     /// Whether all commands are refused until the admitted ones are answered; see [`Self::release_failures`].
     is_draining: bool,
     unresolved_ids: UnresolvedIds,
@@ -121,6 +123,7 @@ impl Pipeline {
         let key = task.get_key().map(|key| &key[..]);
         if self.is_draining || self.failed_keys.contains_key(key) {
             self.failed_keys.record_failure(key, sequence);
+            self.has_refused_command = true;
             return self.push_reply(Reply::from_error(BEHIND_FAILURE), version);
         }
         if let Some(key) = task.get_key() {
@@ -227,7 +230,7 @@ impl Pipeline {
     pub fn has_releasable_failure(&self) -> bool {
         match self.is_draining {
             true => !self.has_unanswered_commands(),
-            false => self.has_encoded_failure || self.is_next_reply_unreleased(),
+            false => self.has_sent_errors || self.has_held_error(),
         }
     }
 
@@ -236,21 +239,39 @@ impl Pipeline {
     /// A key's errors leave together, or a new command would precede the repetition of its last one. If one of them is behind
     /// an unanswered command, the pipeline drains instead: on a shared connection, a busy key would always have such a one.
     pub fn release_failures(&mut self) {
-        let answered =
-            self.entries.iter().take_while(|entry| matches!(entry.state, State::Answered(_)));
-        let end_sequence = self.first_sequence + answered.count() as u64;
+        let end_sequence = self.get_answered_end();
         self.is_draining = self.has_unanswered_commands()
             && (self.is_draining || self.failed_keys.has_failures_around(end_sequence));
         if self.is_draining {
             return;
         }
-        self.released_sequence = end_sequence;
-        self.failed_keys.release_before(self.released_sequence);
-        self.has_encoded_failure = false;
+        self.held_sequence = end_sequence;
+        self.failed_keys.release_before(end_sequence);
+        (self.has_sent_errors, self.has_refused_command) = (false, false);
+    }
+
+    /// Lets the errors leave that no unanswered command precedes. Their keys stay refused.
+    pub fn send_errors(&mut self) {
+        self.held_sequence = self.get_answered_end();
+        self.has_sent_errors = true;
+    }
+
+    /// Refuses all commands until [`Self::release_failures`] finds none unanswered.
+    pub fn start_drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    /// Returns whether a command was refused at its admission, or [`Self::send_errors`] would send only some of a key's errors.
+    pub fn has_repeated_failure(&self) -> bool {
+        self.has_refused_command
+            || (self.has_held_error()
+                && self.failed_keys.has_failures_around(self.get_answered_end()))
     }
 
     /// Answers the commands that a drain waits for: a write that is at the node with `UNKNOWN`, all others with `TRYAGAIN`.
-    pub fn fail_unanswered_commands(&mut self, cursors: &CursorTable) {
+    /// Returns whether there were any.
+    pub fn fail_unanswered_commands(&mut self, cursors: &CursorTable) -> bool {
+        let has_commands = !self.key_queues.is_empty();
         let ready_keys: HashSet<_> = self.ready_keys.drain(..).collect();
         for (key, mut queue) in std::mem::take(&mut self.key_queues) {
             if !ready_keys.contains(&key) {
@@ -268,6 +289,7 @@ impl Pipeline {
                 self.set_reply(sequence, Reply::from_error(DRAIN_TIMED_OUT));
             }
         }
+        has_commands
     }
 
     /// Returns whether the pipeline refuses all commands.
@@ -285,24 +307,13 @@ impl Pipeline {
         self.unresolved_ids.remove_expired_ids(now);
     }
 
-    /// Encodes the leading replies until `output` has `max_output_size` bytes. With `holds_failures` it stops at an
-    /// error that is not released.
-    pub fn encode_replies(
-        &mut self,
-        output: &mut BytesMut,
-        max_output_size: usize,
-        holds_failures: bool,
-    ) {
+    /// Encodes the leading replies until `output` has `max_output_size` bytes. It stops at a held error.
+    pub fn encode_replies(&mut self, output: &mut BytesMut, max_output_size: usize) {
         while output.len() < max_output_size
+            && !self.has_held_error()
             && let Some(Entry { version, state: state @ State::Answered(reply) }) =
                 self.entries.front()
         {
-            if self.is_next_reply_unreleased() {
-                if holds_failures {
-                    break;
-                }
-                self.has_encoded_failure = true;
-            }
             reply.encode(*version, output);
             self.size -= state.get_size();
             self.entries.pop_front();
@@ -359,10 +370,18 @@ impl Pipeline {
         self.has_scan() || !self.key_queues.is_empty()
     }
 
-    fn is_next_reply_unreleased(&self) -> bool {
+    /// Returns whether the next reply is an error that may not leave yet.
+    pub fn has_held_error(&self) -> bool {
         let next = self.entries.front().map(|entry| &entry.state);
-        self.first_sequence >= self.released_sequence
+        self.first_sequence >= self.held_sequence
             && matches!(next, Some(State::Answered(reply)) if reply.is_retryable())
+    }
+
+    /// Returns the sequence number of the first unanswered command, or else that of the next command.
+    fn get_answered_end(&self) -> u64 {
+        let answered =
+            self.entries.iter().take_while(|entry| matches!(entry.state, State::Answered(_)));
+        self.first_sequence + answered.count() as u64
     }
 
     fn push_entry(&mut self, entry: Entry) {

@@ -88,6 +88,22 @@ impl<'a> Session<'a> {
         result.unwrap_or_else(|error| Action::Reply(Reply::from_error(error)))
     }
 
+    /// Handles a `command` that the connection discards, if it decides whether later commands execute. Returns whether
+    /// it closes the connection.
+    pub fn handle_discarded_command(&mut self, command: &[Bytes]) -> bool {
+        if !matches!(
+            Keyword::new(&command[0]).as_str(),
+            "multi" | "exec" | "discard" | "select" | "auth" | "hello" | "quit" | "post" | "host:"
+        ) {
+            return false;
+        }
+        // A client that gets an error for `HELLO` keeps its protocol version.
+        let version = self.client.version;
+        let action = self.handle_command(command);
+        self.client.version = version;
+        matches!(action, Action::Close(_))
+    }
+
     fn dispatch_command(&mut self, command: &[Bytes]) -> Result<Action, CommandError> {
         let specification = Specification::match_command(command)?;
         self.authorize_command(specification)?;

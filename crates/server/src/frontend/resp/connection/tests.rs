@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
 use super::super::cursors::CursorTable;
+use super::super::reply::Version;
 use super::*;
 use crate::frontend::FrontendThreads;
 use crate::frontend::connection_table::ConnectionTable;
@@ -26,6 +27,39 @@ struct TestConnection {
     server_socket: TcpStream,
 }
 
+fn create_listener_state(node: NodeHandle) -> ListenerState {
+    let context = FrontendContext {
+        node,
+        threads: FrontendThreads::new(1),
+        info: Arc::new(NodeInfo {
+            id: NodeId(1),
+            region: String::new(),
+            host: String::new(),
+            peer_address: String::new(),
+            grpc_address: String::new(),
+        }),
+        authenticator: Default::default(),
+        tls: None,
+        reloads: Arc::default(),
+        health: Arc::default(),
+        http_port: 0,
+        limits: Default::default(),
+        allows_counters_without_id: false,
+        max_data_bytes: 0,
+        shutdown: Default::default(),
+    };
+    ListenerState { context, cursors: CursorTable::new(), client_ids: 1.into() }
+}
+
+fn create_activity() -> ConnectionActivity {
+    let mut activity = None;
+    ConnectionTable::default().spawn_connection(SOCKET_TIMEOUT, None, |created| {
+        activity = Some(created);
+        async {}
+    });
+    activity.unwrap()
+}
+
 impl TestConnection {
     fn new() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -37,36 +71,10 @@ impl TestConnection {
         server_socket.set_nonblocking(true).unwrap();
         let stream = tokio::net::TcpStream::from_std(server_socket.try_clone().unwrap()).unwrap();
         let node = NodeHandle::create_without_core();
-        let context = FrontendContext {
-            node: node.clone(),
-            threads: FrontendThreads::new(1),
-            info: Arc::new(NodeInfo {
-                id: NodeId(1),
-                region: String::new(),
-                host: String::new(),
-                peer_address: String::new(),
-                grpc_address: String::new(),
-            }),
-            authenticator: Default::default(),
-            tls: None,
-            reloads: Arc::default(),
-            health: Arc::default(),
-            http_port: 0,
-            limits: Default::default(),
-            allows_counters_without_id: false,
-            max_data_bytes: 0,
-            shutdown: Default::default(),
-        };
-        let state = ListenerState { context, cursors: CursorTable::new(), client_ids: 1.into() };
-        let mut activity = None;
-        ConnectionTable::default().spawn_connection(SOCKET_TIMEOUT, None, |created| {
-            activity = Some(created);
-            async {}
-        });
+        let (state, activity) = (create_listener_state(node.clone()), create_activity());
         let future = async move {
             let memory = state.context.node.get_memory_budget().create_account();
-            serve_connection(ClientConnection::Left(stream), &state, activity.unwrap(), &memory)
-                .await
+            serve_connection(ClientConnection::Left(stream), &state, activity, &memory).await
         };
         Self { node, future: future.boxed_local(), client: BufReader::new(client), server_socket }
     }
@@ -237,4 +245,71 @@ async fn idle_connection_with_many_unknown_writes_stays_open() {
     }
     connection.run_connection(3 * STALL_TIMEOUT).await;
     assert_eq!(connection.submit_commands("GET a\r\n").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_command_at_the_error_deadline_does_not_separate_the_errors_of_a_key() {
+    let mut connection = TestConnection::new();
+    let requests = connection.submit_commands("SET a 1\r\nSET b 1\r\nSET a 2\r\nSET c").await;
+    let (_, tag, sink) = &requests[0];
+    sink.send(*tag, Response::Refused(Refusal::Unavailable));
+    connection.run_connection(Duration::from_secs(2)).await;
+    assert!(!connection.has_unread_reply());
+    assert!(connection.submit_commands(" 1\r\n").await.is_empty());
+    let (_, tag, sink) = &requests[1];
+    sink.send(*tag, Response::Refused(Refusal::Unavailable));
+    connection.run_connection(Duration::from_millis(200)).await;
+    assert_eq!([(); 4].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 4]);
+    assert_eq!(connection.submit_commands("SET a 1\r\n").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reservation_for_reads_does_not_separate_the_errors_of_a_key() {
+    const READ_COUNT: usize = 200;
+    let mut connection = TestConnection::new();
+    let reads: String = (0..READ_COUNT).map(|index| format!("GET {index}\r\n")).collect();
+    let requests = connection.submit_commands(&format!("SET a 1\r\n{reads}SET a 2\r\n")).await;
+    assert!(requests.len() < READ_COUNT, "the reservation must stop the admission");
+    let (_, tag, sink) = &requests[0];
+    sink.send(*tag, Response::Refused(Refusal::Unavailable));
+    connection.run_connection(Duration::from_secs(2)).await;
+    assert!(!connection.has_unread_reply());
+    for (_, tag, sink) in &requests[1..] {
+        sink.send(*tag, Response::Refused(Refusal::Unavailable));
+    }
+    connection.run_connection(Duration::from_millis(200)).await;
+    assert!((0..READ_COUNT + 2).all(|_| connection.read_error_code() == "-TRYAGAIN"));
+    assert_eq!(connection.submit_commands("SET a 1\r\n").await.len(), 1);
+}
+
+#[tokio::test]
+async fn discarded_command_decides_whether_later_commands_execute() {
+    let state = create_listener_state(NodeHandle::create_without_core());
+    let memory = state.context.node.get_memory_budget().create_account();
+    let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
+    connection.session.refresh_role();
+    let cases = [
+        ("MULTI", false),
+        ("EXEC", true),
+        ("MULTI", false),
+        ("DISCARD", true),
+        ("SELECT 1", false),
+        ("SELECT 0", true),
+        ("AUTH cluster-2 password", false),
+        ("HELLO 3 AUTH cluster-1 password", true),
+    ];
+    for (command, is_write_submitted) in cases {
+        let words: Vec<_> =
+            command.split(' ').map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
+        connection.input.extend(format!("*{}\r\n{}", words.len(), words.concat()).bytes());
+        connection.refuse_input();
+        let action = connection.session.handle_command(&["SET".into(), "a".into(), "1".into()]);
+        assert_eq!(
+            matches!(action, Action::Submit(_)),
+            is_write_submitted,
+            "{command}: {action:?}"
+        );
+    }
+    assert_eq!(connection.refused_count, cases.len() as u64);
+    assert_eq!(connection.session.get_version(), Version::Resp2);
 }

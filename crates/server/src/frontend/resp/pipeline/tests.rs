@@ -47,7 +47,8 @@ fn take_tags(pipeline: &mut Pipeline) -> Vec<u64> {
 fn deliver_response(pipeline: &mut Pipeline, tag: u64, response: Response) -> String {
     pipeline.handle_response(tag, response, &CursorTable::new(), 100_000, 0);
     let mut output = BytesMut::new();
-    pipeline.encode_replies(&mut output, usize::MAX, false);
+    pipeline.send_errors();
+    pipeline.encode_replies(&mut output, usize::MAX);
     String::from_utf8(output.to_vec()).unwrap()
 }
 
