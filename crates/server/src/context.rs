@@ -10,7 +10,7 @@ use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
 use crate::NodeHandle;
-use crate::frontend::FrontendThreads;
+use crate::frontend::{FrontendThreads, TlsSocket};
 use crate::health::LatestHealth;
 use crate::security::{Authenticator, ReloadHistory, Tls};
 
@@ -55,7 +55,7 @@ pub enum Interface {
 
 /// An accepted connection, after its TLS handshake. It is `AsyncRead + AsyncWrite + Unpin + Send`,
 /// and must be flushed after writing.
-pub type ClientConnection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type ClientConnection = Either<TcpStream, Box<TlsStream<TlsSocket>>>;
 
 /// What a frontend needs to serve clients.
 #[derive(Clone)]

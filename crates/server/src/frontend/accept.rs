@@ -12,7 +12,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
 use super::connection_table::{ConnectionLimitError, ConnectionTable, ExcessConnection};
-use super::{ConnectionActivity, grpc};
+use super::{ConnectionActivity, TlsSocket, grpc};
 use crate::descriptor_budget::DescriptorBudget;
 use crate::{ClientConnection, FrontendContext, Interface};
 
@@ -154,7 +154,7 @@ async fn accept_tls(
 ) -> io::Result<ClientConnection> {
     let mut first_byte = [0];
     if socket.peek(&mut first_byte).await? == 0 || first_byte == [TLS_HANDSHAKE_TYPE] {
-        return Ok(Either::Right(Box::new(acceptor.accept(socket).await?)));
+        return Ok(Either::Right(Box::new(acceptor.accept(TlsSocket::new(socket)).await?)));
     }
     match interface {
         Interface::Grpc => grpc::refuse_plaintext_calls(socket).await?,

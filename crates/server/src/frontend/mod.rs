@@ -9,6 +9,8 @@ pub(crate) mod listing_budget;
 mod read_ahead;
 pub mod resp;
 mod threads;
+mod tls_socket;
 
 pub use connection_table::ConnectionActivity;
 pub use threads::{FrontendThreads, Placement};
+pub use tls_socket::TlsSocket;

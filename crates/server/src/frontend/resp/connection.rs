@@ -151,14 +151,19 @@ pub async fn serve_connection(
     timeout(LINGER_TIMEOUT, linger).await?
 }
 
-/// Asks the kernel whether the socket has input. After a pause of the process, the runtime fires its timers before it
+/// Returns whether the kernel or the TLS session has input. After a pause of the process, the runtime fires its timers before it
 /// updates a socket's readiness, so a pending read does not show that the client was silent.
 fn has_unread_input(stream: &ClientConnection) -> io::Result<bool> {
     let socket = match stream {
         ClientConnection::Left(socket) => socket,
-        // The session has decrypted input that the connection has not read.
-        ClientConnection::Right(session) if !session.get_ref().1.wants_read() => return Ok(true),
-        ClientConnection::Right(session) => session.get_ref().0,
+        ClientConnection::Right(stream) => {
+            let (socket, session) = stream.get_ref();
+            // A session wants no read while it has decrypted input.
+            if socket.has_partial_record() || !session.wants_read() {
+                return Ok(true);
+            }
+            socket.get_socket()
+        }
     };
     Ok(rustix::io::ioctl_fionread(socket)? > 0)
 }

@@ -13,9 +13,10 @@ use futures::future::LocalBoxFuture;
 use super::super::cursors::CursorTable;
 use super::super::reply::Version;
 use super::*;
-use crate::frontend::FrontendThreads;
 use crate::frontend::connection_table::ConnectionTable;
-use crate::{FrontendContext, ResponseSink};
+use crate::frontend::{FrontendThreads, TlsSocket};
+use crate::security::{CertificateAuthority, Tls};
+use crate::{FrontendContext, Interface, ResponseSink};
 
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -312,4 +313,36 @@ async fn discarded_command_decides_whether_later_commands_execute() {
     }
     assert_eq!(connection.refused_count, cases.len() as u64);
     assert_eq!(connection.session.get_version(), Version::Resp2);
+}
+
+#[tokio::test]
+async fn partial_tls_record_is_unread_input() {
+    let directory = tempfile::tempdir().unwrap();
+    let authority = CertificateAuthority::open_or_create(directory.path()).unwrap();
+    let tls = Tls::load(&authority.issue_certificate("node-1", &[]).unwrap()).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    client.set_read_timeout(Some(SOCKET_TIMEOUT)).unwrap();
+    let mut session = tls.connect_peer(false).unwrap();
+    let handshake = std::thread::spawn(move || {
+        session.complete_io(&mut client).unwrap();
+        (session, client)
+    });
+    let socket = TlsSocket::new(listener.accept().await.unwrap().0);
+    let stream = tls.get_acceptor(Interface::Resp).accept(socket).await.unwrap();
+    let mut stream = ClientConnection::Right(Box::new(stream));
+    let (mut session, mut client) = handshake.join().unwrap();
+    let mut records = Vec::new();
+    for text in ["a", "bc"] {
+        session.writer().write_all(text.as_bytes()).unwrap();
+        session.write_tls(&mut records).unwrap();
+    }
+    let (first_part, last_part) = records.split_at(records.len() - 1);
+    for (part, expected_byte) in [(first_part, b'a'), (last_part, b'b')] {
+        client.write_all(part).unwrap();
+        assert_eq!(stream.read_u8().await.unwrap(), expected_byte);
+        assert!(has_unread_input(&stream).unwrap(), "expected_byte {expected_byte}");
+    }
+    assert_eq!(stream.read_u8().await.unwrap(), b'c');
+    assert!(!has_unread_input(&stream).unwrap());
 }
