@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, run_scenario};
@@ -398,6 +399,21 @@ fn series_of_slow_batches_makes_a_member_slow_despite_a_raised_failure_timeout()
         trial.add_action(offset_ms, Action::Fault(NodeId(8), NodeFault::DiskStall, 900_000));
     }
     trial.run_trial().assert_cost(u64::MAX, 1, 4, "series of slow batches");
+}
+
+#[test]
+fn majority_with_slow_syncs_has_time_to_open_an_epoch() {
+    let mut trial = Trial::new(&[], 30_000);
+    for offset_ms in (0..30_000).step_by(20) {
+        for node in [6, 7, 8] {
+            trial.add_action(offset_ms, Action::Fault(NodeId(node), NodeFault::DiskStall, 950_000));
+        }
+    }
+    for node in [6, 7, 8] {
+        trial.delay_links(0, node, &MEMBERS, 50);
+    }
+    trial.add_action(4_000, Action::SendOnce(NodeId(1), Request::Configure(ConfigCommand::Verify)));
+    trial.run_trial().assert_cost(u64::MAX, 1, 5, "slow majority");
 }
 
 #[test]

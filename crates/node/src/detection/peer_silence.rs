@@ -93,6 +93,7 @@ impl PeerSilence {
         Assessment {
             is_failure_confirmed: self.arrivals.is_flagged(),
             is_slow: self.arrivals.get_sent_at_us() < self.stall_notice.slow_until_us,
+            is_stalling: self.is_stalling(),
             timeout_us: self.get_link_timeout_us(timeouts),
         }
     }

@@ -92,6 +92,8 @@ pub(crate) struct Assessment {
     pub is_failure_confirmed: bool,
     /// See [`crate::format::StallNotice::slow_until_us`].
     pub is_slow: bool,
+    /// The peer has recently reported stalls or slow syncs.
+    pub is_stalling: bool,
     /// The timeout that the link's recent gaps require.
     pub timeout_us: u64,
 }

@@ -286,23 +286,25 @@ impl Node {
 
     /// Runs the failure detector, and brings the next tick forward if the ranges must react.
     fn detect_failures(&mut self) {
-        let (now_us, log) = (self.context.get_time_us(), &self.context.log);
+        let now_us = self.context.get_time_us();
         let state = FlushState {
             has_work: self.ranges.has_scheduled()
                 || self.requests.get_count() > 0
                 || self.context.streams.has_recent_request(now_us),
             is_tick_due: now_us >= self.next_tick_us,
-            sync_age_us: if log.is_syncing() {
-                (now_us - self.sync_started_at_us).min(self.max_sync_age_us)
-            } else {
-                0
-            },
+            sync_age_us: self.get_sync_age_us(),
             batch_us: self.finished_sync_start_us.take().map(|start_us| now_us - start_us),
         };
         if self.failure_detector.detect_failures(state, &mut self.context) {
             self.wake_ranges();
             self.next_tick_us = 0;
         }
+    }
+
+    /// Returns the age of the running sync, or 0.
+    fn get_sync_age_us(&self) -> u64 {
+        let batch_age_us = self.context.get_time_us().saturating_sub(self.sync_started_at_us);
+        if self.context.log.is_syncing() { batch_age_us.min(self.max_sync_age_us) } else { 0 }
     }
 
     /// Sets the time since the disk's latest sync began. A batch takes several, and the limits for a slow disk hold for each.
@@ -365,7 +367,7 @@ impl Node {
         let NodeContext { log, links, .. } = &self.context;
         log.is_syncing()
             && (!links.is_pipelined()
-                || self.context.get_time_us() >= self.sync_started_at_us + MAX_SYNC_DURATION_US
+                || self.get_sync_age_us() >= MAX_SYNC_DURATION_US
                 || log.get_open_bytes() >= MAX_OPEN_BATCH_BYTES)
     }
 

@@ -11,7 +11,7 @@ use crate::context::NodeContext;
 
 /// How long after opening an epoch a named member may take to say that it has opened it too.
 pub(super) const OPENING_GRACE_US: u64 = 2_000_000;
-/// The most time that a raised `failure_timeout_ms` gives a member for that.
+/// The most time that a member with slow syncs gets for that.
 const MAX_OPENING_GRACE_US: u64 = 8_000_000;
 /// A member that has been silent for this share of the failure timeout is the likelier one to blame for a broken link.
 const SILENCE_HINT_PER_MILLE: u64 = 560;
@@ -106,20 +106,24 @@ pub(crate) fn has_majority_of_peers(epoch: &Epoch, context: &NodeContext) -> boo
 impl RangeData {
     /// Returns the named members that may still be opening the epoch.
     ///
-    /// A raised `failure_timeout_ms` tolerates a longer sync, and so extends the time for a member whose `Opened` may be
-    /// waiting for one. Otherwise each successor would name that member again, and be replaced for it again.
+    /// A member's `Opened` waits for up to two log batches. So one that reports slow syncs gets more time, as does each
+    /// under a raised `failure_timeout_ms`. Otherwise each successor would name it again, and be replaced for it again.
     pub(super) fn get_opening_members(&self, context: &NodeContext) -> MemberSet {
         let grace_us = context.backoff.scale_failure_timeout(OPENING_GRACE_US);
         let age_us = context.get_time_us().saturating_sub(self.supervision.opened_at_us);
         if age_us < grace_us {
-            self.named_members
-        } else if context.get_settings().normalize_stall_us(age_us) < grace_us
-            && age_us < MAX_OPENING_GRACE_US
-        {
-            self.named_members.subtract(self.supervision.opened_or_reset)
-        } else {
-            MemberSet::default()
+            return self.named_members;
         }
+        if age_us >= MAX_OPENING_GRACE_US {
+            return MemberSet::default();
+        }
+        let is_tolerated = context.get_settings().normalize_stall_us(age_us) < grace_us;
+        let may_be_syncing = |&index: &MemberIndex| {
+            let peer = context.links.find_peer(self.nodes[usize::from(index)]);
+            is_tolerated || peer.is_some_and(|peer| peer.get_assessment().is_stalling)
+        };
+        let awaited = self.named_members.subtract(self.supervision.opened_or_reset);
+        awaited.iter().filter(may_be_syncing).collect()
     }
 
     /// Returns the boot of `node` that a successor could name.
