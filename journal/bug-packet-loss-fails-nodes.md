@@ -33,4 +33,31 @@ A bulk load of large values and a rush on adjacent keys (K7) caused no false fai
 `datagrams_overtake_the_heartbeats_that_lossy_tcp_has_not_delivered`.
 
 **An independent test of the fix, by a model,** still saw ranges stall for 25 s or more in 4 of 4 rounds, once for 2.5 minutes, with 20% kernel-level loss and two of six nodes
-down. One connection within a region had 2.7 MB queued. The code before the fix stalled too, and the cause is not isolated. One run at 10% loss had false failures.
+down. One connection within a region had 2.7 MB queued. The code before the fix stalled too. One run at 10% loss had false failures.
+
+## Persistent loss
+
+**Cause.** Samples of `ss` showed that each TCP connection carried about 100 kB/s: its window was one or two segments, and it waited for the least retransmission timeout of 200 ms.
+The load had 1 MB/s of large values, so up to 5 MB queued in the kernel, with the heartbeats behind them. Four kinds of link depended on that queue:
+
+- those within a region, which never used datagrams;
+- those whose datagrams began behind a backlog that only TCP had;
+- state transfers, so that a member that the majority needed did not catch up;
+- those whose nodes lacked CPU time, took the loss for congestion, and fell back to TCP.
+
+**Fix.** The loss is persistent once TCP has delivered under heavy loss in four samples, which an outage does not. Every connection then uses datagrams too, and they repeat up to 16 MiB of
+TCP's backlog. A connection with an older backlog is replaced. Loss that has lasted for 4 s without a queue of datagrams counts as congestion only from 50%.
+
+**Cost.** Such a link keeps up to 16 MiB and sends on both carriers. If a path with independent loss becomes congested too, only the datagrams' rate falls. During an upgrade, a node of the
+previous release may send datagrams within a region whose round trip exceeds 8 ms.
+
+**Results.** The tester's rounds, with six nodes on four shared cores at load averages of 60 to 170, measure the time until all ranges answer after two nodes have failed. Before, the first check of
+a round never ended within its 25 s. With the final code, the checks of two rounds took 10.0, 0.9, 1.1, 24.4 and 19.9 s, and one of each round did not end. Two rounds of an earlier build, which
+counted only loss on TCP alone as independent, took at most 14.0 and 12.3 s in 17 checks, and a third had two that did not end. The checker reported only stalls.
+
+**Left open.** So the stalls are shorter, but some still exceed 25 s. In the one such round whose logs were read, links still fell back for congestion; the final code was not traced.
+`packet_loss_fails_nodes.py` remains.
+
+**Tests.** `link_within_a_region_uses_datagrams_only_while_tcp_has_heavy_loss`, `datagrams_repeat_a_backlog_that_lossy_tcp_took_before_a_probe_was_answered`,
+`backlog_from_before_the_loss_was_detected_ends_the_connection` and `loss_with_a_queue_causes_no_further_fallback_after_it_has_persisted_on_tcp` fail if no loss counts as persistent.
+`state_transfer_moves_to_datagrams_under_persistent_loss` and `queue_that_begins_during_persistent_loss_causes_no_fallback` were added later, and not run without the fix.

@@ -8,7 +8,7 @@ coordinator's overdue commands started an escape. Its `Sealed` left at once, whi
 In the simulator, a member whose sync was tolerated also missed the 2 s for opening an epoch.
 
 **Fix.** A raised timeout tolerates a slow disk only for that time. A node is slow once batches of over 600 ms have followed each other, with gaps below 2 s, for
-`failure_timeout_ms`. The time for an opening grows with the timeout up to 8 s, but not for a member whose `Opened` has arrived or whose link was reset. Nothing changes at or below the default.
+`failure_timeout_ms`. The time for an opening grows with the timeout up to 8 s, but not for a member whose `Opened` has arrived or whose link was reset. [A slow majority](bug-slow-majority-switch-loop.md) has the same cause under the default.
 
 **Failed attempts.**
 
