@@ -15,7 +15,7 @@ not announce the size, so this works at every cluster version.
 (`crates/simulator/tests/regressions/disks.rs`) each fail without their half of the fix.
 
 **Cost.** A range that needs the answer of a member without room for it stalls until the disk has space.
-A stale replica whose delta has no room stays stale. The node remembers the size of that delta, so deletes that shrink it take effect only after a restart.
+A stale replica whose delta has no room stays stale.
 
 ## Two later finds
 
@@ -25,3 +25,22 @@ An independent test of this fix, by a model, found both. Their tests are in `cra
 |---|---|---|---|
 | A member stopped rebuilding replicas of 6 MB with 200 MiB free | An image's reservation outlived its snapshot file, so the file counted twice | The first file of the range that includes the installation releases it | `full_member_releases_the_reservation_of_an_image_that_has_its_snapshot` |
 | A member that returned with stale replicas fetched until it exited | Only missing replicas were limited | The limit applies to every image above 64 KiB, and counts the replica's present data, which its next file has too | `full_member_fetches_a_large_delta_only_if_twice_its_size_is_free` |
+
+## Three finds in those fixes
+
+Another independent test, by a model, found them. The rule is now that an image takes only space that remains once everything in the log has its snapshot file.
+The tests are in the same file, and each fails without its fix.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| 2,000 deltas of 50 kB filled the disk, and the node exited at every start | Each image of up to 64 KiB was exempt, and their sum had no limit | The exemption is an equal share of an eighth of the unreserved space, so it shrinks with the replica count and with the space | `full_member_limits_the_sum_of_small_deltas` |
+| Restarts during a catch-up used the last free space, and every checkpoint failed | Reservations were volatile, so the images in a replayed log had none. Neither had those from before the disk became full | The size of the log is reserved when the disk becomes full, which includes a start, until the checkpoint that this requests has ended | `restarted_member_reserves_snapshot_space_for_its_log` |
+| A member never asked again for a rejected image whose keys were deleted, and the range stalled when a second node stopped | The size of a rejected image was never lowered | The member probes the image: it counts a stream's parts without logging them, and fetches the image if they fit | `full_member_fetches_a_rejected_delta_after_deletes_have_shrunk_it` |
+
+A plain retry was rejected, because each attempt would log parts up to the limit. A fixed floor for small images was rejected, because a node at the floor could then
+not fetch even an empty delta after a restart. No format changes, so all of this works at every cluster version.
+
+**Cost.** While an image waits, its probes take about 4 MB/s per node, and a range is probed at most every 3 s. With many waiting ranges, a range without requests waits for its turn.
+A node with less free space than its log plus 32 MiB fetches large images only after the start's checkpoint. With many replicas and little space, deltas below 64 KiB wait too.
+
+**Remaining.** Sizes are those of the encoded parts, without the file system's rounding of each new file to a block. Each start with stale replicas renews the shares, from the space that is left.

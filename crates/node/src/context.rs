@@ -460,6 +460,8 @@ impl NodeContext {
     }
 
     pub fn set_disk_full(&mut self, is_full: bool) {
+        self.capacity
+            .reserve_log_space(self.log.get_next_position(), self.log.get_retained_bytes());
         self.capacity.set_disk_full(is_full);
     }
 
@@ -485,6 +487,11 @@ impl NodeContext {
     /// See [`Capacity::record_installed_image`]. The installation is part of the next batch.
     pub fn record_installed_image(&mut self, id: RangeId, size: u64) {
         self.capacity.record_installed_image(id, self.log.get_next_position(), size);
+    }
+
+    /// See [`Capacity::record_checkpoint`].
+    pub fn record_checkpoint(&mut self, target: LogPosition) {
+        self.capacity.record_checkpoint(target);
     }
 
     /// See [`Capacity::record_snapshot_file`].

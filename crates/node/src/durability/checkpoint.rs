@@ -148,6 +148,7 @@ impl Checkpointer {
         ranges.log_losses_for_checkpoint(context);
         self.log_files(context);
         context.log.record_truncation(target);
+        context.record_checkpoint(target);
         self.needs_batch = context.get_capacity().is_disk_full();
         let size = self.trigger.get_limit_bytes(context.get_own_id());
         context.outbox.truncate_log(target, SpareSpace { size, is_urgent: self.needs_batch });

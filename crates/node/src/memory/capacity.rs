@@ -17,8 +17,10 @@ const REPORT_DURATION_US: u64 = 1_000_000;
 
 /// The share of `max_data_bytes`, in percent, at which a node has room for all of its records.
 const EXEMPTION_END_PERCENT: u64 = 80;
-/// The free disk space that no image may take: the log's next segment, and one for the batches of other ranges.
+/// The free disk space that no large image may take: the log's next segment, and one for the batches of other ranges.
 const LOG_RESERVE_BYTES: u64 = 32 << 20;
+/// The most that one replica takes of that reserve. All replicas together may take this much however little is free.
+const MAX_RESERVE_SHARE_BYTES: u64 = 64 << 10;
 
 /// Which writes a node accepts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,6 +54,9 @@ pub(crate) struct Capacity {
     image_bytes: u64,
     /// The installed ones among them: the log position of a range's last installation, and the size of its images.
     installed_images: BTreeMap<RangeId, (LogPosition, u64)>,
+    /// The next position and the size of the log when the disk became full, which a start also counts as. The snapshot
+    /// files may grow by that size, until a checkpoint has reached that position.
+    earlier_log: Option<(LogPosition, u64)>,
     /// The reachable peers that say they are at their limit.
     full_peers: Vec<NodeId>,
     exhausted_until_us: BTreeMap<NodeId, u64>,
@@ -79,14 +84,38 @@ impl Capacity {
         }
     }
 
+    /// Reserves snapshot space for the `log_bytes` before `position`, unless the disk is full already.
+    pub fn reserve_log_space(&mut self, position: LogPosition, log_bytes: u64) {
+        if !self.is_disk_full {
+            self.earlier_log = Some((position, log_bytes));
+        }
+    }
+
+    /// Notes that the snapshot files include the batches below `target`.
+    pub fn record_checkpoint(&mut self, target: LogPosition) {
+        self.earlier_log.take_if(|&mut (position, _)| position <= target);
+    }
+
     pub fn record_free_disk_space(&mut self, free_bytes: u64) {
         self.free_disk_bytes = Some(free_bytes);
     }
 
     /// Returns the size of the further images for which a full disk has room, in the log and in their snapshots.
     pub fn get_image_limit_bytes(&self) -> u64 {
-        let free_bytes = self.free_disk_bytes.unwrap_or(u64::MAX);
-        free_bytes.saturating_sub(LOG_RESERVE_BYTES + self.image_bytes) / 2
+        self.get_unreserved_disk_bytes().saturating_sub(LOG_RESERVE_BYTES) / 2
+    }
+
+    /// Returns the size of an image that each of `replica_count` replicas may log beyond that limit, so that one which
+    /// lacks little, such as deletes, still catches up. All shares together are an eighth of the unreserved space.
+    pub fn get_reserve_share_bytes(&self, replica_count: usize) -> u64 {
+        let total_bytes = (self.get_unreserved_disk_bytes() / 8).max(MAX_RESERVE_SHARE_BYTES);
+        (total_bytes / replica_count.max(1) as u64).min(MAX_RESERVE_SHARE_BYTES)
+    }
+
+    /// Returns the free disk space that remains once the logged data has its snapshot files.
+    fn get_unreserved_disk_bytes(&self) -> u64 {
+        let log_bytes = self.earlier_log.map_or(0, |(_, size)| size);
+        self.free_disk_bytes.unwrap_or(u64::MAX).saturating_sub(self.image_bytes + log_bytes)
     }
 
     /// Counts `size` bytes of an image that are logged on a full disk.
@@ -309,6 +338,33 @@ mod tests {
         // The truncation of the log has freed the image.
         capacity.record_free_disk_space(LOG_RESERVE_BYTES + 80);
         assert_eq!(capacity.get_image_limit_bytes(), 40);
+    }
+
+    #[test]
+    fn earlier_log_is_reserved_until_a_checkpoint_includes_it() {
+        let mut capacity = Capacity::default();
+        capacity.record_free_disk_space(LOG_RESERVE_BYTES + 100);
+        capacity.reserve_log_space(LogPosition(5), 60);
+        capacity.set_disk_full(true);
+        capacity.reserve_log_space(LogPosition(9), 80);
+        capacity.record_checkpoint(LogPosition(4));
+        assert_eq!(capacity.get_image_limit_bytes(), 20);
+        capacity.record_checkpoint(LogPosition(5));
+        assert_eq!(capacity.get_image_limit_bytes(), 50);
+    }
+
+    #[test]
+    fn reserve_shares_leave_most_of_the_reserve_at_any_replica_count() {
+        for replica_count in [1, 100, 2_000, 100_000] {
+            let mut capacity = Capacity::default();
+            capacity.record_free_disk_space(LOG_RESERVE_BYTES);
+            for _ in 0..replica_count {
+                capacity.reserve_image_space(capacity.get_reserve_share_bytes(replica_count));
+            }
+            assert!(capacity.image_bytes > 0, "replica_count {replica_count}");
+            let unreserved_bytes = capacity.get_unreserved_disk_bytes();
+            assert!(unreserved_bytes >= 24 * MIB, "replica_count {replica_count}");
+        }
     }
 
     #[test]

@@ -252,6 +252,10 @@ impl RangeTable {
         self.peer_returns.record_event(node);
     }
 
+    pub fn get_replica_count(&self) -> usize {
+        self.ranges.len()
+    }
+
     /// Returns the sums over all replicas.
     pub fn get_totals(&self) -> RangeTotals {
         let mut totals = self.totals;

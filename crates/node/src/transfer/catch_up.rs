@@ -10,6 +10,8 @@ use crate::range::{Range, RangeTable, has_majority_of_peers};
 /// The wait before asking for a snapshot of a later epoch, in which the closing usually arrives by itself.
 const CLOSING_WAIT_US: u64 = 600_000;
 const RETRY_INTERVAL_US: u64 = 300_000;
+/// The shortest interval between two probes of an image for which the disk has had no room.
+const PROBE_INTERVAL_US: u64 = 3_000_000;
 /// How long a learner continues without a reminder from the coordinator.
 const LEARNER_TIMEOUT_US: u64 = 15_000_000;
 
@@ -23,8 +25,10 @@ pub(super) struct CatchUp {
     learner_until_us: u64,
     next_attempt_us: u64,
     attempt_count: usize,
-    /// A lower bound on the size of the image, from the last attempt that ran out of disk space.
-    pub min_image_bytes: u64,
+    /// A lower bound on the size of the image, from the last attempt that ran out of disk space, or the last probe.
+    min_image_bytes: u64,
+    /// When that bound may be measured again. Deletes shrink an image.
+    next_probe_us: u64,
     pub stream: Option<IncomingStream>,
 }
 
@@ -38,6 +42,7 @@ impl CatchUp {
             next_attempt_us: if may_close_itself { now_us + CLOSING_WAIT_US } else { 0 },
             attempt_count: 0,
             min_image_bytes: 1,
+            next_probe_us: 0,
             stream: None,
         }
     }
@@ -89,10 +94,28 @@ impl CatchUp {
         self.stream.as_mut().is_some_and(|stream| stream.detect_stall(is_behind, context))
     }
 
-    /// Asks the next donor for a stream with the ID `stream`, if an attempt is due. Returns the donor.
+    pub fn get_min_image_bytes(&self) -> u64 {
+        self.min_image_bytes
+    }
+
+    pub fn record_min_image_bytes(&mut self, min_image_bytes: u64, now_us: u64) {
+        self.min_image_bytes = min_image_bytes;
+        self.next_probe_us = now_us + PROBE_INTERVAL_US;
+    }
+
+    /// Returns whether the disk has no room for the image, at its last known size.
+    pub fn lacks_image_space(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
+        let id = self.epoch.range;
+        context.lacks_disk_space(id)
+            && !has_image_space(id, ranges, 0, self.min_image_bytes, context)
+    }
+
+    /// Asks the next donor for a stream with the ID `stream`, if an attempt is due. Returns the donor. An image without
+    /// room is requested only if the node `may_probe` its size.
     pub fn send_request(
         &self,
         stream: u64,
+        may_probe: bool,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Option<NodeId> {
@@ -104,11 +127,12 @@ impl CatchUp {
             return None;
         }
         let range = ranges.find(self.epoch.range);
-        if context.lacks_disk_space(self.epoch.range)
-            && !has_image_space(range, 0, self.min_image_bytes, context)
-        {
+        if self.lacks_image_space(ranges, context) {
             context.count_event("copy_awaits_disk_space");
-            return None;
+            let is_probe_due = may_probe && context.get_time_us() >= self.next_probe_us;
+            if !is_probe_due || !has_image_space(self.epoch.range, ranges, 0, 1, context) {
+                return None;
+            }
         }
         let donors = self.list_donors(range, context);
         let donor = *donors.get(self.attempt_count % donors.len().max(1))?;

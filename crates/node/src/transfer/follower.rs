@@ -17,6 +17,9 @@ use crate::range::RangeTable;
 const MAX_SNAPSHOT_COUNT: usize = 1_024;
 /// The most catch-ups that one tick checks in rotation.
 const MAX_CHECKS_PER_TICK: usize = 512;
+/// The average rate at which a node probes images for which its disk has no room, and the least that a probe counts as.
+const PROBE_BYTES_PER_US: u64 = 4;
+const MIN_PROBE_BYTES: u64 = 256 << 10;
 
 /// The ranges whose state this node needs from donors.
 #[derive(Debug, Default)]
@@ -33,6 +36,7 @@ pub(crate) struct CatchUps {
     move_budget: MoveBudget,
     /// The count of requested streams, which is the ID of the next one.
     stream_count: u64,
+    next_probe_us: u64,
 }
 
 impl CatchUps {
@@ -159,6 +163,7 @@ impl CatchUps {
         let current = (donor, stream_id, self.get_reset_count(donor));
         let stream = (self.by_range.get_mut(&id)?.stream.as_mut())
             .filter(|stream| (stream.donor, stream.id, stream.reset_count) == current)?;
+        let now_us = context.get_time_us();
         match stream.apply_item(id, item, ranges, context) {
             Ok(event) => {
                 if matches!(event, Some(StreamEvent::Installed { .. })) {
@@ -173,7 +178,10 @@ impl CatchUps {
                     min_image_bytes,
                     "no disk space for a replica's image"
                 );
-                self.by_range.get_mut(&id)?.min_image_bytes = min_image_bytes;
+                self.by_range.get_mut(&id)?.record_min_image_bytes(min_image_bytes, now_us);
+            }
+            Err(StreamEnd::Probed { min_image_bytes }) => {
+                self.by_range.get_mut(&id)?.record_min_image_bytes(min_image_bytes, now_us);
             }
             Err(StreamEnd::InvalidSnapshot(error)) => {
                 tracing::error!(range = id.0, donor = donor.0, %error, "invalid snapshot")
@@ -249,11 +257,20 @@ impl CatchUps {
 
     fn request_stream(&mut self, id: RangeId, ranges: &RangeTable, context: &mut NodeContext) {
         let catch_up = self.by_range.get_mut(&id).filter(|catch_up| catch_up.stream.is_none());
+        let now_us = context.get_time_us();
+        let may_probe = now_us >= self.next_probe_us;
         if let Some(catch_up) = catch_up
-            && let Some(donor) = catch_up.send_request(self.stream_count, ranges, context)
+            && let Some(donor) =
+                catch_up.send_request(self.stream_count, may_probe, ranges, context)
         {
+            let is_probe = catch_up.lacks_image_space(ranges, context);
+            if is_probe {
+                let probe_bytes = catch_up.get_min_image_bytes().max(MIN_PROBE_BYTES);
+                self.next_probe_us = now_us + probe_bytes / PROBE_BYTES_PER_US;
+            }
             let reset_count = self.reset_counts.get(&donor).copied().unwrap_or(0);
-            catch_up.stream = Some(IncomingStream::new(donor, self.stream_count, reset_count));
+            catch_up.stream =
+                Some(IncomingStream::new(donor, self.stream_count, reset_count, is_probe));
             self.stream_count += 1;
             self.awaiting_snapshot.insert(id);
         }

@@ -16,8 +16,6 @@ use crate::state_machine::StateMachine;
 
 /// A donor whose stream leaves the follower behind for this long is replaced.
 const STALL_TIMEOUT_US: u64 = 3_000_000;
-/// An image of up to this size for an existing replica is logged like any batch, whatever the free disk space.
-const MAX_UNLIMITED_IMAGE_BYTES: u64 = 64 << 10;
 
 /// What the node must do after an item of a stream.
 #[derive(Debug)]
@@ -40,6 +38,10 @@ pub(super) enum StreamEnd {
     DiskFull {
         min_image_bytes: u64,
     },
+    /// A probe has found that the image has at least this size. It is the exact size if the disk has room for it.
+    Probed {
+        min_image_bytes: u64,
+    },
 }
 
 impl From<SnapshotError> for StreamEnd {
@@ -51,6 +53,10 @@ impl From<SnapshotError> for StreamEnd {
 #[derive(Debug)]
 enum Phase {
     Requested,
+    /// The snapshot's parts are only counted, to find out whether the disk has room for them.
+    Probing {
+        image_bytes: u64,
+    },
     /// The snapshot's first part was logged at `position`.
     Installing {
         snapshot: Box<SnapshotBuilder>,
@@ -73,8 +79,9 @@ pub(super) struct IncomingStream {
 }
 
 impl IncomingStream {
-    pub fn new(donor: NodeId, id: u64, reset_count: u64) -> Self {
-        Self { donor, id, reset_count, reserved_bytes: 0, phase: Phase::Requested }
+    pub fn new(donor: NodeId, id: u64, reset_count: u64, is_probe: bool) -> Self {
+        let phase = if is_probe { Phase::Probing { image_bytes: 0 } } else { Phase::Requested };
+        Self { donor, id, reset_count, reserved_bytes: 0, phase }
     }
 
     /// Returns whether the snapshot is installed, and the donor's records follow.
@@ -86,7 +93,7 @@ impl IncomingStream {
     pub fn find_snapshot_position(&self) -> Option<LogPosition> {
         match self.phase {
             Phase::Installing { position, .. } => Some(position),
-            Phase::Requested | Phase::Following { .. } => None,
+            Phase::Requested | Phase::Probing { .. } | Phase::Following { .. } => None,
         }
     }
 
@@ -112,6 +119,20 @@ impl IncomingStream {
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) -> Result<Option<StreamEvent>, StreamEnd> {
+        if let Phase::Probing { image_bytes } = &mut self.phase {
+            if let StreamItem::Snapshot(part) = &item {
+                *image_bytes += compute_part_bytes(part);
+                if has_image_space(id, ranges, 0, *image_bytes, context) {
+                    return Ok(None);
+                }
+            }
+            return Err(match item {
+                StreamItem::Snapshot(_) | StreamItem::SnapshotEnd => {
+                    StreamEnd::Probed { min_image_bytes: *image_bytes }
+                }
+                _ => StreamEnd::Obsolete,
+            });
+        }
         match item {
             StreamItem::Snapshot(part) => {
                 self.add_snapshot_part(id, part, ranges, context).map(|()| None)
@@ -148,7 +169,7 @@ impl IncomingStream {
             header.is_delta &= !ranges.find(id).is_some_and(|range| range.data.is_quarantined);
         }
         if context.lacks_disk_space(id) {
-            self.reserve_disk_space(&part, ranges.find(id), context)?;
+            self.reserve_disk_space(id, &part, ranges, context)?;
         }
         let mut base = None;
         let (position, logged_part) = (context.log.get_next_position(), part.clone());
@@ -172,13 +193,13 @@ impl IncomingStream {
     /// Reserves the space for `part`, unless the image would then exceed the limit of the full disk.
     fn reserve_disk_space(
         &mut self,
+        id: RangeId,
         part: &SnapshotPart,
-        range: Option<&Range>,
+        ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Result<(), StreamEnd> {
-        let part_bytes = postcard::experimental::serialized_size(part)
-            .expect("every field has a postcard encoding") as u64;
-        if !has_image_space(range, self.reserved_bytes, part_bytes, context) {
+        let part_bytes = compute_part_bytes(part);
+        if !has_image_space(id, ranges, self.reserved_bytes, part_bytes, context) {
             return Err(StreamEnd::DiskFull { min_image_bytes: self.reserved_bytes + part_bytes });
         }
         context.reserve_image_space(part_bytes);
@@ -245,19 +266,27 @@ impl IncomingStream {
     }
 }
 
-/// Returns whether a full disk has room for `further_bytes` of an image of which `logged_bytes` are reserved already.
-/// `range` is the replica that the image replaces.
+fn compute_part_bytes(part: &SnapshotPart) -> u64 {
+    postcard::experimental::serialized_size(part).expect("every field has a postcard encoding")
+        as u64
+}
+
+/// Returns whether a full disk has room for `further_bytes` of an image of range `id`, of which `logged_bytes` are
+/// reserved already.
 pub(super) fn has_image_space(
-    range: Option<&Range>,
+    id: RangeId,
+    ranges: &RangeTable,
     logged_bytes: u64,
     further_bytes: u64,
     context: &NodeContext,
 ) -> bool {
+    let (range, capacity) = (ranges.find(id), context.get_capacity());
+    let share_bytes = capacity.get_reserve_share_bytes(ranges.get_replica_count());
     // The replica's next snapshot file also has its present data, and is written beside the previous file.
     let stored_bytes =
         range.map_or(0, |range| range.data.durable.state.get_memory_use().stored_bytes);
-    range.is_some() && logged_bytes + further_bytes <= MAX_UNLIMITED_IMAGE_BYTES
-        || further_bytes + stored_bytes / 2 <= context.get_capacity().get_image_limit_bytes()
+    range.is_some() && logged_bytes + further_bytes <= share_bytes
+        || further_bytes + stored_bytes / 2 <= capacity.get_image_limit_bytes()
 }
 
 /// Returns whether `range` may hold the last copy of a write that `snapshot` lacks. A write is acknowledged before every

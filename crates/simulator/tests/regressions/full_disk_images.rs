@@ -1,14 +1,18 @@
 //! The disk space that a member with a full disk reserves for images.
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_simulator::{Action, Scenario};
+use epochkv_control::ConfigCommand;
+use epochkv_kv::{Command, Condition, Operation};
+use epochkv_node::Request;
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
 
 use crate::scripts::*;
 
+const KEYS: [&str; 12] = ["m", "n", "o", "p", "q", "r", "s", "t", "u", "v", "w", "x"];
+
 /// Cuts node 3 off from `start_ms` for 8 s, in which 12 keys are written with values of `value_size`.
 fn make_member_stale(start_ms: u64, value_size: usize) -> Script {
-    let keys = ["m", "n", "o", "p", "q", "r", "s", "t", "u", "v", "w", "x"];
-    let puts = (start_ms + 4_000..).step_by(100).zip(keys);
+    let puts = (start_ms + 4_000..).step_by(100).zip(KEYS);
     [
         cut_links(start_ms, &[3], &[1, 2], 8_000),
         cut_links(start_ms, &[1, 2], &[3], 8_000),
@@ -19,8 +23,17 @@ fn make_member_stale(start_ms: u64, value_size: usize) -> Script {
 
 /// Returns whether node 3, whose disk is full from 1 s on, waits for disk space during `script`.
 fn awaits_disk_space(script: &[Script]) -> bool {
+    count_space_waits(&run_with_full_disk(1_000, script, 4 << 20)) > 0
+}
+
+fn count_space_waits(report: &RunReport) -> u64 {
+    report.load_counters.get_count("copy_awaits_disk_space")
+}
+
+/// Runs `script`, in which the disk of node 3 is full from `full_from_ms` on.
+fn run_with_full_disk(full_from_ms: u64, script: &[Script], max_log_bytes: u64) -> RunReport {
     let script = [
-        create_script(1_000, Action::ReportDiskFull(NodeId(3), true)),
+        create_script(full_from_ms, Action::ReportDiskFull(NodeId(3), true)),
         script.concat(),
         create_script(30_000, Action::ReportDiskFull(NodeId(3), false)),
     ];
@@ -31,8 +44,8 @@ fn awaits_disk_space(script: &[Script]) -> bool {
         duration_us: 30_000_000,
         ..create_idle_scenario(PinnedProtocol::Dependency, &script)
     };
-    scenario.settings.max_log_bytes = 4 << 20;
-    run_passing_scenario(scenario).load_counters.get_count("copy_awaits_disk_space") > 0
+    scenario.settings.max_log_bytes = max_log_bytes;
+    run_passing_scenario(scenario)
 }
 
 #[test]
@@ -55,4 +68,72 @@ fn full_member_releases_the_reservation_of_an_image_that_has_its_snapshot() {
         create_script(24_000, Action::ReportFreeDiskSpace(NodeId(3), 72 << 20)),
     ];
     assert!(!awaits_disk_space(&script));
+}
+
+fn split_at_keys() -> Script {
+    send_command(
+        100,
+        1,
+        ConfigCommand::Split { keys: KEYS.map(Into::into).into(), reason: "test".into() },
+    )
+}
+
+/// Each of 12 ranges lacks 50 kB.
+#[test]
+fn full_member_limits_the_sum_of_small_deltas() {
+    for (free_mib, is_waiting) in [(1, true), (20, false)] {
+        let script = [
+            split_at_keys(),
+            create_script(1_000, Action::ReportFreeDiskSpace(NodeId(3), free_mib << 20)),
+            make_member_stale(4_000, 50_000),
+        ];
+        assert_eq!(awaits_disk_space(&script), is_waiting, "free_mib {free_mib}");
+    }
+}
+
+/// The second 12 images of 1 MB need 32 MiB, twice their size, and the 1 MB of a replica. The first 12 are only in the
+/// replayed log until the start's checkpoint ends, which the slow disk delays.
+#[test]
+fn restarted_member_reserves_snapshot_space_for_its_log() {
+    let puts = (14_000..).step_by(100).zip(KEYS);
+    let script = [
+        split_at_keys(),
+        make_member_stale(2_000, 1_000_000),
+        create_script(12_000, Action::Stop(NodeId(3), 6_000_000)),
+        puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, 1_000_000)).collect(),
+        create_script(18_005, Action::ReportFreeDiskSpace(NodeId(3), 60 << 20)),
+        inject_fault(18_005, &[3], NodeFault::SlowDisk, 4_000),
+        create_script(23_000, Action::ReportFreeDiskSpace(NodeId(3), 60 << 20)),
+        create_script(25_000, Action::Stop(NodeId(2), 4_000_000)),
+        create_script(26_000, Action::Send(NodeId(1), Request::Get("x".into()))),
+    ];
+    let report = run_with_full_disk(18_005, &script, 512 << 20);
+    assert!(count_space_waits(&report) > 0);
+    assert_last_read_is_fast(&report);
+}
+
+#[test]
+fn full_member_fetches_a_rejected_delta_after_deletes_have_shrunk_it() {
+    let send_delete = |(time_ms, key): (u64, &'static str)| {
+        let operation = Operation::Delete { condition: Condition::Always };
+        let request_id = format!("delete-{time_ms}").into();
+        let command = Command { key: key.into(), request_id, operation };
+        create_script(time_ms, Action::Send(NodeId(1), Request::Write(command)))
+    };
+    let script = [
+        create_script(1_000, Action::ReportFreeDiskSpace(NodeId(3), 50 << 20)),
+        make_member_stale(2_000, 1_000_000),
+        (15_000..).step_by(100).zip(KEYS).flat_map(send_delete).collect(),
+        create_script(25_000, Action::Stop(NodeId(2), 4_900_000)),
+        send_reads(26_000..26_001, 1),
+    ];
+    let report = run_with_full_disk(1_000, &script, 4 << 20);
+    assert!(count_space_waits(&report) > 0);
+    assert_last_read_is_fast(&report);
+}
+
+#[track_caller]
+fn assert_last_read_is_fast(report: &RunReport) {
+    let latency_us = report.scripted_requests.last().expect("the script has a request").latency_us;
+    assert!(latency_us.is_some_and(|us| us < 2_500_000), "Liveness at latency_us {latency_us:?}");
 }
