@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use epochkv_types::NodeId;
+use epochkv_types::{NodeId, Route};
 use serde::{Deserialize, Serialize};
 
 /// How well a range or the cluster serves. Ordered from best to worst.
@@ -135,6 +135,12 @@ impl Problem {
         Self { kind, nodes: nodes.into_iter().collect(), message: message.into() }
     }
 
+    /// Returns whether this problem makes the range of `route` refuse writes that add data.
+    pub fn blocks_writes(&self, route: &Route) -> bool {
+        matches!(self.kind, ProblemKind::DataLimit | ProblemKind::DiskFull)
+            && route.nodes.iter().any(|node| self.nodes.contains(node))
+    }
+
     /// Returns whether a cluster with this problem still counts as healthy.
     pub fn is_warning(&self) -> bool {
         self.kind.get_health() == Health::Healthy
@@ -177,6 +183,23 @@ mod tests {
         let decode_kind = |json| serde_json::from_str::<ProblemKind>(json).unwrap();
         assert_eq!(decode_kind(r#""slow-disk""#), ProblemKind::SlowDisk);
         assert_eq!(decode_kind(r#""slow-memory""#), ProblemKind::Other);
+    }
+
+    #[test]
+    fn full_node_blocks_the_writes_of_only_its_own_ranges() {
+        let route = Route {
+            range: epochkv_types::RangeId(1),
+            number: Default::default(),
+            interval: Default::default(),
+            nodes: vec![NodeId(1), NodeId(2)],
+        };
+        let blocks_writes =
+            |kind, node| Problem::new(kind, [NodeId(node)], "").blocks_writes(&route);
+        for kind in [ProblemKind::DataLimit, ProblemKind::DiskFull] {
+            assert!(blocks_writes(kind, 2), "{kind:?}");
+            assert!(!blocks_writes(kind, 3), "{kind:?}");
+        }
+        assert!(!blocks_writes(ProblemKind::SlowDisk, 2));
     }
 
     #[test]

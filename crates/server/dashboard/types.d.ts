@@ -8,6 +8,7 @@ interface ClusterView {
   health: Health;
   findings: Finding[];
   finding_count: number;
+  refuses_writes: boolean;
   failures_per_s: number;
   range_count: number;
   stalled_range_count: number;

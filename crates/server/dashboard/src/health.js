@@ -6,10 +6,9 @@ import { createElement, getElement, patchChildren } from "./elements.js";
  * @param {ClusterView} cluster
  * @returns {void}
  */
-export function renderHealth({ health, findings, finding_count }) {
-  const isFull = findings.some(({ kind }) => kind === "disk-full" || kind === "data-limit");
+export function renderHealth({ health, findings, finding_count, refuses_writes }) {
   const hasOnlyWarnings = health === "healthy" && findings.length > 0;
-  const suffix = isFull ? ", and refuses writes" : hasOnlyWarnings ? ", with warnings" : "";
+  const suffix = refuses_writes ? ", and refuses writes" : hasOnlyWarnings ? ", with warnings" : "";
   getElement("health-panel").dataset.health = hasOnlyWarnings ? "warning" : health;
   patchChildren(getElement("health"), [`The cluster is ${health}${suffix}`]);
   document.title = health === "healthy" ? "epochkv" : `${health} · epochkv`;

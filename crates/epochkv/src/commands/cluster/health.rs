@@ -2,7 +2,7 @@
 
 use std::io;
 
-use epochkv_api::{Health, Problem, ProblemKind};
+use epochkv_api::{Health, Problem};
 use epochkv_client::{RangeHealth, RangeReport, Survey};
 use serde_json::{Value, json};
 
@@ -39,9 +39,9 @@ impl Assessment {
 
     /// Returns what follows "the cluster is".
     pub fn describe_health(&self) -> String {
-        use ProblemKind::{DataLimit, DiskFull};
         let mut text = self.get_health().get_name().to_owned();
-        if self.problems.iter().any(|problem| matches!(problem.kind, DataLimit | DiskFull)) {
+        let is_blocked = |route| self.problems.iter().any(|problem| problem.blocks_writes(route));
+        if self.survey.iter_key_routes().any(is_blocked) {
             text += ", and refuses writes";
         }
         match self.problems.iter().filter(|problem| problem.is_warning()).count() {

@@ -31,6 +31,8 @@ pub struct ClusterView {
     /// Worst first.
     findings: Vec<Finding>,
     finding_count: usize,
+    /// Whether a key range has a full member.
+    refuses_writes: bool,
     failures_per_s: f64,
     range_count: usize,
     stalled_range_count: usize,
@@ -137,6 +139,8 @@ impl ClusterView {
             }),
             health: Health::from_problems(&problems),
             finding_count: problems.len(),
+            refuses_writes: (state.ranges.iter())
+                .any(|range| problems.iter().any(|problem| problem.blocks_writes(&range.route))),
             findings: problems.into_iter().take(MAX_FINDING_COUNT).map(Finding::from).collect(),
             failures_per_s: reports
                 .fold(0.0, |sum, report| sum + report.status.health.failures_per_s),
