@@ -333,14 +333,19 @@ fn removals_of_permanent_ids_under_many_prefixes_expire_no_unused_id() {
     }
 }
 
-/// The horizon is a year ahead of the expiry time.
-#[test]
-fn age_counts_from_the_first_use_and_from_the_horizon_whichever_is_later() {
+/// Returns a store and its horizon, which is a year ahead of the expiry time.
+fn create_store_with_future_horizon() -> (Store, u32) {
     let horizon_s = NOW_S + YEAR_S;
     let mut store = Store::create_first(horizon_s);
     let change = ExpiryChange::Realign { now_s: NOW_S, start_s: NOW_S, unreached_s: None };
     store.request_expiry_change(Some(change), horizon_s);
     close_epoch(&mut store, horizon_s);
+    (store, horizon_s)
+}
+
+#[test]
+fn age_counts_from_the_first_use_and_from_the_horizon_whichever_is_later() {
+    let (mut store, horizon_s) = create_store_with_future_horizon();
     let increment_at = |store: &mut Store, id: &str, elapsed_s: u32, time_s: u32| {
         let command = Command {
             key: "counter".into(),
@@ -378,4 +383,41 @@ fn age_counts_from_the_first_use_and_from_the_horizon_whichever_is_later() {
     assert_eq!(count_records(&store), 3);
     let statuses = writes.map(|(id, ..)| increment_at(&mut store, id, 100, NOW_S + 100));
     assert_eq!(statuses, [IdExpired, IdExpired, Applied, Applied]);
+}
+
+/// An expected failure: a removal below cluster version 4, or with `--drop-fingerprints`, keeps nothing of the ID.
+#[test]
+#[should_panic(expected = "the retry applies again")]
+fn retry_of_a_permanent_id_does_not_execute_after_a_removal_without_fingerprints() {
+    let mut store = Store::create_first(NOW_S);
+    assert_eq!(increment_key(&mut store, "counter", "booking"), Applied);
+    remove_ids(&mut store, &select_prefix("", NOW_S + 1));
+    assert_ne!(increment_key(&mut store, "counter", "booking"), Applied, "the retry applies again");
+}
+
+/// An expected failure: above 64 intervals, the trace of the removals joins neighbors.
+#[test]
+#[should_panic(expected = "an unused ID outside the prefixes has expired")]
+fn removals_of_long_lived_ids_under_many_prefixes_expire_no_unused_id() {
+    let (mut store, request_id) = (Store::create_first(NOW_S), create_id(NOW_S - 1, YEAR_S));
+    for index in 0..65 {
+        let prefix = format!("{index:03}/");
+        assert_eq!(increment_key(&mut store, &prefix, &request_id), Applied);
+        replace_with_fingerprints(&mut store, &prefix, NOW_S + 1 + index);
+    }
+    for index in 0..65 {
+        let status = increment_key(&mut store, &format!("{index:03}x"), &request_id);
+        assert_ne!(status, IdExpired, "an unused ID outside the prefixes has expired");
+    }
+}
+
+/// An expected failure: a command from below cluster version 4 has no time of its first use.
+#[test]
+#[should_panic(expected = "the removal misses the old ID")]
+fn removal_selects_an_id_without_a_first_use_while_the_horizon_is_a_year_ahead() {
+    let (mut store, horizon_s) = create_store_with_future_horizon();
+    assert_eq!(increment_counter(&mut store, "old", horizon_s, Some(NOW_S)).status, Applied);
+    let exemptions = IdExemptions { time_s: Some(NOW_S + 100), ..IdExemptions::default() };
+    let stats = store.measure_selection(&select_prefix("", NOW_S + 50), exemptions);
+    assert_eq!(stats.record_count, 1, "the removal misses the old ID");
 }

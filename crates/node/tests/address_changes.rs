@@ -30,12 +30,16 @@ fn create_info(id: u32, address: &str) -> NodeInfo {
 impl MovedCluster {
     /// The last node is the only seed.
     fn start(node_count: u32, replica_count: u8) -> Self {
+        Self::start_at(ClusterVersion::LATEST, node_count, replica_count)
+    }
+
+    fn start_at(version: ClusterVersion, node_count: u32, replica_count: u8) -> Self {
         let genesis = Genesis {
             cluster_id: 100,
             nodes: (1..=node_count).map(|id| (create_info(id, "old"), BootId(id.into()))).collect(),
             replica_count,
             created_at_ms: WALL_MS,
-            cluster_version: ClusterVersion::LATEST,
+            cluster_version: version,
         };
         let seed = NodeId(node_count);
         let start_node = |id| {
@@ -109,4 +113,13 @@ fn members_of_the_configuration_log_find_each_other_through_a_seed() {
     assert!(!route.nodes.contains(&NodeId(4)), "the seed is a member: {route:?}");
     cluster.run_seconds(30);
     assert_eq!(cluster.list_addresses(), [NEW_ADDRESS; 4]);
+}
+
+/// An expected failure: the announcement of a new address needs cluster version 4.
+#[test]
+#[should_panic(expected = "the nodes do not find each other")]
+fn members_of_the_configuration_log_find_each_other_below_cluster_version_4() {
+    let mut cluster = MovedCluster::start_at(ClusterVersion::V3, 4, 3);
+    cluster.run_seconds(30);
+    assert_eq!(cluster.list_addresses(), [NEW_ADDRESS; 4], "the nodes do not find each other");
 }

@@ -477,3 +477,24 @@ fn expired_id_is_replaced_only_if_it_was_generated_and_no_attempt_can_have_an_ef
         assert_eq!(harness.take_completion().outcome.unwrap(), expected, "{case}");
     }
 }
+
+/// An expected failure: below cluster version 4, a node does not state that an expired call has had no effect.
+#[test]
+#[should_panic(expected = "the caller gets the expired ID")]
+fn generated_id_that_has_expired_is_replaced_below_cluster_version_4() {
+    let Reply::Write(applied) = RESULT else { unreachable!() };
+    let mut harness = Harness::new();
+    let answer =
+        proto::GetDirectoryResponse { request_id_time_ms: Some(1_000), ..Default::default() };
+    let sent_at = crate::request_clock::LocalTime::read_clocks();
+    harness.dispatcher.connector.clock.record_reading(&answer, sent_at);
+    harness.submit(create_write());
+    let attempt = harness.expect_attempt(Duration::ZERO);
+    let expired = Reply::Write(WriteResult { status: WriteStatus::IdExpired, ..applied });
+    harness.respond(&attempt, expired.clone());
+    assert_ne!(
+        harness.take_completion().outcome.unwrap(),
+        expired,
+        "the caller gets the expired ID"
+    );
+}

@@ -287,3 +287,21 @@ proptest! {
         cluster.assert_valid_placement();
     }
 }
+
+/// An expected failure: balancing tolerates a node that exceeds its region's mean by less than 20%.
+#[test]
+#[should_panic(expected = "keeps all its replicas")]
+fn growth_by_a_ninth_takes_replicas_from_every_node() {
+    let mut cluster = Cluster::new(&[9; 5], 5, 900);
+    let initial_nodes = cluster.get_summary().nodes;
+    for region in 0..5 {
+        let info = make_node(100 + region as u32, region);
+        cluster.execute_command(ConfigCommand::AddNode(info)).unwrap();
+    }
+    cluster.finish_changes();
+    for ((entry, initial_count), (_, count)) in
+        initial_nodes.iter().zip(cluster.get_summary().nodes)
+    {
+        assert!(count < *initial_count, "node {} keeps all its replicas", entry.info.id);
+    }
+}

@@ -2,7 +2,7 @@
 
 use crate::common;
 use crate::releases::Release::{self, Current};
-use crate::releases::wait_for_rise;
+use crate::releases::{has_version, wait_for_rise};
 use crate::scenario::TestCluster;
 
 const BOOKING: &str = "reserve cap/00007 2 --request-id booking --json";
@@ -159,6 +159,27 @@ async fn id_that_the_second_release_removed_is_not_cancelled_after_an_upgrade() 
     Current.run_line(&cluster, "put a 2 --request-id next-booking").await;
 }
 
+/// An expected failure: the trace of a removal under version 3 hides the earlier removal, which has none.
+#[tokio::test]
+#[should_panic(expected = "the applied write is cancelled")]
+async fn id_that_the_second_release_removed_is_not_cancelled_after_another_removal() {
+    let cluster = write_and_remove_id().await;
+    let nodes = cluster.list_nodes();
+    for release in [Release::Previous, Current] {
+        cluster.terminate_nodes(&nodes).await.unwrap();
+        release.start_nodes(&cluster, &nodes).await;
+        let version = release.get_supported_version();
+        let has_risen = async || has_version(&cluster, &nodes, version).await;
+        common::wait_until("the cluster version has risen", has_risen).await;
+        if matches!(release, Release::Previous) {
+            release.run_line(&cluster, "put b 1 --request-id later-booking").await;
+            release.run_line(&cluster, "request-id remove --prefix b --older-than 0s").await;
+        }
+    }
+    let is_cancelled = has_resolved_status(&cluster, "booking", "cancelled").await;
+    assert!(!is_cancelled, "the applied write is cancelled");
+}
+
 #[tokio::test]
 async fn id_that_the_second_release_removed_is_not_cancelled_after_a_restore() {
     let (source, target) = (write_and_remove_id().await, Current.start_cluster(1, &[]).await);
@@ -308,8 +329,8 @@ async fn request_records_of_an_import_stop_no_write_after_a_rebuild() {
     }
 }
 
-#[tokio::test]
-async fn request_records_of_an_import_stop_no_write_after_a_rebuild_at_version_2() {
+/// Upgrades four of five nodes of the first release, of which the first is emptied, and waits until that has its replica.
+async fn rebuild_node_at_version_2() -> TestCluster {
     let cluster = Release::First.start_cluster(5, &["max_data_bytes=800000"]).await;
     import_rows(Release::First, &cluster).await;
     let nodes = cluster.list_nodes();
@@ -323,6 +344,22 @@ async fn request_records_of_an_import_stop_no_write_after_a_rebuild_at_version_2
         status.is_ok_and(|status| status.data_bytes > 800_000)
     })
     .await;
+    cluster
+}
+
+/// An expected failure: no message below cluster version 4 tells the node that its request records are exempt.
+#[tokio::test]
+#[should_panic(expected = "the emptied node is full")]
+async fn node_that_is_rebuilt_at_version_2_is_not_full_before_the_rise() {
+    let cluster = rebuild_node_at_version_2().await;
+    let status = cluster.get_node(cluster.list_nodes()[0]).get_status().await.unwrap();
+    assert!(status.data_bytes < status.max_data_bytes, "the emptied node is full");
+}
+
+#[tokio::test]
+async fn request_records_of_an_import_stop_no_write_after_a_rebuild_at_version_2() {
+    let cluster = rebuild_node_at_version_2().await;
+    let nodes = cluster.list_nodes();
     cluster.start_nodes(&nodes[4..]).await.unwrap();
     wait_for_rise(&cluster, &nodes).await;
     common::wait_until("the emptied node is below its limit", async || {

@@ -533,3 +533,15 @@ fn salvage_continues_after_a_file_that_cannot_be_opened() {
         assert_eq!(defects, [None, None], "{name}");
     }
 }
+
+/// An expected failure: the first chunk has the epoch, without which the log's later commands cannot be applied.
+#[test]
+#[should_panic(expected = "the salvage is incomplete")]
+fn salvage_is_complete_without_the_first_chunk_of_a_snapshot() {
+    const FIRST_CHUNK_OFFSET: u64 = 64 + 12;
+    let fixture = Fixture::new();
+    overwrite_bytes(&fixture.data, "3.snapshot", FIRST_CHUNK_OFFSET);
+    let ranges = salvage_directories(&[fixture.data]).unwrap();
+    let range = ranges.iter().find(|range| range.store.get(b"z").value.is_some()).unwrap();
+    assert_eq!(range.description.defect, None, "the salvage is incomplete");
+}

@@ -159,28 +159,30 @@ fn only_replica_does_not_serve_without_a_damaged_frame_of_several_sectors() {
     assert_eq!(voting_count, 0, "the range serves without the synced write");
 }
 
-/// An earlier release has replaced a longer log, and has left its `synced-position` in place.
-#[test]
-fn stale_synced_position_is_ignored_only_with_a_matching_marker() {
-    let (version, longer) = (ClusterVersion::V3, MemoryFileSystem::new());
+/// Writes the `synced-position` of a longer log, which an earlier release leaves in place when it replaces that log.
+fn write_stale_synced_position(data: &MemoryFileSystem) {
+    let longer = MemoryFileSystem::new();
     let mut log = epochkv_storage::Log::open(longer.clone()).unwrap().0;
     log.append(1_000, &[7]).unwrap();
     log.sync().unwrap();
     let mut content = [0; 2 * MemoryFileSystem::SECTOR_SIZE];
     let source = longer.open_file("synced-position", Caching::Buffered).unwrap();
     source.read_at(0, &mut content).unwrap();
+    let mut file = data.open_file("synced-position", Caching::Buffered).unwrap();
+    file.write_at(0, &content).unwrap();
+    file.sync_data().unwrap();
+}
 
+#[test]
+fn stale_synced_position_is_ignored_only_with_a_matching_marker() {
+    let version = ClusterVersion::V3;
     let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
     Process::start_at(version, 1, &data, &marker)
         .apply_genesis_at(version)
         .run_step([create_put(1)]);
     let truncated = data.create_deep_copy();
     cut_last_frame(&truncated);
-    for directory in [&data, &truncated] {
-        let mut file = directory.open_file("synced-position", Caching::Buffered).unwrap();
-        file.write_at(0, &content).unwrap();
-        file.sync_data().unwrap();
-    }
+    [&data, &truncated].into_iter().for_each(write_stale_synced_position);
 
     assert_damaged_log(version, &data.create_deep_copy());
     let process = Process::start_at(version, 2, &truncated, &marker.create_deep_copy());
@@ -242,4 +244,27 @@ fn only_replica_of_an_earlier_release_does_not_serve_without_an_erased_frame() {
     let mut process = Process::start(2, &data, &MemoryFileSystem::new());
     let voting_count = count_voting_replicas_after_steps(&mut process);
     assert_eq!(voting_count, 0, "the range serves without the synced write");
+}
+
+/// An expected failure. The cut gives the bytes of an intact log that has never had the write, and that ends at its last
+/// frame, as an earlier release's log does after large writes.
+#[test]
+#[should_panic(expected = "the intact log stays unverified")]
+fn confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame() {
+    let data = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
+    cut_last_frame(&data);
+    let mut process = Process::start(2, &data, &MemoryFileSystem::new());
+    process.node.confirm_directory(BootId(2), false).unwrap();
+    let trust = process.node.get_replica_statuses()[0].trust;
+    assert_ne!(trust, DiskTrust::Unverified, "the intact log stays unverified");
+}
+
+/// An expected failure: without a marker, a stale `synced-position` looks like the loss of synced batches.
+#[test]
+#[should_panic(expected = "the intact log counts as damaged")]
+fn stale_synced_position_is_ignored_after_a_reboot() {
+    let data = create_directory_at(ClusterVersion::V3, false);
+    write_stale_synced_position(&data);
+    let process = Process::start_at(ClusterVersion::V3, 2, &data, &MemoryFileSystem::new());
+    assert_eq!(process.get_counter("damaged_log_found"), 0, "the intact log counts as damaged");
 }

@@ -70,3 +70,20 @@ fn copy_of_the_cluster_does_not_reject_the_original() {
         assert_eq!(event_count, 1, "{cluster_name} at {peer_address} with {previous_name}");
     }
 }
+
+/// An expected failure: no peer and no operator has proved the rollback, so the copy looks like the right log.
+#[test]
+#[should_panic(expected = "the right volume is rejected")]
+fn right_volume_is_not_rejected_after_a_second_reboot_on_an_undetected_copy() {
+    let data = MemoryFileSystem::new();
+    let process = Process::initialize(&data, &MemoryFileSystem::new());
+    let older_copy = data.create_deep_copy();
+    write_values(process, 3);
+
+    let marker = MemoryFileSystem::new();
+    (2..20).for_each(|boot| write_values(Process::start(boot, &older_copy, &marker), 1));
+    let marker = MemoryFileSystem::new();
+    write_values(Process::start(20, &older_copy, &marker), 1);
+    let rollback_count = Process::start(21, &data, &marker).get_counter("boot_rolled_back");
+    assert_eq!(rollback_count, 0, "the right volume is rejected");
+}

@@ -56,16 +56,18 @@ fn node_whose_only_relay_is_down_gets_the_directory_after_a_restart() {
 
 /// The two ranges have one replica each, and node 2 is down. In one of the two runs, node 1 gets more large writes for the
 /// range on node 2 than it may hold, and then one for its own range.
-#[test]
-fn large_writes_to_a_range_without_a_majority_leave_room_for_other_ranges() {
+/// Kills the only replica of one of two ranges at 20 s, sends it large writes from `start_ms` on, and then one to the other range.
+fn check_large_write_beside_a_range_without_a_majority(start_ms: u64) {
     let mut answered_count = 0;
     for (first_key, last_key) in [("a", "z"), ("z", "a")] {
         let mut script = vec![
             send_command(START_MS, 1, create_split("key-00")),
             inject_fault(20_000, &[2], NodeFault::Kill, 10_000),
         ];
-        script.extend((23_000..23_100).map(|time_ms| send_put(time_ms, 1, first_key, 20_000)));
-        script.push(send_put(24_000, 1, last_key, 20_000));
+        script.extend(
+            (start_ms..start_ms + 100).map(|time_ms| send_put(time_ms, 1, first_key, 20_000)),
+        );
+        script.push(send_put(start_ms + 1_000, 1, last_key, 20_000));
         let mut scenario = Scenario {
             replica_count: 1,
             machine_regions: vec![0, 0],
@@ -78,4 +80,16 @@ fn large_writes_to_a_range_without_a_majority_leave_room_for_other_ranges() {
         answered_count += usize::from(latency_us.is_some_and(|latency_us| latency_us < 1_000_000));
     }
     assert_eq!(answered_count, 1, "the write to the range on node 1 must succeed");
+}
+
+#[test]
+fn large_writes_to_a_range_without_a_majority_leave_room_for_other_ranges() {
+    check_large_write_beside_a_range_without_a_majority(23_000);
+}
+
+/// An expected failure: writes that arrive before node 1 suspects node 2 fill its whole window.
+#[test]
+#[should_panic(expected = "the write to the range on node 1 must succeed")]
+fn large_writes_right_after_the_loss_of_a_majority_leave_room_for_other_ranges() {
+    check_large_write_beside_a_range_without_a_majority(20_010);
 }

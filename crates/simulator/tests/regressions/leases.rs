@@ -4,7 +4,7 @@ use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::{Request, Settings};
-use epochkv_simulator::{Action, NodeFault, Scenario};
+use epochkv_simulator::{Action, NodeFault, Scenario, run_scenario};
 
 use crate::scripts::*;
 
@@ -155,4 +155,24 @@ fn member_honours_the_echoes_that_overtake_its_held_seal_notice() {
         counters.get_count("seal_notice_held")
     };
     assert_ne!((0..8).map(count_held_notices).sum::<u64>(), 0);
+}
+
+/// An expected failure. In about 1% of the seeds, the leader and its second clock are much slower than the other nodes.
+#[test]
+#[should_panic(expected = "a read is stale")]
+fn leader_answers_no_stale_lease_read_if_the_clock_rates_differ_by_over_a_quarter() {
+    let script = [
+        send_reads(START_MS..7_000, 1),
+        cut_links(3_000, &[3, 4, 5], &[1, 2], 5_000),
+        cut_links(3_000, &[1, 2], &[3, 4, 5], 5_000),
+        (3_500..7_000).step_by(250).flat_map(|time_ms| send_puts(time_ms, &[3], 1)).collect(),
+    ];
+    for seed in 0..1_000 {
+        let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+        (scenario.delays_us[0][1], scenario.delays_us[1][0]) = (1_000, 1_000);
+        (scenario.seed, scenario.max_drift_ppm) = (seed, 900_000);
+        let failure = run_scenario(scenario, false).failure;
+        let message = failure.map(|failure| failure.message).unwrap_or_default();
+        assert!(!message.contains("RealTimeOrder"), "a read is stale in seed {seed}: {message}");
+    }
 }

@@ -1,7 +1,8 @@
 //! Added nodes and the moves of replicas.
 
-use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_control::{ConfigCommand, NodeInfo};
+use epochkv_consensus::{NodeId, PinnedProtocol, RangeId};
+use epochkv_control::{ConfigCommand, NodeInfo, NodeState};
+use epochkv_node::ClusterVersion;
 use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
 
 use crate::scripts::*;
@@ -209,5 +210,42 @@ fn move_under_load_fetches_no_command_and_redirects_no_client_request() {
         // A follow-up read that is sent to node 6 just before its closing is rightly redirected by node 1.
         let redirect_count = report.load_counters.get_count("redirect");
         assert!(has_follow_up_reads || redirect_count <= 2, "{protocol:?}");
+    }
+}
+
+/// An expected failure. Nodes 4 to 6 accept a move to node 7 and stop, and the move is abandoned. Like an earlier release's
+/// command line, the script then removes node 7 without a verification.
+#[test]
+#[should_panic(expected = "the removed node 7 is a member")]
+fn target_of_an_abandoned_move_is_not_removed_below_cluster_version_4() {
+    let set_state = |time_ms, node, state| {
+        send_command(time_ms, 2, ConfigCommand::SetNodeState { node: NodeId(node), state })
+    };
+    let abandon_change = |change_id| {
+        send_command(5_000, 1, ConfigCommand::AbandonChange { range: RangeId(1), change_id })
+    };
+    for kill_ms in (3_200..4_800).step_by(100) {
+        let script = [
+            create_script(START_MS, Action::AddNode),
+            drain_node(3_000, 2),
+            drain_node(3_000, 5),
+            inject_fault(kill_ms, &[4, 5, 6], NodeFault::Kill, 12_000),
+            (1..5).flat_map(abandon_change).collect(),
+            set_state(6_000, 2, NodeState::Active),
+            set_state(6_000, 5, NodeState::Active),
+            drain_node(6_000, 7),
+            set_state(10_000, 7, NodeState::Removed),
+        ];
+        assert_passes(Scenario {
+            replica_count: 3,
+            machine_regions: vec![0, 1, 2, 0, 1, 2, 1],
+            initial_node_count: 6,
+            delays_us: [[100_000; 5]; 5],
+            is_upgrade: true,
+            old_version: ClusterVersion::V3,
+            upgrade_start_us: 30_000_000,
+            duration_us: 30_000_000,
+            ..create_idle_scenario(LEADER, &script)
+        });
     }
 }

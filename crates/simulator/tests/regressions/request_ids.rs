@@ -238,3 +238,25 @@ fn id_with_the_time_of_another_copyset_is_not_answered_as_expired() {
     let counters = run_passing_scenario(scenario).load_counters;
     assert_eq!(counters.get_count("local_time_refused"), 1, "{counters:?}");
 }
+
+/// An expected failure: to the restarted nodes, the fast clock of node 3 could be the right one.
+#[test]
+#[should_panic(expected = "the write waits for a majority of the clocks")]
+fn nodes_that_start_without_a_majority_for_any_time_execute_an_id_with_the_earlier_time() {
+    const OFFSET_MS: i64 = 900_000;
+    let request_id = format_request_id(START_WALL_MS + 12_000, 1);
+    let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+    let command = Command { key: "key-00".into(), request_id, operation };
+    let script = [
+        create_script(1_000, Action::SetWallOffset(NodeId(3), OFFSET_MS)),
+        inject_fault(4_000, &[2, 4], NodeFault::Kill, 16_000),
+        inject_fault(5_000, &[1, 3, 5], NodeFault::Kill, 100),
+        create_script(12_000, Action::Send(NodeId(1), Request::Write(command))),
+    ];
+    let scenario = Scenario { duration_us: 25_000_000, ..create_idle_scenario(LEADER, &script) };
+    let latency_us = run_passing_scenario(scenario).scripted_requests.last().unwrap().latency_us;
+    assert!(
+        latency_us.is_some_and(|latency_us| latency_us < 3_000_000),
+        "the write waits for a majority of the clocks"
+    );
+}

@@ -1,6 +1,7 @@
 //! Splits that members miss or lose.
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
 use epochkv_simulator::{Action, Counters, NodeFault, Scenario};
 
 use crate::scripts::*;
@@ -74,19 +75,30 @@ fn coordinator_that_misses_a_split_helps_holders_with_an_emptied_disk_to_close_i
 /// Nodes 6 to 10 hold the keys, up to their limit. Node 6 is down from `kill_ms` to 18 s, and so misses a split that stays
 /// unrecorded until 24 s. The parent and the parts together would exceed its bound.
 fn miss_split_of_full_range(kill_ms: u64, rest: Script) -> Counters {
+    assert_passes(create_missed_split_scenario("key-00", kill_ms, rest))
+}
+
+fn create_missed_split_scenario(split_keys: &'static str, kill_ms: u64, rest: Script) -> Scenario {
     let keys = "a b c d e f g h i j k l m n o p q r s t u v w x".split(' ');
     let puts = keys.zip((1_000..).step_by(350));
     let script = [
         puts.flat_map(|(key, time_ms)| send_put(time_ms, 7, key, 100_000)).collect(),
         inject_fault(kill_ms, &[6], NodeFault::Kill, 18_000 - kill_ms),
         cut_links(16_000, &[6, 7, 8, 9, 10], &[1, 2, 3, 4, 5], 8_000),
-        send_command(16_000, 2, create_split("key-00")),
+        send_command(
+            16_000,
+            2,
+            ConfigCommand::Split {
+                keys: split_keys.split(' ').map(Into::into).collect(),
+                reason: "test".into(),
+            },
+        ),
         send_reads(25_000..25_020, 7),
         rest,
     ];
     let mut scenario = Scenario { has_follow_up_reads: false, ..create_ten_node_scenario(&script) };
     (scenario.settings.max_data_bytes, scenario.settings.max_pending_bytes) = (2_500_000, 128_000);
-    assert_passes(scenario)
+    scenario
 }
 
 #[test]
@@ -162,4 +174,15 @@ fn split_is_chosen_again_after_one_part_has_a_later_route() {
     let counters = assert_last_request_is_answered(scenario);
     assert_eq!(counters.get_count("sim_cause_split"), 4);
     assert_ne!(counters.get_count("closing_adopted"), 0);
+}
+
+/// An expected failure. Node 6 holds the parent's last epoch, lacks a write of it, and is needed for a majority of the parts.
+#[test]
+#[should_panic(expected = "node 6: data_bytes")]
+fn node_that_cannot_execute_a_split_stays_within_its_bound_while_it_copies_the_parts() {
+    let rest =
+        [send_put(15_300, 7, "key-00", 1), inject_fault(17_000, &[9, 10], NodeFault::Kill, 5_000)];
+    let mut scenario = create_missed_split_scenario("c e g i k m o q s u w", 14_000, rest.concat());
+    scenario.settings.transfer_bytes_per_s = 600_000;
+    assert_passes(scenario);
 }

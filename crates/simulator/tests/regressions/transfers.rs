@@ -195,8 +195,7 @@ fn slow_member_catches_up_if_a_voter_reboots_or_the_voters_are_partitioned() {
 
 /// Node 3 is lost. The other two choose a closing, and one of them is killed before it has opened the successor. A copy
 /// would take 100 s.
-#[test]
-fn member_that_returns_late_opens_a_stalled_epoch_from_its_closing() {
+fn check_late_member(create_faults: impl Fn(u32) -> Script) {
     let mut retained_count = 0;
     for (kill_ms, node) in
         (5_000..5_200).step_by(8).flat_map(|kill_ms| [(kill_ms, 1), (kill_ms, 2)])
@@ -207,6 +206,7 @@ fn member_that_returns_late_opens_a_stalled_epoch_from_its_closing() {
             puts.flat_map(|(key, time_ms)| send_put(time_ms, 1, key, 150_000)).collect(),
             send_command(5_000, 1, ConfigCommand::Verify),
             inject_fault(kill_ms, &[node], NodeFault::Kill, 7_000),
+            create_faults(3 - node),
         ];
         let mut scenario = Scenario {
             replica_count: 3,
@@ -218,6 +218,18 @@ fn member_that_returns_late_opens_a_stalled_epoch_from_its_closing() {
         retained_count += assert_passes(scenario).get_count("closed_epoch_retained");
     }
     assert_ne!(retained_count, 0);
+}
+
+#[test]
+fn member_that_returns_late_opens_a_stalled_epoch_from_its_closing() {
+    check_late_member(|_| Script::new());
+}
+
+/// An expected failure: a reboot drops the closed log, so the range waits for the copy.
+#[test]
+#[should_panic(expected = "Liveness at")]
+fn member_that_returns_late_needs_no_copy_after_a_reboot_of_its_peer() {
+    check_late_member(|peer| inject_fault(9_000, &[peer], NodeFault::PowerLoss, 100));
 }
 
 /// One job per range would take about twice the interval.
