@@ -54,3 +54,5 @@ family `abandoned-moves` refuses and interrupts moves, abandons them late, and r
 
 A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority. A new
 coordinator continues a move up to 2 s later. Below cluster version 4, a removal switches every range once, and needs the majority of each. So does the first drain after the rise.
+
+The expected failure for the open case is `moves::target_of_an_abandoned_move_is_not_removed_below_cluster_version_4` in the simulator's regressions.

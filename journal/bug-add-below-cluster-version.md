@@ -23,8 +23,10 @@ A check in the configuration log needs a new command, which the log cannot execu
 ## Test
 
 `survey_counts_no_node_that_is_leaving_or_below_the_cluster_version` in `crates/epochkv/tests/cli/membership_guards.rs` covers the status. The
-order and the second check need a race, and have no test in CI.
+order needs a race, and has no test in CI.
 
 ## Cost
 
 Two surveys per `cluster add`.
+
+The expected failure for a rise between the first check and the addition is `tests/known_issues/tools/add_old_node_during_rise.py`.

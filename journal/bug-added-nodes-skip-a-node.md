@@ -26,3 +26,5 @@ This covers only a large imbalance. When a cluster grows by a ninth, as from 45 
 
 More links after a growth: up to 16 peers instead of 8 in that test. The growth from 5 to 100 nodes takes another path, and ends with an imbalance of 1.18
 and 12 peers instead of 1.07 and 8.
+
+The expected failure for a small growth is `growth_by_a_ninth_takes_replicas_from_every_node`.

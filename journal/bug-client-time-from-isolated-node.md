@@ -34,3 +34,5 @@ For the new ID: `library_writes_right_after_slow_clocks_are_corrected`, `expired
 ## Cost
 
 Connecting through a node without a majority takes up to a quarter of the timeout longer. A write whose ID is replaced takes up to a few seconds.
+
+The expected failure for an ID that expires below cluster version 4 is `generated_id_that_has_expired_is_replaced_below_cluster_version_4`, a test of the Rust client's dispatcher.

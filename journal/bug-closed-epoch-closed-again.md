@@ -112,3 +112,5 @@ Such members wait for a holder of the later epoch. A bare unverified majority, a
 
 The configuration log needs an operator if only a bare majority of it is usable, one of those has rebooted, and another member is emptied, damaged or lost. With five members, two emptied
 or lost disks and one reboot suffice, so `declare-lost` no longer ends that stall. A key range in that state needs an operator if it may have moved, which includes the planned replacement of a lost member. Key ranges with a trusted majority keep serving meanwhile.
+
+The expected failure for the stall after `declare-lost` is `tests/known_issues/tools/rebooted_majority_awaits_confirmation.py`.

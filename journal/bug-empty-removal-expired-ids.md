@@ -14,3 +14,5 @@ prefixes, so were unused IDs on keys between the prefixes.
 **Limit.** As in release 0.2.0, the traces of over 64 prefixes with deleted records in one range are joined.
 
 **Test.** `removal_without_a_selected_record_expires_no_id` in `crates/epochkv/tests/request_ids/removal.rs`. `removal_without_a_selected_record_leaves_its_trace` now gives the flag.
+
+The expected failure for over 64 prefixes is `removals_of_long_lived_ids_under_many_prefixes_expire_no_unused_id` in `crates/kv/tests/id_removal.rs`.

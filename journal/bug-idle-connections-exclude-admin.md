@@ -14,3 +14,5 @@ out of the descriptors for refusals. Any other request is refused, and the conne
 **Test.** `idle_readers_at_the_limit_do_not_exclude_an_admin` in `runtime`.
 
 **Cost.** On a node with tokens, the refusal follows the first request instead of the connect.
+
+The expected failure for readers that exclude a writer is `tests/known_issues/tools/idle_readers_exclude_clients.py`.

@@ -12,3 +12,5 @@ It also printed a line end as the two characters `\n`.
 **Change.** The node's warning and `confirm-disks` name this case, and the latter prints one line per node to standard error. The manual says not to reboot between the two releases.
 
 **Test.** `confirmation_does_not_trust_a_segment_of_an_earlier_release_that_may_be_truncated` requires the refusal. No test checks the text.
+
+The expected failure for the stall is `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame`.

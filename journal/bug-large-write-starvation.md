@@ -19,3 +19,5 @@ Large writes to a range without a majority also held the whole window, each unti
 fell from 64 and 65 to 56 and 57.
 
 **Cost.** An eighth fewer of those puts can be in flight. A large write that would have outlasted a short outage of its range can be refused.
+
+The expected failure for writes that precede the suspicion is `large_writes_right_after_the_loss_of_a_majority_leave_room_for_other_ranges`.

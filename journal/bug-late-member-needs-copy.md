@@ -25,3 +25,5 @@ has restarted, the late member still needs a copy.
 ## Cost
 
 A range without a majority keeps one closed log in memory.
+
+The expected failure for a reboot is `member_that_returns_late_needs_no_copy_after_a_reboot_of_its_peer`.

@@ -19,3 +19,5 @@ its lease in three of four steps, the upgraded one did not, and neither answered
 leases, it fails with `RealTimeOrder`. `default_settings_confirm_no_lease_read` in `crates/epochkv/tests/faults/second_clock.rs`.
 
 **Cost.** Reads in a Multi-Paxos leader's region take a majority round trip, as all other reads did. The policy therefore chooses Multi-Paxos less often. The measured figures are with `"lease"`.
+
+The expected failure for `reads = "lease"` is `leader_answers_no_stale_lease_read_if_the_clock_rates_differ_by_over_a_quarter` in the simulator's regressions.

@@ -22,3 +22,5 @@ messages need cluster version 4.
 ## Cost
 
 None while no address changes.
+
+The expected failure for the stall below cluster version 4 is `members_of_the_configuration_log_find_each_other_below_cluster_version_4`.

@@ -43,3 +43,5 @@ Three simulator scripts, which exceed the bound without the fix: `node_that_miss
 ## Cost
 
 While the configuration log cannot record a split, a node that missed it holds no part, unless the part loses its majority.
+
+The expected failure for the remaining case is `node_that_cannot_execute_a_split_stays_within_its_bound_while_it_copies_the_parts`.

@@ -18,3 +18,5 @@ written since the upgrade.
 
 **Remaining case.** A node that is rebuilt below version 4 is full until the rise, because no earlier message can tell it that its records are exempt. It stays full if
 each of its donors restarts in between. Emptying it once more ends that.
+
+The expected failure for the remaining case is `node_that_is_rebuilt_at_version_2_is_not_full_before_the_rise`.

@@ -21,3 +21,5 @@ and the stamp less the horizon's lead over the expiry time (`compute_age_stamp_s
 `age_counts_from_the_first_use_and_from_the_horizon_whichever_is_later` in `crates/kv/tests/id_removal.rs`.
 
 **Cost.** 4 bytes per permanent or long-lived ID, only in a range whose horizon is ahead.
+
+The expected failure for a record without a first use is `removal_selects_an_id_without_a_first_use_while_the_horizon_is_a_year_ahead`.

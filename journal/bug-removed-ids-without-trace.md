@@ -54,3 +54,5 @@ and would expire its unsent long-lived IDs. That breaks a promise for clusters t
 The finder's script for the downtime ends with that refusal, because it waits for less than `clock_settling_ms`; the first of those tests replaces it.
 
 **Cost.** Once, in a range that had such a removal and was idle or down, new IDs with a lifetime of over an hour are refused for up to `clock_settling_ms` of steady clocks. Those that were created before the end of that time are then expired.
+
+The expected failure for a removal that a later one hides is `id_that_the_second_release_removed_is_not_cancelled_after_another_removal` in `upgrade/stored_data.rs`.

@@ -29,3 +29,5 @@ So `--drop-fingerprints` makes the earlier removal, and deletes the selected fin
 
 **Cost.** 8 bytes per removed ID, and the key plus about 15 bytes per key and block, stay in memory. So a removal frees little where each key has one short ID. A write with a new permanent
 ID takes one more lookup in a range with fingerprints. A removed ID cannot be used again on its key.
+
+The expected failure for a removal without fingerprints is `retry_of_a_permanent_id_does_not_execute_after_a_removal_without_fingerprints` in `crates/kv/tests/id_removal.rs`.

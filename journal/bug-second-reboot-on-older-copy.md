@@ -19,3 +19,5 @@ In the other the operator restored B deliberately, clients have had writes ackno
 **Test.** `right_volume_is_not_rejected_after_a_second_reboot_on_a_rejected_copy`.
 
 **Cost.** None.
+
+The expected failure for the open case is `right_volume_is_not_rejected_after_a_second_reboot_on_an_undetected_copy`.

@@ -12,8 +12,10 @@ node, and delays a write's first hedge by its size. Python gives a page that it 
 **Cost.** A write of 1 MiB fails over from a silent node after 5 s instead of 1 s. A Python scan can take one `attempt_timeout_s` longer to
 fail, and loses that time for every 16 ranges on a slow link.
 
-**Left open.** By calculation, an upload that takes over 7 s can still lose its connection to the keep-alive, and a Rust scan needs a
+**Left open.** An upload that takes over 7 s can still lose its connection to the keep-alive, and a Rust scan needs a
 timeout in which 16 MiB arrive.
 
 **Tests.** `read_is_not_hedged_while_its_answer_arrives`, `scan_is_hedged_only_past_a_silent_node`,
 `first_hedge_of_a_write_waits_for_its_upload` and `test_pages_that_time_out_together_are_retried_one_at_a_time`.
+
+The expected failure for a slow upload is `slow_upload_times_out.py`, and that for a scan is `slow_scan_times_out.py`, in `tests/known_issues/tools/`.

@@ -37,3 +37,5 @@ The expected failure is `tests/known_issues/tools/slow_clocks_execute_expired_id
 
 An independent test of that fix, by a model, found that one fast clock of two readings brought back a time that a majority had corrected, so new IDs were answered as expired.
 The retained time is now at most the previous agreed one, and `fast_clock_of_two_readings_does_not_undo_a_correction` fails without that. The tester's script, with three real nodes, was rerun and passes.
+
+The expected failure for the wait after a start without a majority for any time is `nodes_that_start_without_a_majority_for_any_time_execute_an_id_with_the_earlier_time`.

@@ -15,3 +15,5 @@ Found by an independent test of the fixes, by a model. It is a regression of [th
 **Test.** `stale_synced_position_is_ignored_only_with_a_matching_marker`.
 
 **Cost.** Such a start reads the log once more.
+
+The expected failure for the remaining case is `stale_synced_position_is_ignored_after_a_reboot`.

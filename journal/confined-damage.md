@@ -52,7 +52,8 @@ recovery replays the damaged replica anyway, without the keys of the lost chunks
 
 Left alone: if the snapshot is missing or outdated, or its header or entries are lost, the log's later commands for that range
 are not kept. Applied to a wrong base, a conditional write or an addition would give a wrong value. The log is not
-verified in the background either; a checkpoint replaces it.
+verified in the background either; a checkpoint replaces it. The expected failure for a snapshot without its first chunk is
+`salvage_is_complete_without_the_first_chunk_of_a_snapshot`.
 
 ## Wrong guesses
 
