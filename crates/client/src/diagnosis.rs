@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_api::{
-    DiskTrust, Health, NodeEntry, NodeId, NodeState, NodeStatus, Problem, ProblemKind, RangeId,
-    ReplicaState, format_count, format_nodes, join_items,
+    ClusterVersion, DiskTrust, Health, NodeEntry, NodeId, NodeState, NodeStatus, Problem,
+    ProblemKind, RangeId, ReplicaState, format_count, format_nodes, join_items,
 };
 use serde::Serialize;
 
@@ -53,6 +53,9 @@ pub struct RangeHealth {
     /// The rebooted members, if the range is stalled and would serve once their disks are trusted.
     #[serde(skip)]
     pub unverified_nodes: BTreeSet<NodeId>,
+    /// The draining members that the range keeps until its repair, because they are part of a bare majority.
+    #[serde(skip)]
+    pub blocked_draining_nodes: BTreeSet<NodeId>,
 }
 
 /// The reports of the nodes, against which ranges are judged.
@@ -60,6 +63,7 @@ pub struct RangeHealth {
 pub struct Diagnosis {
     node_problems: Vec<Problem>,
     draining_nodes: BTreeSet<NodeId>,
+    cluster_version: ClusterVersion,
     /// The pairs of answering nodes, lower ID first, of which either cannot reach the other.
     broken_links: BTreeSet<(NodeId, NodeId)>,
     /// For each sender, the nodes that receive nothing from it, although it receives from them.
@@ -75,6 +79,7 @@ impl Diagnosis {
         let nodes: Vec<_> = nodes.filter(|(entry, _)| entry.state != NodeState::Lost).collect();
         let joined = nodes.iter().flat_map(|(_, status)| status).filter(|s| s.cluster_id.is_some());
         let cluster_version = joined.map(|status| status.cluster_version).max().unwrap_or_default();
+        diagnosis.cluster_version = cluster_version;
         for (entry, status) in nodes {
             let id = entry.info.id;
             if entry.state == NodeState::Draining {
@@ -157,7 +162,19 @@ impl Diagnosis {
             }
         }
         awaited_nodes.extend(members.iter().filter(|node| !present.contains(node)));
-        RangeHealth { health, awaited_nodes, unverified_nodes }
+        // A drain waits for no running member, and one move replaces all draining members, whether they vote or not.
+        let is_running_non_voter = |&ReplicaObservation { node, .. }: &ReplicaObservation| {
+            !present.contains(&node) && present.iter().all(|&voter| is_connected(node, voter))
+        };
+        let is_drain_blocked = self.cluster_version >= ClusterVersion::V4
+            && health == Health::Degraded
+            && present.len() == quorum_size
+            && !replicas.iter().any(is_running_non_voter)
+            && awaited_nodes.is_disjoint(&self.draining_nodes);
+        let blocked_draining_nodes = (present.into_iter())
+            .filter(|node| is_drain_blocked && self.draining_nodes.contains(node))
+            .collect();
+        RangeHealth { health, awaited_nodes, unverified_nodes, blocked_draining_nodes }
     }
 
     /// Returns the problems of the nodes, their links and `ranges`, and the caller's `own_problem`, worst first.
@@ -183,6 +200,7 @@ impl Diagnosis {
             let groups = describe_ranges(selected, health.get_name());
             problems.extend(groups.map(|(nodes, message)| Problem { kind, nodes, message }));
         }
+        problems.extend(find_blocked_drains(ranges.clone().map(|(_, range)| range)));
         problems.extend(find_unverified_disks(ranges.map(|(_, range)| range)));
         // Both ends report a lossy link, and every peer reports a second process.
         problems.sort_by_cached_key(|problem| (problem.kind, problem.nodes.clone()));
@@ -250,6 +268,24 @@ pub fn find_unverified_disks<'a>(ranges: impl Iterator<Item = &'a RangeHealth>) 
         format_count(stalled.len(), "range")
     );
     (!stalled.is_empty()).then(|| Problem::new(ProblemKind::UnverifiedDisks, nodes, message))
+}
+
+/// Returns the problem of the `ranges` whose drain waits for their repair.
+pub fn find_blocked_drains<'a>(ranges: impl Iterator<Item = &'a RangeHealth>) -> Option<Problem> {
+    let blocked: Vec<_> = ranges.filter(|range| !range.blocked_draining_nodes.is_empty()).collect();
+    let nodes: BTreeSet<_> =
+        blocked.iter().flat_map(|range| range.blocked_draining_nodes.clone()).collect();
+    let awaited: BTreeSet<_> =
+        blocked.iter().flat_map(|range| range.awaited_nodes.clone()).collect();
+    let message = format!(
+        "the drain of {} waits for the return or replacement of {}, because a move would leave {} dependent on its target for a majority",
+        format_nodes(&nodes),
+        format_nodes(&awaited),
+        format_count(blocked.len(), "range")
+    );
+    // The draining nodes distinguish this problem from that of the awaited nodes alone.
+    let nodes = nodes.union(&awaited).copied();
+    (!blocked.is_empty()).then(|| Problem::new(ProblemKind::ReducedRedundancy, nodes, message))
 }
 
 /// Returns the largest subset of a range's `members` in which every pair `is_connected`.

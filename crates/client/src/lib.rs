@@ -36,7 +36,8 @@ pub use admin::AdminClient;
 pub use client::{Client, WriteBuilder};
 pub use cluster_file::{ClusterFile, ClusterNode};
 pub use diagnosis::{
-    Diagnosis, RangeHealth, ReplicaObservation, describe_ranges, find_unverified_disks,
+    Diagnosis, RangeHealth, ReplicaObservation, describe_ranges, find_blocked_drains,
+    find_unverified_disks,
 };
 pub use epochkv_api::RecentLatency;
 pub use epochkv_kv::{

@@ -185,7 +185,8 @@ impl ConfigState {
             .get(&range)
             .filter(|_| !self.move_retry_times_ms.contains_key(&range));
         let Some(target) = target else { return false };
-        let nodes = self.select_urgent_replacements(range, target);
+        let target = self.reassign_spare_to_lost_member(range, target);
+        let nodes = self.select_urgent_replacements(range, &target);
         let nodes = self.select_move_after_refusal(range, &nodes).unwrap_or_else(|| {
             // No candidate is left, and those that have refused may have room by now.
             self.extension.refusing_nodes.remove(&range);
@@ -204,6 +205,28 @@ impl ConfigState {
         let reason = format!("replicas move from node {}", descriptions.join(", "));
         self.approve_change(range, Change::Move { nodes }, reason);
         true
+    }
+
+    /// Returns `target`, in which the successor of a draining member replaces a lost one instead if the lost members
+    /// leave a bare majority. The drain waits for that repair, for which the placement has no other node.
+    fn reassign_spare_to_lost_member(&self, range: RangeId, target: &[NodeId]) -> Vec<NodeId> {
+        let has_state =
+            |node, state| self.directory.get_node(node).is_some_and(|entry| entry.state == state);
+        let (current, mut nodes) = (get_member_nodes(&self.epochs[&range]), target.to_vec());
+        let mut lost_indexes =
+            (0..target.len()).filter(|&index| has_state(target[index], NodeState::Lost));
+        let is_drained = |&index: &usize| {
+            current[index] != target[index] && has_state(current[index], NodeState::Draining)
+        };
+        if self.get_cluster_version() >= ClusterVersion::V4
+            && lost_indexes.clone().count() >= target.len() / 2
+            && let Some(lost_index) = lost_indexes.next()
+            && let Some(drained_index) = (0..target.len()).find(is_drained)
+        {
+            nodes[lost_index] = target[drained_index];
+            nodes[drained_index] = current[drained_index];
+        }
+        nodes
     }
 
     /// Returns the members of `range` with only those replacements of `target` that have the highest urgency. A move is

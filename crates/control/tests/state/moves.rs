@@ -195,3 +195,23 @@ fn refused_move_to_two_nodes_is_planned_for_one_node_at_a_time() {
     run_moves(&mut cluster, |_, learners| learners.len() > 1);
     assert_eq!([1, 2].map(|id| count_memberships(&cluster, NodeId(id))), [0, 0]);
 }
+
+/// The drain of a range with a bare majority waits for its repair, so it must not reserve the only spare node.
+#[test]
+fn only_spare_node_replaces_a_lost_member_of_a_bare_majority_before_a_draining_one() {
+    for (replica_count, lost_nodes) in [(3, &[2][..]), (5, &[2, 3])] {
+        let mut cluster = create_latest_cluster(&vec![1; replica_count.into()], replica_count);
+        cluster.execute_command(ConfigCommand::AddNode(make_node(6, 0))).unwrap();
+        cluster.set_node_state(1, NodeState::Draining).unwrap();
+        lost_nodes.iter().for_each(|&id| cluster.set_node_state(id, NodeState::Lost).unwrap());
+        abandon_changes(&mut cluster);
+        cluster.finish_changes();
+        let range_count = cluster.get_ranges().len();
+        assert_eq!([1, 6].map(|id| count_memberships(&cluster, NodeId(id))), [range_count; 2]);
+        for &id in lost_nodes {
+            cluster.execute_and_settle(ConfigCommand::AddNode(make_node(id + 5, id as usize - 1)));
+        }
+        assert_eq!(cluster.get_replica_count(1), 0);
+        cluster.assert_valid_placement();
+    }
+}

@@ -6,6 +6,7 @@ mod common;
 mod scenario;
 
 mod confirm_disks;
+mod degraded_drain;
 mod markers;
 mod overlay;
 mod packet_loss;

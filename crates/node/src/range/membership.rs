@@ -44,18 +44,33 @@ pub(super) fn has_state(node: NodeId, state: NodeState, context: &NodeContext) -
 
 /// Returns whether a move from `members` to `nodes` leaves enough named members.
 ///
-/// A learner can lose its copy unnoticed just before the switch. So a move that removes a named member of an active node
-/// needs one more than a majority. A range with a single replica has no such margin, and a drain is the operator's decision.
-pub(super) fn keeps_majority(members: &[Member], nodes: &[NodeId], context: &NodeContext) -> bool {
+/// A learner can lose its copy unnoticed just before the switch. So a move that removes a named member of an active or
+/// draining node needs one more than a majority. A range with a single replica has no such margin. For a drain, an
+/// unnamed member that runs and is one of the epoch's `holders` provides it too, since no repair would replace that member.
+pub(super) fn keeps_majority(
+    members: &[Member],
+    holders: MemberSet,
+    nodes: &[NodeId],
+    context: &NodeContext,
+) -> bool {
     let is_unnamed = |&node: &NodeId| members.contains(&Member { node, boot: None });
     let named_count = nodes.iter().filter(|node| !is_unnamed(node)).count();
-    let mut removed = members.iter().filter(|member| !nodes.contains(&member.node));
-    // Below version 4, the planner combines a drain and balancing in one move.
-    let is_combined_with_drain = context.get_cluster_version() < ClusterVersion::V4
-        && removed.clone().any(|member| has_state(member.node, NodeState::Draining, context));
-    let removes_intact_member = !is_combined_with_drain
-        && removed.any(|member| {
-            member.boot.is_some() && has_state(member.node, NodeState::Active, context)
+    let removed = members.iter().filter(|member| !nodes.contains(&member.node));
+    let is_draining = |member: &Member| has_state(member.node, NodeState::Draining, context);
+    // Below version 4, the planner combines a drain and balancing in one move, and may give the only spare node to the
+    // drain, so that the repair would never be planned.
+    let is_exempt_drain =
+        context.get_cluster_version() < ClusterVersion::V4 && removed.clone().any(is_draining);
+    let keeps_unnamed_holder = (0..).zip(members).any(|(index, Member { node, boot })| {
+        boot.is_none()
+            && nodes.contains(node)
+            && (holders.contains(index) || *node == context.get_own_id())
+            && RangeData::find_boot(*node, context).is_some()
+    });
+    let removes_intact_member = !is_exempt_drain
+        && removed.filter(|member| member.boot.is_some()).any(|member| {
+            has_state(member.node, NodeState::Active, context)
+                || (is_draining(member) && !keeps_unnamed_holder)
         });
     named_count > nodes.len() / 2 + usize::from(removes_intact_member && nodes.len() > 1)
 }

@@ -139,6 +139,52 @@ fn range_with_a_bare_majority_survives_the_loss_of_a_target() {
     assert_ne!(loss_count, 0);
 }
 
+/// Node 3 is down until 20 s, and node 4 would replace node 1.
+#[test]
+fn drain_waits_while_a_range_has_a_bare_majority() {
+    let script = [
+        inject_fault(START_MS, &[3], NodeFault::Kill, 20_000),
+        create_script(6_000, Action::AddNode),
+        drain_node(6_500, 1),
+    ];
+    let report = run_passing_scenario(create_drain_scenario(&script));
+    assert_eq!(report.load_counters.get_count("sim_cause_move"), 0);
+    assert_ne!(report.load_counters.get_count("move_awaits_repair"), 0);
+    assert_eq!(report.counters.get_count("sim_cause_move"), 2);
+}
+
+/// No repair would replace node 3, which runs.
+#[test]
+fn drain_does_not_wait_for_a_slow_or_distant_member() {
+    let set_delay = |time_ms, delay_us| {
+        let links = [1, 2, 4].into_iter().flat_map(|peer| [(3, peer), (peer, 3)]);
+        let delay_link = |(sender, receiver)| {
+            create_script(time_ms, Action::DelayLink(NodeId(sender), NodeId(receiver), delay_us))
+        };
+        links.flat_map(delay_link).collect::<Script>()
+    };
+    let distant = [set_delay(START_MS, 600_000), set_delay(35_000, 0)].concat();
+    let stall_disk = |time_ms| inject_fault(time_ms, &[3], NodeFault::DiskStall, 1_500);
+    let slow = (START_MS..35_000).step_by(2_000).flat_map(stall_disk).collect();
+    for impairment in [slow, distant] {
+        let script = [impairment, create_script(15_000, Action::AddNode), drain_node(15_500, 1)];
+        let scenario = Scenario { duration_us: 35_000_000, ..create_drain_scenario(&script) };
+        let counters = run_passing_scenario(scenario).load_counters;
+        assert_ne!(counters.get_count("sim_cause_recovery"), 0);
+        assert_eq!(counters.get_count("sim_cause_move"), 2);
+    }
+}
+
+fn create_drain_scenario(script: &[Script]) -> Scenario {
+    Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0],
+        initial_node_count: 3,
+        duration_us: 20_000_000,
+        ..create_idle_scenario(LEADER, script)
+    }
+}
+
 /// Below version 4, one move replaces both the draining node 1 and the active node 2.
 #[test]
 fn drain_that_is_combined_with_balancing_moves_a_range_with_a_bare_majority() {

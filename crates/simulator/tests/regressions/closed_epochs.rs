@@ -5,21 +5,29 @@ use epochkv_simulator::{Action, FileChange, NodeFault, Scenario};
 
 use crate::scripts::*;
 
-/// Stops `stale_node` until 18 s, and drains `drained_node` to an added node. The write after that move is not in the
-/// backup with which `restored_node` starts at 18 s.
+/// Drains `drained_node` to an added node. `stale_node` receives nothing of that move, which ends within the failure timeout,
+/// and then stops until 18 s. The write after the move is not in the backup with which `restored_node` starts at 18 s.
 fn create_move_script(restored_node: u32, stale_node: u32, drained_node: u32) -> Script {
     [
         send_puts(START_MS, &[1], 8),
-        create_script(3_000, Action::Backup(NodeId(restored_node))),
-        inject_fault(3_000, &[stale_node], NodeFault::Kill, 15_000),
         create_script(3_500, Action::AddNode),
-        drain_node(4_000, drained_node),
+        create_script(3_600, Action::Backup(NodeId(restored_node))),
+        drain_node(3_600, drained_node),
+        inject_fault(3_600, &[stale_node], NodeFault::Isolation, 2_000),
+        inject_fault(5_500, &[stale_node], NodeFault::Kill, 12_500),
         send_puts(12_000, &[restored_node], 9),
         inject_fault(15_000, &[restored_node], NodeFault::PowerLoss, 3_000),
         inject_fault(15_100, &[restored_node], NodeFault::Rollback, 2_900),
         send_reads(30_000..30_020, stale_node),
     ]
     .concat()
+}
+
+/// The failure timeout covers the moves of both the key range and the configuration log.
+fn create_move_scenario(script: &[Script]) -> Scenario {
+    let mut scenario = create_idle_scenario(LEADER, script);
+    scenario.settings.failure_timeout_ms = 2_000;
+    scenario
 }
 
 /// The keys are on nodes 4 to 6, and the configuration log on nodes 1 to 3. Node 2 or 7 replaces node 5.
@@ -38,7 +46,7 @@ fn lost_former_member_does_not_complete_a_ballot_of_an_epoch_that_the_directory_
         replica_count: 3,
         machine_regions: vec![0, 1, 2, 0, 1, 2, 1],
         initial_node_count: 6,
-        ..create_idle_scenario(LEADER, &script)
+        ..create_move_scenario(&script)
     });
     assert_ne!(counters.get_count("closing_of_recorded_epoch_refused"), 0);
 }
@@ -60,7 +68,7 @@ fn lost_former_member_does_not_complete_a_ballot_of_a_closed_epoch_of_the_config
         replica_count: 3,
         machine_regions: vec![0, 1, 2, 0, 1, 2, 1],
         initial_node_count: 6,
-        ..create_idle_scenario(LEADER, &script)
+        ..create_move_scenario(&script)
     });
     assert_ne!(counters.get_count("closing_of_closed_epoch_refused"), 0);
 }
@@ -82,7 +90,7 @@ fn emptied_member_does_not_complete_a_ballot_before_the_configuration_log_confir
         replica_count: 3,
         machine_regions: vec![0, 1, 2, 0, 1, 2, 0],
         initial_node_count: 6,
-        ..create_idle_scenario(LEADER, &script)
+        ..create_move_scenario(&script)
     });
     assert_ne!(counters.get_count("recorded_epochs_requested"), 0);
 }
@@ -103,7 +111,7 @@ fn quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_its_move() {
         replica_count: 3,
         machine_regions: vec![0, 1, 2, 0],
         initial_node_count: 3,
-        ..create_idle_scenario(LEADER, &script)
+        ..create_move_scenario(&script)
     };
     scenario.settings.max_log_bytes = 1_000;
     assert_ne!(assert_passes(scenario).get_count("closing_awaits_confirmation"), 0);
@@ -122,7 +130,7 @@ fn emptied_member_does_not_complete_a_ballot_of_an_epoch_before_its_move() {
         replica_count: 3,
         machine_regions: vec![0, 1, 2, 0],
         initial_node_count: 3,
-        ..create_idle_scenario(LEADER, &script)
+        ..create_move_scenario(&script)
     });
     assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
 }
@@ -140,7 +148,7 @@ fn lost_former_member_does_not_complete_a_ballot_while_no_running_node_knows_of_
         replica_count: 3,
         machine_regions: vec![0, 1, 2, 1],
         initial_node_count: 3,
-        ..create_idle_scenario(LEADER, &script)
+        ..create_move_scenario(&script)
     });
     assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
 }
@@ -159,7 +167,7 @@ fn create_unrecorded_move_scenario(faults: Script) -> Scenario {
         replica_count: 3,
         machine_regions: vec![0, 1, 2, 3, 1, 2, 3],
         initial_node_count: 6,
-        ..create_idle_scenario(LEADER, &script)
+        ..create_move_scenario(&script)
     }
 }
 

@@ -179,6 +179,10 @@ fn member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_qua
             replica_count: 3,
             machine_regions: vec![0, 1, 2, 3],
             initial_node_count: 3,
+            // From version 4, this drain would wait for node 3.
+            is_upgrade: true,
+            old_version: epochkv_control::ClusterVersion::V3,
+            upgrade_start_us: 19_000_000,
             ..create_idle_scenario(pin_leader_to_node_1(), &script)
         };
         counters.add_all(&assert_passes(scenario).0);

@@ -1,6 +1,7 @@
 //! `cluster init`, and the membership changes, which can be interrupted and run again.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -8,7 +9,7 @@ use epochkv_api::{
     ClusterSummary, ClusterVersion, DiskTrust, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus,
     OperatorCommand,
 };
-use epochkv_client::{AdminClient, Error, NodeClient, Survey};
+use epochkv_client::{AdminClient, Error, NodeClient, Survey, find_blocked_drains};
 use epochkv_local_cluster::{initialize_cluster_with, retry_call, wait_until_ready};
 use futures::future::{join_all, select_ok};
 use serde_json::json;
@@ -21,6 +22,9 @@ use crate::progress::WaitArguments;
 
 /// The time between two surveys while peers still reach a node that is to be declared lost.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long a drain runs before the command checks whether it waits for a repair.
+const DRAIN_WARNING_DELAY: Duration = Duration::from_secs(5);
 
 /// The arguments of `cluster init`.
 #[derive(Debug, clap::Args)]
@@ -239,11 +243,36 @@ async fn drain_nodes(
     }
     for &node in &nodes {
         let activity = format!("draining node {node}");
-        (arguments.wait)
-            .run_with_progress(&activity, async |wait| admin.wait_until_drained(node, wait).await)
-            .await?;
+        let wait_until_drained = (arguments.wait)
+            .run_with_progress(&activity, async |wait| admin.wait_until_drained(node, wait).await);
+        let result = tokio::select! {
+            result = wait_until_drained => result,
+            never = warn_about_blocked_drain(node, admin) => match never {},
+        };
+        if result.is_err()
+            && let Some(cause) = describe_blocked_drain(node, admin).await
+        {
+            return result.map(|()| Vec::new()).context(cause);
+        }
+        result?;
     }
     Ok(nodes)
+}
+
+/// Returns why the drain of `node` waits, if it is part of a range's bare majority.
+async fn describe_blocked_drain(node: NodeId, admin: &AdminClient) -> Option<String> {
+    let (_, ranges) = admin.survey_cluster().await.ok()?.assess_ranges();
+    let blocked = ranges.iter().filter(|range| range.blocked_draining_nodes.contains(&node));
+    find_blocked_drains(blocked).map(|problem| problem.message)
+}
+
+/// Prints that reason once, if it exists after [`DRAIN_WARNING_DELAY`].
+async fn warn_about_blocked_drain(node: NodeId, admin: &AdminClient) -> Infallible {
+    tokio::time::sleep(DRAIN_WARNING_DELAY).await;
+    if let Some(cause) = describe_blocked_drain(node, admin).await {
+        eprintln!("warning: {cause}");
+    }
+    std::future::pending().await
 }
 
 pub(super) async fn run_declare_lost(
