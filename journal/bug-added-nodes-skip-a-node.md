@@ -18,6 +18,19 @@ loaded node replaces that one. With 16%, a cluster that grows from 5 to 100 node
 
 This covers only a large imbalance. When a cluster grows by a ninth, as from 45 to 50 nodes, an old node can keep all its replicas and stay below that limit.
 
+## Attempts for a small growth
+
+Both were measured on the state machine alone, and not applied. An old node that keeps all its replicas in the growth from 45 to 50 nodes has an imbalance of 1.11.
+
+| Rule | Imbalance and most peers, 45 to 50 nodes | The same, 5 to 100 nodes |
+|---|---|---|
+| The fix | 1.12, 8 | 1.18, 12 |
+| A limit of 8% instead of 20% | 1.07, 26 | 1.07, 52 |
+| A further copyset of each region's least loaded node | 1.08, 15 | 1.09, 24 |
+
+Each relieves that growth, but exceeds the 12 peers that the test of the long growth permits, and a smaller growth stays within any tolerance. A complete fix needs
+the configuration log to know which nodes are full, so that only those get a further copyset. That takes a new replicated command, and was not tried.
+
 ## Tests
 
 `placement::one_added_node_per_region_takes_replicas_from_every_overloaded_node` in `crates/control/tests/state` has an imbalance of 1.33 without the fix.

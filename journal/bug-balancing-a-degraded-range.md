@@ -46,6 +46,7 @@ drains then waited forever:
 | Seed 358 of `oldest-upgrade` | Unfinished changes, not diagnosed | The seed passes. |
 
 The planner is part of a replicated command, so both rules apply only from cluster version 4. Below it a drain moves as in the previous release, and can still stall a range.
+The expected failure for that case is `drain_below_version_4_waits_while_a_range_has_a_bare_majority`.
 
 ## Tests
 

@@ -20,3 +20,6 @@ written since the upgrade.
 each of its donors restarts in between. Emptying it once more ends that.
 
 The expected failure for the remaining case is `node_that_is_rebuilt_at_version_2_is_not_full_before_the_rise`.
+
+**Rejected for the remaining case.** Neither of these was implemented. A donor that sends `ExemptRecords` to all its peers at the rise would cover the restarts, but a peer that is
+full of later records would exempt those, and exceed its memory bound. A rebuilt node that exempts its records unasked below version 4 has the same flaw in every cluster of version 2 or 3.

@@ -26,7 +26,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "stress/switches_sustain_overload.py",
     "stress/overload_after_majority_returns.py",
     "core/generated_ids_copyset_clocks.py",
-    "moves/drain_target_loss_stalls_range.py",
     "core/fast_clocks_at_start_fill_node.py",
     "tools/slow_upload_times_out.py",
     "tools/rebooted_majority_awaits_confirmation.py",

@@ -153,6 +153,25 @@ fn drain_waits_while_a_range_has_a_bare_majority() {
     assert_eq!(report.counters.get_count("sim_cause_move"), 2);
 }
 
+/// An open bug. See `journal/bug-balancing-a-degraded-range.md`.
+#[test]
+#[should_panic(expected = "the range depends on the target")]
+fn drain_below_version_4_waits_while_a_range_has_a_bare_majority() {
+    let script = [
+        inject_fault(START_MS, &[3], NodeFault::Kill, 20_000),
+        create_script(6_000, Action::AddNode),
+        drain_node(6_500, 1),
+    ];
+    let report = run_passing_scenario(Scenario {
+        is_upgrade: true,
+        old_version: ClusterVersion::V3,
+        upgrade_start_us: 19_000_000,
+        ..create_drain_scenario(&script)
+    });
+    let move_count = report.load_counters.get_count("sim_cause_move");
+    assert_eq!(move_count, 0, "the range depends on the target");
+}
+
 /// No repair would replace node 3, which runs.
 #[test]
 fn drain_does_not_wait_for_a_slow_or_distant_member() {
