@@ -56,3 +56,6 @@ The finder's script for the downtime ends with that refusal, because it waits fo
 **Cost.** Once, in a range that had such a removal and was idle or down, new IDs with a lifetime of over an hour are refused for up to `clock_settling_ms` of steady clocks. Those that were created before the end of that time are then expired.
 
 The expected failure for a removal that a later one hides is `id_that_the_second_release_removed_is_not_cancelled_after_another_removal` in `upgrade/stored_data.rs`.
+
+**Mixed case.** A further independent test, by a model, found that a removed ID in mixed letter case still executed twice before the trace was complete. The refusal took that spelling for a permanent ID, and the
+execution used the lowercase one. Both now use the ID's slot. The test is `long_lived_id_needs_the_complete_trace_in_any_letter_case` in `crates/kv/tests/removal_trace.rs`.

@@ -253,10 +253,13 @@ impl Store {
         EncodedId::write(&command.request_id, &mut bytes);
         let id = EncodedId::read(&mut Reader(&bytes));
         let is_resolve = matches!(command.operation, Operation::Resolve);
-        let is_affected = id.is_some_and(|id| match id.expiry_s {
-            NO_EXPIRY => is_resolve && self.has_untraced_removal(),
-            _ => id.has_long_lifetime() && self.has_incomplete_trace(),
-        });
+        // A UUID in mixed case has its lifetime only in the slot.
+        let slot = id.map(|id| self.requests.find_slot_in_any_case(id, &command.key));
+        let is_affected =
+            slot.as_ref().map(|slot| slot.get_id()).is_some_and(|id| match id.expiry_s {
+                NO_EXPIRY => is_resolve && self.has_untraced_removal(),
+                _ => id.has_long_lifetime() && self.has_incomplete_trace(),
+            });
         is_affected && self.find_result(command, 0).is_none()
     }
 

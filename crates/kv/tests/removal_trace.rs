@@ -1,0 +1,27 @@
+//! The commands that must wait until a removal of cluster version 2 has its whole trace.
+
+#[expect(dead_code, reason = "the other test targets use the remaining functions")]
+mod timed_commands;
+
+use epochkv_kv::{Command, Operation, RemovalStep, RemovedIdSet, Store};
+use epochkv_types::KeyInterval;
+use timed_commands::*;
+
+#[test]
+fn long_lived_id_needs_the_complete_trace_in_any_letter_case() {
+    let mut store = Store::create_first(NOW_S);
+    let trace = RemovedIdSet::from_open_interval(KeyInterval::from_prefix(b""));
+    let adoption = Operation::Removal(Box::new(RemovalStep::AdoptRemovedIds(trace)));
+    execute_command(&mut store, "a", "removal", adoption, NOW_S, Some(NOW_S));
+    close_epoch(&mut store, NOW_S);
+    for (lifetime_s, expected) in [(YEAR_S, true), (60, false)] {
+        let id = create_id(NOW_S, lifetime_s);
+        for text in [id.to_uppercase(), id.replacen('a', "A", 1), id] {
+            for operation in [INCREMENT, Operation::Resolve] {
+                let command =
+                    Command { key: "a".into(), request_id: text.clone().into(), operation };
+                assert_eq!(store.needs_complete_trace(&command), expected, "{command:?}");
+            }
+        }
+    }
+}
