@@ -17,6 +17,9 @@ that were corrected during a restart still aged an ID by a day.
 emptied or removed. Each node now stores when it started a new log or last saw a node leave (`MetadataExtension::history_gap`). The command refuses to remove by age if that is after its
 cutoff, or if a node does not answer, unless it gets `--trust-past-clocks`. A new node cannot tell that it was not emptied, so it counts too.
 
+An independent test of that refusal, by a model, found that an emptied node which restarted before it joined stored no gap, because only the first boot counted as new. Now a directory is new until it joins. The test is
+`empty_node_that_restarts_before_it_joins_reports_that_it_lacks_the_earlier_clock_jumps` in `crates/node/tests/cluster_choice.rs`.
+
 **Rejected.** Passing the jumps on to other nodes: a node that hears of a jump before it follows it would count it twice, and a stale copy would bring back a jump that fast clocks had dated in the future.
 
 **Limit.** Nodes store no jumps below cluster version 4, and the rise does not count as a gap.

@@ -2,7 +2,7 @@
 
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::{Genesis, NodeInfo};
-use epochkv_node::{ClusterVersion, Node, NodeConfig, Settings, Time, open_node};
+use epochkv_node::{ClusterVersion, Node, NodeConfig, Settings, Storage, Time, open_node};
 use epochkv_storage::MemoryFileSystem;
 
 const STEP_US: u64 = 20_000;
@@ -14,6 +14,15 @@ fn create_info(id: u32) -> NodeInfo {
 }
 
 fn start_node(id: u32, boot: u64, seeds: &[u32]) -> Node {
+    open_directory(id, boot, seeds, &[(); 2].map(|()| MemoryFileSystem::new())).0
+}
+
+fn open_directory(
+    id: u32,
+    boot: u64,
+    seeds: &[u32],
+    [data, marker]: &[MemoryFileSystem; 2],
+) -> (Node, Storage<MemoryFileSystem>) {
     let config = NodeConfig {
         cluster_name: String::new(),
         info: create_info(id),
@@ -21,9 +30,10 @@ fn start_node(id: u32, boot: u64, seeds: &[u32]) -> Node {
         settings: Settings::default(),
         supported_version: ClusterVersion::LATEST,
     };
-    let marker = (MemoryFileSystem::new(), "marker", "kernel");
+    let marker = (marker.clone(), "marker", "kernel");
     let now = Time { monotonic_us: 1, wall_ms: WALL_MS };
-    open_node(config, BootId(boot), MemoryFileSystem::new(), marker, now).unwrap().0
+    let (node, storage, _) = open_node(config, BootId(boot), data.clone(), marker, now).unwrap();
+    (node, storage)
 }
 
 fn create_genesis(cluster_id: u64) -> Genesis {
@@ -47,7 +57,11 @@ fn join_cluster(seed: Option<Node>, other: Node) -> Option<u64> {
     exchange_frames(start_node(1, 1, &[2]), seed, other)
 }
 
-fn exchange_frames(mut node: Node, mut seed: Option<Node>, mut other: Node) -> Option<u64> {
+fn exchange_frames(node: Node, seed: Option<Node>, other: Node) -> Option<u64> {
+    run_nodes(node, seed, other).get_status().cluster_id
+}
+
+fn run_nodes(mut node: Node, mut seed: Option<Node>, mut other: Node) -> Node {
     let deliver_frames = |sender: &mut Node, id, mut receiver: Option<&mut Node>, now| {
         sender.set_time(now);
         for frame in sender.flush().frames.iter().filter(|frame| frame.node == NodeId(id)) {
@@ -61,7 +75,7 @@ fn exchange_frames(mut node: Node, mut seed: Option<Node>, mut other: Node) -> O
         deliver_frames(&mut node, 2, seed.as_mut(), now);
         seed.iter_mut().for_each(|seed| deliver_frames(seed, 1, Some(&mut node), now));
     }
-    node.get_status().cluster_id
+    node
 }
 
 #[test]
@@ -91,6 +105,20 @@ fn emptied_node_joins_only_its_previous_cluster_even_if_its_seed_is_down_or_empt
     assert_eq!(rejoin_cluster(None, 100), Some(100));
     assert_eq!(rejoin_cluster(Some(start_node(2, 2, &[1])), 100), Some(100));
     assert_eq!(rejoin_cluster(Some(start_member(2, 200)), 200), None);
+}
+
+#[test]
+fn empty_node_that_restarts_before_it_joins_reports_that_it_lacks_the_earlier_clock_jumps() {
+    let file_systems = [(); 2].map(|()| MemoryFileSystem::new());
+    let (mut node, mut storage) = open_directory(1, 1, &[2], &file_systems);
+    if let Some(batch) = node.flush().batch {
+        storage.persist_batch(batch).unwrap();
+    }
+    drop((node, storage));
+    let (node, _) = open_directory(1, 2, &[2], &file_systems);
+    assert_eq!(node.get_status().counters.get("boot_trusted"), Some(&1));
+    let status = run_nodes(node, Some(start_member(2, 100)), start_member(3, 100)).get_status();
+    assert_eq!(status.clock_jumps_since_s, Some((WALL_MS / 1000) as u32));
 }
 
 #[test]
