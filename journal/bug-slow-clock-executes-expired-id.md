@@ -21,7 +21,11 @@ The cost: if trusted fast clocks are corrected on one node while another is down
 clock, so it now judges no ID that expires between the two, and neither time becomes its reference by settling. A node that has never had enough readings proposes no write, and one whose
 readings have lapsed compares its clock with the last agreed time. The tests are `nodes_that_start_without_a_majority_for_any_time_execute_no_expired_id` in the simulator's regressions
 and `times_between_two_first_readings_are_disputed_until_one_has_a_majority` in `wall_clock.rs`.
-The cost: if every running replica has started beside a fast clock, and stopped nodes leave no majority of right clocks, writes with IDs of the right time wait until a node returns or the clock is corrected.
+
+An independent test of that fix, by a model, found that it stalled every plain write through the nodes with the earlier time, because they generated IDs that expired between the two. They now generate IDs with the later time, if that
+is less than an hour ahead (`new_ids_skip_the_times_between_two_first_readings` in `wall_clock.rs`). The cost: if the later time is wrong, the records of those IDs stay for that much longer.
+Without the limit, one clock that is a year ahead would keep every record for a year. So with a larger difference those writes still wait until a node returns or the clock is corrected, as do IDs that a program makes from the earlier
+time; `new_ids_skip_the_times_between_first_readings_that_are_hours_apart` is the expected failure. To undo the fix instead would bring back a wrong answer.
 
 **No fix exists while most clocks are behind.** Take two executions in which every node's clock shows T, and an ID arrives that was created at T + 300 s and lives for 60 s.
 

@@ -15,6 +15,9 @@ use crate::stamp_history::StampTime;
 const MAX_DRIFT_MS: i64 = 15_000;
 /// The time for which the peers' readings from before a step of the clocks can still decide the cluster's time.
 const STALE_READING_MS: u64 = 5_000;
+/// The highest lead of a new ID's time while no time has had a majority. A node accepts an ID that is an hour ahead, and
+/// the record of the ID stays for that much longer.
+const MAX_UNDECIDED_LEAD_MS: i64 = 3_600_000 - MAX_DRIFT_MS;
 /// The replica count that a node assumes until it knows the cluster's.
 const MAX_REPLICA_COUNT: usize = 5;
 /// A full node waits no longer than this before it follows a jump, which lets it delete expired request records.
@@ -161,9 +164,17 @@ impl WallClock {
         Some((now_us / 1000).saturating_add_signed(self.cluster_offset_ms?))
     }
 
-    /// Returns the time for a new request ID: the cluster's, or the end of the expired times that the ID would reach.
+    /// Returns the time for a new request ID: the cluster's, or the end of the disputed or expired times that the ID
+    /// would reach.
     pub fn get_request_id_time_ms(&self, now_us: u64) -> Option<u64> {
-        let time_ms = self.has_time_since_us.and(self.get_cluster_time_ms(now_us))?;
+        let offset_ms = self.has_time_since_us.and(self.cluster_offset_ms)?;
+        let undecided_offset_ms = self.upper_offset_ms.filter(|upper_ms| {
+            !self.has_reference
+                && (MAX_DRIFT_MS..=MAX_UNDECIDED_LEAD_MS)
+                    .contains(&upper_ms.saturating_sub(offset_ms))
+        });
+        let time_ms =
+            (now_us / 1000).saturating_add_signed(undecided_offset_ms.unwrap_or(offset_ms));
         let obstacle = self.expired_times.iter_obstacles(convert_to_unix_s(time_ms, 0)).last();
         Some(obstacle.map_or(time_ms, |times| u64::from(times.end) * 1000))
     }
@@ -415,6 +426,34 @@ mod tests {
                 assert_eq!(times, Some(start_s..now_s), "now_ms {now_ms}");
             }
         }
+    }
+
+    /// Starts a node with the right time beside a clock that is `lead_ms` ahead, and later a third one with the right time.
+    fn assert_new_ids_are_not_disputed(lead_ms: i64) {
+        let (mut clock, mut offsets_ms) = (WallClock::default(), vec![TRUE_OFFSET_MS + lead_ms]);
+        for (now_ms, expected_lead_ms) in [(0, lead_ms), (1_000, 0)] {
+            offsets_ms.push(TRUE_OFFSET_MS);
+            clock.record_offsets(offsets_ms.clone(), 2, now_ms, SETTLING_MS);
+            clock.update_cluster_offset(TRUE_OFFSET_MS, now_ms * 1000);
+            let wall_ms = now_ms + TRUE_OFFSET_MS as u64;
+            let time_ms = clock.get_request_id_time_ms(now_ms * 1000).unwrap();
+            let times = clock.find_disputed_times(wall_ms, now_ms * 1000).unwrap();
+            assert!(convert_to_unix_s(time_ms, 0) >= times.end, "the ID's time is disputed");
+            assert_eq!(time_ms, wall_ms + expected_lead_ms as u64);
+        }
+    }
+
+    #[test]
+    fn new_ids_skip_the_times_between_two_first_readings() {
+        assert_new_ids_are_not_disputed(300_000);
+        assert_new_ids_are_not_disputed(MAX_UNDECIDED_LEAD_MS);
+    }
+
+    /// A known issue: with a higher lead, the records would stay for too long.
+    #[test]
+    #[should_panic(expected = "the ID's time is disputed")]
+    fn new_ids_skip_the_times_between_first_readings_that_are_hours_apart() {
+        assert_new_ids_are_not_disputed(2 * HOUR_MS);
     }
 
     #[test]
