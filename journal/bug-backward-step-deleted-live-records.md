@@ -25,3 +25,5 @@ unless it is at most a minute, because each takes one of seven intervals. The te
 That costs the early recovery from a wrong jump: a node stays full for the lifetime of its IDs, as it would under right clocks, but counted from the correction or a later restart.
 Three process tests required the deletion of records whose lifetimes of 600 s to a day had not elapsed. Unit tests in `crates/node/src/range/horizon.rs` replace them, with the
 same lifetimes and the elapsed time as an input, and `records_with_other_lifetimes_from_a_forward_jump_do_not_keep_a_node_full` now has lifetimes below a minute.
+
+`running_nodes_free_the_records_from_a_forward_jump_when_their_lifetime_has_elapsed` in the simulator's regressions checks both sides of that wait on running nodes, with a lifetime of 90 s.

@@ -7,6 +7,9 @@ several: one that applies and whose outcome is lost, and a later one that finds 
 
 **Fix.** A node with more than one open attempt answers its peer with "unknown" instead of *expired*.
 
+**Second case.** Another independent test, by a model, found by reading that a full replica answers from a read, which is no open attempt. After one lost attempt that read could find the ID expired with a count of
+one, and the caller got *expired* or a refusal. Now any open attempt makes the answer unknown once the write has had such a read. Clients get the same answer as peers for an ID with a lifetime.
+
 **Test.** `caller_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired` in `crates/node/src/requests/generated_ids.rs`. It covers the rule, not the whole schedule.
 
 **Cost.** An expired ID that is forwarded during a switch can take one more retry.

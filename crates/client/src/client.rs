@@ -162,16 +162,7 @@ impl Client {
         mut request: Request,
         elapsed: Duration,
     ) -> Result<Reply, Error> {
-        let has_generated_id = request.assign_request_id(self.clock.get_time_ms()).is_some();
-        self.send_request(request, elapsed, has_generated_id).await
-    }
-
-    async fn send_request(
-        &self,
-        request: Request,
-        elapsed: Duration,
-        has_generated_id: bool,
-    ) -> Result<Reply, Error> {
+        request.assign_request_id(self.clock.get_time_ms());
         let request_id = match &request {
             Request::Write(command) => Some(command.request_id.clone()),
             _ => None,
@@ -179,8 +170,7 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         self.admit_requests(1)?;
         // If the dispatcher is gone, this drops `sender`, which the receiver reports.
-        let recipient = Recipient::Future(sender);
-        let _ = self.inputs.send(Input::Single { request, recipient, elapsed, has_generated_id });
+        let _ = self.inputs.send(Input::Single(request, Recipient::Future(sender), elapsed));
         receiver.await.unwrap_or_else(|_| {
             let error = Error::from(create_shutdown_refusal());
             Err(request_id.into_iter().fold(error, Error::into_unknown))
@@ -253,17 +243,12 @@ impl<'a> IntoFuture for WriteBuilder<'a> {
             if request_id.as_ref().is_some_and(Bytes::is_empty) {
                 return Err(Refusal::invalid("request_id is empty").into());
             }
-            let has_generated_id = request_id.is_none() && operation != Operation::Resolve;
+            let is_resolve = operation == Operation::Resolve;
             let request_id = request_id
-                .or_else(|| {
-                    has_generated_id.then(|| client.create_request_id(GENERATED_LIFETIME_S))
-                })
+                .or_else(|| (!is_resolve).then(|| client.create_request_id(GENERATED_LIFETIME_S)))
                 .unwrap_or_default();
             let command = Command { key, request_id: request_id.clone(), operation };
-            match client
-                .send_request(Request::Write(command), Duration::ZERO, has_generated_id)
-                .await?
-            {
+            match client.execute(Request::Write(command)).await? {
                 Reply::Write(result) => match result.status {
                     WriteStatus::IdExpired => Err(Error::IdExpired { request_id }),
                     WriteStatus::IdMismatch => Err(Error::IdMismatch { request_id }),

@@ -26,7 +26,6 @@ struct Reading {
     /// The ascending Unix seconds at which no new ID may expire.
     expired_times: Vec<Range<u64>>,
     is_outdated: bool,
-    can_replace_expired_ids: bool,
 }
 
 /// Clones share the latest reading.
@@ -40,25 +39,12 @@ impl RequestClock {
             let intervals = answer.expired_times.iter();
             let expired_times =
                 intervals.map(|times| times.start_s.into()..times.end_s.into()).collect();
-            let (is_outdated, can_replace_expired_ids) =
-                (answer.is_time_outdated, answer.can_replace_expired_ids);
+            let is_outdated = answer.is_time_outdated;
             let mut reading = self.0.lock().expect("no holder of the lock panics");
             if !is_outdated || reading.as_ref().is_none_or(|old| old.is_outdated) {
-                *reading = Some(Reading {
-                    cluster_ms,
-                    sent_at,
-                    expired_times,
-                    is_outdated,
-                    can_replace_expired_ids,
-                });
+                *reading = Some(Reading { cluster_ms, sent_at, expired_times, is_outdated });
             }
         }
-    }
-
-    /// Returns whether every node answers an attempt as expired only if that attempt had no effect.
-    pub fn can_replace_expired_ids(&self) -> bool {
-        let reading = self.0.lock().expect("no holder of the lock panics");
-        reading.as_ref().is_some_and(|reading| reading.can_replace_expired_ids)
     }
 
     /// Returns the Unix time for a new ID of the generated lifetime, which the nodes have moved past the expired times.

@@ -1,6 +1,7 @@
-"""The first writes with node-generated request IDs are refused while 3 of 15 wall clocks are 5 minutes behind.
+"""Writes with node-generated request IDs keep failing while 3 of 15 wall clocks are 5 minutes behind.
 
 The three nodes are members of one copyset. With --control the three nodes are members of three different copysets.
+Only a failure in each of the last two rounds counts, so a single refusal does not.
 """
 
 import time
@@ -28,12 +29,15 @@ def test_generated_ids(cluster):
     write_log(f"the wall clocks of nodes {wrong_ids} step by {OFFSET_S} s")
     for node_id in wrong_ids:
         cluster.nodes[node_id].set_wall_offset(OFFSET_S)
-    time.sleep(10)
     commands = [("SET", key, "2") for key in keys]
-    replies = [reply for node in cluster.nodes.values() for reply in node.run_pipeline(commands)]
-    errors = [reply for reply in replies if isinstance(reply, RedisError)]
-    write_log(f"{len(errors)} of {len(replies)} plain SET commands failed", *errors[:1])
-    return bool(errors)
+    error_counts = []
+    for _ in range(3):
+        time.sleep(10)
+        replies = [reply for node in cluster.nodes.values() for reply in node.run_pipeline(commands)]
+        errors = [reply for reply in replies if isinstance(reply, RedisError)]
+        write_log(f"{len(errors)} of {len(replies)} plain SET commands failed", *errors[:1])
+        error_counts.append(len(errors))
+    return min(error_counts[-2:]) > 0
 
 
 run_test(test_generated_ids)

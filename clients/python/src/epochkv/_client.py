@@ -25,8 +25,6 @@ from epochkv.v1 import epochkv_pb2 as proto
 _SERVICE = "/epochkv.v1.KeyValue/"
 # A part of the refusal of a request ID whose time is too far ahead.
 _FUTURE_ID = "the time in request_id is"
-# The most IDs that one write generates. A node can announce a time for a second after a correction.
-_MAX_ID_COUNT = 3
 _WriteRequest = proto.PutRequest | proto.DeleteRequest | proto.AddRequest | proto.ResolveRequest
 
 
@@ -189,21 +187,16 @@ class Client:
     ) -> WriteResult:
         request.key = encode_bytes(key)
         with self._transport.share_deadline():
-            for _ in range(_MAX_ID_COUNT - 1):
-                sent_id = self.create_request_id() if request_id is None else request_id
-                try:
-                    return self._send_write(method, request, sent_id)
-                except IdExpiredError:
-                    is_unused = request_id is None and not self._transport.had_unknown_attempt()
-                    if not (is_unused and self._clock.can_replace_expired_ids()):
-                        raise
-                except RefusedError as error:
-                    if error.reason is not RefusalReason.INVALID or _FUTURE_ID not in error.message:
-                        raise
-                    # The nodes' clocks went back after the reading. No attempt had an effect.
-                    self._clock.expire_reading()
-                    if request_id is not None:
-                        raise
+            first_id = self.create_request_id() if request_id is None else request_id
+            try:
+                return self._send_write(method, request, first_id)
+            except RefusedError as error:
+                if error.reason is not RefusalReason.INVALID or _FUTURE_ID not in error.message:
+                    raise
+                # The nodes' clocks went back after the reading. No attempt had an effect.
+                self._clock.expire_reading()
+                if request_id is not None:
+                    raise
             return self._send_write(method, request, self.create_request_id())
 
     def _send_write(

@@ -41,7 +41,6 @@ class _Reading(NamedTuple):
     wall_s: float
     monotonic_s: float
     expired_times: list[range]
-    can_replace_expired_ids: bool
 
     def get_time_s(self) -> float:
         return self.cluster_s + time.monotonic() - self.monotonic_s
@@ -64,10 +63,6 @@ class RequestClock:
     def expire_reading(self) -> None:
         """Makes the next ID ask a node for the time."""
         self._expired_reading = self._reading
-
-    def can_replace_expired_ids(self) -> bool:
-        """Returns whether every node answers an attempt as expired only if it had no effect."""
-        return self._reading is not None and self._reading.can_replace_expired_ids
 
     def get_time_s(self) -> float:
         """Returns the Unix time for a new ID, and first asks a node unless it did so recently."""
@@ -99,9 +94,7 @@ class RequestClock:
             if response.HasField("request_id_time_ms"):
                 time_s = response.request_id_time_ms / 1000
                 expired_times = [range(t.start_s, t.end_s) for t in response.expired_times]
-                reading = _Reading(
-                    time_s, wall_s, monotonic_s, expired_times, response.can_replace_expired_ids
-                )
+                reading = _Reading(time_s, wall_s, monotonic_s, expired_times)
                 if not response.is_time_outdated:
                     break
         return reading

@@ -291,10 +291,6 @@ class Transport:
                     return index
         return (silent_index + 1) % count
 
-    def had_unknown_attempt(self) -> bool:
-        """Returns whether an attempt before this thread's latest result may have had an effect."""
-        return bool(self._operation.has_unknown_attempt)
-
     def call(self, method: str, request: bytes, request_id: bytes | None = None) -> bytes:
         """Repeats a call until it has a result. `request_id` is `None` for a read."""
         deadline = self._get_deadline()
@@ -310,7 +306,6 @@ class Transport:
             try:
                 metadata = (*self._metadata, self._identity.get_metadata(timeout_s))
                 timeout_s = min(timeout_s, deadline - time.monotonic())
-                self._operation.has_unknown_attempt = has_unknown_attempt
                 return endpoint.call(method, request, metadata, timeout_s)
             except _PlaintextNodeError as error:
                 reason = RefusalReason.UNAVAILABLE if self._identity.is_pinned() else error.reason

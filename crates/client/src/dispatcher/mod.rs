@@ -24,7 +24,6 @@ use std::{
 
 use bytes::Bytes;
 use epochkv_api::{Directory, DirectoryDelta, KeyInterval};
-use epochkv_kv::WriteStatus;
 use prost::Message;
 use tokio::sync::{mpsc, oneshot};
 
@@ -68,13 +67,8 @@ const BURSTS_PER_TIMEOUT: u32 = 4;
 
 /// New requests.
 pub(crate) enum Input {
-    Single {
-        request: Request,
-        recipient: Recipient,
-        /// The part of the timeout that has already elapsed.
-        elapsed: Duration,
-        has_generated_id: bool,
-    },
+    /// With the part of the timeout that has already elapsed.
+    Single(Request, Recipient, Duration),
     Bulk(Vec<Submission>, CompletionSink),
     /// Asks for at most that many starts of ranges in the interval.
     RangeStarts(KeyInterval, usize, oneshot::Sender<Vec<Bytes>>),
@@ -216,11 +210,9 @@ impl Dispatcher {
     fn handle_input(&mut self, input: Input) {
         let deadline = self.now + self.connector.options.timeout;
         match input {
-            Input::Single { request, recipient, elapsed, has_generated_id } => {
+            Input::Single(request, recipient, elapsed) => {
                 let deadline = deadline - elapsed.min(self.connector.options.timeout);
-                let mut pending = Pending::new(request, recipient, deadline);
-                pending.has_generated_id = has_generated_id;
-                let tag = self.pending.insert(pending);
+                let tag = self.pending.insert(Pending::new(request, recipient, deadline));
                 self.start_attempt(tag);
             }
             Input::RangeStarts(interval, max_count, sender) => {
@@ -230,11 +222,10 @@ impl Dispatcher {
             Input::Bulk(submissions, sink) => {
                 let unix_ms = self.connector.clock.get_time_ms();
                 for Submission { tag, mut request, uses_another_node } in submissions {
-                    let has_generated_id = request.assign_request_id(unix_ms).is_some();
+                    request.assign_request_id(unix_ms);
                     let recipient = Recipient::Sink(tag, sink.clone());
                     let mut pending = Pending::new(request, recipient, deadline);
                     pending.uses_another_node = uses_another_node;
-                    pending.has_generated_id = has_generated_id;
                     let tag = self.pending.insert(pending);
                     self.start_attempt(tag);
                 }
@@ -255,10 +246,6 @@ impl Dispatcher {
     /// Queues the request on the connection `index`, if there is one, and sets its timer for the next hedge.
     fn queue_attempt(&mut self, tag: u64, index: Option<ConnectionIndex>) {
         let Some(pending) = self.pending.get_mut(tag) else { return };
-        if pending.attempt_count > 0 {
-            // It replaces an ID that had expired.
-            pending.request.assign_request_id(self.connector.clock.get_time_ms());
-        }
         let request = proto::Request { tag, operation: Some(pending.request.clone().into()) };
         let request_size = request.encoded_len();
         let max_size = self.limits.max_request_size;
@@ -373,13 +360,6 @@ impl Dispatcher {
         let first = pending.iter_outstanding_connections().next();
         if first.is_some_and(|first| self.router.connections[first].is_suspected()) {
             self.retry_budget.refund_retry();
-        }
-        if matches!(&reply, Reply::Write(result) if result.status == WriteStatus::IdExpired)
-            && self.connector.clock.can_replace_expired_ids()
-            && pending.remove_expired_id(index)
-        {
-            // The next refresh of the directory brings the time.
-            return self.pending.set_timer(tag, self.now + MAX_BACKOFF);
         }
         match (&pending.request, &reply) {
             (Request::Get(_), Reply::Get(_))

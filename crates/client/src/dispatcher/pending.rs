@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::connection::ConnectionIndex;
-use crate::{Completion, CompletionSink, Error, Refusal, RefusalReason, Reply, Request};
+use crate::{Completion, CompletionSink, Error, Refusal, Reply, Request};
 
 /// The low bits of a tag hold the request's index. The others hold a sequence number, so that the
 /// late answer to a finished request never matches the next request at that index.
@@ -45,8 +45,6 @@ pub(super) struct Pending {
     pub(super) request: Request,
     pub(super) deadline: Instant,
     pub(super) uses_another_node: bool,
-    /// Whether the client generated the write's ID, so that no other request has it.
-    pub(super) has_generated_id: bool,
     /// The latest attempt on each connection.
     pub(super) attempts: SmallVec<[Attempt; 1]>,
     pub(super) attempt_count: u32,
@@ -66,7 +64,6 @@ impl Pending {
             request,
             deadline,
             uses_another_node: false,
-            has_generated_id: false,
             attempts: SmallVec::new(),
             attempt_count: 0,
             attempted_at: deadline,
@@ -98,19 +95,6 @@ impl Pending {
         }
         self.has_unknown_attempt |= matches!(error, Error::Unknown { .. });
         self.last_refusal = Some(Box::new(error.into_refusal()));
-    }
-
-    /// Removes a generated ID that the attempt on `connection` found expired, unless another attempt may have an effect.
-    pub(super) fn remove_expired_id(&mut self, connection: ConnectionIndex) -> bool {
-        let is_unused = self.has_generated_id
-            && !self.has_unknown_attempt
-            && self.iter_outstanding_connections().eq([connection]);
-        let (Request::Write(command), true) = (&mut self.request, is_unused) else { return false };
-        command.request_id.clear();
-        let message =
-            "the generated request ID had expired; the nodes' clocks disagree or have jumped";
-        self.record_failure(connection, Refusal::new(RefusalReason::Unavailable, message).into());
-        true
     }
 
     /// Delivers the outcome. A refusal becomes unknown if any attempt may have had an effect.

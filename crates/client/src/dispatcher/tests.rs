@@ -441,47 +441,10 @@ fn first_hedge_of_a_write_waits_for_its_upload() {
     assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
 }
 
-#[test]
-fn expired_id_is_replaced_only_if_it_was_generated_and_no_attempt_can_have_an_effect() {
-    let Reply::Write(applied) = RESULT else { unreachable!() };
-    let expired = Reply::Write(WriteResult { status: WriteStatus::IdExpired, ..applied });
-    for case in ["replaced", "earlier version", "own ID", "unknown attempt", "hedged"] {
-        let mut harness = Harness::new();
-        let answer = proto::GetDirectoryResponse {
-            request_id_time_ms: Some(1_000),
-            can_replace_expired_ids: case != "earlier version",
-            ..Default::default()
-        };
-        let sent_at = crate::request_clock::LocalTime::read_clocks();
-        harness.dispatcher.connector.clock.record_reading(&answer, sent_at);
-        let mut request = create_write();
-        if case == "own ID" {
-            request.assign_request_id(1_000);
-        }
-        harness.submit(request);
-        let mut attempt = harness.expect_attempt(Duration::ZERO);
-        if case == "unknown attempt" {
-            harness.dispatcher.handle_failure(attempt.0, attempt.1.tag, Error::unknown("lost"));
-        }
-        if ["unknown attempt", "hedged"].contains(&case) {
-            attempt = harness.expect_attempt(SECOND * u32::from(case == "hedged"));
-        }
-        harness.respond(&attempt, expired.clone());
-        if case == "replaced" {
-            let second = harness.expect_attempt(SECOND);
-            let request_id = get_request_id(&second.1);
-            assert!(request_id.ends_with(b"/60") && request_id != get_request_id(&attempt.1));
-            harness.respond(&second, RESULT);
-        }
-        let expected = if case == "replaced" { RESULT } else { expired.clone() };
-        assert_eq!(harness.take_completion().outcome.unwrap(), expected, "{case}");
-    }
-}
-
-/// An expected failure: below cluster version 4, a node does not state that an expired call has had no effect.
+/// An expected failure: the client cannot know that an expired call has had no effect.
 #[test]
 #[should_panic(expected = "the caller gets the expired ID")]
-fn generated_id_that_has_expired_is_replaced_below_cluster_version_4() {
+fn generated_id_that_has_expired_is_replaced() {
     let Reply::Write(applied) = RESULT else { unreachable!() };
     let mut harness = Harness::new();
     let answer =

@@ -4,16 +4,12 @@ use epochkv_kv::{GENERATED_LIFETIME_S, WriteStatus, get_request_expiry_s};
 
 use super::{Caller, PendingRequest};
 use crate::context::NodeContext;
-use crate::format::PeerMessage;
-use crate::{ClusterVersion, Refusal, Request, Response};
+use crate::{Refusal, Request, Response};
 
 /// How long after a frontend has read the time its request can reach the node.
 const MAX_SUBMISSION_DELAY_US: u64 = 1_000_000;
 /// How far the time of such an ID can be from its clock's time at the request's arrival.
 const MAX_ID_AGE_S: u64 = 2;
-/// The ages of a generated ID at which its origin is told a later time. This node's time may be the wrong one, so they end
-/// at the lead that every node accepts in an ID.
-const LATE_ID_AGES_S: std::ops::Range<u32> = GENERATED_LIFETIME_S / 2..3_600;
 
 fn is_expired(response: &Response) -> bool {
     matches!(response, Response::Write(result) if result.status == WriteStatus::IdExpired)
@@ -23,20 +19,6 @@ impl PendingRequest {
     fn find_expiry_s(&self) -> Option<u32> {
         let Request::Write(command) = &self.request else { return None };
         get_request_expiry_s(&command.request_id)
-    }
-
-    /// Tells a peer this node's time if its write's ID is late. The clocks of the peer's copyset may be behind, and its next
-    /// IDs then skip the times in between.
-    pub(super) fn send_expired_times(&self, context: &mut NodeContext) {
-        let Caller::Peer { node, .. } = self.caller else { return };
-        if let Some(expiry_s) = self.find_expiry_s()
-            && let Some(now_s) = context.get_wall_clock().get_trusted_s(context.get_time_us())
-            && let created_s = expiry_s.saturating_sub(GENERATED_LIFETIME_S)
-            && LATE_ID_AGES_S.contains(&now_s.saturating_sub(created_s))
-            && context.get_cluster_version() >= ClusterVersion::V3
-        {
-            context.links.send_early_message(node, &PeerMessage::ExpiredTimes(created_s..now_s));
-        }
     }
 
     /// Returns whether the request's ID may have been generated from this machine's clock, which may be wrong, or from a
@@ -59,9 +41,11 @@ impl PendingRequest {
     }
 
     /// Replaces `IdExpired` by "unknown" if another attempt may have executed. The caller counts all of this node's attempts
-    /// as one, so a peer would report that one as refused, and a library would send the write again with a new ID.
+    /// as one, and [`Self::replace_clock_error`] would report that one as refused.
     pub(super) fn replace_uncertain_expiry(&self, response: Response) -> Response {
-        let is_uncertain = self.open_attempt_count > 1
+        // The read for a deferred refusal can find the ID expired too, and is no open attempt.
+        let answering_attempt_count = u32::from(self.deferred_refusal.is_none());
+        let is_uncertain = self.open_attempt_count > answering_attempt_count
             && is_expired(&response)
             && (matches!(self.caller, Caller::Peer { .. }) || self.find_expiry_s().is_some());
         if is_uncertain { Response::Unknown } else { response }
@@ -105,8 +89,9 @@ mod tests {
         };
         let client = Caller::Client { client: 1, call_id: 1 };
         let callers = [(peer, "id".into()), (client, epochkv_kv::format_request_id(1_000, 1))];
-        let cases = callers.iter().flat_map(|caller| [(caller, 1, false), (caller, 2, true)]);
-        for ((caller, request_id), open_attempt_count, is_unknown) in cases {
+        let attempts = [(1, false, false), (2, false, true), (0, true, false), (1, true, true)];
+        let cases = callers.iter().flat_map(|caller| attempts.map(|attempts| (caller, attempts)));
+        for ((caller, request_id), (open_attempt_count, is_deferred, is_unknown)) in cases {
             let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
             let command = Command { key: "key".into(), request_id: request_id.clone(), operation };
             let pending = PendingRequest {
@@ -119,7 +104,7 @@ mod tests {
                 first_use_s: None,
                 open_attempt_count,
                 tried: Default::default(),
-                deferred_refusal: None,
+                deferred_refusal: is_deferred.then(|| Box::new(Refusal::Full(String::new()))),
             };
             let result = WriteResult {
                 status: WriteStatus::IdExpired,

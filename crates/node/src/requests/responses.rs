@@ -58,7 +58,6 @@ impl RequestRouter {
         release: Release,
         context: &mut NodeContext,
     ) {
-        pending.send_expired_times(context);
         let response =
             pending.replace_clock_error(pending.replace_uncertain_expiry(response), context);
         let is_uncertain = pending.open_attempt_count > 0 && pending.request.has_effect();

@@ -87,10 +87,9 @@ impl Admin for AdminService {
                 node.get_directory().get_version(),
                 node.get_cluster_time_ms(),
                 node.is_time_outdated(),
-                node.get_cluster_version() >= ClusterVersion::V4,
             )
         };
-        let (version, unix_ms, is_time_outdated, can_replace_expired_ids) =
+        let (version, unix_ms, is_time_outdated) =
             self.read_node(self.get_node().read_status(read_state)).await?;
         let permit = match since_version < version {
             true => {
@@ -113,7 +112,6 @@ impl Admin for AdminService {
             request_id_time_ms: self.get_node().find_request_id_time_ms(),
             expired_times,
             is_time_outdated,
-            can_replace_expired_ids,
             max_batch_requests: self.gate.context.limits.max_batch_requests as u64,
             max_message_bytes: self.gate.context.limits.max_message_bytes as u64,
             max_requests_per_connection: self.gate.context.limits.max_requests_per_connection
