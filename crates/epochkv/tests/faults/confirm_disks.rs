@@ -45,7 +45,9 @@ async fn start_stalled_cluster() -> (TestCluster, [Command; 2]) {
             panic!("the writes have ended with {results:?} before they had two votes each")
         }
         () = common::wait_until("both writes have two votes", async || {
-            has_vote(first_pair[1], 0).await && has_vote(second_pair[1], 1).await
+            // An origin sends its proposal before it has logged its own vote.
+            let votes = NODES[..4].iter().enumerate().map(|(index, &id)| has_vote(id, index / 2));
+            !futures::future::join_all(votes).await.contains(&false)
         }) => {}
     }
     cluster.kill_nodes(&NODES).await.unwrap();
