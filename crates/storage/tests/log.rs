@@ -200,6 +200,50 @@ fn opening_records_the_position_of_an_earlier_release_and_resets_that_of_a_remov
     assert_eq!(recover_log(&disk).unwrap().1, 0);
 }
 
+/// Each frame has 3 sectors of 64 bytes, so the last one starts at offset 448. An earlier release leaves the synced position
+/// absent or, after a downgrade, outdated.
+#[test]
+fn zeroed_header_before_a_payload_is_reported_without_a_current_synced_position() {
+    for (size, is_downgrade) in [(32, false), (64, false), (128, false), (64, true)] {
+        let disk = MemoryFileSystem::new();
+        let mut log = recover_log(&disk).unwrap().0;
+        let mut slots = [0; 2 * MemoryFileSystem::SECTOR_SIZE];
+        let open_slots = || disk.open_file(SYNCED_POSITION_NAME, Caching::Buffered).unwrap();
+        open_slots().read_at(0, &mut slots).unwrap();
+        for position in 1..4 {
+            log.append(position, &[7; 144]).and_then(|()| log.sync()).unwrap();
+        }
+        match is_downgrade {
+            true => open_slots().write_at(0, &slots).unwrap(),
+            false => disk.remove_file(SYNCED_POSITION_NAME).unwrap(),
+        }
+        let may_lack_frame = || read_log(&disk).unwrap().get_outline().may_lack_synced_frame();
+        assert!(!may_lack_frame());
+        write_zeros(&disk, "0.segment", 448, size);
+        assert!(may_lack_frame(), "size {size}");
+        let mut log = recover_log(&disk).unwrap().0;
+        assert!(may_lack_frame(), "the opening has removed the evidence");
+        log.append(3, &[7]).and_then(|()| log.sync()).unwrap();
+        assert!(!may_lack_frame());
+    }
+}
+
+/// Otherwise a single replica with a reused segment could need an operator after a power loss.
+#[test]
+fn stale_bytes_after_zeros_are_no_frame_after_a_power_loss_of_this_release() {
+    for seed in 0..500 {
+        let disk = MemoryFileSystem::new();
+        let mut log = recover_log(&disk).unwrap().0;
+        let mut file = disk.open_file("0.segment", Caching::Buffered).unwrap();
+        file.write_at(file.get_size().unwrap() - 1, &[7]).and_then(|()| file.sync_data()).unwrap();
+        log.append(1, &[7]).and_then(|()| log.sync()).unwrap();
+        disk.fail_after(Some(seed % 5));
+        _ = log.append(2, &[7]).and_then(|()| log.sync());
+        disk.lose_power(seed);
+        assert!(!read_log(&disk).unwrap().get_outline().may_lack_synced_frame(), "seed {seed}");
+    }
+}
+
 /// A frame has 48 bytes besides its batch, and a sector 64. Only a frame of several sectors can be torn. The log has no
 /// synced position, like that of an earlier release.
 #[test]

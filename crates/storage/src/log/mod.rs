@@ -96,8 +96,11 @@ impl<F: FileSystem> Log<F> {
         // A killed process may have left the last frame, or the segment's name, unsynced.
         current_file.sync_data()?;
         file_system.sync_directory()?;
-        // Until the next frame overwrites the invalid one, the file must not show it as torn.
-        let position = tail.last_position.saturating_sub(u64::from(may_lack_synced_frame));
+        // Until the next frame overwrites the invalid one, the file must not show it as torn or as unused space.
+        let position = match may_lack_synced_frame {
+            true => position_slots.get_position().min(tail.last_position.saturating_sub(1)),
+            false => tail.last_position,
+        };
         let position_file = SyncedPositionFile::open(&file_system, position_slots, position)?;
         let mut log = Self {
             pool: FilePool::new(file_system.clone(), unused_files, next_number),

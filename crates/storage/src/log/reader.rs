@@ -85,6 +85,22 @@ impl<F: FileSystem> SegmentReader<F> {
         })
     }
 
+    /// Returns whether the frame header at `self.offset` is zeroed and non-zero bytes follow it. They are the payload of
+    /// that frame, unless a reused file has zeros from an earlier payload there.
+    pub fn has_erased_header(&self) -> Result<bool> {
+        let is_zeroed = |bytes: Vec<u8>| bytes.iter().all(|&byte| byte == 0);
+        if !is_zeroed(self.read_bytes(self.offset, FRAME_HEADER_SIZE as u64)?) {
+            return Ok(false);
+        }
+        let step = SEARCH_SECTOR_COUNT * F::SECTOR_SIZE;
+        for start in (self.offset..self.file_size).step_by(step) {
+            if !is_zeroed(self.read_bytes(start, step as u64)?) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns whether the file lacks the sector that follows the frames, also an invalid one at `self.offset`.
     pub fn is_truncated(&self) -> Result<bool> {
         let bytes = self.read_bytes(self.offset, FRAME_HEADER_SIZE as u64)?;

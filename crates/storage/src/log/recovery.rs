@@ -67,12 +67,14 @@ impl Inventory {
         let mut reader = SegmentReader::open(file_system, newest)?;
         self.tail =
             Tail { offset: reader.offset, last_position: previous_position, first_sequence };
+        let mut preceding_position = previous_position;
         loop {
             if let Some(frame) = reader.read_frame()? {
                 let Some(&(last_position, _)) = frame.batches.last() else {
                     return Err(describe_missing_segment(sequence + 1));
                 };
                 let first_sequence = frame.first_sequence;
+                preceding_position = self.tail.last_position;
                 self.tail = Tail { offset: reader.offset, last_position, first_sequence };
             } else if let Some(offset) = reader.find_later_frame()? {
                 self.frame_damage.get_or_insert(reader.describe_damage("corrupt"));
@@ -81,6 +83,10 @@ impl Inventory {
                 let content = reader.inspect_tail()?;
                 self.is_truncated = reader.is_truncated()?;
                 self.has_invalid_last_frame = content == TailContent::TornOrDamagedFrame;
+                // This release records each frame's position before it writes the next frame.
+                if !self.position_slots.has_reached(preceding_position) {
+                    self.has_invalid_last_frame |= reader.has_erased_header()?;
+                }
                 return match content {
                     TailContent::DamagedFrame => Err(reader.describe_damage("corrupt")),
                     TailContent::Unused | TailContent::TornOrDamagedFrame => Ok(()),

@@ -44,6 +44,11 @@ impl PositionSlots {
         self.0[0].max(self.0[1]).unwrap_or(0)
     }
 
+    /// Returns whether a valid slot holds `position` or a later one.
+    pub fn has_reached(self, position: u64) -> bool {
+        self.0[0].max(self.0[1]) >= Some(position)
+    }
+
     /// Returns whether no batch after `position` was reported as synced. An invalid slot may have held a later position.
     pub fn is_synced_end(self, position: u64) -> bool {
         self.0.iter().all(Option::is_some) && self.get_position() == position
