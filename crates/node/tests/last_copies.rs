@@ -299,3 +299,32 @@ fn snapshot_with_a_damaged_header_stays_until_the_node_votes_in_its_range() {
     cluster.run_for(20);
     assert_eq!(list_set_aside_files(&data).unwrap(), [""; 0]);
 }
+
+/// The remnant is superseded, but the snapshot may be that of a later move to the node.
+#[test]
+fn earlier_remnant_does_not_stand_for_a_snapshot_with_a_damaged_header() {
+    let mut cluster = Cluster::start(2, 1, 300_000);
+    let holder = usize::from(cluster.get_node(1).list_range_ids().contains(&RangeId(1)));
+    cluster.run_checkpoints(holder);
+    cluster.stop_nodes();
+    let original = cluster.machines[holder].data.create_deep_copy();
+    let marker = cluster.machines[holder].marker.create_deep_copy();
+    let mut snapshot = read_file(&original, "1.snapshot");
+    snapshot[..16].fill(0xff);
+    corrupt_filler(&cluster.machines[holder].data);
+    cluster.start_node(holder);
+    let remnant = read_file(&cluster.machines[holder].data, "1.salvaged");
+    cluster.machines[holder] = Machine { data: original, marker, process: None };
+    let data = cluster.machines[1 - holder].data.clone();
+    for (name, content) in [("1.salvaged", remnant), ("1.snapshot", snapshot)] {
+        data.create_file(name, Caching::Buffered).unwrap().write_at(0, &content).unwrap();
+    }
+
+    cluster.start_nodes(&[0, 1]);
+    cluster.run_for(5);
+    let split = ConfigCommand::Split { keys: vec!["m".into()], reason: "test".into() };
+    cluster.run_request(Request::Configure(split));
+    cluster.run_for(20);
+    assert!(cluster.get_node(1 - holder).get_status().is_ready);
+    assert_eq!(list_set_aside_files(&data).unwrap().len(), 2);
+}

@@ -1,10 +1,10 @@
 //! Keeps the files that recovery cannot use, until peers have replaced their data.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::error::Result;
-use crate::file_system::FileSystem;
-use crate::{log, snapshots};
+use crate::file_system::{Caching, FileSystem};
+use crate::{Snapshots, log, snapshots};
 
 const NAME_INFIX: &str = ".damaged-";
 
@@ -43,10 +43,17 @@ pub fn list_set_aside_files<F: FileSystem>(file_system: &F) -> Result<Vec<String
     Ok(file_system.list_files()?.into_iter().filter(is_set_aside).collect())
 }
 
-/// Returns the IDs of the snapshots that were set aside.
-pub fn list_set_aside_snapshots<F: FileSystem>(file_system: &F) -> Result<BTreeSet<u64>> {
-    let parse_id = |name: &String| snapshots::parse_snapshot_id(name.split_once(NAME_INFIX)?.0);
-    Ok(file_system.list_files()?.iter().filter_map(parse_id).collect())
+/// Returns the ID of each snapshot that was set aside, and whether the headers of all such files of that ID are readable.
+pub fn list_set_aside_snapshots<F: FileSystem>(file_system: &F) -> Result<BTreeMap<u64, bool>> {
+    let parse_id = |name: &str| snapshots::parse_snapshot_id(name.split_once(NAME_INFIX)?.0);
+    let mut ids = BTreeMap::new();
+    for name in file_system.list_files()? {
+        let Some(id) = parse_id(&name) else { continue };
+        let file = file_system.open_file(&name, Caching::Buffered);
+        *ids.entry(id).or_insert(true) &=
+            file.and_then(|file| Snapshots::<F>::read_file(file, id)).is_ok();
+    }
+    Ok(ids)
 }
 
 /// Returns the files that were set aside with each tag, as a map from the original name to the present one.

@@ -177,7 +177,7 @@ impl<F: FileSystem> Snapshots<F> {
         Self::read_file(file, id)
     }
 
-    fn read_file(file: F::File, id: u64) -> Result<(SnapshotHeader, SnapshotChunks<F>)> {
+    pub(crate) fn read_file(file: F::File, id: u64) -> Result<(SnapshotHeader, SnapshotChunks<F>)> {
         let Some([_, position, salt, versioned_node, boot, cluster_id]) =
             read_header(&file, MAGIC)?.filter(|fields| fields[0] == id)
         else {

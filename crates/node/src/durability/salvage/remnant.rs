@@ -186,11 +186,12 @@ impl SalvagedRange {
                 Err(error) => Err(error.into()),
             };
         let salvaged_ids = files.list()?;
-        let mut unread_ids = epochkv_storage::list_set_aside_snapshots(data)?;
-        for id in salvaged_ids.iter().chain([&RangeId::CONFIGURATION.0]) {
-            unread_ids.remove(id);
-        }
-        let unread = unread_ids.into_iter().map(|id| Ok(create_unknown_extent(id)));
+        let mut snapshots = epochkv_storage::list_set_aside_snapshots(data)?;
+        // Without a readable header a snapshot gives no remnant, so the salvaged file of its ID has another origin.
+        snapshots.retain(|id, has_headers| {
+            *id != RangeId::CONFIGURATION.0 && !(*has_headers && salvaged_ids.contains(id))
+        });
+        let unread = snapshots.into_keys().map(|id| Ok(create_unknown_extent(id)));
         salvaged_ids.into_iter().map(read_extent).chain(unread).collect()
     }
 
