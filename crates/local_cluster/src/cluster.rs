@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use crate::controller::{ClusterController, START_TIMEOUT};
 use crate::error::{Error, Result};
-use crate::initialize::{initialize_cluster, wait_until_ready};
+use crate::initialize::{initialize_cluster, wait_for_unconfirmed_disk, wait_until_ready};
 use crate::network::Network;
 use crate::node_config::{CERTIFICATE_NAME, render_config};
 use crate::ports::{PortBlock, find_used_port};
@@ -87,7 +87,10 @@ impl LocalCluster {
             state.is_initialized = true;
             state.save(&cluster.layout)?;
         }
-        let readiness = wait_until_ready(&admin, READY_TIMEOUT).await;
+        let readiness = tokio::select! {
+            readiness = wait_until_ready(&admin, READY_TIMEOUT) => readiness,
+            error = wait_for_unconfirmed_disk(&admin), if cluster.is_resumed => Err(error),
+        };
         // A resumed cluster can have a node that stays behind. It must start, to be repaired.
         match readiness {
             Err(error) if !cluster.is_resumed => return Err(error),

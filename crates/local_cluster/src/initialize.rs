@@ -16,6 +16,10 @@ pub const MAX_CONCURRENT_CALLS: usize = 64;
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
+/// The events of a sealer that waits for `cluster confirm-disks`.
+const CONFIRMATION_COUNTERS: [&str; 2] =
+    ["closing_awaits_confirmation", "closing_awaits_unrecorded_move"];
+
 /// The replica counts of a range, highest first.
 const REPLICA_COUNTS: [u8; 3] = [5, 3, 1];
 
@@ -100,6 +104,24 @@ pub async fn wait_until_ready(admin: &AdminClient, timeout: Duration) -> Result<
         Err(Refusal::new(RefusalReason::Unavailable, message).into())
     };
     call_each(admin, timeout, check_readiness).await.map(drop)
+}
+
+/// Waits until an endpoint of `admin` has a range that only an operator can make ready, and returns that reason.
+pub(crate) async fn wait_for_unconfirmed_disk(admin: &AdminClient) -> Error {
+    loop {
+        for node in admin.get_endpoints() {
+            if let Ok(status) = node.get_status().await
+                && !status.is_ready
+                && CONFIRMATION_COUNTERS.iter().any(|&name| status.counters.contains_key(name))
+            {
+                let node = status.info.id;
+                let reason =
+                    format!("a range of node {node} waits for `epochkv cluster confirm-disks`");
+                return Error::Precondition(reason);
+            }
+        }
+        tokio::time::sleep(MAX_RETRY_DELAY).await;
+    }
 }
 
 fn choose_replica_count(requested: Option<u8>, node_count: usize) -> Result<u8> {

@@ -66,6 +66,39 @@ async fn dev_stops_every_node_and_resumes_the_same_cluster() {
     remove_markers(&cluster);
 }
 
+/// The log ends like that of an earlier release whose last frame has lost its header.
+#[tokio::test]
+async fn dev_names_the_command_that_a_resumed_cluster_waits_for() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let arguments = format!("--nodes 1 --base-port {}", ports.get_base_port());
+    let (mut dev, cluster) = start_dev(directory.path(), &arguments).await;
+    write_value(&cluster, "kept").await;
+    assert!(dev.stop(Signal::TERM).await.success());
+    remove_markers(&cluster);
+    let data_directory = cluster.get_layout().get_data_directory(epochkv_consensus::NodeId(1));
+    std::fs::remove_file(data_directory.join("synced-position")).unwrap();
+    for path in std::fs::read_dir(data_directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.extension().is_some_and(|extension| extension == "segment") {
+            let mut file = std::fs::File::options().append(true).open(path).unwrap();
+            file.write_all(&[7; 4096]).unwrap();
+        }
+    }
+
+    let mut command = create_dev_command(directory.path(), "");
+    let error_file = tempfile::NamedTempFile::new().unwrap();
+    let mut dev = Process(command.stderr(error_file.reopen().unwrap()).spawn().unwrap());
+    let read_errors = || std::fs::read_to_string(error_file.path()).unwrap();
+    common::wait_until("dev prints a warning", async || read_errors().contains("cluster status"))
+        .await;
+    assert!(read_errors().contains("epochkv cluster confirm-disks"), "{}", read_errors());
+    let mut command = common::create_client_command(&cluster);
+    let output = command.args(["cluster", "confirm-disks"]).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(text.contains("--accept-dropped-frames"), "{text}");
+    assert!(dev.stop(Signal::TERM).await.success());
+    remove_markers(&cluster);
+}
+
 #[tokio::test]
 async fn nodes_exit_when_dev_is_killed() {
     let directory = tempfile::tempdir().unwrap();
