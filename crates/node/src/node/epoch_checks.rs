@@ -96,7 +96,8 @@ impl Node {
                 && let Some(recorded) = find_overlapping_epochs(page, &start, &range.data.interval)
             {
                 waiting.remove(&(range.data.interval.start.clone(), id));
-                let check = EpochCheck::new(range.get_epoch(), recorded, move_ids, boots.clone());
+                let (epoch, now_us) = (range.get_epoch(), self.context.get_time_us());
+                let check = EpochCheck::new(epoch, recorded, move_ids, boots.clone(), now_us);
                 let range = self.ranges.schedule(id).expect("the range was just found");
                 range.data.supervision.epoch_check = check;
             }

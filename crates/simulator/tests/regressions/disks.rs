@@ -19,6 +19,27 @@ fn dependency_epoch_closes_after_two_emptied_disks_and_three_reboots() {
     assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 0);
 }
 
+/// The keys are on nodes 6 to 10. Node 5 delays the rise until their sealers have received an answer without move IDs.
+#[test]
+fn sealer_that_waits_for_an_unrecorded_move_queries_the_configuration_log_again() {
+    let others = [1, 2, 3, 4, 6, 7, 8, 9, 10];
+    let script = [
+        cut_links(START_MS, &[5], &others, 39_000),
+        cut_links(START_MS, &others, &[5], 39_000),
+        inject_fault(37_000, &[6, 7, 8], NodeFault::PowerLoss, 100),
+        inject_fault(37_000, &[9, 10], NodeFault::Wipe, 100),
+    ];
+    let counters = assert_passes(Scenario {
+        is_upgrade: true,
+        old_version: epochkv_node::ClusterVersion::V3,
+        upgrade_start_us: 3_000_000,
+        duration_us: 42_000_000,
+        ..create_ten_node_scenario(&script)
+    });
+    assert_ne!(counters.get_count("closing_awaits_unrecorded_move"), 0);
+    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 0);
+}
+
 #[test]
 fn configuration_log_waits_for_the_operator_after_two_emptied_disks_and_three_reboots() {
     let script = [
@@ -175,11 +196,12 @@ fn sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others() {
         send_reads(40_000..40_020, 7),
         [9, 10].map(|node| create_script(50_000, Action::DeclareLost(NodeId(node)))).concat(),
     ];
-    assert_last_request_is_answered(Scenario {
+    let counters = assert_last_request_is_answered(Scenario {
         machine_regions: (0..10).map(|index| index % 5).collect(),
         initial_node_count: 10,
         ..create_idle_scenario(pin_leader_to_node_1(), &script)
     });
+    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 0);
 }
 
 #[test]
