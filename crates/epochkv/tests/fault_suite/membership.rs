@@ -37,10 +37,11 @@ async fn confirm_disks(cluster: &TestCluster, nodes: &str) {
     })
     .await;
     let listing = output.split_whitespace().skip_while(|&word| word != "--listing").nth(1).unwrap();
-    // The kill may have torn a frame.
-    let arguments =
-        ["confirm-disks", "--listing", listing, "--none-restored", "--accept-dropped-frames"];
-    println!("cluster confirm-disks: {}", read_cluster_command(cluster, &arguments).await);
+    // At cluster version 4, `synced-position` identifies a frame that the kill has torn, so none counts as dropped.
+    let mut command = common::create_client_command(cluster);
+    command.args(["cluster", "confirm-disks", "--listing", listing, "--none-restored"]);
+    let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 /// Waits until no range, and not the configuration log, has a replica on `node`.
@@ -103,6 +104,38 @@ async fn dead_nodes_are_replaced_within_their_regions(protocol: Protocol) {
 
 test_each_protocol!(rebooted_majority_serves_once_the_others_are_declared_lost);
 async fn rebooted_majority_serves_once_the_others_are_declared_lost(protocol: Protocol) {
+    let cluster = TestCluster::start(common::create_options(6)).await;
+    cluster.pin_protocol(protocol).await;
+    let load = cluster.start_load().await;
+    let members = [6, 2, 3, 4, 5].map(NodeId);
+    assert_eq!(list_first_members(&cluster).await, members);
+    let (rebooted, (survivors, lost)) = (members[0], members.split_at(3));
+    cluster.kill_nodes(&[lost, &[rebooted]].concat()).await.unwrap();
+    for entry in std::fs::read_dir(cluster.load_marker_directory().unwrap()).unwrap().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(&format!("node-{rebooted}-")) {
+            std::fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    cluster.start_nodes(&[rebooted]).await.unwrap();
+    // The configuration log keeps a trusted majority. Without a spare node, it plans no move of the key range.
+    assert!(run_cluster_command(&cluster, "drain", NodeId(1)).await);
+    check_no_answers(&cluster, &load, survivors).await;
+
+    for &node in lost {
+        common::wait_until(&format!("node {node} is recorded as lost"), async || {
+            run_cluster_command(&cluster, "declare-lost", node).await
+        })
+        .await;
+    }
+    load.wait_for_progress().await;
+    // The outage may outlast the clients' timeout, and two replicas remain missing.
+    load.finish().await;
+}
+
+test_each_protocol!(rebooted_majority_of_the_configuration_log_serves_once_its_disks_are_confirmed);
+async fn rebooted_majority_of_the_configuration_log_serves_once_its_disks_are_confirmed(
+    protocol: Protocol,
+) {
     let (cluster, load) = TestCluster::start_loaded(common::create_options(5), protocol).await;
     let (lost, survivors) = NODES.split_at(2);
     cluster.kill_nodes(&NODES).await.unwrap();

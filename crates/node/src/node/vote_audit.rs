@@ -1,6 +1,7 @@
 //! What a test needs to compare the votes that a node has counted with those that are on the disks.
 
 use epochkv_consensus::{EpochNumber, InstanceId, RangeId, Record, Replica, Status};
+use epochkv_control::ConfigState;
 
 use crate::encoding::decode_next;
 use crate::format::LogRecord;
@@ -15,6 +16,11 @@ impl Node {
     /// Iterates over the replicas that propose and vote.
     pub fn iter_voters(&self) -> impl Iterator<Item = &Replica> {
         self.iter_replicas().filter(|replica| replica.is_voting())
+    }
+
+    /// Returns the executed state of the local replica of the configuration log, if there is one.
+    pub fn find_configuration_state(&self) -> Option<&ConfigState> {
+        self.ranges.find(RangeId::CONFIGURATION)?.data.durable.state.find_configuration()
     }
 
     /// Returns the instances that the records of `batch` append as votes. A copy is no vote.

@@ -2,6 +2,7 @@
 //! that its epoch is the latest.
 
 use epochkv_consensus::{DiskTrust, Epoch, RangeId};
+use epochkv_control::{ConfigAnswer, ConfigQuery, ConfigState};
 use epochkv_node::{ReplicaState, ReplicaStatus};
 
 use super::damage::Damage;
@@ -42,7 +43,8 @@ impl Simulation {
     }
 
     /// Returns whether the members' statuses show the documented stall of `epoch`: a member is unusable or lost now, no
-    /// majority is trusted, and a running sealer has counted the wait. That sealer's own disk may be trusted.
+    /// majority is trusted, and a running sealer has counted the wait. That sealer's own disk may be trusted. A key range
+    /// must also have an unrecorded move.
     fn awaits_confirmation(&self, epoch: &Epoch) -> bool {
         let counter = match epoch.range {
             RangeId::CONFIGURATION => "closing_awaits_confirmation",
@@ -66,5 +68,20 @@ impl Simulation {
         statuses.clone().filter(|status| is_trusted(status)).count() < epoch.get_quorum_size()
             && (!lost.is_empty() || statuses.any(is_unusable))
             && processes.any(|process| process.node.get_status().counters.contains_key(counter))
+            && (epoch.range == RangeId::CONFIGURATION || self.has_unrecorded_move(epoch))
+    }
+
+    /// Returns whether the latest configuration state of a running node has an unrecorded move of the keys of `epoch`.
+    fn has_unrecorded_move(&self, epoch: &Epoch) -> bool {
+        let get_entry_count = |state: &&ConfigState| match state.query(&ConfigQuery::Summary) {
+            ConfigAnswer::Summary(summary) => summary.entry_count,
+            answer => panic!("unexpected answer {answer:?}"),
+        };
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        let states = processes.filter_map(|process| process.node.find_configuration_state());
+        states.max_by_key(get_entry_count).is_some_and(|state| {
+            (state.get_directory().iter_overlapping_routes(&epoch.interval))
+                .any(|route| state.has_unrecorded_move(route.range))
+        })
     }
 }
