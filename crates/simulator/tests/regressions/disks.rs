@@ -24,16 +24,16 @@ fn dependency_epoch_closes_after_two_emptied_disks_and_three_reboots() {
 fn sealer_that_waits_for_an_unrecorded_move_queries_the_configuration_log_again() {
     let others = [1, 2, 3, 4, 6, 7, 8, 9, 10];
     let script = [
-        cut_links(START_MS, &[5], &others, 39_000),
-        cut_links(START_MS, &others, &[5], 39_000),
-        inject_fault(37_000, &[6, 7, 8], NodeFault::PowerLoss, 100),
-        inject_fault(37_000, &[9, 10], NodeFault::Wipe, 100),
+        cut_links(START_MS, &[5], &others, 137_000),
+        cut_links(START_MS, &others, &[5], 137_000),
+        inject_fault(110_000, &[6, 7, 8], NodeFault::PowerLoss, 100),
+        inject_fault(110_000, &[9, 10], NodeFault::Wipe, 100),
     ];
     let counters = assert_passes(Scenario {
         is_upgrade: true,
         old_version: epochkv_node::ClusterVersion::V3,
         upgrade_start_us: 3_000_000,
-        duration_us: 42_000_000,
+        duration_us: 140_000_000,
         ..create_ten_node_scenario(&script)
     });
     assert_ne!(counters.get_count("closing_awaits_unrecorded_move"), 0);
