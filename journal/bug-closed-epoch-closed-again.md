@@ -105,7 +105,22 @@ The fourth fix changed these:
 | `sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others` | Runs on a key range whose members do not hold the log. The [original reproduction](bug-fence-unknown-to-sealer.md) declares members of the log lost, and now needs `confirm-disks`. |
 | `lost_former_member_does_not_complete_a_ballot_of_a_closed_epoch_of_the_configuration_log` | The operator wrongly confirms the restored disk, so that the script still depends on the directory alone. |
 
+A model's review judged two of those weaker. They changed again:
+
+| Test | Change |
+|---|---|
+| The simulator's operator | Confirms for a key range only if the latest configuration state has a planned, abandoned or untracked move of its keys. It reads those records, and not the bound that the sealers get. |
+| `rebooted_majority_serves_once_the_others_are_declared_lost` | Again requires service after `declare-lost` alone, where that is promised: the log serves, and no spare node lets it plan a move. |
+| `rebooted_majority_of_the_configuration_log_serves_once_its_disks_are_confirmed` | Has the steps with `confirm-disks`. It requires status 0, without `--accept-dropped-frames`. |
+| `sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others` | Requires that no disk was confirmed. |
+
 ## Cost
+
+A sealer's first answer with a possible move was final for its epoch, so it kept waiting after the rise to version 4 had excluded the move. It now repeats the query at most every 5 s.
+`sealer_that_waits_for_an_unrecorded_move_queries_the_configuration_log_again` stalls without that.
+
+After an upgrade, a power loss and one replaced disk stalled 4 of 8 ranges with three replicas in a model's test, because they counted as moving. `cluster verify` after the rise prevents that, and is a step of the upgrade.
+The cluster does not run it by itself: that would switch every range at an unannounced time, and was not tried.
 
 Such members wait for a holder of the later epoch. A bare unverified majority, and a rebooted range with one replica, also wait for the configuration log, or for
 `cluster confirm-disks`. Each such node reads pages of up to 8,192 epochs from the log's leader.

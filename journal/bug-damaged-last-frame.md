@@ -41,11 +41,18 @@ release's own torn frame would then need the operator. The tests are `only_repli
 `salvage_reports_that_the_only_replica_of_an_earlier_release_may_lack_a_frame` and `power_loss_during_the_opening_keeps_the_evidence_of_a_torn_frame`. Each fails without its fix.
 The cost is one command if a single replica reboots for its upgrade after a torn or a large write.
 
+**Fourth fix.** A later independent test, by a model, zeroed the first 512 or 4,096 bytes of release 0.2.0's last frame. The zeroed header counted as the end of the log, although the
+payload followed, so a single replica served the previous value and `salvage` exited with 0. A zeroed header with any non-zero byte after it in the segment now counts as an invalid last frame,
+unless `synced-position` has reached the frame before the last valid one. That always holds after this release's own power loss, so its reused segments never need an operator. An opening keeps the
+outdated position until the next frame, so the evidence outlasts a restart. The test is `zeroed_header_before_a_payload_is_reported_without_a_current_synced_position`, which fails without the fix;
+`stale_bytes_after_zeros_are_no_frame_after_a_power_loss_of_this_release` guards the exception. The cost is one command after a reboot for the upgrade, if a reused segment has 32 stale zero bytes at the log's end.
+
 **No fix is possible** for the rest of those logs. It also applies if this release's `synced-position` is lost together with the frame.
 
 | Faulty history | Equal directories | Why they must serve |
 |---|---|---|
 | The disk zeroes all of F, with its header. | F was never written. | That is every clean log of an earlier release after a reboot. |
+| The disk replaces the header of F by other bytes than zeros. | F was never written, and a reused segment has those bytes. | That is a clean log of an earlier release after its first checkpoints. |
 | F is damaged on a whole majority of a range's members, and all members answer. | One power loss has torn F on those members. | A cluster must serve after a power loss, and damage on a majority is outside the fault model. |
 
 The expected failure is `only_replica_of_an_earlier_release_does_not_serve_without_an_erased_frame`.
