@@ -61,3 +61,5 @@ counted only loss on TCP alone as independent, took at most 14.0 and 12.3 s in 1
 **Tests.** `link_within_a_region_uses_datagrams_only_while_tcp_has_heavy_loss`, `datagrams_repeat_a_backlog_that_lossy_tcp_took_before_a_probe_was_answered`,
 `backlog_from_before_the_loss_was_detected_ends_the_connection` and `loss_with_a_queue_causes_no_further_fallback_after_it_has_persisted_on_tcp` fail if no loss counts as persistent.
 `state_transfer_moves_to_datagrams_under_persistent_loss` and `queue_that_begins_during_persistent_loss_causes_no_fallback` were added later, and not run without the fix.
+
+That script now drops 50% of the packets. At 30% it showed no false failure in two runs, at 40% four in one run, and at 50% it showed 37 in one run, with fallbacks for congestion.

@@ -37,3 +37,5 @@ In the first and third row `new` is only on A or on disks that are not given, an
 | The VM generation ID, or a counter in a TPM | It would tell the first row's executions apart, on platforms that have one. Linux's `vmgenid` driver has no file with the ID. It sends an event some time after the processes run again, so a vote can precede it. Possible in part, but not built: no test can revert a virtual machine. |
 
 The expected failures are `machine_reverted_with_marker.py`, `two_undetected_rollbacks.py` and `salvage_older_copy.py` in `tests/known_issues/tools/`.
+
+The expected failure for one rollback beside two emptied holders is `rollback_beside_emptied_holders.py`.

@@ -38,6 +38,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/machine_reverted_with_marker.py",
     "tools/remnants_need_disk_space.py",
     "tools/resent_write_without_id.py",
+    "tools/rollback_beside_emptied_holders.py",
     "tools/salvage_older_copy.py",
     "tools/slow_clocks_execute_expired_id.py",
     "tools/two_undetected_rollbacks.py",

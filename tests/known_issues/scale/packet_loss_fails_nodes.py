@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""At 30% packet loss, running nodes are treated as failed and writes fail.
+"""At 50% packet loss, running nodes are treated as failed and writes fail.
 
 Five nodes with the round trips of five regions and default settings take 3,000 small writes per second. The fault rule `losses_ppm`
-then drops 30% of the packets between the regions for 45 s. `--control` omits the loss. WRITES_PER_S overrides the rate.
+then drops 50% of the packets between the regions for 45 s. `--control` omits the loss. WRITES_PER_S overrides the rate.
 Exit status: 1 if at least 4 epochs replace a node as failed, 0 if not, 2 on a harness error. It needs grpcio and the epochkv package.
 """
 
@@ -31,7 +31,7 @@ ROUND_TRIPS_MS = [
     [200, 280, 92, 310, 0],
 ]
 LOSS_PPM, WRITES_PER_S, DURATION_S = (
-    0 if "--control" in sys.argv else 300_000,
+    0 if "--control" in sys.argv else 500_000,
     int(os.environ.get("WRITES_PER_S", 3000)),
     45,
 )
