@@ -17,6 +17,15 @@ records removed the checkpoint too. The path now has a lock file of its own, an 
 A checkpoint also holds a hash of its input's path, so that one in the state directory is superseded alike. The tests are `import_of_a_renamed_file_keeps_the_checkpoint_of_a_running_one`,
 `import_without_records_keeps_the_checkpoint_of_an_interrupted_one` and `import_supersedes_a_checkpoint_of_its_path_in_the_state_directory`.
 
+**The identity of a path.** A third independent test, by a model, found two gaps in that hash, which was of the absolute path as typed. Through a symbolic link or `..`, an import did not supersede the
+checkpoint of the same file, so a later resume left 104 keys with other values. And all files behind `/dev/fd/0` had one hash, so an unrelated import removed a checkpoint, and the rerun undid a client's delete.
+`identify_input_path` is now the one definition: the canonical directory with the file name, or none for a path that leads to a file descriptor. A resumed import also kept the checkpoints that it supersedes, and now removes them
+before it writes. The tests are `import_supersedes_a_checkpoint_of_its_path_with_another_spelling`, `import_of_a_file_descriptor_keeps_the_checkpoint_of_another_file`,
+`resumed_import_supersedes_a_checkpoint_of_its_path` and those of `input_path.rs`.
+
+Rejected: excluding all of `/dev`, which has `/dev/shm`; and resolving a link in the last component. That link has its own `FILE.progress`, and pointing it to another file is a way to replace the path's content.
+A `/dev/stdin.progress` that an earlier release wrote as root is no longer read.
+
 **Limits.** Two users or machines exclude each other only through the input file, so only if its file system has locks and the first has saved `FILE.progress`.
 
 **Cost.** None measured.

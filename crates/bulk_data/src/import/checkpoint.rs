@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ImportOptions;
+use super::input_path::identify_input_path;
 use super::lock::ImportLock;
 use crate::{Error, Result};
 
@@ -41,7 +42,7 @@ struct Content {
     #[serde(flatten)]
     position: ImportPosition,
     checksum: Option<u64>,
-    /// A hash of the input's absolute path. Absent for a pipe, and from the checkpoints of earlier releases.
+    /// A hash of [`identify_input_path`]. Absent for a pipe or a file descriptor, and from the checkpoints of earlier releases.
     path_hash: Option<u64>,
 }
 
@@ -76,12 +77,11 @@ impl Checkpoint {
         let mode = if *overwrites { "overwrite" } else { "keep" };
         let name = format!("import-{cluster_id}-{content_hash}-{mode}.progress");
         let state_path = options.state_directory.as_ref().map(|directory| directory.join(name));
-        let absolute_path =
-            options.checkpoint_path.as_ref().and_then(|path| std::path::absolute(path).ok());
-        let path_hash = absolute_path.map(|path| xxh3_64(path.as_os_str().as_encoded_bytes()));
+        let entry = options.checkpoint_path.as_ref().and_then(|_| identify_input_path(input_path));
+        let path_hash = entry.map(|path| xxh3_64(path.as_os_str().as_encoded_bytes()));
         let (paths, superseded, locks) = Default::default();
         let mut checkpoint = Self { paths, identity, path_hash, superseded, locks };
-        if let Some(path) = &options.checkpoint_path {
+        if let Some(path) = options.checkpoint_path.as_ref().filter(|_| path_hash.is_some()) {
             // A rename gives `input_path` to another file, whose lock is free.
             let locks = ImportLock::create_file(path.with_extension("progress.lock"))
                 .and_then(|lock| Ok([lock, ImportLock::lock_input(input_path)?]));
@@ -153,7 +153,6 @@ impl Checkpoint {
         for path in self.paths.clone() {
             if let Some(content) = read_content(&path)?.filter(|c| c.identity == self.identity) {
                 self.paths = vec![path];
-                self.superseded.clear();
                 return Ok(Some(content.position));
             }
         }
@@ -166,10 +165,7 @@ impl Checkpoint {
         while !self.paths.is_empty() {
             let Err(error) = self.save(position.clone()) else {
                 self.paths.truncate(1);
-                for (path, _) in self.superseded.iter().filter(|(path, _)| *path != self.paths[0]) {
-                    // This import does not depend on the removal, which fails in a read-only directory.
-                    _ = fs::remove_file(path);
-                }
+                self.remove_superseded_files();
                 return Ok(());
             };
             causes += &format!("{error}; ");
@@ -180,6 +176,14 @@ impl Checkpoint {
         Err(Error::Precondition(format!(
             "{causes}an import needs a checkpoint file, so set XDG_STATE_HOME to a writable directory"
         )))
+    }
+
+    /// Call it before this run's first write, once the file is loaded or created.
+    pub fn remove_superseded_files(&self) {
+        for (path, _) in self.superseded.iter().filter(|(path, _)| *path != self.paths[0]) {
+            // This import does not depend on the removal, which fails in a read-only directory.
+            _ = fs::remove_file(path);
+        }
     }
 
     /// Replaces the loaded or created file atomically and durably.

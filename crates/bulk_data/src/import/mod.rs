@@ -2,6 +2,7 @@
 
 mod blocks;
 mod checkpoint;
+mod input_path;
 mod lock;
 
 use std::num::NonZeroU64;
@@ -45,7 +46,8 @@ pub struct ImportOptions {
     pub overwrites: bool,
     /// The highest count of records per second.
     pub max_rate: Option<NonZeroU64>,
-    /// The file that lets an interrupted import skip the records that it has written.
+    /// The file that lets an interrupted import skip the records that it has written. It is ignored if the source is a
+    /// file descriptor's path.
     pub checkpoint_path: Option<PathBuf>,
     /// The directory for that file if `checkpoint_path` is `None`, is not writable, or belongs to another import.
     pub state_directory: Option<PathBuf>,
@@ -189,6 +191,9 @@ pub async fn import_records(
         summary: ImportSummary { record_count, resumed_count, ..Default::default() },
         may_have_effect: is_resumed,
     };
+    if is_resumed {
+        writer.checkpoint.remove_superseded_files();
+    }
     let started_at = Instant::now();
     let outcome = match writer.write_blocks(records, position.started_block).await {
         Err(error @ Error::Incomplete(_)) => return Err(error),

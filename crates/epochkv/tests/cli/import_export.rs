@@ -209,6 +209,58 @@ async fn import_supersedes_a_checkpoint_of_its_path_in_the_state_directory() {
     assert_ne!(runner.run_line("get cap/000000", 0).get_text().trim(), "edited");
 }
 
+/// Writes the checkpoint of an import of `a.csv` with other records to the state directory, and returns its path.
+fn write_superseded_checkpoint(runner: &Runner) -> std::path::PathBuf {
+    let mut checkpoint = read_checkpoint(runner);
+    checkpoint["identity"]["content_hash"] = "0".into();
+    let (count, block) = (&checkpoint["finished_count"], &checkpoint["started_block"]);
+    let fields = json!([checkpoint["identity"], {"finished_count": count, "started_block": block}]);
+    checkpoint["checksum"] = xxh3_64(fields.to_string().as_bytes()).into();
+    let path = runner.get_path("state/epochkv/import-other.progress");
+    fs::write(&path, checkpoint.to_string()).unwrap();
+    path
+}
+
+#[tokio::test]
+async fn import_supersedes_a_checkpoint_of_its_path_with_another_spelling() {
+    let runner = interrupt_import("").await;
+    let path = write_superseded_checkpoint(&runner);
+    runner.write_file("a.csv", "key,value\nother,1\n");
+    std::os::unix::fs::symlink("state", runner.get_path("link")).unwrap();
+    runner.run_line("import link/../a.csv", 0);
+    assert!(!path.exists());
+}
+
+#[tokio::test]
+async fn resumed_import_supersedes_a_checkpoint_of_its_path() {
+    let runner = interrupt_import("").await;
+    let path = write_superseded_checkpoint(&runner);
+    runner.run_line("import a.csv", 0).assert_error_contains("resuming");
+    assert!(!path.exists());
+}
+
+#[tokio::test]
+async fn import_of_a_file_descriptor_keeps_the_checkpoint_of_another_file() {
+    let runner = Runner::start(1).await;
+    runner.write_file("a.csv", create_counter_csv(1_000));
+    runner.write_file("b.csv", "key,value\nother,1\n");
+    let create_command = |name: &str, options: &str| {
+        let mut command = runner.create_command(format!("import /dev/fd/0 {options}"));
+        command.stdin(File::open(runner.get_path(name)).unwrap());
+        command
+    };
+    let mut import = create_command("a.csv", "--max-rate 10").spawn().unwrap();
+    let is_written =
+        async || runner.create_command("get cap/000000").output().unwrap().status.success();
+    common::wait_until("the first record is written", is_written).await;
+    import.kill().unwrap();
+    import.wait().unwrap();
+    runner.run_line("del cap/000000", 0);
+    run_command(&mut create_command("b.csv", ""), 0);
+    run_command(&mut create_command("a.csv", ""), 0);
+    runner.run_line("get cap/000000", 1);
+}
+
 #[tokio::test]
 async fn import_without_records_keeps_the_checkpoint_of_an_interrupted_one() {
     let runner = interrupt_import("").await;
