@@ -12,7 +12,7 @@ FA26, the import half of FC10, and two later finds, all by independent tests of 
 
 **Cost.** The check takes 24 bytes per record instead of 16. A title that fills both the key and the value column must be removed.
 
-**No fix is possible** for three cases. In each, one sequence of bytes is both a faulty file and one that must import, and the import has no other input.
+**No exact fix is possible** for three cases. In each, one sequence of bytes is both a faulty file and one that must import, and the import has no other input.
 
 | Bytes | The faulty file | The valid file |
 |---|---|---|
@@ -26,3 +26,12 @@ now prints a note that names the line and both readings (`check_names_each_row_t
 
 An export could end with a row that counts its records, but other programs and earlier releases would read that row as a record, and its absence proves nothing about a file from elsewhere.
 Rejecting a title if the rows are sorted would reject `Capacity` above keys that start with `port/`.
+
+## Possible, and rejected
+
+A review of these arguments, by a model, named two guards that could be built. Neither was tried.
+
+| Guard | Why it is rejected |
+|---|---|
+| Refuse a CSV file without a final line end, or a sorted one with a title, unless an option accepts it | It would reject valid files that spreadsheets save and that the previous release imports, and the note already names the ambiguity. The rule for titles would also miss every other sort order. |
+| Give the export a column that marks its last record, and refuse a file that has the column and no mark | It changes the export's format, and an edited export would need an option. It does nothing for files from elsewhere, and `--output` already replaces its file only with a complete export. |
