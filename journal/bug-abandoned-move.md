@@ -30,8 +30,11 @@ A move that was abandoned before the rise stays forgotten after it. So the rise 
 recorded `last_change_id` is lower counts as a replica of every draining node, and a drain queues its verification. That holds for every command line. The rise is a new command, so that
 a log that already has the former one replays to the same state.
 
-Still open: below version 4, the command line of an earlier release removes a node without a verification. No fix is possible there: that program and the nodes of its release are unchanged,
-and a new replica of the log that refused the command would diverge from them.
+The command line of an earlier release removes a node without a verification. A new replica of the log that refused the command would diverge from the earlier ones, but a review of that argument, by a model,
+found that the node which receives the call can refuse it before it proposes. Below version 4 an upgraded node does so, unless the call has the header `epochkv-verified-removal`, which
+`cluster remove` sends after the verification, or the node's directory lists the target as lost or removed.
+
+Still open: that command line through a node of an earlier release. No fix is possible there, because both programs are unchanged.
 
 Rejected: an expiry of stored plans, and a refusal by the removed node. Both depend on timing or on a current directory, and neither covers
 a closing that is already accepted. Making every abandonment a switch needs no new state, but costs a switch per refused range every 10 s.
@@ -43,7 +46,8 @@ a closing that is already accepted. Making every abandonment a switch needs no n
   `moves::abandoned_move_that_is_recorded_during_the_drain_of_its_target_is_reversed` in `crates/control/tests/state`
 
 All three fail without the fix, and so does `removal_below_version_4_first_records_a_later_change_of_every_range` in the upgrade suite.
-`moves::target_of_a_move_that_was_abandoned_below_version_4_is_removed_only_after_a_later_change` covers the rise.
+`moves::target_of_a_move_that_was_abandoned_below_version_4_is_removed_only_after_a_later_change` covers the rise, and
+`upgraded_node_refuses_an_unverified_removal_below_version_4` in the upgrade suite covers the refusal.
 
 The simulator had missed this (FD4), because it never removed a node. It now fails any run in which a removed node is a member of a current epoch. The
 family `abandoned-moves` refuses and interrupts moves, abandons them late, and removes their targets. Of its first 300 seeds, 45 fail with the mutant
@@ -54,5 +58,6 @@ family `abandoned-moves` refuses and interrupts moves, abandons them late, and r
 
 A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority. A new
 coordinator continues a move up to 2 s later. Below cluster version 4, a removal switches every range once, and needs the majority of each. So does the first drain after the rise.
+Until the rise, an earlier `cluster remove` fails at an upgraded node after its drain, and the new one finishes the removal.
 
 The expected failure for the open case is `moves::target_of_an_abandoned_move_is_not_removed_below_cluster_version_4` in the simulator's regressions.

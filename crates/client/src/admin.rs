@@ -7,12 +7,13 @@ use std::sync::{
 
 use bytes::Bytes;
 use epochkv_api::{
-    ClusterSummary, ConfigAnswer, ConfigQuery, Directory, Epoch, HistoryEntry, OperatorCommand,
+    ClusterSummary, ConfigAnswer, ConfigQuery, Directory, Epoch, HistoryEntry, NodeId, NodeState,
+    OperatorCommand,
 };
 use futures::TryFutureExt;
 
 use crate::{
-    ClientOptions, Error, NodeClient, Refusal, RefusalReason, proto,
+    ClientOptions, Error, NodeClient, Refusal, proto,
     transport::{Connector, call_with_failover},
 };
 
@@ -58,7 +59,15 @@ impl AdminClient {
     /// Executes `command` at most once, and never after a later command. One that the configuration log rejects is refused as invalid.
     pub async fn configure(&self, command: &OperatorCommand) -> Result<(), Error> {
         let id = rand::random();
-        self.call(|node| node.attempt_command(command, id)).await
+        self.call(|node| node.attempt_command(command, id, false)).await
+    }
+
+    /// Retires the drained `node`. Below cluster version 4, the caller must first execute [`OperatorCommand::Verify`]
+    /// and await [`Self::wait_until_settled`], and [`Self::configure`] is refused for a removal.
+    pub async fn remove_verified_node(&self, node: NodeId) -> Result<(), Error> {
+        let command = OperatorCommand::SetNodeState { node, state: NodeState::Removed };
+        let id = rand::random();
+        self.call(|endpoint| endpoint.attempt_command(&command, id, true)).await
     }
 
     /// Answers `query`, linearizably.
@@ -146,12 +155,7 @@ impl AdminClient {
             .unwrap_or_else(|| self.preferred_index.load(Ordering::Relaxed));
         let call = |index: usize| {
             let node = &self.endpoints[index];
-            call(node).inspect_err(move |error| {
-                // The node may be isolated, and a load balancer chooses another only for a new connection.
-                if matches!(error.get_refusal_reason(), None | Some(RefusalReason::Unavailable)) {
-                    node.release_connection();
-                }
-            })
+            call(node).inspect_err(move |error| node.release_failed_connection(error))
         };
         let (index, result) = call_with_failover(options, first_index, deadline, call).await?;
         self.preferred_index.store(index, Ordering::Relaxed);

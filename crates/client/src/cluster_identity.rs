@@ -84,7 +84,14 @@ async fn ask_endpoints(
     let permits = &Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
     let ask_endpoint = |index: usize| async move {
         let _permit = timeout(max_wait, permits.acquire()).await;
-        (endpoints[index].get_directory_delta(u64::MAX).await, index)
+        let endpoint = &endpoints[index];
+        let answer = endpoint.get_directory_delta(u64::MAX).await;
+        match &answer {
+            Ok(answer) if answer.cluster_id.is_none() => endpoint.release_connection(),
+            Ok(_) => {}
+            Err(error) => endpoint.release_failed_connection(error),
+        }
+        (answer, index)
     };
     let mut answers: FuturesUnordered<_> = (0..endpoints.len()).map(ask_endpoint).collect();
     let vote_count = MAX_VOTE_COUNT.min(endpoints.len() / 2 + 1);

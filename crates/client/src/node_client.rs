@@ -50,6 +50,15 @@ impl NodeClient {
         *self.lock_connection() = Arc::default();
     }
 
+    /// Releases the connection if the node may be isolated, empty or in another cluster, because a load balancer chooses
+    /// another node only for a new connection.
+    pub(crate) fn release_failed_connection(&self, error: &Error) {
+        use crate::RefusalReason::{Unavailable, Uninitialized};
+        if matches!(error.get_refusal_reason(), None | Some(Unavailable | Uninitialized)) {
+            self.release_connection();
+        }
+    }
+
     /// Returns the node's `host:port`.
     pub fn get_address(&self) -> &str {
         &self.address
@@ -155,7 +164,7 @@ impl NodeClient {
 
     /// Changes the configuration through this node. A rejected command is refused as invalid.
     pub async fn configure(&self, command: &OperatorCommand) -> Result<(), Error> {
-        self.attempt_command(command, rand::random()).await
+        self.attempt_command(command, rand::random(), false).await
     }
 
     /// Makes one attempt of the command `id`; see [`CommandTicket`].
@@ -163,8 +172,12 @@ impl NodeClient {
         &self,
         command: &OperatorCommand,
         id: u64,
+        is_verified_removal: bool,
     ) -> Result<(), Error> {
         let mut request = tonic::Request::new(Document::from_value(command));
+        if is_verified_removal {
+            request.metadata_mut().insert(proto::VERIFIED_REMOVAL_METADATA_KEY, 1.into());
+        }
         // A verification undoes nothing, so it need not outdate the tickets of other commands.
         if *command != OperatorCommand::Verify
             && let ConfigAnswer::Summary(summary) = self.query(&ConfigQuery::Summary).await?

@@ -29,15 +29,30 @@ async fn serve_connection(socket: TcpStream, status: Status) {
 
 #[tokio::test]
 async fn admin_client_leaves_an_unavailable_node_and_keeps_a_working_one() {
+    check_failover(RefusalReason::Unavailable, Some(7)).await;
+}
+
+#[tokio::test]
+async fn admin_client_leaves_an_uninitialized_node() {
+    check_failover(RefusalReason::Uninitialized, Some(7)).await;
+}
+
+#[tokio::test]
+async fn admin_client_leaves_an_unavailable_node_before_it_has_pinned_the_cluster() {
+    check_failover(RefusalReason::Unavailable, None).await;
+}
+
+/// Checks that a client with `cluster_id` leaves a first connection that refuses with `reason`, and keeps the second.
+async fn check_failover(reason: RefusalReason, cluster_id: Option<u64>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let options = ClientOptions {
-        cluster_id: Some(7),
+        cluster_id,
         timeout: std::time::Duration::from_secs(30),
         ..ClientOptions::new([listener.local_addr().unwrap().to_string()])
     };
     // The listener closes after the second connection, so a third one would fail.
     tokio::spawn(async move {
-        let refusal = Refusal::new(RefusalReason::Unavailable, "no majority");
+        let refusal = Refusal::new(reason, "the first node");
         for status in [refusal.into(), Status::ok("")] {
             tokio::spawn(serve_connection(listener.accept().await.unwrap().0, status));
         }

@@ -177,3 +177,15 @@ async fn removal_below_version_4_first_records_a_later_change_of_every_range() {
     let later_ids = list_change_ids().await;
     assert!(later_ids.iter().min() > earlier_ids.iter().max(), "{earlier_ids:?}, {later_ids:?}");
 }
+
+#[tokio::test]
+async fn upgraded_node_refuses_an_unverified_removal_below_version_4() {
+    let cluster = Release::Previous.start_cluster(4, &[]).await;
+    Current.install_on_node(&cluster, NodeId(1)).await;
+    let address = cluster.get_node(NodeId(1)).get_address().to_owned();
+    let line = format!("cluster remove 4 --endpoints {address}");
+    let output = Release::Previous.try_line(&cluster, &line).await;
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains("needs a verification"), "{output:?}");
+    Current.run_line(&cluster, &line).await;
+}

@@ -176,7 +176,7 @@ pub(super) async fn run_remove(
         let nodes = drain_nodes(arguments, admin, changes).await?;
         exclude_abandoned_moves(&nodes, wait, admin).await?;
         for &node in &nodes {
-            changes.set_state(node, NodeState::Removed).await?;
+            changes.remove_verified_node(node).await?;
         }
         Ok(nodes)
     };
