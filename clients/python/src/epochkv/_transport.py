@@ -77,6 +77,8 @@ class _Endpoint:
         self._is_connected = False
         self._has_connected = False
         self._is_closed = False
+        self._health_check: Future[bytes | None] | None = None
+        self._health_check_lock = threading.Lock()
 
     def _create_channel(self) -> grpc.Channel:
         if self._credentials is None:
@@ -110,13 +112,19 @@ class _Endpoint:
                 raise
             raise refusal from None
 
-    def is_responsive(self, timeout_s: float) -> bool:
-        """Returns whether the node answers a health check, with any status."""
+    def start_health_check(self, timeout_s: float) -> Future[bytes | None]:
+        """Returns the running health check, or a new one. Its result is `None` if it fails."""
+        with self._health_check_lock:
+            if self._health_check is None or self._health_check.done():
+                check = partial(self._read_health, timeout_s)
+                self._health_check = start_task("epochkv-search", check, is_daemon=True)
+            return self._health_check
+
+    def _read_health(self, timeout_s: float) -> bytes | None:
         try:
-            self.call(_HEALTH_METHOD, b"", (), timeout_s)
+            return self.call(_HEALTH_METHOD, b"", (), timeout_s)
         except (RefusedError, grpc.RpcError):
-            return False
-        return True
+            return None
 
     def _connect(self, timeout_s: float) -> None:
         # gRPC gives one status for a failed connect and for a connection lost after the send. A
@@ -267,29 +275,43 @@ class Transport:
             self._next_probe_at = time.monotonic() + _PROBE_INTERVAL_S
             self._probe_lock.release()
 
-    def _find_next_index(self, silent_index: int, deadline: float) -> int:
-        """Returns the first endpoint after `silent_index` to answer, or else the next one.
+    def _find_next_index(self, silent_index: int, tried_indices: set[int], deadline: float) -> int:
+        """Returns the first endpoint outside `tried_indices` to answer that it serves.
 
         A whole region can be silent, and one attempt at each of its nodes would pass `deadline`.
+        An isolated node answers the health check, and may do so before all distant nodes.
+        Without such an endpoint, it adds those that gave no answer to `tried_indices`, and returns
+        one that answered, or else the next one.
         """
         count = len(self._endpoints)
+        if len(tried_indices) == count:
+            tried_indices.intersection_update({silent_index})
         indices = [(silent_index + offset) % count for offset in range(1, count)]
+        unchecked = sorted(indices, key=lambda index: index in tried_indices)
         deadline = min(deadline, time.monotonic() + self._attempt_timeout_s)
-        checks: dict[Future[bool], int] = {}
+        checks: dict[Future[bytes | None], int] = {}
+        answers: dict[int, bytes] = {}
         batch_size = 1
-        while count > 2 and (indices or checks) and (wait_s := deadline - time.monotonic()) > 0:
-            for index in indices[:batch_size]:
-                check = partial(self._endpoints[index].is_responsive, wait_s)
-                checks[start_task("epochkv-search", check, is_daemon=True)] = index
-            indices, batch_size = indices[batch_size:], batch_size * _SEARCH_GROWTH_FACTOR
-            if indices:
+        while count > 2 and (unchecked or checks) and (wait_s := deadline - time.monotonic()) > 0:
+            for index in unchecked[:batch_size]:
+                checks[self._endpoints[index].start_health_check(self._attempt_timeout_s)] = index
+            unchecked, batch_size = unchecked[batch_size:], batch_size * _SEARCH_GROWTH_FACTOR
+            if unchecked:
                 wait_s = min(wait_s, self._attempt_timeout_s / _SEARCH_ROUNDS_PER_ATTEMPT)
             wait(checks, wait_s, FIRST_COMPLETED)
             for finished in [future for future in checks if future.done()]:
                 index = checks.pop(finished)
-                if finished.result():
+                if (health := finished.result()) is None:
+                    continue
+                if health != _NOT_SERVING and index not in tried_indices:
                     return index
-        return (silent_index + 1) % count
+                answers[index] = health
+        tried_indices.update(index for index in indices if index not in answers)
+        return min(
+            (index for index in indices if index in answers),
+            key=lambda index: (index in tried_indices, answers[index] == _NOT_SERVING),
+            default=(silent_index + 1) % count,
+        )
 
     def call(self, method: str, request: bytes, request_id: bytes | None = None) -> bytes:
         """Repeats a call until it has a result. `request_id` is `None` for a read."""
@@ -299,6 +321,7 @@ class Transport:
             self._start_probe()
         backoff_s, attempt_count, has_unknown_attempt = _MIN_BACKOFF_S, 0, False
         refusal = RefusedError(RefusalReason.UNAVAILABLE, "no node answered")
+        tried_indices: set[int] = set()
         while time.monotonic() < deadline:
             endpoint = self._endpoints[index]
             started_at = time.monotonic()
@@ -321,8 +344,11 @@ class Transport:
             attempt_count += 1
             is_overloaded = refusal.reason is RefusalReason.OVERLOADED
             if not is_overloaded:
-                is_silent = time.monotonic() - started_at > self._attempt_timeout_s / 2
-                index = self._find_next_index(index, deadline) if is_silent else index + 1
+                tried_indices.add(index)
+                if time.monotonic() - started_at > self._attempt_timeout_s / 2:
+                    index = self._find_next_index(index, tried_indices, deadline)
+                else:
+                    index += 1
                 index = self._preferred_index = index % len(self._endpoints)
             if is_overloaded or attempt_count % len(self._endpoints) == 0:
                 delay_s = backoff_s * random.uniform(0.5, 1)
