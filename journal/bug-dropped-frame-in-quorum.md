@@ -28,6 +28,11 @@ An ordinary power loss does not reach that refusal. A start counts a frame as dr
 missing, has an invalid slot, or is behind the log. Such a start records a lower position until its first batch, so that a second start draws the same conclusion.
 
 **Still open.** Below cluster version 4, the answers cannot carry the flag. That matters only for logs that an earlier release wrote last, or that have lost `synced-position` too.
+The expected failure `two_replicas_with_dropped_frames_wait_for_the_fifth_at_cluster_version_3` loses the write.
+
+**Failed attempt.** Below version 4, such a replica sent its report and its acceptance to no other member. That script then lost no write, but stalled with all five nodes running and upgraded: the configuration
+log lacked the two answers, and the version did not rise while it stalled. An intact segment of an earlier release that ends at its last frame also counts as a dropped frame, so an undamaged cluster that reboots for
+its upgrade could need `confirm-disks`. The change was not kept. Left to try: withhold the answers only after an invalid frame, which needs a second durable flag, or let the version rise without the log.
 
 **Tests.** The script `two_replicas_with_dropped_frames_wait_for_the_fifth`, `consensus/tests/dropped_frames.rs`, and the mutant `dropped-frame-counts-as-unverified`.
 `five_reports_with_a_dropped_frame_do_not_show_which_write_has_executed` runs the executions on production replicas, and fails without the second fix. The node's tests have

@@ -68,16 +68,27 @@ fn undecidable_closing_waits_for_the_operator() {
 
 #[test]
 fn two_replicas_with_dropped_frames_wait_for_the_fifth() {
-    check_two_damaged_last_frames(false, "log_frame_dropped");
+    check_two_damaged_last_frames(false, "log_frame_dropped", false);
+}
+
+/// An expected failure: below cluster version 4, an answer cannot carry `DiskTrust::DroppedFrame`.
+#[test]
+#[should_panic(expected = "the copy of range 1 has None")]
+fn two_replicas_with_dropped_frames_wait_for_the_fifth_at_cluster_version_3() {
+    check_two_damaged_last_frames(false, "log_frame_dropped", true);
 }
 
 #[test]
 fn two_replicas_with_damaged_synced_frames_wait_for_the_fifth() {
-    check_two_damaged_last_frames(true, "damaged_log_found");
+    check_two_damaged_last_frames(true, "damaged_log_found", false);
 }
 
 /// Nodes 2 and 3 lose their votes for an acknowledged write, and node 1, which has it, returns last.
-fn check_two_damaged_last_frames(has_synced_position: bool, expected_event: &str) {
+fn check_two_damaged_last_frames(
+    has_synced_position: bool,
+    expected_event: &str,
+    is_upgrade: bool,
+) {
     for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency] {
         let damage_vote = |node| {
             let cut = Action::CutLinkAfterFrame(NodeId(1), NodeId(node), 2_000, 400_000);
@@ -100,6 +111,15 @@ fn check_two_damaged_last_frames(has_synced_position: bool, expected_event: &str
             send_reads(8_000..8_001, 4),
         ];
         let scenario = create_idle_scenario(protocol, &script);
+        let scenario = match is_upgrade {
+            true => Scenario {
+                is_upgrade,
+                old_version: epochkv_node::ClusterVersion::V3,
+                upgrade_start_us: 12_000_000,
+                ..scenario
+            },
+            false => scenario,
+        };
         let counters = assert_passes(Scenario { duration_us: 12_000_000, ..scenario });
         assert_eq!(counters.get_count(expected_event), 2);
         assert_eq!(counters.get_count("sim_salvage_complete"), 0);
