@@ -22,7 +22,8 @@ An independent test of that refusal, by a model, found that an emptied node whic
 
 **Rejected.** Passing the jumps on to other nodes: a node that hears of a jump before it follows it would count it twice, and a stale copy would bring back a jump that fast clocks had dated in the future.
 
-**Limit.** Nodes store no jumps below cluster version 4, and the rise does not count as a gap.
+**The upgrade.** Nodes store no jumps below cluster version 4. An independent review, by a model, pointed out that the rise must then count as a gap, and now it does. The test is
+`upgraded_node_lacks_the_clock_jumps_before_the_rise` in `crates/node/tests/durability/clock_jumps.rs`. The cost: a removal by age needs `--trust-past-clocks` until the rise is older than its cutoff.
 
 **Tests.** `correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart`, `restart_that_corrects_unsettled_clocks_does_not_age_an_id` and
 `restart_that_corrects_settled_clocks_does_not_age_an_id` in

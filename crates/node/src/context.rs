@@ -387,9 +387,9 @@ impl NodeContext {
     fn find_history_gap(&self, now_s: u32) -> HistoryGap {
         let is_gone = |state| matches!(state, NodeState::Removed | NodeState::Lost);
         let gone_count = self.directory.iter_nodes().filter(|entry| is_gone(entry.state)).count();
-        // A directory stays below the lowest running version until it joins a cluster, which can take several boots.
-        let is_empty = self.metadata.log_id == self.boot.0
-            || self.get_cluster_version() < ClusterVersion::OLDEST_RUNNING;
+        // Below version 4 a directory has stored no jumps. A new one stays there until it joins, which can take several boots.
+        let is_empty =
+            self.metadata.log_id == self.boot.0 || self.get_cluster_version() < ClusterVersion::V4;
         let empty_boot = is_empty.then_some(self.boot);
         let previous = self.metadata.extension.history_gap;
         HistoryGap::advance_time(previous, now_s, empty_boot, gone_count as u32)

@@ -234,7 +234,7 @@ fn check_clock_jumps(survey: &Survey, stamp_s: u32) -> Result<()> {
             Ok(Some(since_s)) => {
                 let lag_s = since_s - stamp_s;
                 format!(
-                    "was added or emptied, or saw a node leave, after the cutoff; wait for {lag_s} s"
+                    "was added or emptied, or saw a node leave or the rise to cluster version 4, after the cutoff; wait for {lag_s} s"
                 )
             }
             Ok(None) => "has heard too few clocks; try again".into(),

@@ -59,7 +59,7 @@ pub struct RemoveArguments {
     /// Repeat a removal of cluster version 2: treat every ID before the cutoff as removed, even if no record is selected
     #[arg(long)]
     repeat_version_2: bool,
-    /// Remove by age although a node is down, or one was added, emptied or removed since the cutoff; only if no clock was behind since then
+    /// Remove by age although a node is down, or one was added, emptied or removed since the cutoff, or the cluster was upgraded; only if no clock was behind since then
     #[arg(long)]
     trust_past_clocks: bool,
     /// Count the selected IDs, and remove nothing

@@ -1,5 +1,6 @@
 //! What a single node may answer and trust, given what its disk holds.
 
+mod clock_jumps;
 mod damaged_files;
 mod disk_space;
 mod last_frame;
