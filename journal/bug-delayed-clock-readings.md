@@ -16,7 +16,8 @@ reference, and executed expired IDs until its clocks had settled. A first readin
 `node_that_starts_late_executes_no_expired_id` fails without that. Sending gossip only to a peer that has answered also passed that test. It changed the timing of every
 start, after which two scripted schedules failed, so it was not kept.
 
-**Limit.** This bounds no delay. A link that stays slow for longer still makes its peer look slow; an exact bound needs the sender's monotonic time in the gossip.
+**Limit.** This bounds no delay. A link that stays slow for longer still makes its peer look slow; an exact bound needs the sender's monotonic time in the gossip. That is a trade-off, and was not built. An independent review by a model
+saw little gain: it needs a new message, a node behind such links would have no readings and delay its writes, and the error is at most the link's delay, by which a proposal can be late anyway.
 
 **Test.** `reading_that_waited_does_not_count_and_a_clock_that_stays_behind_does` in `crates/node/src/network/gossip.rs`.
 

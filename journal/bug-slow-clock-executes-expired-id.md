@@ -37,6 +37,9 @@ No node has an input that differs. Refusing IDs from the future does not help: l
 After the correction, the nodes keep the old time until the jump has settled. During that time their inputs equal those of right clocks that have wrongly jumped forward, under which
 the IDs of right clocks must work. `clock_settling_ms` chooses between the two.
 
+That second case is a trade-off, not an impossibility, as an independent review by a model pointed out: a node could treat the times up to an unsettled forward jump as disputed, and let such writes wait. It was not built. A wrong forward jump
+of a majority would then stall all IDs from right clocks at once, where they now work for 10 minutes, to prevent one late first execution.
+
 The expected failure is `tests/known_issues/tools/slow_clocks_execute_expired_id.py`.
 
 An independent test of that fix, by a model, found that one fast clock of two readings brought back a time that a majority had corrected, so new IDs were answered as expired.
