@@ -16,7 +16,9 @@ steadily for that long, so that the IDs have expired whichever time was right. T
 
 **Cost.** Nodes that started with fast clocks stay full for the lifetime of their IDs, counted from the correction or a later restart.
 
-**Limit.** The abandoned interval has a margin of 30 s, so an ID can expire that much early.
+**Limit.** The abandoned interval has a margin of 30 s. An independent review, by a model, pointed out that the wait lacked it, so a lifetime of over a minute now waits 30 s longer. Shorter lifetimes wait only until the clocks
+have settled, which takes a minute on a full node, so an ID that is dated after the backward step's last time can still expire up to 30 s early. The same wait for them was not built: it would keep every node that generated IDs
+have filled full for 90 s instead of 60 s, whatever `clock_settling_ms` is. The expected failure is `records_of_generated_ids_stay_until_their_lifetime_has_elapsed` in `range/horizon.rs`.
 
 **After a forward jump.** Clocks that jumped forward to the right time, and wrongly back before it had settled, still made a full range give up live IDs. The nodes' inputs equal those of a wrong
 jump and its correction, so no rule can free the records in one case and keep them in the other. Now the lifetime must have elapsed after every step. A rare lifetime waits for the most frequent one,

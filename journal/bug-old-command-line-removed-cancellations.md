@@ -11,3 +11,6 @@
 **Test.** `removal_by_the_previous_command_line_is_refused` in `crates/epochkv/tests/upgrade/stored_data.rs`.
 
 **Cost.** A job that removes IDs fails until its executable is upgraded.
+
+**Before the rise.** An independent review, by a model, pointed out that upgraded nodes still admitted that step during an upgrade. They now refuse it from a client at every version, and admit it only from a peer, so no removal
+works through them until the rise. Nodes of an earlier release cannot be changed. The test is `removal_by_the_previous_command_line_is_refused_before_the_rise`.

@@ -23,7 +23,7 @@ check, so it was withdrawn. It would also miss clusters that are at version 3 al
 
 - The range has purged a tombstone at some time, and has had a compaction over 10 minutes after the removal or a purge for memory after it.
 - The range was reopened, or has the trace of a later removal.
-- The answer precedes the rise to version 4.
+- A node of an earlier release gives the answer.
 
 Two executions under version 2 show that no exact rule covers the first case. In the first, `booking-1` sets a key and is removed. In the second, an ID that has since expired made the same write, and `booking-1` was never sent. The
 removal also sets `complete_since_s`, but so does a purge of tombstones. With a purge in both, the stores are equal. So `resolve` of `booking-1` says *cancelled* in both, which is wrong in the first,
@@ -43,7 +43,7 @@ lifetimes above an hour expire. A backup or a salvage from before the adoption l
 
 **Cause.** The range served while it lacked the trace. Its cutoff came from unsettled clocks, capped at a day after the expiry time, which is too early after a downtime and too late under fast clocks.
 
-**Fix.** A range refuses what it cannot answer yet. At version 4, while the trace is missing, a replica refuses a `resolve` of a permanent ID and every command with a long-lived ID, unless the ID has a
+**Fix.** A range refuses what it cannot answer yet. While the trace is missing, a replica refuses a `resolve` of a permanent ID and every command with a long-lived ID, unless the ID has a
 record, and proposes the trace itself. The cutoff is set only by clocks that have settled, or that are within 120 s of the expiry time. Until then the trace has an *open* cutoff, which a purge cannot hide, and
 long-lived IDs stay refused. Backups and salvages carry an open trace, which the restored cluster closes.
 
@@ -59,3 +59,6 @@ The expected failure for a removal that a later one hides is `id_that_the_second
 
 **Mixed case.** A further independent test, by a model, found that a removed ID in mixed letter case still executed twice before the trace was complete. The refusal took that spelling for a permanent ID, and the
 execution used the lowercase one. Both now use the ID's slot. The test is `long_lived_id_needs_the_complete_trace_in_any_letter_case` in `crates/kv/tests/removal_trace.rs`.
+
+**Before the rise.** An independent review, by a model, pointed out that the refusal needs no cluster version. Upgraded nodes now make it before the rise too, at the cost of those IDs until the upgrade is finished. The test is
+`id_that_the_second_release_removed_is_not_cancelled_before_the_rise` in `upgrade/stored_data.rs`.

@@ -228,6 +228,43 @@ async fn removal_by_the_previous_command_line_is_refused() {
     assert!(!output.status.success() && stderr.contains("upgrade the command line"), "{stderr}");
 }
 
+/// Stops all three nodes and upgrades two, so that the cluster version cannot rise. Waits until the key `a` is readable.
+async fn upgrade_two_nodes(cluster: &TestCluster) {
+    let nodes = cluster.list_nodes();
+    cluster.terminate_nodes(&nodes).await.unwrap();
+    cluster.set_binary(&Current.get_binary()).await.unwrap();
+    cluster.start_nodes(&nodes[..2]).await.unwrap();
+    let is_readable = async || Current.try_line(cluster, "get a").await.status.success();
+    crate::common::wait_until("the upgraded nodes serve", is_readable).await;
+}
+
+#[tokio::test]
+async fn removal_by_the_previous_command_line_is_refused_before_the_rise() {
+    let cluster = Release::Previous.start_cluster(3, &[]).await;
+    Release::Previous.run_line(&cluster, "put a 1 --request-id booking").await;
+    upgrade_two_nodes(&cluster).await;
+    crate::common::wait_until("a node refuses the removal", async || {
+        let line = "request-id remove --all --older-than 0s";
+        let output = Release::Previous.try_line(&cluster, line).await;
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("upgrade the command line")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn id_that_the_second_release_removed_is_not_cancelled_before_the_rise() {
+    let cluster = Release::Second.start_cluster(3, &[]).await;
+    Release::Second.run_line(&cluster, "put a 1 --request-id booking").await;
+    Release::Second.run_line(&cluster, "request-id remove --all --older-than 0s").await;
+    upgrade_two_nodes(&cluster).await;
+    let output = Current.try_line(&cluster, "resolve a booking --json --timeout 1s").await;
+    assert!(!String::from_utf8_lossy(&output.stdout).contains("cancelled"), "{output:?}");
+    Current.start_nodes(&cluster, &cluster.list_nodes()[2..]).await;
+    let has_expired = async || has_resolved_status(&cluster, "booking", "id_expired").await;
+    crate::common::wait_until("the range has the trace of the removal", has_expired).await;
+}
+
 /// An earlier release's backup does not say which records have expired, so no earlier ID without one may execute.
 #[tokio::test]
 async fn backup_of_the_previous_release_expires_the_earlier_ids_that_it_lacks() {

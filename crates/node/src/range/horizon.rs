@@ -144,6 +144,8 @@ fn find_abandonment(
 ) -> Option<ExpiryChange> {
     let created_s = times.start - MAX_MISALIGNMENT_S..times.end.saturating_add(MAX_MISALIGNMENT_S);
     let find_lifetime_s = |max_s| store.find_most_frequent_lifetime_s(created_s.clone(), max_s);
+    // The last IDs of `created_s` are younger than `times`.
+    let elapsed_s = elapsed_s.saturating_sub(MAX_MISALIGNMENT_S);
     // Each lifetime takes one of the range's few intervals, so a rare one waits for the most frequent.
     let lifetime_s = (find_lifetime_s(u32::MAX).filter(|&lifetime_s| lifetime_s <= elapsed_s))
         .or_else(|| find_lifetime_s(GENERATED_LIFETIME_S))?;
@@ -196,10 +198,9 @@ impl Range {
     }
 
     /// Returns whether `request` must be refused, because it may repeat a write whose record a removal of cluster version 2 has deleted.
-    pub fn needs_removal_trace(&self, request: &Request, context: &NodeContext) -> bool {
+    pub fn needs_removal_trace(&self, request: &Request) -> bool {
         let Request::Write(command) = request else { return false };
         self.data.has_incomplete_trace
-            && context.get_cluster_version() >= ClusterVersion::V4
             && self
                 .data
                 .durable
@@ -293,18 +294,25 @@ mod tests {
 
     #[test]
     fn records_from_a_forward_jump_are_freed_when_their_lifetime_has_elapsed() {
-        assert_eq!(count_remaining_records(&[86_400], &[86_399, 86_400]), [1_000, 0]);
+        assert_eq!(count_remaining_records(&[86_400], &[86_429, 86_430]), [1_000, 0]);
         assert_eq!(
-            count_remaining_records(&[600, 600, 3_600, 60], &[0, 600, 3_600]),
+            count_remaining_records(&[600, 600, 3_600, 60], &[90, 630, 3_630]),
             [750, 250, 0]
         );
+    }
+
+    /// A known issue: generated IDs wait only until the clocks have settled, which takes a minute on a full node.
+    #[test]
+    #[should_panic(expected = "records are freed early")]
+    fn records_of_generated_ids_stay_until_their_lifetime_has_elapsed() {
+        assert_eq!(count_remaining_records(&[60], &[89]), [1_000], "records are freed early");
     }
 
     /// The rare lifetimes are the shortest, and more than a range has intervals.
     #[test]
     fn rare_lifetimes_leave_an_interval_for_the_most_frequent() {
         let lifetimes_s = Vec::from_iter((1..=9).map(|index| 300 * index).chain([3_600; 991]));
-        let counts = count_remaining_records(&lifetimes_s, &[3_599, 3_600]);
+        let counts = count_remaining_records(&lifetimes_s, &[3_629, 3_630]);
         assert!(counts[0] == 1_000 && counts[1] < 9, "{counts:?}");
     }
 

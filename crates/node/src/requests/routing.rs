@@ -196,7 +196,7 @@ impl RequestRouter {
                 let floor_s = range.data.stamp_floor_s;
                 return self.renew_first_use(request_number, pending, floor_s, ranges, context);
             }
-            if range.needs_removal_trace(&pending.request, context) {
+            if range.needs_removal_trace(&pending.request) {
                 // The coordinator of an idle range would not propose it before its next sweep.
                 range.trace_version_2_removal(context);
                 context.count_event("request_before_removal_trace");
@@ -207,7 +207,7 @@ impl RequestRouter {
                 return self.refuse_request(pending, refusal, context);
             }
         } else if is_about_to_serve {
-            if !range.needs_removal_trace(&pending.request, context) {
+            if !range.needs_removal_trace(&pending.request) {
                 self.submit_to_next_leader(range, request_number, &mut pending, context);
             }
         } else {

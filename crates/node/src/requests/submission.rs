@@ -34,7 +34,7 @@ impl RequestRouter {
         if context.get_metadata().cluster_id.is_none() {
             return Err(Refusal::Uninitialized);
         }
-        check_request_version(request, context.get_cluster_version())?;
+        check_request_version(request, caller, context)?;
         let (is_forwarded, settings) =
             (matches!(caller, Caller::Peer { .. }), context.get_settings());
         if let (Request::Write(command), Caller::Client { .. }) = (request, caller)
@@ -281,21 +281,30 @@ fn start_read(
     Ok(())
 }
 
-/// Refuses a request that some node of the cluster could not decode, or that `version` has replaced.
-fn check_request_version(request: &Request, version: ClusterVersion) -> Result<(), Refusal> {
-    let min_version = request.get_min_version();
+/// Refuses a request that some node of the cluster could not decode, or that a later version has replaced.
+fn check_request_version(
+    request: &Request,
+    caller: Caller,
+    context: &NodeContext,
+) -> Result<(), Refusal> {
+    let (min_version, version) = (request.get_min_version(), context.get_cluster_version());
     if min_version > version {
         return Err(Refusal::Invalid(format!(
             "the request needs cluster version {min_version}, and the cluster has version {version}; upgrade every node"
         )));
     }
-    if version >= ClusterVersion::V4
+    // Before the rise, a peer of an earlier release has admitted what it forwards.
+    let origin_version = match caller {
+        Caller::Peer { .. } => version,
+        Caller::Client { .. } | Caller::Internal => context.get_config().supported_version,
+    };
+    if origin_version >= ClusterVersion::V4
         && let Request::Write(Command { operation: Operation::Removal(step), .. }) = request
         && matches!(**step, RemovalStep::RemoveRecords(_))
     {
-        return Err(Refusal::Invalid(format!(
-            "cluster version {version} refuses this removal, which could remove cancelled or young request IDs; upgrade the command line"
-        )));
+        return Err(Refusal::Invalid(
+            "this removal could remove cancelled or young request IDs; upgrade the command line and every node".into(),
+        ));
     }
     Ok(())
 }

@@ -55,9 +55,9 @@ fn running_nodes_free_the_records_from_a_forward_jump_when_their_lifetime_has_el
             create_script(probe_time_ms, probe.clone()),
         ];
         let mut scenario = create_idle_scenario(LEADER, &script);
-        (scenario.duration_us, scenario.settings.clock_settling_ms) = (125_000_000, 20_000);
+        (scenario.duration_us, scenario.settings.clock_settling_ms) = (155_000_000, 20_000);
         scenario.settings.max_data_bytes = 5_000;
         run_passing_scenario(scenario).load_counters.get_count("sim_response_full")
     };
-    assert_eq!([95_000, 120_000].map(count_full_refusals), [1, 0]);
+    assert_eq!([125_000, 150_000].map(count_full_refusals), [1, 0]);
 }
