@@ -22,15 +22,17 @@ The default `marker_directory` is in memory, so `cluster init` still succeeded a
 a copy of the record in its user's state directory, which the systemd unit places outside the volume. The command line makes the check, so one of an earlier
 release does not.
 
-A node with its own `marker_directory` keeps the copy only if `XDG_STATE_HOME` is set, as in the unit. Test clusters isolate themselves with that field, and
-reuse names and paths. No fix is possible if every file of every node is gone, as in new containers without their volumes: the processes then have exactly the inputs of a first installation.
+At first a node with its own `marker_directory` kept the copy only if `XDG_STATE_HOME` was set, so `/run/epochkv` without the systemd unit had no protection. A review of the
+remaining cases, by a model, found that. Now only a node that also has a `simulated:` host needs the variable, because such nodes share one real machine.
+
+No fix is possible if every file of every node is gone, as in new containers without their volumes: the processes then have exactly the inputs of a first installation.
 Refusing both would refuse every `cluster init`. The expected failure is `init_after_loss_of_all_files.py` in `tests/known_issues/tools/`.
 
 ## Test
 
 `crates/node/tests/cluster_choice.rs`, where two tests replace the one that required the fallback, and
 `init_of_nodes_that_started_without_their_volumes_needs_force` in `crates/epochkv/tests/cli/cluster_identity.rs`.
-`init_is_refused_after_a_reboot_without_the_volume` in the runtime tests fails without the copy.
+`init_is_refused_after_a_reboot_without_the_volume` in the runtime tests fails without the copy, and its variant `..._and_without_xdg_state_home` covers an own `marker_directory`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Reverted machines and two rollbacks can lose acknowledged writes
 
-FA31. Found by a review of the manual's admitted limits, by a model. One case is fixed.
+FA31. Found by a review of the manual's admitted limits, by a model. Two cases are fixed.
 
 ## A resumed memory image whose clock jumps forward
 
@@ -16,15 +16,39 @@ echo, at which the process exits (cluster version 4). The peer keeps the later p
 
 **Cost.** One comparison per frame.
 
+## Data directories that are rolled back across a reboot
+
+**Symptom.** Two members rebooted on older copies of their data directories, and the range served without their writes. So did a single replica, and one rolled-back member beside emptied holders.
+A review of the remaining cases, by a model, noted that the argument below ignored the state directory.
+
+**Cause.** No log position outside the data volume outlasted a reboot.
+
+**Fix.** A node keeps a synced lower bound of its log's position in its state directory. A shorter log is unusable, as with a marker. The bound never makes a log trusted.
+
+| Risk for an intact directory | Answer |
+|---|---|
+| A power loss | Only positions that the running boot has synced are written. |
+| An emptied node, a new cluster with the old name and paths, or an earlier release that runs in between | Each log ID has its own file. IDs are random, and the positions of one ID only rise. |
+| Starts on an older copy before the right volume returns | A boot that continues a log at position `P` under a new ID writes only `P + 1` for the old ID, which a longer log passes. One file per lineage, the first design, would have rejected the right volume after two reboots. |
+| A copy of the cluster on the same machine | The file's name depends on `cluster_name` and `marker_directory`, and the marker's rule for copies applies. |
+| A deliberate restore of all directories | It needs the deletion of the files, and the error names them. |
+
+**Tests.** `rollback_after_a_reboot_is_detected_until_the_position_file_is_deleted` in the runtime tests, and the last five tests in `crates/node/tests/durability/markers.rs`.
+`two_undetected_rollbacks.py --control` rolls back two data directories, and shows the loss with the earlier release only. The simulator has no state directory, so it has no mutant of this rule.
+
+**Limit.** The state directory is rolled back or lost too, or the node moves to another machine, or the copy is from the last second before a crash.
+
+**Cost.** One small synced write per second and state directory, on its own thread. A boot's first sync and a stop wait for one. A restore of all directories needs one more step.
+
 ## What no rule of the nodes can fix
 
-A range has the members A, B and C, and the value `old`. C is down, and B's machine is saved. In each pair of executions, every running node has the same disk, memory, marker and
+A range has the members A, B and C, and the value `old`. C is down, and B's machine is saved. In each pair of executions, every running node has the same disks, memory, marker and
 messages. So it answers alike in both: either with `old`, which is wrong in the first, or not at all, which stalls the second.
 
 | Case | First execution | Second execution | A stall in the second means |
 |---|---|---|---|
 | A reverted machine, or a resumed image | A and B acknowledge `new`. A fails. B is reverted with its memory. C starts. | Nothing is written. B is frozen from the save until the time of the revert. A fails. C starts. | The loss of one replica stops a range whose other two are intact. |
-| Two rollbacks | A and B acknowledge `new`, and both reboot on copies from before it. C starts. | A and B are off for the same time, and reboot. C starts. | No cluster serves after a power loss. |
+| Two rollbacks | A and B acknowledge `new`, and both reboot on copies of all their disks from before it. C starts. | A and B are off for the same time, and reboot. C starts. | No cluster serves after a power loss. |
 | `salvage` with an older copy | A and B acknowledge `new`. The command gets the earlier copy of B, and C. | Nothing is written. The command gets B and C. | No salvage of a majority has status 0. |
 
 In the first and third row `new` is only on A or on disks that are not given, and in the second it exists nowhere. All are the loss of a majority of the range's copies of that write, which the durability promise excludes.

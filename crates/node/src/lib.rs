@@ -68,8 +68,8 @@ pub use batch::{Batch, Outputs, SyncedBatch};
 pub use cluster_choice::{check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
 pub use durability::{
-    DirectorySurvey, OpenError, SalvageDescription, SalvagePlan, SalvageStep, SalvagedRange,
-    SnapshotWorker, Storage, run_salvage, salvage_directories,
+    DirectorySurvey, OpenError, PositionFiles, PositionRecorder, SalvageDescription, SalvagePlan,
+    SalvageStep, SalvagedRange, SnapshotWorker, Storage, run_salvage, salvage_directories,
 };
 pub use epochkv_api::{
     DuplicateProcess, NodeStatus, PeerStatus, Refusal, ReplicaState, ReplicaStatus, StateDigest,
@@ -81,5 +81,5 @@ pub use format::FrameError;
 pub use job::{Job, JobResult};
 pub use memory::SMALL_PAYLOAD_BYTES;
 pub use network::SIMULATED_HOST_PREFIX;
-pub use node::{Node, open_node};
+pub use node::{Node, open_node, open_node_with_position_files};
 pub use range_copy::{CopyRequest, RangeCopy};

@@ -60,4 +60,9 @@ impl<F: FileSystem> Marker<F> {
         let fields = [position, high, low, log_id, fork_position, writer_hashes];
         self.file.write_at(0, &encode_header(MAGIC, &fields))
     }
+
+    /// Makes the last write durable, for a file in this format that must survive a reboot.
+    pub fn sync_data(&mut self) -> Result<()> {
+        self.file.sync_data()
+    }
 }

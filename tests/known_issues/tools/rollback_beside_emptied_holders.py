@@ -1,6 +1,7 @@
 """If one holder of a write reboots on an older copy and the other two are emptied, the range serves without that write.
 
-The configuration log is on five other nodes, and the range has no switch between the copy and the write.
+The nodes have no state directory. The configuration log is on five other nodes, and the range has no switch
+between the copy and the write.
 --control leaves the first holder's directory unchanged.
 """
 

@@ -50,6 +50,7 @@ impl TestNode {
         }
         let mut command = create_command();
         command.args(["node", "--config", "node.toml"]).current_dir(&directory);
+        command.env("XDG_STATE_HOME", directory.path().join("state"));
         let mut node =
             Self { process: command.spawn().unwrap(), directory, grpc, resp, http, _ports: ports };
         wait_until("the node listens", || {

@@ -18,6 +18,7 @@ pub fn create_node_command(directory: &Path, port: u16, lines: &str) -> Command 
     std::fs::write(directory.join("node.toml"), text + lines).unwrap();
     let mut command = common::create_command();
     command.args(["node", "--config"]).arg(directory.join("node.toml"));
+    command.env("XDG_STATE_HOME", directory.join("state"));
     command
 }
 
@@ -59,9 +60,21 @@ async fn node_keeps_its_data_across_sigterm_and_refuses_growth_on_a_full_disk() 
 
 #[tokio::test]
 async fn init_is_refused_after_a_reboot_without_the_volume() {
+    check_init_after_reboot(true).await;
+}
+
+#[tokio::test]
+async fn init_is_refused_after_a_reboot_without_the_volume_and_without_xdg_state_home() {
+    check_init_after_reboot(false).await;
+}
+
+async fn check_init_after_reboot(has_state_home: bool) {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
     let mut command = create_node_command(directory.path(), ports.get_base_port(), "");
-    command.env("XDG_STATE_HOME", directory.path().join("state")).stderr(Stdio::null());
+    command.stderr(Stdio::null());
+    if !has_state_home {
+        command.env_remove("XDG_STATE_HOME").env("HOME", directory.path());
+    }
     let options = create_client_options(ports.get_base_port());
     let mut node = Process::spawn(&mut command);
     initialize_cluster(&AdminClient::new(options.clone()).unwrap(), None).await.unwrap();
@@ -73,6 +86,51 @@ async fn init_is_refused_after_a_reboot_without_the_volume() {
     let _node = Process::spawn(&mut command);
     let error = initialize_cluster(&AdminClient::new(options).unwrap(), None).await.unwrap_err();
     assert!(error.to_string().contains("volume is mounted"), "{error}");
+}
+
+#[tokio::test]
+async fn rollback_after_a_reboot_is_detected_until_the_position_file_is_deleted() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let get_path = |name: &str| directory.path().join(name);
+    let copy_directory = |source: &str, destination: &str| {
+        let _ = std::fs::remove_dir_all(get_path(destination));
+        let mut command = Command::new("cp");
+        command.arg("-r").args([source, destination].map(get_path));
+        assert!(command.status().unwrap().success());
+    };
+    let start_after_reboot = || {
+        let _ = std::fs::remove_dir_all(get_path("markers"));
+        let mut command =
+            create_node_command(directory.path(), ports.get_base_port(), "log.format = 'json'");
+        Process::spawn(command.stderr(std::fs::File::create(get_path("log")).unwrap()))
+    };
+    let options = create_client_options(ports.get_base_port());
+    let connect_client = async || Client::connect(options.clone()).await.unwrap();
+
+    let mut node = start_after_reboot();
+    initialize_cluster(&AdminClient::new(options.clone()).unwrap(), None).await.unwrap();
+    connect_client().await.put("key", "old").await.unwrap();
+    node.stop(Signal::KILL).await;
+    copy_directory("data", "older-copy");
+    let mut node = start_after_reboot();
+    connect_client().await.put("key", "new").await.unwrap();
+    node.stop(Signal::KILL).await;
+
+    copy_directory("older-copy", "data");
+    let mut node = start_after_reboot();
+    let read_log = || std::fs::read_to_string(get_path("log")).unwrap();
+    common::wait_until("the node has recovered", async || read_log().contains("\"recovered\""))
+        .await;
+    node.stop(Signal::KILL).await;
+    let log = read_log();
+    assert!(log.contains("\"trust\":\"Unusable\""), "{log}");
+
+    let line = log.lines().find(|line| line.contains("position_file")).unwrap();
+    let fields: serde_json::Value = line.parse().unwrap();
+    std::fs::remove_file(fields["position_file"].as_str().unwrap()).unwrap();
+    copy_directory("older-copy", "data");
+    let _node = start_after_reboot();
+    assert_eq!(connect_client().await.get("key").await.unwrap().value.unwrap(), "old");
 }
 
 #[test]

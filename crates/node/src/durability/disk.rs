@@ -1,11 +1,13 @@
 //! The blocking work that the runtime does for a node.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochkv_consensus::RangeId;
 use epochkv_storage::{FileSystem, Log, SnapshotHeader, Snapshots, StorageError};
 
+use super::position_files::PositionRecorder;
 use super::salvage::SalvagedRange;
 use super::trust::LogMarker;
 use super::verification;
@@ -20,9 +22,15 @@ const MIN_PAUSE_BYTES: usize = 64 << 10;
 pub struct Storage<F: FileSystem> {
     pub(super) log: Log<F>,
     pub(super) marker: LogMarker<F>,
+    pub(super) position_recorder: Arc<PositionRecorder<F>>,
 }
 
 impl<F: FileSystem> Storage<F> {
+    /// Returns the recorder whose [`PositionRecorder::update_files`] the runtime must call periodically, on another thread.
+    pub fn get_position_recorder(&self) -> Arc<PositionRecorder<F>> {
+        self.position_recorder.clone()
+    }
+
     /// Makes `batch` durable. After an error the process must stop: what the disk holds is then unknown.
     pub fn persist_batch(&mut self, batch: Batch) -> Result<SyncedBatch, StorageError> {
         self.log.append(batch.log_position.0, &batch.log)?;
@@ -34,6 +42,7 @@ impl<F: FileSystem> Storage<F> {
         if let Some((position, _)) = batch.truncation {
             self.log.truncate_before(position.0);
         }
+        self.position_recorder.record_sync(batch.log_position);
         Ok(SyncedBatch(batch))
     }
 }

@@ -13,6 +13,7 @@ mod file_queue;
 
 mod log_summary;
 mod parallel;
+mod position_files;
 mod recovery;
 mod replay;
 mod salvage;
@@ -25,6 +26,7 @@ pub(crate) use checkpoint::Checkpointer;
 pub(crate) use digests::DigestJobs;
 pub use disk::{SnapshotWorker, Storage};
 
+pub use position_files::{PositionFiles, PositionRecorder};
 pub use recovery::OpenError;
 pub(crate) use recovery::recover_node;
 pub(crate) use replay::RecoveredNode;

@@ -12,7 +12,7 @@ use super::log_summary::LogSummary;
 use super::replay::{RecoveredNode, Replayed, replay_directory};
 use super::salvage::{SalvagedRange, find_snapshot_writer};
 use super::trust::{MarkerComparison, assess_boot};
-use super::{Checkpointer, SetAsideFiles, SnapshotWorker, Storage, TrustAssessor};
+use super::{Checkpointer, PositionFiles, SetAsideFiles, SnapshotWorker, Storage, TrustAssessor};
 use crate::range::SnapshotError;
 use crate::{ClusterVersion, NodeConfig, Time};
 
@@ -67,6 +67,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     boot: BootId,
     data: F,
     marker: (F, &str, &str),
+    position_files: PositionFiles<F>,
     now: Time,
 ) -> Result<(RecoveredNode, Storage<F>, SnapshotWorker<F>), OpenError> {
     let mut summary = LogSummary::read(&data, config.supported_version)?;
@@ -117,7 +118,14 @@ pub(crate) fn recover_node<F: FileSystem>(
     let dropped_frames = DroppedFrameFiles::read(&data, node.context.get_metadata())?;
     // An earlier release leaves no `synced-position`, and its intact segment can look like one that was cut short.
     let is_torn = outline.may_lack_synced_frame() || outline.is_truncated();
-    let marker = assess_boot(&mut node, marker, log_damage.is_some(), is_torn, &dropped_frames)?;
+    let (marker, recorder) = assess_boot(
+        &mut node,
+        marker,
+        log_damage.is_some(),
+        is_torn,
+        &dropped_frames,
+        position_files,
+    )?;
     DroppedFrameFiles::write(&data, node.context.get_metadata())?;
     if let Some(range) = unknown_range {
         // A peer's file would hide this node's votes, as a rollback does.
@@ -147,7 +155,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     node.set_aside_files =
         SetAsideFiles::new(has_set_aside_files, remnants, node.context.get_time_us());
     node.context.restore_directory();
-    Ok((node, Storage { log, marker }, SnapshotWorker { data }))
+    Ok((node, Storage { log, marker, position_recorder: recorder.into() }, SnapshotWorker { data }))
 }
 
 /// Raises a directory of cluster version 1 to the lowest version at which this release runs. An empty one takes its

@@ -15,6 +15,7 @@ use epochkv_storage::{FileSystem, MarkedPosition, Marker, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::dropped_frame_files::DroppedFrameFiles;
+use super::position_files::{PositionFiles, PositionRecorder};
 use super::replay::RecoveredNode;
 use crate::NodeConfig;
 use crate::context::NodeContext;
@@ -60,7 +61,7 @@ fn compute_writer_hashes(config: &NodeConfig, previous_name: &str) -> u64 {
 /// Returns whether a node of a copy of the cluster wrote `marked`, which then says nothing about the `recovered` log.
 ///
 /// A new path or a new address alone is no such sign, because a restored directory can have either.
-fn is_marker_of_copy(marked: MarkedPosition, recovered: MarkedPosition) -> bool {
+pub(super) fn is_marker_of_copy(marked: MarkedPosition, recovered: MarkedPosition) -> bool {
     let difference = marked.writer_hashes ^ recovered.writer_hashes;
     let [has_other_name, has_other_address, has_other_path] =
         [32, 16, 0].map(|shift| (difference >> shift) as u16 != 0);
@@ -143,7 +144,8 @@ pub(super) fn assess_boot<F: FileSystem>(
     is_log_damaged: bool,
     has_invalid_last_frame: bool,
     dropped_frames: &DroppedFrameFiles,
-) -> Result<LogMarker<F>, StorageError> {
+    position_files: PositionFiles<F>,
+) -> Result<(LogMarker<F>, PositionRecorder<F>), StorageError> {
     let (own_id, boot) = (node.context.get_own_id(), node.context.get_boot());
     let MarkerComparison { recovered, marked, has_previous_file } = MarkerComparison::read(
         node.context.get_config(),
@@ -154,6 +156,9 @@ pub(super) fn assess_boot<F: FileSystem>(
     let (trust, event) = match is_log_damaged {
         // The lost batches may have created replicas and held votes of any range.
         true => (DiskTrust::Unusable, "damaged_log_found"),
+        false if position_files.detect_rollback(recovered) => {
+            (DiskTrust::Unusable, "boot_rolled_back")
+        }
         false => judge_log(recovered, marked),
     };
     let marked_position = marked.map(|marked| marked.position);
@@ -210,7 +215,10 @@ pub(super) fn assess_boot<F: FileSystem>(
     }) {
         node.context.count_event("log_frame_dropped");
     }
-    Ok(marker)
+    Ok((
+        marker,
+        PositionRecorder::new(position_files, log_id, recovered, trust == DiskTrust::Unusable),
+    ))
 }
 
 impl Metadata {

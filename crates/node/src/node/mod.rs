@@ -30,7 +30,9 @@ use crate::cluster_choice::ClusterChoice;
 use crate::configuration::ConfigurationClient;
 use crate::context::NodeContext;
 use crate::detection::{FailureDetector, FlushState};
-use crate::durability::{Checkpointer, DigestJobs, RecoveredNode, SetAsideFiles, recover_node};
+use crate::durability::{
+    Checkpointer, DigestJobs, PositionFiles, RecoveredNode, SetAsideFiles, recover_node,
+};
 use crate::execution::{Executor, Parallelism};
 use crate::proposal_streams::DueWork;
 use crate::range::{AdjacentEpochs, RangeTable};
@@ -93,7 +95,21 @@ pub fn open_node<F: FileSystem>(
     marker: (F, &str, &str),
     now: Time,
 ) -> Result<(Node, Storage<F>, SnapshotWorker<F>), OpenError> {
-    let (recovered, storage, worker) = recover_node(config, boot, data, marker, now)?;
+    let position_files = PositionFiles { directories: Vec::new(), name_prefix: String::new() };
+    open_node_with_position_files(config, boot, data, marker, position_files, now)
+}
+
+/// Like [`open_node`], with `position_files` that expose a rollback also after a reboot.
+pub fn open_node_with_position_files<F: FileSystem>(
+    config: NodeConfig,
+    boot: BootId,
+    data: F,
+    marker: (F, &str, &str),
+    position_files: PositionFiles<F>,
+    now: Time,
+) -> Result<(Node, Storage<F>, SnapshotWorker<F>), OpenError> {
+    let (recovered, storage, worker) =
+        recover_node(config, boot, data, marker, position_files, now)?;
     Ok((Node::new(recovered), storage, worker))
 }
 

@@ -1,9 +1,9 @@
-//! Markers that another continuation of the log has written.
+//! Markers that another continuation of the log has written, and the position files that expose a rollback after a reboot.
 
 use epochkv_consensus::BootId;
 use epochkv_control::{ClusterVersion, NodeInfo};
-use epochkv_node::{NodeConfig, Time, open_node};
-use epochkv_storage::MemoryFileSystem;
+use epochkv_node::{NodeConfig, PositionFiles, Time, open_node, open_node_with_position_files};
+use epochkv_storage::{FileSystem, MemoryFileSystem};
 
 use crate::{CREATED_AT_MS, Process, create_node_info, create_put};
 
@@ -86,4 +86,110 @@ fn right_volume_is_not_rejected_after_a_second_reboot_on_an_undetected_copy() {
     write_values(Process::start(20, &older_copy, &marker), 1);
     let rollback_count = Process::start(21, &data, &marker).get_counter("boot_rolled_back");
     assert_eq!(rollback_count, 0, "the right volume is rejected");
+}
+
+/// Starts a node of `cluster_name` without a marker, as after a reboot.
+fn start_named_process(
+    cluster_name: &str,
+    boot: u64,
+    data: &MemoryFileSystem,
+    state: &MemoryFileSystem,
+) -> Process {
+    let config = NodeConfig {
+        cluster_name: cluster_name.into(),
+        info: create_node_info(),
+        seeds: Vec::new(),
+        settings: Default::default(),
+        supported_version: ClusterVersion::LATEST,
+    };
+    let now = Time { monotonic_us: 1, wall_ms: CREATED_AT_MS };
+    let marker = (MemoryFileSystem::new(), "marker", "kernel");
+    let directories = vec![(state.clone(), "state".into())];
+    let files = PositionFiles { directories, name_prefix: "position-".into() };
+    let (node, storage, worker) =
+        open_node_with_position_files(config, BootId(boot), data.clone(), marker, files, now)
+            .unwrap();
+    Process { node, storage, worker, now }
+}
+
+fn start_process(boot: u64, data: &MemoryFileSystem, state: &MemoryFileSystem) -> Process {
+    start_named_process("cluster", boot, data, state)
+}
+
+/// Returns the data directory, the state directory and the process of a new cluster.
+fn create_cluster() -> (MemoryFileSystem, MemoryFileSystem, Process) {
+    let (data, state) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let process = start_process(1, &data, &state).apply_genesis();
+    (data, state, process)
+}
+
+fn write_batches(process: &mut Process) {
+    (0..3).for_each(|number| drop(process.run_step([create_put(number)])));
+}
+
+/// Returns whether a start on a copy of `data` finds a rollback. Otherwise the copy must be unverified.
+fn is_rolled_back(data: &MemoryFileSystem, state: &MemoryFileSystem) -> bool {
+    let process = start_process(99, &data.create_deep_copy(), state);
+    let rollback_count = process.get_counter("boot_rolled_back");
+    assert_eq!(rollback_count + process.get_counter("boot_unverified"), 1);
+    rollback_count == 1
+}
+
+#[test]
+fn copy_from_before_the_last_update_is_rejected_after_a_power_loss() {
+    let (data, state, mut process) = create_cluster();
+    let older_copy = data.create_deep_copy();
+    write_batches(&mut process);
+    process.storage.get_position_recorder().update_files();
+    data.lose_power(1);
+    state.lose_power(1);
+    assert!(is_rolled_back(&older_copy, &state));
+    assert!(!is_rolled_back(&data, &state));
+    assert!(!is_rolled_back(&older_copy, &MemoryFileSystem::new()));
+}
+
+#[test]
+fn copy_from_before_a_reboot_is_rejected_after_the_first_sync() {
+    let (data, state, _) = create_cluster();
+    let older_copy = data.create_deep_copy();
+    let mut process = start_process(2, &data, &state);
+    process.storage.get_position_recorder().update_files();
+    assert!(!is_rolled_back(&older_copy, &state));
+    process.run_step([]);
+    assert!(is_rolled_back(&older_copy, &state));
+    assert!(!is_rolled_back(&data, &state));
+}
+
+#[test]
+fn right_volume_is_not_rejected_after_reboots_on_other_directories() {
+    let (data, state, mut process) = create_cluster();
+    let rejected_copy = data.create_deep_copy();
+    write_batches(&mut process);
+    process.storage.get_position_recorder().update_files();
+    let undetected_copy = data.create_deep_copy();
+    write_batches(&mut process);
+    let other_directories = [rejected_copy, undetected_copy, MemoryFileSystem::new()];
+    for (boot, directory) in (2..60).zip(other_directories.iter().cycle()) {
+        let mut process = start_process(boot, directory, &state);
+        write_batches(&mut process);
+        process.storage.get_position_recorder().update_files();
+        assert!(!is_rolled_back(&data, &state), "boot {boot}");
+    }
+}
+
+#[test]
+fn copy_of_the_cluster_with_another_name_does_not_reject_the_original() {
+    let (data, state, _) = create_cluster();
+    write_batches(&mut start_named_process("copy", 2, &data.create_deep_copy(), &state));
+    assert!(!is_rolled_back(&data, &state));
+}
+
+#[test]
+fn failed_state_directory_does_not_stop_the_node() {
+    let (data, state) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    state.fail_after(Some(0));
+    write_batches(&mut start_process(1, &data, &state).apply_genesis());
+    assert!(!is_rolled_back(&data, &state));
+    state.fail_after(None);
+    assert!(state.list_files().unwrap().is_empty());
 }

@@ -31,6 +31,7 @@ mod responses;
 mod schedule;
 mod stall_expiry;
 mod startup;
+mod state_directories;
 mod status_reads;
 mod submitter;
 mod thread_policy;

@@ -6,7 +6,7 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use epochkv_consensus::BootId;
-use epochkv_node::{Node, SnapshotWorker, Storage};
+use epochkv_node::{Node, PositionRecorder, SnapshotWorker, Storage};
 use epochkv_storage::OsFileSystem;
 use futures::FutureExt;
 use mio::net::TcpListener;
@@ -23,6 +23,7 @@ use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
 use super::peer_sockets::PeerSockets;
 use super::schedule::Schedule;
+use super::state_directories::{create_state_directories, open_position_files};
 use super::thread_policy::ThreadPolicy;
 use super::transport::{Endpoint, Transport, WAKE_TOKEN, check_kernel_limits};
 use super::{FaultInjector, NodeHandle, clock};
@@ -32,6 +33,18 @@ use crate::{ServerError, machine};
 
 /// The interval between two checks that `data_directory` still names the locked directory.
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The interval between two updates of the position files. A rollback to a copy from within it is not exposed by them.
+const POSITION_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Updates the position files a last time when the server stops.
+struct FinalPositionUpdate(Arc<PositionRecorder<OsFileSystem>>);
+
+impl Drop for FinalPositionUpdate {
+    fn drop(&mut self) {
+        self.0.update_files();
+    }
+}
 
 type OpenedNode = (Node, Storage<OsFileSystem>, SnapshotWorker<OsFileSystem>, ClusterRecord);
 
@@ -49,6 +62,7 @@ pub fn start_runtime(
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
     let (jobs, job_receiver) = mpsc::channel();
     let settings = &config.runtime;
+    let position_recorder = storage.get_position_recorder();
     let (log_writer, sync_batches) = LogWriter::new(storage, handle.clone());
     let core = CoreLoop {
         node,
@@ -92,14 +106,26 @@ pub fn start_runtime(
             std::thread::sleep(DIRECTORY_CHECK_INTERVAL);
         }
     })?;
+    let final_update = FinalPositionUpdate(position_recorder.clone());
+    let (_, position_failure) = spawn_thread("position", move || {
+        loop {
+            std::thread::sleep(POSITION_UPDATE_INTERVAL);
+            position_recorder.update_files();
+        }
+    })?;
     let failures = [
         core_failure.boxed(),
         task_failure.boxed(),
         worker_failure.boxed(),
         log_failure.boxed(),
         directory_failure.boxed(),
+        position_failure.boxed(),
     ];
-    Ok((handle, futures::future::select_all(failures).map(|(error, ..)| error)))
+    let failure = futures::future::select_all(failures).map(move |(error, ..)| {
+        drop(final_update);
+        error
+    });
+    Ok((handle, failure))
 }
 
 fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode, ServerError> {
@@ -110,31 +136,31 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
     };
     let markers = OsFileSystem::open_unlocked(&marker_directory)?;
     let data_directory = config.data_directory.canonicalize().map_err(convert_error)?;
-    if marker_directory.canonicalize().map_err(convert_error)?.starts_with(&data_directory) {
+    let canonical_markers = marker_directory.canonicalize().map_err(convert_error)?;
+    if canonical_markers.starts_with(&data_directory) {
         return Err(ServerError::MarkerInsideData(marker_directory));
     }
     let name = machine::get_previous_marker_name(&config.cluster_name, &data_directory);
     let kernel_boot_id = machine::get_kernel_boot_id().map_err(convert_error)?;
     let boot = BootId(rand::random_range(1..=u64::MAX));
     let marker = (markers, name.as_str(), kernel_boot_id.as_str());
-    let (mut node, storage, worker) =
-        epochkv_node::open_node(config.get_node_config(), boot, data, marker, clock::get_time())?;
+    let state_directories = create_state_directories(config, &data_directory);
+    let position_files = open_position_files(config, &canonical_markers, &state_directories);
+    let (mut node, storage, worker) = epochkv_node::open_node_with_position_files(
+        config.get_node_config(),
+        boot,
+        data,
+        marker,
+        position_files,
+        clock::get_time(),
+    )?;
     let has_cluster = node.get_status().cluster_id.is_some();
     let read_record = |directory: &std::path::Path| {
         ClusterRecord::read(directory, config.id, &name, has_cluster).map_err(convert_error)
     };
     let mut record = read_record(&marker_directory)?;
-    // A node with its own `marker_directory` writes to no other place unless its environment names one.
-    if config.marker_directory.is_none() || machine::find_state_home().is_some() {
-        let directories = machine::create_record_directories(&data_directory);
-        if directories.is_empty() {
-            tracing::warn!(
-                "the record of the cluster ID will not survive a reboot; set XDG_STATE_HOME to a writable directory"
-            );
-        }
-        for directory in &directories {
-            record.add_durable_copy(read_record(directory)?);
-        }
+    for directory in &state_directories {
+        record.add_durable_copy(read_record(directory)?);
     }
     node.set_previous_cluster_id(record.get_cluster_id());
     Ok((node, storage, worker, record))
