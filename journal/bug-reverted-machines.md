@@ -56,9 +56,20 @@ In the first and third row `new` is only on A or on disks that are not given, an
 | Further evidence | Verdict |
 |---|---|
 | Peers' records of positions on disk | Only A saw the later position, and it is down or rolled back itself. |
-| A step between the wall clock and the boot clock, or against the peers' clocks | The frozen machine of the second execution has the same step. Distrusting it would make a bare majority wait after any freeze or clock step, which the fault model allows. Not built. |
+| A step between the wall clock and the boot clock, or against the peers' clocks | The frozen machine of the second execution has the same step. Distrusting it would make a bare majority wait after any freeze or clock step, which the fault model allows. Tried and rejected; see below. |
 | A gap between `CLOCK_BOOTTIME` and `CLOCK_MONOTONIC` | It shows a suspension by the guest's own kernel, and neither a pause nor a clock step. A hypervisor's snapshot leaves none, so it covers only the revert to a hibernated machine. The process would have to exit and drop its marker after every suspension, because a boot that votes cannot become unverified. Possible, but not built: no test can suspend a machine. |
 | The VM generation ID, or a counter in a TPM | It would tell the first row's executions apart, on platforms that have one. Linux's `vmgenid` driver has no file with the ID. It sends an event some time after the processes run again, so a vote can precede it. Possible in part, but not built: no test can revert a virtual machine. |
+
+**Failed attempt: the clock step.** A trial build kept the wall clock minus `CLOCK_BOOTTIME` in a file beside the marker. A start that found it changed by over 15 s counted as a reboot.
+Three nodes ran with the clock shim. All were killed, the wall clock stepped forward by 20 s, and two started:
+
+| Directories | Without the rule | With it |
+|---|---|---|
+| One was reverted with its marker | Reads `old` | No answer within 30 s, which is right |
+| All intact | Serves | No answer within 30 s |
+
+The 46 tests of `request_ids` passed with the rule. But the second row is only a clock correction and a restart with one node down, under which the fault model promises service. The rule
+also misses a guest whose clock is corrected after its node starts, or whose node runs in the image. So it was not kept.
 
 The expected failures are `machine_reverted_with_marker.py`, `two_undetected_rollbacks.py` and `salvage_older_copy.py` in `tests/known_issues/tools/`.
 
