@@ -137,32 +137,28 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|
 | A | FA31 | [`salvage` exits with 0 on an older copy of a directory](bug-salvage-older-copy.md) | **Open** | `tools/salvage_older_copy.py` |  |
-| A |  | [A retry of a removed permanent ID executes again](bug-removed-permanent-id-executes.md) | **Open** | None |  |
-| A | FA3 | [After a reboot, a damaged last frame counted as torn](bug-damaged-last-frame.md) | Partly fixed | `every_wrong_bit_in_the_last_frame_is_reported` | After a torn write without that file, a range with only three running members needs a fourth, `declare-lost` or the option |
+| A | FA3 | [After a reboot, a damaged last frame counted as torn](bug-damaged-last-frame.md) | Partly fixed | `only_replica_of_an_earlier_release_serves_once_its_dropped_frame_is_accepted` | After a torn write without that file, a range with only three running members needs a fourth, `declare-lost` or the option |
 | A | FA3 | [Below cluster version 4, a restart forgot a dropped frame](bug-dropped-frame-forgotten.md) | Partly fixed | `restart_keeps_a_dropped_frame_below_cluster_version_4` | Below version 4, a restart withdraws `--accept-dropped-frames` for the replicas that have not switched since |
+| A | FA3 | [A replica with a dropped frame counted among four usable answers](bug-dropped-frame-in-quorum.md) | Partly fixed | `two_replicas_with_dropped_frames_wait_for_the_fifth_at_cluster_version_3` | With such a log, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks`, and conflicting commands can make all five wait |
 | A | FA5 | [A snapshot that the log did not vouch for was trusted](bug-snapshot-of-another-log.md) | Partly fixed | `snapshot_of_another_boot_at_the_position_of_the_checkpoint_is_not_used` | About 11 bytes per file in each checkpoint |
-| A | FA6 | [After an unrecorded move, a node removed the last copy of acknowledged writes](bug-set-aside-deleted-after-move.md) | Partly fixed | `remnant_stays_until_the_directory_has_a_later_route` | See the entry |
 | A | FA8 | [An abandoned move ran after its targets were removed](bug-abandoned-move.md) | Partly fixed | `next_coordinator_does_not_run_an_abandoned_move_to_a_removed_node` | A drain waits for one verification of each range that has abandoned a move to the node, and so for that range's majority |
-| A | FA10 | [Balancing gave up an intact member of a degraded range](bug-balancing-a-degraded-range.md) | Partly fixed | `balancing_waits_while_a_range_has_a_bare_majority` | `cluster add` does not finish while a range that should move has only 3 of 5, or 2 of 3, members |
+| A | FA10 | [Balancing gave up an intact member of a degraded range](bug-balancing-a-degraded-range.md) | Partly fixed | `drain_below_version_4_waits_while_a_range_has_a_bare_majority` | `cluster add`, `drain` and `remove` do not finish while a range that should move has only 3 of 5, or 2 of 3, members |
 | A | FA15, FA16 | [Backups lacked the expired request IDs, and depended on the source's clocks](bug-backup-expired-ids.md) | Partly fixed | `id_that_the_second_release_removed_is_not_cancelled_after_a_restore` | The executable of 0.2.0 cannot be told from that of `9e211bb`, so it is refused in the same cases |
 | A | FA19 | [A pipelined command ran behind a failed one on its key](bug-redis-pipeline-order.md) | Partly fixed | `refusal_behind_an_unanswered_command_drains_the_pipeline_before_its_key_is_released` | An immediate `TRYAGAIN` takes 100 ms, and up to 1 s on a connection that never pauses; the replies behind it wait too |
 | A | FA20, FA37 | [IDs with a lifetime executed again after a removal](bug-removed-ids-without-trace.md) | Partly fixed | `id_that_the_second_release_removed_is_not_cancelled_after_an_upgrade` | A removal switches every range of its prefix once, and `resolve` of an unknown permanent ID there then answers *expired* instead of *cancelled* |
-| A | FA22 | [Slow clocks made a young permanent ID look old](bug-young-id-looked-old.md) | Partly fixed | `correction_of_slow_clocks_does_not_age_an_id_also_after_a_restart` | After a forward jump, removals keep IDs for longer by its size, and after a restart by the node's downtime plus up to a minute |
+| A | FA24, FA31 | [A retry of a removed permanent ID executed again](bug-removed-permanent-id-executes.md) | Partly fixed | `retry_of_a_removed_permanent_id_never_executes_also_after_a_restart_or_a_restore` | 8 bytes per removed ID, and the key plus about 15 bytes per key and block, stay in memory |
 | A | FA26, FC10 | [An import dropped, cut or mixed records, and exited with 0](bug-import-misreads-files.md) | Partly fixed | `record_above_the_header_is_an_error` | The check takes 24 bytes per record instead of 16 |
 | A | FA30 | [An empty data directory passed for a new node](bug-empty-node-identity.md) | Partly fixed | `init_of_nodes_that_started_without_their_volumes_needs_force` | An empty node without a record waits until a seed with data runs |
 | A | FA31 | [A resent write without a request ID applies again](bug-resent-write-without-id.md) | Partly fixed | `dev_refuses_a_counter_update_without_a_request_id` | `INCR` outside `ONCE` on `dev` needs the setting |
 | A | FA31 | [Reverted machines and two rollbacks can lose acknowledged writes](bug-reverted-machines.md) | Partly fixed | `process_resumed_with_a_corrected_clock_is_stopped_by_a_peer_that_knows_a_later_position` | One comparison per frame |
 | A | FA31 | [An ID executed once after its lifetime under slow clocks](bug-slow-clock-executes-expired-id.md) | Partly fixed | `node_with_a_slow_clock_executes_no_id_that_has_expired_by_the_majority` | Such a write takes a further hop |
 | A |  | [A backward step soon after a start deleted live request records](bug-backward-step-deleted-live-records.md) | Partly fixed | `backward_step_after_a_start_frees_no_record_whose_lifetime_has_not_elapsed` | Nodes that started with fast clocks stay full for the lifetime of their IDs, counted from the correction or a later restart |
-| A |  | [An epoch from before a move was closed a second time](bug-closed-epoch-closed-again.md) | Partly fixed | `rebooted_majority_serves_once_the_others_are_declared_lost` | Such members wait for a holder of the later epoch |
 | A |  | [Gossip that had waited made right clocks look slow](bug-delayed-clock-readings.md) | Partly fixed | `node_that_starts_late_executes_no_expired_id` | A peer that returns with a slower clock counts up to 3.5 s later |
-| A |  | [`salvage` took a truncated segment for intact](bug-salvage-truncated-segment.md) | Partly fixed | `salvage_reports_a_segment_that_was_cut_short` | One more sync per new segment, and per 256 KiB or larger frame in a file without prepared zeros, as in a bulk load |
-| A |  | [A start accepted a truncated segment](bug-start-on-truncated-segment.md) | Partly fixed | `start_treats_a_truncated_segment_as_damage` | A cut that removed only unused space also counts as damage |
 | A |  | [A start accepted a cut that also removed the record of the upgrade](bug-truncation-before-upgrade-record.md) | Partly fixed | `start_treats_a_truncated_segment_as_damage_below_cluster_version_4` | A node that reboots for its upgrade after large writes can warn of a dropped frame, and then counts like one that has dropped it |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
-| A | FA3 | [A replica with a dropped frame counted among four usable answers](bug-dropped-frame-in-quorum.md) | Fixed | `two_replicas_with_dropped_frames_wait_for_the_fifth` | With such a log, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks`, and conflicting commands can make all five wait |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
+| A | FA6 | [After an unrecorded move, a node removed the last copy of acknowledged writes](bug-set-aside-deleted-after-move.md) | Fixed | `remnant_stays_until_the_directory_has_a_later_route` | See the entry |
 | A | FA7 | [Without `O_DIRECT`, a restart built on a cached frame whose sync had failed](bug-cached-frame-after-failed-sync.md) | Fixed | `log_does_not_continue_after_a_frame_that_only_the_cache_has` | A start reads the log from the device |
 | A | FA9 | [A rolled-back member waited for a command that the others had collected](bug-fetch-below-collected.md) | Fixed | `rolled_back_member_takes_a_copy_when_the_others_have_collected_what_it_fetches` | One new message |
 | A | FA9 | [A range stalled when the only holder of a move's successor was quarantined](bug-quarantined-holder-after-move.md) | Fixed | `member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_quarantined` | A catch-up may monitor the nodes of one more epoch |
@@ -174,6 +170,7 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | A | FA18 | [In dependency order, a range's backup was a state that never existed](bug-backup-not-one-point.md) | Fixed | `copy_in_dependency_order_is_one_point_of_the_history` | One switch per busy range in dependency order and backup |
 | A | FA20 | [`INCRBY` reported a success that had not happened](bug-incrby-false-success.md) | Fixed | `duplicate_of_an_overflowed_increx_is_no_success_of_incrby` | See the entry |
 | A | FA21, FA25 | [A removal with `--older-than 0s` took IDs from after its cutoff](bug-removal-after-cutoff.md) | Fixed | `removal_keeps_the_ids_from_after_its_cutoff` | `--older-than 0s` no longer selects IDs that are dated in the future |
+| A | FA22 | [Slow clocks made a young permanent ID look old](bug-young-id-looked-old.md) | Fixed | `empty_node_that_restarts_before_it_joins_reports_that_it_lacks_the_earlier_clock_jumps` | After a forward jump, removals keep IDs for longer by its size, and after a restart by the node's downtime plus up to a minute |
 | A | FA23 | [An upgrade from version 1 under slow clocks let deleted IDs execute again](bug-upgrade-under-slow-clocks.md) | Fixed | `upgrade_with_clocks_that_stay_behind_applies_nothing_twice` | A cluster that version 1 had left unable to accept new IDs stays so until the operator sets it |
 | A | FA24, FA36, FC9 | [*Expired* and *cancelled* did not last](bug-final-answers-that-did-not-last.md) | Fixed | `short_lived_id_that_was_answered_as_expired_never_executes_after_a_removal` | Cancelled permanent IDs stay in memory by default |
 | A | FA25 | [The command line and the Python client misreported outcomes](bug-command-line-outcomes.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | One more thread per data command |
@@ -188,30 +185,32 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | A | FA33, FD4 | [A long history of restarts hid a foreign boot](bug-foreign-boot-after-many-restarts.md) | Fixed | `remounted_nodes_with_many_boots_are_unusable_in_the_parts_of_a_split` | A node that restarts over 1,024 times during one unfinished switch, whose closing it has not accepted, is unusable in that range until it is rebuilt |
 | A | FA35 | [One write applied twice when its node's own retry overlapped a removal](bug-node-retry-after-removal.md) | Fixed | `retry_by_a_node_does_not_execute_after_a_removal` | A write in flight during a removal of its own second can end as *unknown*. While a stamp floor is in the future, a forwarded write with a permanent ID takes one more round trip |
 | A |  | [In timestamp order, a range's backup was a state that never existed](bug-backup-in-timestamp-order.md) | Fixed | `three_times_the_capacity_keeps_the_goodput_and_causes_no_recovery` | The copying replica executes no new command of the range until the missing votes have arrived |
+| A |  | [An epoch from before a move was closed a second time](bug-closed-epoch-closed-again.md) | Fixed | `member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_quarantined` | A sealer's first answer with a possible move was final for its epoch, so it kept waiting after the rise to version 4 had excluded the move |
 | A |  | [A second import resumed from the checkpoint of one that still ran](bug-concurrent-imports.md) | Fixed | `running_import_refuses_a_second_one_only_in_the_same_cluster` | None measured |
-| A |  | [A write that a peer had applied could be reported as refused](bug-expired-retry-reported-as-refused.md) | Fixed | `peer_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired` | An expired ID that is forwarded during a switch can take one more retry |
+| A |  | [A write that a peer had applied could be reported as refused](bug-expired-retry-reported-as-refused.md) | Fixed | `caller_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired` | An expired ID that is forwarded during a switch can take one more retry |
 | A |  | [A rerun of an import did not find its checkpoint](bug-import-checkpoint-not-found.md) | Fixed | `import_into_another_cluster_keeps_the_checkpoint_of_an_interrupted_import` | An import that needs the state directory is refused without a writable home directory, until `XDG_STATE_HOME` is set |
 | A |  | [The previous command line still removed cancellations](bug-old-command-line-removed-cancellations.md) | Fixed | `removal_by_the_previous_command_line_is_refused` | A job that removes IDs fails until its executable is upgraded |
 | A |  | [Commands behind a refused `SELECT` overwrote database 0](bug-redis-select-ignored.md) | Fixed | `test_replies_are_equal` | A program that ignored the error and used database 0 must correct its URL |
 | A |  | [A link reset erased the evidence of a rollback](bug-rollback-report-sent-once.md) | Fixed | `report_of_a_rollback_is_repeated_after_a_link_reset` | Up to 1 KB per metadata record |
 | A |  | [`salvage` ignored an uncertain end of a move's target](bug-salvage-successor-log-end.md) | Fixed | `uncertain_end_of_a_move_target_leaves_the_range_incomplete` | After a power loss during a move, `salvage` can need one more directory of the new members |
+| A |  | [`salvage` took a truncated segment for intact](bug-salvage-truncated-segment.md) | Fixed | `salvage_reports_a_segment_that_was_cut_short` | One more sync per new segment, and per 256 KiB or larger frame in a file without prepared zeros, as in a bulk load |
 | A |  | [`salvage` trusted four directories of which two were truncated](bug-salvage-two-truncated-directories.md) | Fixed | `salvage_doubts_four_directories_of_which_two_may_be_truncated` | Intact directories of an earlier release can need one more member after large writes |
 | A |  | [A second start with slow clocks erased a stored correction](bug-second-slow-start-erased-jump.md) | Fixed | `second_start_with_slow_clocks_does_not_age_an_id` | After such starts, removals keep IDs for longer by the size of both corrections |
+| A |  | [A start accepted a truncated segment](bug-start-on-truncated-segment.md) | Fixed | `start_treats_a_truncated_segment_as_damage` | A cut that removed only unused space also counts as damage |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` | A start with a damaged log syncs the directory more often |
 | B | FB6 | [A short forward jump of the clocks filled a node permanently](bug-future-records-filled-node.md) | Partly fixed | `records_from_a_forward_jump_do_not_keep_a_node_full` | In a range that was full, other IDs that expire within 30 s of those records are answered as expired |
-| B | FB6 | [Records of fast clocks with many or long lifetimes, or from a start, kept a cluster full](bug-future-records-other-lifetimes.md) | Partly fixed | `records_with_a_long_lifetime_from_a_forward_jump_do_not_keep_a_node_full` | Each search reads up to 20,000 further records |
+| B | FB6 | [Records of fast clocks with many or long lifetimes, or from a start, kept a cluster full](bug-future-records-other-lifetimes.md) | Partly fixed | `records_from_a_forward_jump_are_freed_when_their_lifetime_has_elapsed` | Each search reads up to 20,000 further records |
 | B | FB7 | [New request IDs were answered as expired](bug-generated-ids-expired.md) | Partly fixed | `id_from_the_slow_clock_of_a_starting_node_is_not_answered_as_expired` | None measured |
 | B | FB8 | [A restart or a rebuild ended the exemption of version 1 request records](bug-record-exemption-lost.md) | Partly fixed | `request_records_of_an_import_stop_no_write_after_a_restart_at_version_2` | Commit `9e211bb` cannot read a directory that this release has raised from version 1 and that has an exemption |
 | B | FB9 | [A second process replaced a running node's entry](bug-duplicate-id-takeover.md) | Partly fixed | `process_replaces_its_entry_only_once_the_listed_address_no_longer_answers` | A new peer address is listed 5 s later |
 | B | FB11 | [A cluster that restarted with new addresses stalled](bug-new-addresses-stall.md) | Partly fixed | `members_of_the_configuration_log_find_each_other_through_a_seed` | None while no address changes |
 | B | FB13 | [Added nodes took no replica from a full node](bug-added-nodes-skip-a-node.md) | Partly fixed | `one_added_node_per_region_takes_replicas_from_every_overloaded_node` | More links after a growth: up to 16 peers instead of 8 in that test |
 | B | FB15 | [Writes to a contended key time out under a strict `leaderless` pin](bug-contended-key-times-out.md) | Partly fixed | `writes_to_one_key_execute_while_a_majority_has_slow_disks` | A write to a contended key waits for the open round and for its own, so it takes up to two slow-path commits |
-| B | FB17 | [Switches and retries sustained an overload](bug-sustained-overload.md) | Partly fixed | `long_history_is_encoded_in_small_parts` | Under overload a real failure is detected up to 8 times later, and a recovery has fewer switches in flight |
+| B | FB17 | [Switches and retries sustained an overload](bug-sustained-overload.md) | Partly fixed | `policy_switches_few_ranges_while_the_nodes_are_overloaded` | Under overload a real failure is detected up to 8 times later, and a recovery has fewer switches in flight |
 | B | FB18 | [Heavy packet loss made running nodes count as failed](bug-packet-loss-fails-nodes.md) | Partly fixed | `link_with_a_light_load_uses_datagrams_while_both_carriers_have_heavy_loss` | A link keeps 4 KiB of small frames, and sends on both carriers while the loss lasts |
 | B | FB21 | [Contending conditional puts kept large writes out](bug-large-write-starvation.md) | Partly fixed | `large_writes_to_a_range_without_a_majority_leave_room_for_other_ranges` | An eighth fewer of those puts can be in flight |
 | B | FB25 | [Idle readers at the connection limit excluded the operator](bug-idle-connections-exclude-admin.md) | Partly fixed | `idle_readers_at_the_limit_do_not_exclude_an_admin` | On a node with tokens, the refusal follows the first request instead of the connect |
-| B | FB26 | [Failover failed behind a tunnel or load balancer, and for a malformed address](bug-failover-behind-proxies.md) | Partly fixed | `returns_to_a_closed_tunnel_before_addresses_that_never_opened` | See the entry |
 | B | FB27 | [Scans and large values never finished on a slow link](bug-slow-client-link.md) | Partly fixed | `read_is_not_hedged_while_its_answer_arrives` | A write of 1 MiB fails over from a silent node after 5 s instead of 1 s |
 | B | FB29 | [A large directory locked out the Rust client and the command line](bug-directory-too-large.md) | Partly fixed | `directory_above_256_mib_is_accepted` | See the entry |
 | B | FB30 | [A member that returned late needed a copy instead of a closing](bug-late-member-needs-copy.md) | Partly fixed | `member_that_returns_late_opens_a_stalled_epoch_from_its_closing` | A range without a majority keeps one closed log in memory |
@@ -220,6 +219,7 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | B | FB32, FB5 | [The marker of another continuation made an intact directory unusable](bug-marker-of-another-continuation.md) | Partly fixed | `copy_of_the_cluster_does_not_reject_the_original` | A node counts as rebooted once after its cluster is renamed |
 | B | FB34 | [`cluster add` admitted a node below the cluster version](bug-add-below-cluster-version.md) | Partly fixed | `survey_counts_no_node_that_is_leaving_or_below_the_cluster_version` | Two surveys per `cluster add` |
 | B |  | [Clients kept a time that the cluster had corrected](bug-client-time-from-isolated-node.md) | Partly fixed | `test_silent_endpoints_leave_time_for_a_write` | Connecting through a node without a majority takes up to a quarter of the timeout longer |
+| B |  | [Slow disks on a majority caused endless switches](bug-slow-majority-switch-loop.md) | Partly fixed | `majority_with_slow_syncs_has_time_to_open_an_epoch` | A stalling member that runs, but never opens an epoch, is replaced up to 6 s later |
 | B |  | [After a downgrade, a rebuilt log counted as damaged](bug-stale-synced-position.md) | Partly fixed | `stale_synced_position_is_ignored_only_with_a_matching_marker` | Such a start reads the log once more |
 | B | FB1 | [Splits kept a second copy of all data on disk](bug-splits-exhaust-disk.md) | Fixed | `checkpoint_after_splits_and_a_damaged_log_need_room_for_only_one_range` | A search sorts its files, and each split costs a checkpoint one more small job |
 | B | FB3 | [A member with a full disk fetched its missing replicas until it exited](bug-full-member-fetches-until-exit.md) | Fixed | `full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected` | A range that needs the answer of a member without room for it stalls until the disk has space |
@@ -232,11 +232,12 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | B | FB16 | [Members disagree about who is distant, and switch without end](bug-distant-member-flaps.md) | Fixed | `member_that_is_near_only_to_a_cut_off_one_stays_unnamed` | A distant member returns 10 to 40 s later |
 | B | FB19 | [A node with a stalled disk answered no request](bug-stalled-disk-no-answer.md) | Fixed | `requests_time_out_during_a_stalled_sync` | A request that a sync delays beyond its timeout now fails |
 | B | FB20 | [A blocked standard error stopped the node](bug-blocked-standard-error.md) | Fixed | `node_with_a_blocked_standard_error_answers_and_ends_at_sigterm` | One more thread per node, and an exit takes 2 s while the log is blocked |
-| B | FB22 | [A large Redis pipeline deadlocked](bug-redis-pipeline-deadlock.md) | Fixed | `client_that_reads_only_after_its_whole_pipeline_gets_every_reply` | A client that stops reading for 2 s at its limit gets errors where it had been slowed down |
+| B | FB22 | [A large Redis pipeline deadlocked](bug-redis-pipeline-deadlock.md) | Fixed | `discarded_command_decides_whether_later_commands_execute` | A client that stops reading for 2 s at its limit gets errors where it had been slowed down |
 | B | FB23 | [A Redis connection kept its largest input buffer](bug-redis-input-buffer.md) | Fixed | `connection_that_stalls_behind_a_large_command_releases_its_input_buffer` | A pipeline of large commands allocates a buffer for each |
 | B | FB23 | [Each replica kept the peak capacity of its queues](bug-replica-queue-capacity.md) | Fixed | `answered_reads_leave_no_allocation` | A burst above 64 entries allocates its queue again |
 | B | FB23, FB24 | [A paused stream lost its connection, or held uncharged memory](bug-paused-stream-frames.md) | Fixed | `repeated_polls_read_nothing_until_other_tasks_have_run` | One more copy of the input that arrives during a pause, and a yield per 64 KiB of input |
 | B | FB25 | [One `SCAN MATCH` blocked a node for seconds](bug-redis-match-blocks-node.md) | Fixed | `scan_with_an_expensive_pattern_ends_its_page_early_and_misses_no_key` | A scan with a long pattern and long keys takes more calls |
+| B | FB26 | [Failover failed behind a tunnel or load balancer, and for a malformed address](bug-failover-behind-proxies.md) | Fixed | `returns_to_a_closed_tunnel_before_addresses_that_never_opened` | See the entry |
 | B | FB28 | [The Rust client panicked with a huge timeout](bug-extreme-client-durations.md) | Fixed | `largest_durations_are_accepted` | See the entry |
 | B | FB28 | [One caller's oversized key failed other callers' writes](bug-oversized-probe.md) | Fixed | `probe_with_an_oversized_key_is_a_valid_request` | See the entry |
 | B | FB28 | [The Python client failed once the main thread had returned](bug-python-worker-thread.md) | Fixed | `test_client_works_after_the_main_thread_has_returned` | See the entry |
@@ -255,15 +256,17 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | B |  | [A member with a full disk never fetched a missing replica, so one reboot stalled the range](bug-full-member-stalls-range.md) | Fixed | `full_member_fetches_its_replica_after_a_reboot_of_a_voter` | The count is conservative |
 | B |  | [A node kept a corrected time for its request IDs](bug-id-time-without-clock-majority.md) | Fixed | `time_from_before_a_step_of_the_own_clock_gives_no_ids_without_a_majority_of_readings` | A node whose clock alone jumps while it hears no majority generates IDs from that clock, until it hears one |
 | B |  | [Records from a forward jump still filled a node in two cases](bug-other-future-records-filled-node.md) | Fixed | `records_with_other_lifetimes_from_a_forward_jump_do_not_keep_a_node_full` | One expired interval per lifetime |
+| B |  | [A new Python client never passed a silent region](bug-python-silent-region.md) | Fixed | `test_new_client_passes_a_region_of_silent_endpoints` | A health check before such a failover |
+| B |  | [A raised failure timeout and a slow disk caused endless switches](bug-raised-timeout-switch-loop.md) | Fixed | `series_of_slow_batches_makes_a_member_slow_despite_a_raised_failure_timeout` | Under a raised timeout, a member that fails just before an epoch opens is replaced up to 6 s later, unless it is suspected first |
 | B |  | [A repaired replica became unusable through the move that removed it](bug-repaired-replica-quarantined-by-move.md) | Fixed | `repaired_replica_stays_a_donor_after_the_move_that_removes_it` | None |
 | B |  | [A slow member postponed its copy because it counted a lost voter](bug-slow-member-counts-lost-voter.md) | Fixed | `slow_member_catches_up_at_once_when_a_voter_is_lost` | A slow node sometimes copies earlier than it must |
 | B |  | [A slow member postponed a catch-up that its range needed](bug-slow-member-stalls-range.md) | Fixed | `slow_member_catches_up_if_a_voter_reboots_or_the_voters_are_partitioned` | A slow node also catches up while a restarted or leaving voter leaves the others short of a majority |
 | B |  | [A split could not be chosen again after one part had a later route](bug-split-closing-refused.md) | Fixed | `split_is_chosen_again_after_one_part_has_a_later_route` | A holder's epoch is weaker evidence against a split than before: only its keys are compared, unless it is a direct successor |
 | B |  | [The repair of a version 1 horizon came too late](bug-version-1-repair-delayed.md) | Fixed | `repair_of_a_version_1_horizon_does_not_wait_for_horizon_interval_ms` | None |
-| C | FC9 | [A removal misses old IDs after `cluster init` under fast clocks](bug-removal-after-future-init.md) | **Open** | `tools/removal_after_future_init.py` |  |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | None |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | None |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
+| C | FC9 | [A removal missed old IDs after `cluster init` under fast clocks](bug-removal-after-future-init.md) | Partly fixed | `removal_by_age_selects_ids_of_a_cluster_that_was_initialized_a_year_ahead` | 4 bytes per permanent or long-lived ID, only in a range whose horizon is ahead |
 | C |  | [A generated ID was answered as expired just after slow clocks were corrected](bug-generated-id-expired-at-correction.md) | Partly fixed | `id_that_was_generated_during_a_correction_of_slow_clocks_is_not_answered_as_expired` | None measured |
 | C | FC1, FD1 | [`cluster status` called a switching cluster stalled](bug-false-stall-in-switch.md) | Fixed | `member_in_a_switch_counts_as_a_voter_only_if_it_is_ready_and_named` | A switch that is blocked although its members answer is reported after 3 s instead of at once |
 | C | FC2 | [Nodes did not report `unverified-disks`](bug-unverified-disks-not-reported.md) | Fixed | `each_rebooted_node_of_a_stalled_range_reports_its_unverified_disk` | None |
@@ -278,14 +281,18 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | C | FC11 | [The default `max_data_bytes` ignored `memory.high`](bug-memory-high-ignored.md) | Fixed | `version_2_limit_of_an_ancestor_applies` | None |
 | C | FC12 | [Pages of the manual contradicted each other](bug-contradictory-pages.md) | Fixed | `nearly_full_disk_refuses_growth_but_not_reads_or_deletes` | None |
 | C |  | [`can-stop` permitted stopping the target of a move](bug-can-stop-ignored-move-target.md) | Fixed | `target_of_a_move_cannot_stop_together_with_a_member` | With three replicas, one member and the target that replaces it cannot stop together |
+| C |  | [`dev` was silent for 60 s while a range waited for the operator](bug-dev-waits-silently.md) | Fixed | `dev_names_the_command_that_a_resumed_cluster_waits_for` | One status call per node every 200 ms while a resumed cluster starts |
+| C |  | [A verification waited for one paced snapshot per range](bug-digests-behind-snapshots.md) | Fixed | `round_starts_all_waiting_states_once_the_previous_round_has_ended` | A checkpoint waits for a whole round, as at `2370959` |
 | C |  | [A past `fast_clocks_from_s` used up the repair of a range](bug-past-time-used-up-repair.md) | Fixed | `past_time_of_fast_clocks_does_not_prevent_a_later_repair` | See the entry |
 | C |  | [Python's writes were refused after a clock correction](bug-python-cached-future-time.md) | Fixed | `test_reading_from_before_a_clock_correction_fails_no_write` | See the entry |
 | C |  | [`salvage` exited with 1 although it had written no backup](bug-salvage-status-without-backup.md) | Fixed | See the entry | None |
 | C |  | [The second sync halved the limits for a slow disk](bug-second-sync-halved-slow-disk-limits.md) | Fixed | See the entry | A slow disk delays its node's votes by up to 500 ms before its ranges stop waiting for it |
+| C |  | [The status and scrapes failed on slow disks while writes succeeded](bug-status-failed-on-slow-disks.md) | Fixed | `status_waits_for_a_fast_sync_and_not_for_a_slow_one` | On a slow disk, a status can show a state that a crash then undoes |
+| C |  | [The status said "refuses writes" for a full node that had no key range](bug-status-of-full-node-without-ranges.md) | Fixed | `full_node_blocks_the_writes_of_only_its_own_ranges` | None |
 | C |  | [A table's output error was ignored](bug-table-output-error.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | None |
 | C |  | [A request's timeout started again when a stalled sync ended](bug-timeout-restarts-after-stall.md) | Fixed | `requests_from_a_stall_expire_after_its_end_and_later_ones_do_not` | Such a write is unknown also if the node could have refused it |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and three of this release remain to tighten or replace | Partly fixed | See the entry |  |
-| D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Partly fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
+| D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
 | D | FD3 | [A slow worker could not finish the verification of many ranges](bug-digest-job-per-range.md) | Fixed | `slow_worker_hashes_many_ranges_between_two_verifications` | None is known |
 | D | FD4 | [The audit missed a commit below a majority](bug-audit-misses-a-small-quorum.md) | Fixed | See the entry | 11 s of a run of 435 s, on a debug build and an overloaded machine |
