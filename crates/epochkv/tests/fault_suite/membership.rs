@@ -3,6 +3,7 @@
 use std::process::Stdio;
 
 use epochkv_consensus::NodeId;
+use epochkv_control::{NodeState, OperatorCommand};
 use futures::future::join_all;
 
 use crate::common;
@@ -118,7 +119,9 @@ async fn rebooted_majority_serves_once_the_others_are_declared_lost(protocol: Pr
     }
     cluster.start_nodes(&[rebooted]).await.unwrap();
     // The configuration log keeps a trusted majority. Without a spare node, it plans no move of the key range.
-    assert!(run_cluster_command(&cluster, "drain", NodeId(1)).await);
+    // A draining node is no spare, and its drain need not finish.
+    let drain = OperatorCommand::SetNodeState { node: NodeId(1), state: NodeState::Draining };
+    cluster.admin.configure(&drain).await.unwrap();
     check_no_answers(&cluster, &load, survivors).await;
 
     for &node in lost {
