@@ -61,7 +61,7 @@ Independent tests of the fixes, by models, found these:
 |---|---|
 | Release the key when the error is written and the socket is empty | A client's pipeline arrives in pieces, and a quick resend would be refused |
 | Close the connection after an error | redis-py and ioredis then send the whole pipeline again |
-| Run a read whose key's resolution a full replica refuses | The client would take the old value as proof that its write never executes. The key stays refused on that connection for up to 4 minutes. |
+| Run a read whose key's resolution a full replica refuses | The client would take the old value as proof that its write never executes. The key stays refused on that connection for up to 4 minutes; the expected failure is `key_is_readable_after_an_unknown_write_while_a_replica_is_exhausted`. |
 | Refuse the key for a fixed time | A resent pipeline can straddle the end of that time, and is then reordered in the same way |
 | Refuse the key until the failed command is sent again | A client that gives up on the command could never use the key on a pooled connection |
 

@@ -177,6 +177,30 @@ fn generated_id_of_an_unknown_write_is_resolved_before_the_next_command() {
     assert_eq!(deliver_response(&mut pipeline, 2, APPLIED), "+OK\r\n");
 }
 
+/// A known issue: a replica that has exhausted its memory or disk refuses `Resolve`, although it serves reads.
+/// The responses model that node. A fix must make it accept `Resolve`, because an earlier read is no proof of the outcome.
+#[test]
+#[should_panic(expected = "the key stays refused")]
+fn key_is_readable_after_an_unknown_write_while_a_replica_is_exhausted() {
+    let mut pipeline = create_pipeline("set:a");
+    take_tags(&mut pipeline);
+    deliver_response(&mut pipeline, 0, Response::Unknown);
+    let mut replies = String::new();
+    for _ in 0..3 {
+        pipeline.release_failures();
+        let task = Task::Read { key: "a".into(), command: ReadCommand::Get };
+        pipeline.push_task(task, Version::Resp2);
+        while let Some((tag, request)) = pipeline.take_requests(0).pop() {
+            let response = match request {
+                Request::Write(_) => Response::Refused(Refusal::Full("exhausted".into())),
+                _ => create_read_response("a"),
+            };
+            replies = deliver_response(&mut pipeline, tag, response);
+        }
+    }
+    assert_eq!(replies, "$1\r\na\r\n", "the key stays refused");
+}
+
 #[test]
 fn command_is_refused_after_a_slow_resolution_and_its_repetition_runs() {
     let mut pipeline = create_pipeline("set:a");
