@@ -44,3 +44,17 @@ not fetch even an empty delta after a restart. No format changes, so all of this
 A node with less free space than its log plus 32 MiB fetches large images only after the start's checkpoint. With many replicas and little space, deltas below 64 KiB wait too.
 
 **Remaining.** Sizes are those of the encoded parts, without the file system's rounding of each new file to a block. Each start with stale replicas renews the shares, from the space that is left.
+
+## Probes drew 35 MB/s
+
+An independent test of those fixes, by a model, found it. A member that lacked 16 ranges of 12.5 MiB, 220 ms from its donors, made an idle cluster send 31 to 37 MB/s for as long as it waited.
+
+**Cause.** A probe counted only as the size that it had measured. With little free space it ends at its first part, but the donor sends at `transfer_bytes_per_s` until `Unfollow` arrives.
+
+**Fix.** Each part that arrives after its stream has ended delays the node's next probe. The same cluster sends 3.8 MB/s (36.6 before).
+A fixed charge of a whole window of 8 MiB was rejected, because 2,000 small deltas would then take over an hour per pass.
+
+**Tests.** `probe_rate_includes_the_parts_that_arrive_after_a_probe_has_ended` fails without the fix (261 discarded parts of 1 MB; 112 with it).
+`probes_reach_the_last_of_many_ranges_with_waiting_requests` passes either way, and checks that the lower rate starves no range.
+
+**Cost.** Far from its donors, a node probes a large image only about every 2 s, so with many waiting ranges it notices deletes later.

@@ -6,7 +6,7 @@ use epochkv_consensus::{DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
 use super::catch_up::CatchUp;
-use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent};
+use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent, compute_part_bytes};
 use super::move_budget::MoveBudget;
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
@@ -161,8 +161,12 @@ impl CatchUps {
         context: &mut NodeContext,
     ) -> Option<StreamEvent> {
         let current = (donor, stream_id, self.get_reset_count(donor));
-        let stream = (self.by_range.get_mut(&id)?.stream.as_mut())
-            .filter(|stream| (stream.donor, stream.id, stream.reset_count) == current)?;
+        let stream = (self.by_range.get_mut(&id).and_then(|catch_up| catch_up.stream.as_mut()))
+            .filter(|stream| (stream.donor, stream.id, stream.reset_count) == current);
+        let Some(stream) = stream else {
+            self.charge_discarded_item(id, &item, context);
+            return None;
+        };
         let now_us = context.get_time_us();
         match stream.apply_item(id, item, ranges, context) {
             Ok(event) => {
@@ -201,6 +205,17 @@ impl CatchUps {
     /// Ends the streams from `donor`, whose link was reset. Each is requested again after its next check.
     pub fn record_link_reset(&mut self, donor: NodeId) {
         *self.reset_counts.entry(donor).or_default() += 1;
+    }
+
+    /// Delays the next probe by the size of `item`, whose stream has ended. A donor sends until `Unfollow` arrives, which
+    /// can be many times the size that the probe has measured.
+    fn charge_discarded_item(&mut self, id: RangeId, item: &StreamItem, context: &mut NodeContext) {
+        if let StreamItem::Snapshot(part) = item
+            && context.lacks_disk_space(id)
+        {
+            context.count_event("image_part_discarded");
+            self.next_probe_us += compute_part_bytes(part) / PROBE_BYTES_PER_US;
+        }
     }
 
     fn get_reset_count(&self, donor: NodeId) -> u64 {

@@ -266,7 +266,7 @@ impl IncomingStream {
     }
 }
 
-fn compute_part_bytes(part: &SnapshotPart) -> u64 {
+pub(super) fn compute_part_bytes(part: &SnapshotPart) -> u64 {
     postcard::experimental::serialized_size(part).expect("every field has a postcard encoding")
         as u64
 }

@@ -32,6 +32,10 @@ fn count_space_waits(report: &RunReport) -> u64 {
 
 /// Runs `script`, in which the disk of node 3 is full from `full_from_ms` on.
 fn run_with_full_disk(full_from_ms: u64, script: &[Script], max_log_bytes: u64) -> RunReport {
+    run_passing_scenario(create_full_disk_scenario(full_from_ms, script, max_log_bytes))
+}
+
+fn create_full_disk_scenario(full_from_ms: u64, script: &[Script], max_log_bytes: u64) -> Scenario {
     let script = [
         create_script(full_from_ms, Action::ReportDiskFull(NodeId(3), true)),
         script.concat(),
@@ -45,7 +49,7 @@ fn run_with_full_disk(full_from_ms: u64, script: &[Script], max_log_bytes: u64) 
         ..create_idle_scenario(PinnedProtocol::Dependency, &script)
     };
     scenario.settings.max_log_bytes = max_log_bytes;
-    run_passing_scenario(scenario)
+    scenario
 }
 
 #[test]
@@ -112,14 +116,15 @@ fn restarted_member_reserves_snapshot_space_for_its_log() {
     assert_last_read_is_fast(&report);
 }
 
+fn send_delete((time_ms, key): (u64, &'static str)) -> Script {
+    let operation = Operation::Delete { condition: Condition::Always };
+    let request_id = format!("delete-{time_ms}").into();
+    let command = Command { key: key.into(), request_id, operation };
+    create_script(time_ms, Action::Send(NodeId(1), Request::Write(command)))
+}
+
 #[test]
 fn full_member_fetches_a_rejected_delta_after_deletes_have_shrunk_it() {
-    let send_delete = |(time_ms, key): (u64, &'static str)| {
-        let operation = Operation::Delete { condition: Condition::Always };
-        let request_id = format!("delete-{time_ms}").into();
-        let command = Command { key: key.into(), request_id, operation };
-        create_script(time_ms, Action::Send(NodeId(1), Request::Write(command)))
-    };
     let script = [
         create_script(1_000, Action::ReportFreeDiskSpace(NodeId(3), 50 << 20)),
         make_member_stale(2_000, 1_000_000),
@@ -130,6 +135,77 @@ fn full_member_fetches_a_rejected_delta_after_deletes_have_shrunk_it() {
     let report = run_with_full_disk(1_000, &script, 4 << 20);
     assert!(count_space_waits(&report) > 0);
     assert_last_read_is_fast(&report);
+}
+
+/// Runs `script`. Node 3 has round trips of 220 ms and no free space. From 10 s on it lacks 4 values of 1 MB in each of 12
+/// ranges.
+fn run_with_large_deltas(script: &[Script]) -> RunReport {
+    let keys =
+        KEYS.iter().flat_map(|key| (0..4).map(move |index| &*format!("{key}{index}").leak()));
+    let puts = (5_000..).step_by(100).zip(keys);
+    let script = [
+        split_at_keys(),
+        create_script(1_000, Action::ReportFreeDiskSpace(NodeId(3), 0)),
+        make_member_stale(2_000, 1),
+        puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, 1_000_000)).collect(),
+        script.concat(),
+    ];
+    let mut scenario = create_full_disk_scenario(1_000, &script, 512 << 20);
+    for region in 0..2 {
+        (scenario.delays_us[region][2], scenario.delays_us[2][region]) = (110_000, 110_000);
+    }
+    run_passing_scenario(scenario)
+}
+
+/// A probe ends at the first value, and the donor has sent the other three by then.
+#[test]
+fn probe_rate_includes_the_parts_that_arrive_after_a_probe_has_ended() {
+    let report = run_with_large_deltas(&[]);
+    let part_count = report.load_counters.get_count("image_part_discarded");
+    // The first attempt of each range discards 3 parts, and the probes have 20 s at 4 MB/s.
+    assert!((1..=12 * 3 + 80).contains(&part_count), "part_count {part_count}");
+}
+
+/// All 12 ranges have waiting requests, and only the delta of the last one has shrunk.
+#[test]
+fn probes_reach_the_last_of_many_ranges_with_waiting_requests() {
+    let send_read = |(time_ms, key): (u64, &&'static str)| {
+        create_script(time_ms, Action::Send(NodeId(1), Request::Get((*key).into())))
+    };
+    let script = [
+        (13_000..).zip(["x0", "x1", "x2", "x3"]).flat_map(send_delete).collect(),
+        create_script(13_500, Action::Stop(NodeId(2), 16_400_000)),
+        (13_600..27_000).step_by(100).zip(KEYS.iter().cycle()).flat_map(send_read).collect(),
+        send_read((27_000, &"x")),
+    ];
+    assert_last_read_is_fast(&run_with_large_deltas(&script));
+}
+
+/// Node 3 of 1,000 ranges is cut off while no client writes, and node 2 stops after its return.
+fn read_after_empty_deltas(free_bytes: u64) {
+    let keys = (0..1_000).map(|index| format!("r{index:03}").into()).collect();
+    let script = [
+        send_command(100, 1, ConfigCommand::Split { keys, reason: "test".into() }),
+        create_script(1_000, Action::ReportFreeDiskSpace(NodeId(3), free_bytes)),
+        cut_links(6_000, &[3], &[1, 2], 8_000),
+        cut_links(6_000, &[1, 2], &[3], 8_000),
+        create_script(9_000, Action::Send(NodeId(1), Request::Get("x".into()))),
+        create_script(25_000, Action::Stop(NodeId(2), 4_900_000)),
+        create_script(26_000, Action::Send(NodeId(1), Request::Get("x".into()))),
+    ];
+    assert_last_read_is_fast(&run_with_full_disk(1_000, &script, 4 << 20));
+}
+
+#[test]
+fn full_member_fetches_empty_deltas_that_are_within_its_shares() {
+    read_after_empty_deltas(20 << 20);
+}
+
+/// A known issue: a replica's share of the free space is smaller than the header of an image.
+#[test]
+#[should_panic(expected = "Liveness at latency_us")]
+fn full_member_fetches_empty_deltas_with_500_free_bytes_per_replica() {
+    read_after_empty_deltas(500_000);
 }
 
 #[track_caller]
