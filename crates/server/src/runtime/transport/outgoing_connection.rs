@@ -225,7 +225,10 @@ impl OutgoingConnection {
             let counts = injected_counts.flatten().unwrap_or(stream_counts);
             let has_queue =
                 self.datagram_sender.as_ref().is_some_and(|sender| sender.has_datagram_queue());
-            self.stream_loss.record_sample(counts, has_queue, now_us);
+            match (self.channel, self.session) {
+                (Channel::Bulk, None) => self.stream_loss.record_transfer_sample(counts, now_us),
+                _ => self.stream_loss.record_sample(counts, has_queue, now_us),
+            }
             if let Some(sender) = &mut self.datagram_sender {
                 counters.add_packets(self.node, sender.take_packet_counts());
                 sender.set_stream_loss(self.stream_loss);

@@ -11,6 +11,8 @@ const HOLD_DURATION_US: u64 = 30_000_000;
 /// The loss is persistent from this many heavy samples with new segments in one hold. An outage gives fewer, because it
 /// soon stops the new segments.
 const PERSISTENT_SAMPLE_COUNT: u32 = 4;
+/// The delivered segments per sample, about 145 kB/s at an MTU of 1,500, from which TCP carries a state transfer despite its loss.
+const MIN_TRANSFER_SEGMENT_COUNT: u64 = 100;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StreamLoss {
@@ -41,6 +43,17 @@ impl StreamLoss {
                 true => self.independent_sample_count + u32::from(delivers_under_loss),
                 false => 0,
             };
+        }
+    }
+
+    /// Records a sample of a state transfer that uses only TCP. A transfer takes the whole rate of its path, so a rate
+    /// policer drops many of its segments. Datagrams would be no faster there, so a sample with a high rate clears a loss that
+    /// is not persistent yet.
+    pub fn record_transfer_sample(&mut self, counts: PacketCounts, now_us: u64) {
+        let has_high_rate = counts.sent_count >= counts.lost_count + MIN_TRANSFER_SEGMENT_COUNT;
+        match has_high_rate && !self.is_persistent(now_us) {
+            true => *self = Self::default(),
+            false => self.record_sample(counts, false, now_us),
         }
     }
 
@@ -78,6 +91,18 @@ mod tests {
                 );
             }
             assert_eq!((loss.is_heavy(8_000_000), loss.is_persistent(8_000_000)), (true, expected));
+        }
+    }
+
+    #[test]
+    fn loss_of_a_state_transfer_is_persistent_only_at_a_low_rate() {
+        for (sent_count, lost_count, expected) in [(850, 150, false), (90, 20, true)] {
+            let mut loss = StreamLoss::default();
+            for time_s in 1..8 {
+                let counts = PacketCounts { sent_count, lost_count };
+                loss.record_transfer_sample(counts, time_s * 1_000_000);
+            }
+            assert_eq!(loss.is_persistent(8_000_000), expected, "sent_count {sent_count}");
         }
     }
 
