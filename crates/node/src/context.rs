@@ -43,6 +43,7 @@ pub(crate) struct NodeContext {
     capacity: Capacity,
     is_leaving: bool,
     is_slow: bool,
+    is_stalling: bool,
     counters: BTreeMap<&'static str, u64>,
 }
 
@@ -147,6 +148,14 @@ impl NodeContext {
         self.is_slow
     }
 
+    /// Returns whether `node`, which may be this one, has recently reported stalls or slow syncs.
+    pub fn is_stalling(&self, node: NodeId) -> bool {
+        match self.links.find_peer(node) {
+            _ if node == self.get_own_id() => self.is_stalling,
+            peer => peer.is_some_and(|peer| peer.get_assessment().is_stalling),
+        }
+    }
+
     pub fn get_counters(&self) -> &BTreeMap<&'static str, u64> {
         &self.counters
     }
@@ -242,6 +251,7 @@ impl NodeContext {
             capacity: Capacity::default(),
             is_leaving: false,
             is_slow: false,
+            is_stalling: false,
             counters: BTreeMap::new(),
         }
     }
@@ -256,6 +266,10 @@ impl NodeContext {
 
     pub fn set_slow(&mut self, is_slow: bool) {
         self.is_slow = is_slow;
+    }
+
+    pub fn set_stalling(&mut self, is_stalling: bool) {
+        self.is_stalling = is_stalling;
     }
 
     pub fn begin_leaving(&mut self) {

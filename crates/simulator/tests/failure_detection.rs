@@ -417,6 +417,24 @@ fn majority_with_slow_syncs_has_time_to_open_an_epoch() {
 }
 
 #[test]
+fn ballot_of_a_majority_with_slow_syncs_is_not_taken_over() {
+    let mut trial = Trial { writers: vec![9], ..Trial::new(&[], 30_000) };
+    for offset_ms in (0..30_000).step_by(20) {
+        for node in [6, 7, 8] {
+            trial.add_action(offset_ms, Action::Fault(NodeId(node), NodeFault::DiskStall, 950_000));
+        }
+    }
+    for node in [6, 7, 8] {
+        trial.delay_links(0, node, &MEMBERS, 1);
+    }
+    trial.add_action(4_000, Action::SendOnce(NodeId(1), Request::Configure(ConfigCommand::Verify)));
+    let outcome = trial.run_trial();
+    outcome.assert_cost(u64::MAX, 1, 5, "slow ballot");
+    let counters = &outcome.0.load_counters;
+    assert_eq!(["switch_takeover", "switch_recovery"].map(|name| counters.get_count(name)), [0, 0]);
+}
+
+#[test]
 fn command_is_not_stuck_before_its_silent_proposer_could_be_suspected() {
     let mut trial = Trial { failure_timeout_ms: Some(40_000), ..Trial::new(&[8], 14_000) };
     trial.cut_links(&[8], &MEMBERS, 12_000);

@@ -300,6 +300,7 @@ impl FailureDetector {
         let is_slow = self.stall_meter.is_slow(context.get_time_us());
         let has_changed = context.is_slow() != is_slow;
         context.set_slow(is_slow);
+        context.set_stalling(self.stall_meter.is_stalling());
         if has_changed && is_slow {
             context.count_event("node_slow");
             tracing::warn!(

@@ -41,6 +41,10 @@ impl StallMeter {
         now_us < self.slow_until_us
     }
 
+    pub fn is_stalling(&self) -> bool {
+        self.excess_us >= NOTICE_EXCESS_US
+    }
+
     /// Records `elapsed_us` between two flushes, in which the node did not run for `stall_us`.
     pub fn record_interval(&mut self, elapsed_us: u64, stall_us: u64, has_slow_sync: bool) {
         let stall_us = match stall_us {
@@ -73,7 +77,7 @@ impl StallMeter {
 
     /// Returns the notice for the peers, if one is due.
     pub fn take_notice(&mut self, now_us: u64) -> Option<StallNotice> {
-        let is_needed = self.excess_us >= NOTICE_EXCESS_US || self.is_slow(now_us);
+        let is_needed = self.is_stalling() || self.is_slow(now_us);
         (is_needed && now_us >= self.next_notice_us).then(|| {
             self.next_notice_us = now_us + NOTICE_INTERVAL_US;
             let stalled_until_us = now_us + self.excess_us * 100 / TOLERATED_PERCENT;

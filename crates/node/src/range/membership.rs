@@ -123,6 +123,7 @@ impl RangeData {
     ///
     /// A member's `Opened` waits for up to two log batches. So one that reports slow syncs gets more time, as does each
     /// under a raised `failure_timeout_ms`. Otherwise each successor would name it again, and be replaced for it again.
+    /// Slow syncs of this node delay the closing that it sends, and so the `Opened` of every member.
     pub(super) fn get_opening_members(&self, context: &NodeContext) -> MemberSet {
         let grace_us = context.backoff.scale_failure_timeout(OPENING_GRACE_US);
         let age_us = context.get_time_us().saturating_sub(self.supervision.opened_at_us);
@@ -134,8 +135,9 @@ impl RangeData {
         }
         let is_tolerated = context.get_settings().normalize_stall_us(age_us) < grace_us;
         let may_be_syncing = |&index: &MemberIndex| {
-            let peer = context.links.find_peer(self.nodes[usize::from(index)]);
-            is_tolerated || peer.is_some_and(|peer| peer.get_assessment().is_stalling)
+            is_tolerated
+                || context.is_stalling(self.nodes[usize::from(index)])
+                || context.is_stalling(context.get_own_id())
         };
         let awaited = self.named_members.subtract(self.supervision.opened_or_reset);
         awaited.iter().filter(may_be_syncing).collect()

@@ -24,6 +24,9 @@ const IMPAIRED_RANK: u64 = 12;
 const RANK_RESOLUTION_US: u32 = 20_000;
 /// The time without a switch message after which the first rank starts a new ballot.
 const SWITCH_TIMEOUT_US: u64 = 1_200_000;
+/// The addition to that if each majority has a stalling member. A request and its answer each wait for up to two log
+/// batches, of two syncs of up to 1 s.
+const SLOW_MAJORITY_DELAY_US: u64 = 7_000_000;
 /// The wait before a change that only frees memory or restores redundancy, in case it reverts.
 const DEBOUNCE_DELAY_US: u64 = 1_500_000;
 /// How long an epoch waits for its other members after a majority has returned. They usually return together,
@@ -98,6 +101,8 @@ impl Supervision {
 /// A reason for a recovery.
 struct RecoveryTrigger {
     delay_us: u64,
+    /// The further wait for slow syncs, which neither overload nor failed attempts lengthen.
+    sync_delay_us: u64,
     reason: String,
     /// Every member works, so the switch can be a cutover.
     allows_cutover: bool,
@@ -107,7 +112,7 @@ struct RecoveryTrigger {
 
 impl RecoveryTrigger {
     fn new(delay_us: u64, reason: String) -> Self {
-        Self { delay_us, reason, allows_cutover: false, is_local: false }
+        Self { delay_us, sync_delay_us: 0, reason, allows_cutover: false, is_local: false }
     }
 }
 
@@ -244,7 +249,8 @@ impl Range {
         let min_delay_us = if supervision.is_superseded { SUPERSEDED_DELAY_US } else { 0 };
         let delay_us = (trigger.delay_us.max(min_delay_us) + RANK_DELAY_US * rank)
             << supervision.attempt_count.min(2);
-        if context.get_time_us() < since_us + context.backoff.scale_duration(delay_us) {
+        let due_at_us = since_us + context.backoff.scale_duration(delay_us) + trigger.sync_delay_us;
+        if context.get_time_us() < due_at_us {
             return;
         }
         let is_takeover = self.replica.is_switching();
@@ -361,6 +367,7 @@ impl Range {
             let reason = self.describe_event(returned, "caught up");
             return Some(RecoveryTrigger {
                 delay_us: DEBOUNCE_DELAY_US / 3,
+                sync_delay_us: 0,
                 reason,
                 allows_cutover: true,
                 is_local: false,
@@ -372,6 +379,7 @@ impl Range {
     fn find_copy_trigger(&self) -> Option<RecoveryTrigger> {
         (!self.data.supervision.copies.awaiting_closing.is_empty()).then(|| RecoveryTrigger {
             delay_us: 0,
+            sync_delay_us: 0,
             reason: "a backup needs one point of the history".into(),
             allows_cutover: true,
             is_local: true,
@@ -397,7 +405,19 @@ impl Range {
             && !is_anticipated
             && !self.must_abandon_cutover(failed, context)
             && !self.replica.is_expected_to_seal();
-        RecoveryTrigger::new(if can_wait { SWITCH_TIMEOUT_US } else { 0 }, reason)
+        let awaits_syncs = can_wait && self.needs_stalling_member(context);
+        RecoveryTrigger {
+            sync_delay_us: if awaits_syncs { SLOW_MAJORITY_DELAY_US } else { 0 },
+            ..RecoveryTrigger::new(if can_wait { SWITCH_TIMEOUT_US } else { 0 }, reason)
+        }
+    }
+
+    /// Returns whether so many members stall that the others are no majority. A new ballot would then be no faster.
+    fn needs_stalling_member(&self, context: &NodeContext) -> bool {
+        let nodes = &self.data.nodes;
+        let is_stalling =
+            |&&node: &&_| context.is_stalling(node) && !context.links.is_suspected(node);
+        nodes.len() - nodes.iter().filter(is_stalling).count() < self.get_epoch().get_quorum_size()
     }
 
     fn describe_failure(&self, failed: MemberSet) -> String {
