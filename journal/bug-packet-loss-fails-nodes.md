@@ -63,3 +63,17 @@ counted only loss on TCP alone as independent, took at most 14.0 and 12.3 s in 1
 `state_transfer_moves_to_datagrams_under_persistent_loss` and `queue_that_begins_during_persistent_loss_causes_no_fallback` were added later, and not run without the fix.
 
 That script now drops 50% of the packets. At 30% it showed no false failure in two runs, at 40% four in one run, and at 50% it showed 37 in one run, with fallbacks for congestion.
+
+## A rate policer
+
+An independent test of that fix, by a model, found a regression: a state transfer through a policer of 1 MB/s had 115 MB dropped for 25 MB of data, against 5 MB in the previous release.
+
+**Cause.** TCP's overshoot at a policer exceeds 8%, so the loss counted as persistent although TCP carried the full rate. A policer has no queue, so the datagrams' rate never fell.
+
+**Fix.** While a state transfer uses only TCP, a sample with 100 or more delivered segments, about 145 kB/s, clears its loss. The reproduction then had 4 MB dropped.
+`loss_of_a_state_transfer_is_persistent_only_at_a_low_rate` fails without that limit.
+
+**Cost.** Under random loss a transfer can move to datagrams later. At 20% loss, 25 MB took 18 and 20 s, against 7 and 13 s before the fix, on a busy machine and at different times.
+
+**Left open.** A slower policer looks like random loss. At 250 kB/s, one run of three still had 247 MB dropped for 8 MB of data, and the others 2 MB. With a limit of 140 segments, which was tried first, the one complete run flooded it.
+`transfer_floods_slow_policer.py` shows the flood at 100 kB/s. Limiting the datagrams to a multiple of their acknowledged rate would remove the cause, and was not attempted.
