@@ -29,3 +29,8 @@ A `/dev/stdin.progress` that an earlier release wrote as root is no longer read.
 **Limits.** Two users or machines exclude each other only through the input file, so only if its file system has locks and the first has saved `FILE.progress`.
 
 **Cost.** None measured.
+
+## Bind mounts
+
+A further independent test, by a model, reached one directory through two mounts. The paths differ, so a stale checkpoint was not superseded, and its import resumed with wrong values. A checkpoint now also has a hash
+of the file name and of the directory's device, inode and creation time. The test is `import_supersedes_a_checkpoint_of_its_directory_at_another_mount_point`.

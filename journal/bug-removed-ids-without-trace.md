@@ -62,3 +62,8 @@ execution used the lowercase one. Both now use the ID's slot. The test is `long_
 
 **Before the rise.** An independent review, by a model, pointed out that the refusal needs no cluster version. Upgraded nodes now make it before the rise too, at the cost of those IDs until the upgrade is finished. The test is
 `id_that_the_second_release_removed_is_not_cancelled_before_the_rise` in `upgrade/stored_data.rs`.
+
+## While an earlier release runs
+
+An independent test, by a model, showed that a client retries an upgraded node's refusal at a node of the earlier release, which executes the removed ID again. A final refusal would not end that, because a client
+can also try that node first, and its code cannot change. This case has no expected failure. Through Redis, the refusal has the text of a missing majority.

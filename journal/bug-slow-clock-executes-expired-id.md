@@ -46,3 +46,8 @@ An independent test of that fix, by a model, found that one fast clock of two re
 The retained time is now at most the previous agreed one, and `fast_clock_of_two_readings_does_not_undo_a_correction` fails without that. The tester's script, with three real nodes, was rerun and passes.
 
 The expected failure for the wait after a start without a majority for any time is `nodes_that_start_without_a_majority_for_any_time_execute_an_id_with_the_earlier_time`.
+
+## Records beside one fast clock
+
+An independent test, by a model, measured the cost of the later time. With one clock 50 minutes ahead, one node down and the third restarted, the records of plain writes stayed for that long, and a node with 1 MiB
+was still full 150 s after the correction. A lower limit on the lead would stall all such writes instead, so it is unchanged. This case has no expected failure of its own.

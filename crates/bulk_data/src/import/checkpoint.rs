@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ImportOptions;
-use super::input_path::identify_input_path;
+use super::input_path::{hash_directory_entry, identify_input_path};
 use super::lock::ImportLock;
 use crate::{Error, Result};
 
@@ -44,6 +44,8 @@ struct Content {
     checksum: Option<u64>,
     /// A hash of [`identify_input_path`]. Absent for a pipe or a file descriptor, and from the checkpoints of earlier releases.
     path_hash: Option<u64>,
+    /// The result of [`hash_directory_entry`] for that path.
+    entry_hash: Option<u64>,
 }
 
 impl Content {
@@ -60,6 +62,7 @@ pub(super) struct Checkpoint {
     paths: Vec<PathBuf>,
     identity: ImportIdentity,
     path_hash: Option<u64>,
+    entry_hash: Option<u64>,
     /// The checkpoints of interrupted imports of the input's earlier content, whose finished records this one may overwrite.
     superseded: Vec<(PathBuf, Content)>,
     locks: Vec<ImportLock>,
@@ -78,9 +81,10 @@ impl Checkpoint {
         let name = format!("import-{cluster_id}-{content_hash}-{mode}.progress");
         let state_path = options.state_directory.as_ref().map(|directory| directory.join(name));
         let entry = options.checkpoint_path.as_ref().and_then(|_| identify_input_path(input_path));
+        let entry_hash = entry.as_deref().and_then(hash_directory_entry);
         let path_hash = entry.map(|path| xxh3_64(path.as_os_str().as_encoded_bytes()));
         let (paths, superseded, locks) = Default::default();
-        let mut checkpoint = Self { paths, identity, path_hash, superseded, locks };
+        let mut checkpoint = Self { paths, identity, path_hash, entry_hash, superseded, locks };
         if let Some(path) = options.checkpoint_path.as_ref().filter(|_| path_hash.is_some()) {
             // A rename gives `input_path` to another file, whose lock is free.
             let locks = ImportLock::create_file(path.with_extension("progress.lock"))
@@ -129,7 +133,9 @@ impl Checkpoint {
         for path in paths.filter(|path| path.extension().is_some_and(|name| name == "progress")) {
             let read_superseded = || {
                 let content = read_content(&path).ok()??;
-                let has_same_path = self.path_hash.is_some() && content.path_hash == self.path_hash;
+                let has_same_path = (self.path_hash.is_some()
+                    && content.path_hash == self.path_hash)
+                    || (self.entry_hash.is_some() && content.entry_hash == self.entry_hash);
                 (has_same_path && self.supersedes(&content)).then_some(content)
             };
             // The file can change until it is locked.
@@ -188,8 +194,9 @@ impl Checkpoint {
 
     /// Replaces the loaded or created file atomically and durably.
     pub fn save(&self, position: ImportPosition) -> Result<()> {
-        let (identity, path_hash) = (self.identity.clone(), self.path_hash);
-        let mut content = Content { identity, position, checksum: None, path_hash };
+        let (identity, path_hash, entry_hash) =
+            (self.identity.clone(), self.path_hash, self.entry_hash);
+        let mut content = Content { identity, position, checksum: None, path_hash, entry_hash };
         content.checksum = content.compute_checksum();
         write_content(&self.paths[0], &content)
     }

@@ -1,6 +1,9 @@
 //! Decides whether two imports read the same path.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The limit of Linux.
 const MAX_LINK_COUNT: usize = 40;
@@ -13,6 +16,16 @@ pub(super) fn identify_input_path(path: &Path) -> Option<PathBuf> {
         |link: &PathBuf| Some(resolve_parent(&link.parent()?.join(link.read_link().ok()?)));
     let mut entries = std::iter::successors(Some(entry.clone()), follow_link).take(MAX_LINK_COUNT);
     (!entries.any(|entry| is_file_descriptor(&entry))).then_some(entry)
+}
+
+/// Returns a hash of the file name and the parent directory's inode, which is equal in every mount of that directory.
+///
+/// The creation time tells a reused inode apart. The device number can change at a reboot, so this cannot replace the path.
+pub(super) fn hash_directory_entry(entry: &Path) -> Option<u64> {
+    let parent = entry.parent()?.metadata().ok()?;
+    let name = entry.file_name()?.as_encoded_bytes();
+    let fields = (parent.dev(), parent.ino(), parent.created().ok()?, name);
+    Some(xxh3_64(&serde_json::to_vec(&fields).ok()?))
 }
 
 /// Resolves the symbolic links and `..` before the last component of `path`. That fails below a directory that the user

@@ -441,6 +441,29 @@ fn first_hedge_of_a_write_waits_for_its_upload() {
     assert_eq!(harness.expect_attempt(SECOND).0, 1 - index);
 }
 
+#[test]
+fn expired_id_is_not_replaced_if_it_is_the_callers_or_an_attempt_can_have_an_effect() {
+    let Reply::Write(applied) = RESULT else { unreachable!() };
+    let expired = Reply::Write(WriteResult { status: WriteStatus::IdExpired, ..applied });
+    for case in ["own ID", "unknown attempt", "hedged"] {
+        let mut harness = Harness::new();
+        let mut request = create_write();
+        if case == "own ID" {
+            request.assign_request_id(1_000);
+        }
+        harness.submit(request);
+        let mut attempt = harness.expect_attempt(Duration::ZERO);
+        if case == "unknown attempt" {
+            harness.dispatcher.handle_failure(attempt.0, attempt.1.tag, Error::unknown("lost"));
+        }
+        if case != "own ID" {
+            attempt = harness.expect_attempt(SECOND * u32::from(case == "hedged"));
+        }
+        harness.respond(&attempt, expired.clone());
+        assert_eq!(harness.take_completion().outcome.unwrap(), expired, "{case}");
+    }
+}
+
 /// An expected failure: the client cannot know that an expired call has had no effect.
 #[test]
 #[should_panic(expected = "the caller gets the expired ID")]

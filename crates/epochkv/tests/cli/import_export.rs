@@ -232,6 +232,20 @@ async fn import_supersedes_a_checkpoint_of_its_path_with_another_spelling() {
 }
 
 #[tokio::test]
+async fn import_supersedes_a_checkpoint_of_its_directory_at_another_mount_point() {
+    let runner = interrupt_import("").await;
+    let path = write_superseded_checkpoint(&runner);
+    // Another mount has another path, and the same inode.
+    let mut checkpoint: serde_json::Value =
+        serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    checkpoint["path_hash"] = 0.into();
+    fs::write(&path, checkpoint.to_string()).unwrap();
+    runner.run_line("import a.csv", 0);
+    let has_creation_time = fs::metadata(runner.get_path("a.csv")).unwrap().created().is_ok();
+    assert_eq!(path.exists(), !has_creation_time);
+}
+
+#[tokio::test]
 async fn resumed_import_supersedes_a_checkpoint_of_its_path() {
     let runner = interrupt_import("").await;
     let path = write_superseded_checkpoint(&runner);
