@@ -198,6 +198,7 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | A |  | [A second start with slow clocks erased a stored correction](bug-second-slow-start-erased-jump.md) | Fixed | `second_start_with_slow_clocks_does_not_age_an_id` | After such starts, removals keep IDs for longer by the size of both corrections |
 | A |  | [A start accepted a truncated segment](bug-start-on-truncated-segment.md) | Fixed | `start_treats_a_truncated_segment_as_damage` | A cut that removed only unused space also counts as damage |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
+| B |  | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](bug-empty-deltas-on-full-disk.md) | **Open** | `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` |  |
 | B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` | A start with a damaged log syncs the directory more often |
 | B | FB6 | [A short forward jump of the clocks filled a node permanently](bug-future-records-filled-node.md) | Partly fixed | `records_from_a_forward_jump_do_not_keep_a_node_full` | In a range that was full, other IDs that expire within 30 s of those records are answered as expired |
 | B | FB6 | [Records of fast clocks with many or long lifetimes, or from a start, kept a cluster full](bug-future-records-other-lifetimes.md) | Partly fixed | `records_from_a_forward_jump_are_freed_when_their_lifetime_has_elapsed` | Each search reads up to 20,000 further records |
@@ -291,7 +292,7 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | C |  | [The status said "refuses writes" for a full node that had no key range](bug-status-of-full-node-without-ranges.md) | Fixed | `full_node_blocks_the_writes_of_only_its_own_ranges` | None |
 | C |  | [A table's output error was ignored](bug-table-output-error.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | None |
 | C |  | [A request's timeout started again when a stalled sync ended](bug-timeout-restarts-after-stall.md) | Fixed | `requests_from_a_stall_expire_after_its_end_and_later_ones_do_not` | Such a write is unknown also if the node could have refused it |
-| D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and three of this release remain to tighten or replace | Partly fixed | See the entry |  |
+| D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
 | D | FD3 | [A slow worker could not finish the verification of many ranges](bug-digest-job-per-range.md) | Fixed | `slow_worker_hashes_many_ranges_between_two_verifications` | None is known |

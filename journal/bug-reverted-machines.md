@@ -74,3 +74,9 @@ also misses a guest whose clock is corrected after its node starts, or whose nod
 The expected failures are `machine_reverted_with_marker.py`, `two_undetected_rollbacks.py` and `salvage_older_copy.py` in `tests/known_issues/tools/`.
 
 The expected failure for one rollback beside two emptied holders is `rollback_beside_emptied_holders.py`.
+
+## A stalled state directory
+
+An independent test of the position files, by a model, froze their file system. The node then ignored two SIGTERMs, because its last update had no timeout. It now waits for 2 s
+(`stop_does_not_wait_for_a_stalled_update_of_the_position_files`). That ends a killable wait, as on NFS, which was not run. A write under `fsfreeze` cannot be interrupted, so that process still exits only after the thaw.
+The same test found that the error's advice omitted the marker, which it now names.

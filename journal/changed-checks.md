@@ -42,6 +42,16 @@ A model that had not written the change read each one. It also ran the test unle
 | `e6b32a9` | A Redis drain's test bounds all replies instead of the first. | As strict (read only). The old test required the early error that reversed writes. | Kept |
 | `22665d5` | A test of abandoned times also names their kind. | Stricter (read only). Its change to the time made the mutant `slowest-reporting-clock-ages-a-permanent-id` easier to catch, which is undone. | Kept |
 | `83f94f8` | [Below](#an-exemption-for-salvages-after-a-rollback) | The old check was wrong (read only), but the exemption is too wide: it includes corruption, outlasts the recovery, and skips ranges with an intact majority. | Tightened |
+| `5bc5e30` | It narrows that exemption. | Stricter (read only). It uses the range's latest epoch, not the salvaged one. | Kept |
+| `092d0cd` | The replacement for the test of `0ca0f70` | Stricter by its control, and weaker in scope (read only): it counts escapes in one burst, so improvements could bypass the limit unnoticed. | Weaker |
+| `a5b7ea7`, `26c6202` | The simulator's operator and the fault test of `declare-lost` follow the wait for `confirm-disks`. | The first commit was weaker in both, and the second is stricter than it (read only). A declaration alone still ends fewer stalls than before, which is the fix's cost. | Restored |
+| `a621d54` | Odd seeds remove IDs with fingerprints. | The check is stricter (read only). Only even seeds run the earlier step, and no run mixes both. | Kept |
+| `2e5d0fa`, `916e768` | Two process tests that required the deletion of live records are deleted, and a third has shorter lifetimes. | Weaker (read only), until `running_nodes_free_the_records_from_a_forward_jump_when_their_lifetime_has_elapsed` covered a running node again. | Restored |
+| `adef441` | Four tests are deleted with the replacement of IDs and the exchange of times, which `12f34a1` had added. | Weaker (read only), as the behavior is withdrawn. The Rust cases in which no ID may be replaced are restored; the Python one is not. | Partly restored |
+| `0f6696c` | The scripts of `closed_epochs.rs` move within the failure timeout, and one of `damaged_files.rs` drains at version 3. | The first are as strict, with narrower inputs. The second is weaker (read only): no script covers its state at version 4. One attempt at such a script did not reach that state. | Weaker |
+| `bbc7059` | The script of the drain's stall is deleted, because its setup cannot succeed at version 4. | Weaker in kind (read only). Its replacements assert whether a move occurs, and lose no target. | Kept |
+| `c4bfa8a` | The expected failure of packet loss drops 50% instead of 30%, where it had begun to pass. | Weaker (read only): it no longer observes 30%. Neither outcome can fail CI. | Kept |
+| `be61cb1` | The setup of an ambiguous closing waits for all four votes instead of two. | Stricter (read only). The old setup could leave a write with one vote, and then failed. | Kept |
 
 ## An exemption for salvages after a rollback
 

@@ -43,7 +43,8 @@ impl<F: FileSystem> PositionFiles<F> {
                     log_position = bound.position,
                     recovered_position = recovered.position,
                     "the data directory was rolled back, so every replica is unusable until it has caught up; to restore \
-                     all nodes deliberately, stop them, delete each position_file, and restore the directories again"
+                     all nodes deliberately, stop them, delete each position_file and each node-ID-log-* \
+                     in marker_directory, and restore the directories again"
                 );
                 is_rolled_back = true;
             }

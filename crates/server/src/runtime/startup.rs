@@ -37,12 +37,28 @@ const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval between two updates of the position files. A rollback to a copy from within it is not exposed by them.
 const POSITION_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The longest wait for the last update of the position files, so that a stalled state directory does not prevent an exit.
+const FINAL_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Updates the position files a last time when the server stops.
 struct FinalPositionUpdate(Arc<PositionRecorder<OsFileSystem>>);
 
 impl Drop for FinalPositionUpdate {
     fn drop(&mut self) {
-        self.0.update_files();
+        let recorder = self.0.clone();
+        run_final_update(move || recorder.update_files());
+    }
+}
+
+/// Runs `update` on a new thread, and waits for it for at most [`FINAL_UPDATE_TIMEOUT`].
+fn run_final_update(update: impl FnOnce() + Send + 'static) {
+    let (sender, receiver) = mpsc::channel();
+    _ = std::thread::Builder::new().spawn(move || {
+        update();
+        _ = sender.send(());
+    });
+    if receiver.recv_timeout(FINAL_UPDATE_TIMEOUT).is_err() {
+        tracing::warn!("the position files were not updated within {FINAL_UPDATE_TIMEOUT:?}");
     }
 }
 
@@ -216,4 +232,16 @@ fn spawn_thread(
         }
     };
     Ok((handle.thread().clone(), failure))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stop_does_not_wait_for_a_stalled_update_of_the_position_files() {
+        let (sender, receiver) = mpsc::channel();
+        run_final_update(move || _ = receiver.recv_timeout(30 * FINAL_UPDATE_TIMEOUT));
+        sender.send(()).expect("the update is still blocked");
+    }
 }
