@@ -207,21 +207,28 @@ impl ConfigState {
         true
     }
 
-    /// Returns `target`, in which the successor of a draining member replaces a lost one instead if the lost members
-    /// leave a bare majority. The drain waits for that repair, for which the placement has no other node.
+    /// Returns `target`, in which the successor of a draining member replaces a lost or unreachable one instead if those
+    /// leave a bare majority. The drain waits for that repair, for which the placement has no other node. An unreachable
+    /// member is replaced only within its region.
     fn reassign_spare_to_lost_member(&self, range: RangeId, target: &[NodeId]) -> Vec<NodeId> {
         let has_state =
             |node, state| self.directory.get_node(node).is_some_and(|entry| entry.state == state);
+        let get_region = |node| self.directory.get_node(node).map(|entry| &entry.info.region);
         let (current, mut nodes) = (get_member_nodes(&self.epochs[&range]), target.to_vec());
-        let mut lost_indexes =
-            (0..target.len()).filter(|&index| has_state(target[index], NodeState::Lost));
-        let is_drained = |&index: &usize| {
-            current[index] != target[index] && has_state(current[index], NodeState::Draining)
+        let mut repair_indexes = (0..target.len())
+            .filter(|&index| self.classify_departure(target[index]) == MoveUrgency::Repair);
+        let find_drained_index = |absent_node| {
+            (0..target.len()).find(|&index| {
+                current[index] != target[index]
+                    && has_state(current[index], NodeState::Draining)
+                    && (has_state(absent_node, NodeState::Lost)
+                        || get_region(absent_node) == get_region(target[index]))
+            })
         };
         if self.get_cluster_version() >= ClusterVersion::V4
-            && lost_indexes.clone().count() >= target.len() / 2
-            && let Some(lost_index) = lost_indexes.next()
-            && let Some(drained_index) = (0..target.len()).find(is_drained)
+            && repair_indexes.clone().count() >= target.len() / 2
+            && let Some((lost_index, drained_index)) =
+                repair_indexes.find_map(|index| Some((index, find_drained_index(target[index])?)))
         {
             nodes[lost_index] = target[drained_index];
             nodes[drained_index] = current[drained_index];
@@ -252,7 +259,14 @@ impl ConfigState {
     fn select_move_after_refusal(&self, range: RangeId, target: &[NodeId]) -> Option<Vec<NodeId>> {
         let refusing_nodes = self.extension.refusing_nodes.get(&range)?;
         let mut nodes = get_member_nodes(&self.epochs[&range]);
-        let mut indexes = (0..nodes.len()).filter(|&index| nodes[index] != target[index]);
+        let members = &self.epochs[&range].members;
+        let is_unnamed = |index: usize| members[index].boot.is_none();
+        let replaced_indexes = (0..nodes.len()).filter(|&index| nodes[index] != target[index]);
+        // A bare majority abandons the replacement of a named member without a refusal, so it would be planned forever.
+        let named_count = members.iter().filter(|member| member.boot.is_some()).count();
+        let is_unnamed_first =
+            named_count <= members.len() / 2 + 1 && replaced_indexes.clone().any(is_unnamed);
+        let mut indexes = replaced_indexes.filter(|&index| !is_unnamed_first || is_unnamed(index));
         let untried_index = indexes.clone().find(|&index| !refusing_nodes.contains(&target[index]));
         let (index, node) = untried_index.map(|index| (index, target[index])).or_else(|| {
             let is_eligible = |node| !refusing_nodes.contains(&node) && !nodes.contains(&node);

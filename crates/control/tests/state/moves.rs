@@ -215,3 +215,56 @@ fn only_spare_node_replaces_a_lost_member_of_a_bare_majority_before_a_draining_o
         cluster.assert_valid_placement();
     }
 }
+
+#[test]
+fn only_spare_node_replaces_an_unreachable_member_of_its_region_before_a_draining_one() {
+    // The spare node 4 is in region 0. Replacing a member of another region would reduce the spread over regions.
+    for (region_sizes, is_replaced) in [(&[3][..], true), (&[1, 1, 1], false)] {
+        let mut cluster = create_latest_cluster(region_sizes, 3);
+        cluster.execute_command(ConfigCommand::AddNode(make_node(4, 0))).unwrap();
+        cluster.set_node_state(1, NodeState::Draining).unwrap();
+        let report = ConfigCommand::ReportUnreachable { range: RangeId(1), node: NodeId(3) };
+        cluster.execute_command(report).unwrap();
+        abandon_changes(&mut cluster);
+        cluster.finish_changes();
+        assert_eq!(count_memberships(&cluster, NodeId(3)) == 0, is_replaced, "{region_sizes:?}");
+        cluster.execute_and_settle(ConfigCommand::AddNode(make_node(5, 0)));
+        assert_eq!(cluster.get_replica_count(1), 0);
+    }
+}
+
+/// The range would abandon the replacement of the running node 1, which records no refusal, so it would be planned forever.
+#[test]
+fn refused_drain_of_a_bare_majority_replaces_the_unnamed_member_first() {
+    for has_fallback_node in [false, true] {
+        let mut cluster = create_latest_cluster(&[1; 3], 3);
+        let mut epochs = cluster.get_ranges();
+        epochs.retain(|epoch| epoch.range != RangeId::CONFIGURATION);
+        epochs.extend(cluster.state.get_epoch(RangeId::CONFIGURATION).cloned());
+        let mut recoveries: Vec<_> = epochs.iter().map(make_recovery).collect();
+        for member in recoveries.iter_mut().flat_map(|record| &mut record.epoch.members) {
+            member.boot = member.boot.filter(|_| member.node != NodeId(3));
+        }
+        cluster.record_epochs(&recoveries);
+        let spare_nodes = [(4, 0), (5, 2)].into_iter().chain(has_fallback_node.then_some((6, 2)));
+        for (id, region) in spare_nodes {
+            cluster.execute_command(ConfigCommand::AddNode(make_node(id, region))).unwrap();
+        }
+        [1, 3].into_iter().for_each(|id| cluster.set_node_state(id, NodeState::Draining).unwrap());
+        abandon_changes(&mut cluster);
+        let keeps_node_3 = |planned: &PlannedChange| matches!(&planned.change, Change::Move { nodes } if nodes.contains(&NodeId(3)));
+        for _ in 0..100 {
+            let mut refusals = Vec::new();
+            for (planned, _) in cluster.state.iter_planned_changes() {
+                assert!(!keeps_node_3(planned), "{planned:?}");
+                if matches!(&planned.change, Change::Move { nodes } if nodes.contains(&NodeId(5))) {
+                    let (range, change_id, node) = (planned.range, planned.id, NodeId(5));
+                    refusals.push(ConfigCommand::AbandonRefusedMove { range, change_id, node });
+                }
+            }
+            cluster.execute_entry(&refusals);
+        }
+        run_moves(&mut cluster, |node, _| has_fallback_node && node == NodeId(5));
+        assert_eq!([1, 3].map(|id| count_memberships(&cluster, NodeId(id))), [0, 0]);
+    }
+}
