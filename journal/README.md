@@ -264,6 +264,7 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | B |  | [A slow member postponed a catch-up that its range needed](bug-slow-member-stalls-range.md) | Fixed | `slow_member_catches_up_if_a_voter_reboots_or_the_voters_are_partitioned` | A slow node also catches up while a restarted or leaving voter leaves the others short of a majority |
 | B |  | [A split could not be chosen again after one part had a later route](bug-split-closing-refused.md) | Fixed | `split_is_chosen_again_after_one_part_has_a_later_route` | A holder's epoch is weaker evidence against a split than before: only its keys are compared, unless it is a direct successor |
 | B |  | [The repair of a version 1 horizon came too late](bug-version-1-repair-delayed.md) | Fixed | `repair_of_a_version_1_horizon_does_not_wait_for_horizon_interval_ms` | None |
+| B |  | [A waiting drain blocked the repair that it waited for](bug-waiting-drain-blocks-repair.md) | Fixed | `refused_drain_of_a_bare_majority_replaces_the_unnamed_member_first` | If the only spare node replaces an unreachable member, the drain continues only when that member returns or a further node joins |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | None |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | None |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
