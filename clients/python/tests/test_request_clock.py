@@ -5,11 +5,13 @@ import time
 from collections.abc import Iterator
 from types import SimpleNamespace
 
+import grpc
 import pytest
 from conftest import Cluster
 
 from epochkv import Client, IdExpiredError, RefusedError, create_request_id
 from epochkv._request_id import RequestClock, format_request_id
+from epochkv._transport import _Endpoint
 from epochkv.v1 import epochkv_pb2 as proto
 
 
@@ -106,6 +108,41 @@ def test_reading_from_before_slow_clocks_were_corrected_fails_no_write(
     offsets_s = iter([-120, 0])
     client._clock = RequestClock(lambda: iter([encode_time(int(time.time()) + next(offsets_s))]))
     assert client.add(prefix, 1).counter == 1
+
+
+def test_expired_id_is_not_replaced_after_an_unknown_attempt(
+    client: Client, prefix: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    class LostReplyError(grpc.RpcError):
+        def code(self) -> grpc.StatusCode:
+            return grpc.StatusCode.UNAVAILABLE
+
+        def details(self) -> str:
+            return "the reply was lost"
+
+    request_ids: list[bytes] = []
+    call_endpoint = _Endpoint.call
+
+    def lose_first_reply(
+        endpoint: _Endpoint,
+        method: str,
+        request: bytes,
+        metadata: tuple[tuple[str, str], ...],
+        timeout_s: float,
+    ) -> bytes:
+        if method.endswith("/Add"):
+            request_ids.append(proto.AddRequest.FromString(request).request_id)
+            if len(request_ids) == 1:
+                raise LostReplyError
+        return call_endpoint(endpoint, method, request, metadata, timeout_s)
+
+    offsets_s = iter([-120, 0])
+    client._clock = RequestClock(lambda: iter([encode_time(int(time.time()) + next(offsets_s))]))
+    monkeypatch.setattr(_Endpoint, "call", lose_first_reply)
+    with pytest.raises(IdExpiredError):
+        client.add(prefix, 1)
+    assert len(request_ids) > 1
+    assert set(request_ids) == {request_ids[0]}
 
 
 def test_silent_endpoints_leave_time_for_a_write(cluster: Cluster, prefix: str) -> None:
