@@ -41,9 +41,7 @@ impl Trial {
     }
 
     fn run_trial(self) -> RunReport {
-        let keys = (1..self.range_count).map(|index| format!("r{index:04}").into()).collect();
-        let split = Request::Configure(ConfigCommand::Split { keys, reason: "test".into() });
-        let mut script = vec![(0, Action::SendOnce(NodeId(1), split))];
+        let mut script = vec![(0, Action::SendOnce(NodeId(1), create_split(self.range_count)))];
         for index in 0..WRITES_PER_S * (self.end_s - LOAD_START_S) {
             let time_us = LOAD_START_S * SECOND_US + index * SECOND_US / WRITES_PER_S;
             let node = 1 + (index / 3 % 5) as u32;
@@ -73,6 +71,11 @@ impl Trial {
         assert_eq!(report.failure, None);
         report
     }
+}
+
+fn create_split(range_count: u64) -> Request {
+    let keys = (1..range_count).map(|index| format!("r{index:04}").into()).collect();
+    Request::Configure(ConfigCommand::Split { keys, reason: "test".into() })
 }
 
 fn create_write(index: u64, range_index: u64) -> Request {
@@ -125,15 +128,13 @@ fn returning_majority_needs_little_more_than_one_ballot_per_range() {
 /// Returns the count of ranges that leave dependency order after a simultaneous burst of conflicts in each, while the
 /// cycles of three peers of their coordinator last `cycle_us`.
 fn count_escapes(range_count: u64, cycle_us: u64) -> u64 {
-    const REQUEST_US: u64 = 10;
     let (burst_us, end_us) = (8 * SECOND_US, 13 * SECOND_US);
     let pin =
         Some(Pin { protocol: PinnedProtocol::Dependency, is_strict: false, expires_at_ms: None });
-    let keys = (1..range_count).map(|index| format!("r{index:04}").into()).collect();
     let configure = |command| Action::SendOnce(NodeId(1), Request::Configure(command));
     let mut script = vec![
         (0, configure(ConfigCommand::Pin { interval: KeyInterval::default(), pin })),
-        (2 * SECOND_US, configure(ConfigCommand::Split { keys, reason: "test".into() })),
+        (2 * SECOND_US, Action::SendOnce(NodeId(1), create_split(range_count))),
     ];
     for index in 0..20 * range_count {
         let Request::Write(command) = create_write(index, index % range_count) else {
@@ -143,6 +144,23 @@ fn count_escapes(range_count: u64, cycle_us: u64) -> u64 {
         let node = NodeId([1, 3][(index / range_count % 2) as usize]);
         script.push((burst_us + index / range_count * 30_000, Action::Send(node, write)));
     }
+    run_with_slow_peers(script, cycle_us, end_us).load_counters.get_count("sim_cause_escape")
+}
+
+/// Returns the count of ranges that the policy improves during 10 s of writes through node 3, while the cycles of three
+/// other nodes last `cycle_us`.
+fn count_improvements(range_count: u64, cycle_us: u64) -> u64 {
+    let (start_us, end_us) = (LOAD_START_S * SECOND_US, 16 * SECOND_US);
+    let mut script = vec![(0, Action::SendOnce(NodeId(1), create_split(range_count)))];
+    for (index, time_us) in (0..).zip((start_us..end_us).step_by(5_000)) {
+        script.push((time_us, Action::Send(NodeId(3), create_write(index, index % range_count))));
+    }
+    run_with_slow_peers(script, cycle_us, end_us).load_counters.get_count("sim_cause_improvement")
+}
+
+/// Runs `script`. From [`LOAD_START_S`] until `end_us`, the cycles of nodes 2, 4 and 5 last `cycle_us`.
+fn run_with_slow_peers(mut script: Vec<(u64, Action)>, cycle_us: u64, end_us: u64) -> RunReport {
+    const REQUEST_US: u64 = 10;
     for node in [2, 4, 5].map(NodeId) {
         script.push((LOAD_START_S * SECOND_US, Action::Fault(node, NodeFault::SlowCpu, end_us)));
         let times_us = (LOAD_START_S * SECOND_US..end_us).step_by(cycle_us as usize + 10_000);
@@ -163,13 +181,20 @@ fn count_escapes(range_count: u64, cycle_us: u64) -> u64 {
     };
     let report = run_scenario(scenario.with_delmora_regions(1), false);
     assert_eq!(report.failure, None);
-    report.load_counters.get_count("sim_cause_escape")
+    report
 }
 
 #[test]
 fn policy_switches_few_ranges_while_the_nodes_are_overloaded() {
     assert_eq!(count_escapes(50, 10_000), 50);
     let switch_count = count_escapes(50, 150_000);
+    assert!((1..20).contains(&switch_count), "switch_count {switch_count}");
+}
+
+#[test]
+fn policy_improves_few_ranges_while_the_nodes_are_overloaded() {
+    assert_eq!(count_improvements(50, 10_000), 50);
+    let switch_count = count_improvements(50, 60_000);
     assert!((1..20).contains(&switch_count), "switch_count {switch_count}");
 }
 
