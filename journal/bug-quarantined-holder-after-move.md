@@ -17,7 +17,9 @@ The members of the local replica's epoch are donors of the last rank (`CatchUp::
 
 ## Test
 
-`member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_quarantined`, a simulator script. It stalls without the fix.
+`member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_quarantined`, a simulator script, and
+`member_that_stops_during_a_move_copies_from_the_removed_node_at_the_latest_version`. The first stalled without the fix when it was written. Now neither does: both
+fail only because no earlier member is asked.
 
 ## Cost
 

@@ -43,15 +43,43 @@ A model that had not written the change read each one. It also ran the test unle
 | `22665d5` | A test of abandoned times also names their kind. | Stricter (read only). Its change to the time made the mutant `slowest-reporting-clock-ages-a-permanent-id` easier to catch, which is undone. | Kept |
 | `83f94f8` | [Below](#an-exemption-for-salvages-after-a-rollback) | The old check was wrong (read only), but the exemption is too wide: it includes corruption, outlasts the recovery, and skips ranges with an intact majority. | Tightened |
 | `5bc5e30` | It narrows that exemption. | Stricter (read only). It uses the range's latest epoch, not the salvaged one. | Kept |
-| `092d0cd` | The replacement for the test of `0ca0f70` | Stricter by its control, and weaker in scope (read only): it counts escapes in one burst, so improvements could bypass the limit unnoticed. | Weaker |
+| `092d0cd` | The replacement for the test of `0ca0f70` | Stricter by its control, and weaker in scope (read only): it counts escapes in one burst, so improvements could bypass the limit unnoticed. `policy_improves_few_ranges_while_the_nodes_are_overloaded` has the old bound for improvements: 15 of 50 ranges switch with the limit, and 49 without it. | Restored |
 | `a5b7ea7`, `26c6202` | The simulator's operator and the fault test of `declare-lost` follow the wait for `confirm-disks`. | The first commit was weaker in both, and the second is stricter than it (read only). A declaration alone still ends fewer stalls than before, which is the fix's cost. | Restored |
 | `a621d54` | Odd seeds remove IDs with fingerprints. | The check is stricter (read only). Only even seeds run the earlier step, and no run mixes both. | Kept |
 | `2e5d0fa`, `916e768` | Two process tests that required the deletion of live records are deleted, and a third has shorter lifetimes. | Weaker (read only), until `running_nodes_free_the_records_from_a_forward_jump_when_their_lifetime_has_elapsed` covered a running node again. | Restored |
-| `adef441` | Four tests are deleted with the replacement of IDs and the exchange of times, which `12f34a1` had added. | Weaker (read only), as the behavior is withdrawn. The Rust cases in which no ID may be replaced are restored; the Python one is not. | Partly restored |
-| `0f6696c` | The scripts of `closed_epochs.rs` move within the failure timeout, and one of `damaged_files.rs` drains at version 3. | The first are as strict, with narrower inputs. The second is weaker (read only): no script covers its state at version 4. One attempt at such a script did not reach that state. | Weaker |
+| `adef441` | Four tests are deleted with the replacement of IDs and the exchange of times, which `12f34a1` had added. | Weaker (read only), as the behavior is withdrawn. The Rust and Python cases in which no ID may be replaced are restored. | Restored |
+| `0f6696c` | The scripts of `closed_epochs.rs` move within the failure timeout, and one of `damaged_files.rs` drains at version 3. | The first are as strict, with narrower inputs. The second was weaker, and now has a variant at version 4. Without [their fix](bug-quarantined-holder-after-move.md), both variants fail on a counter, and neither stalls as the first form did. | Partly restored |
 | `bbc7059` | The script of the drain's stall is deleted, because its setup cannot succeed at version 4. | Weaker in kind (read only). Its replacements assert whether a move occurs, and lose no target. | Kept |
 | `c4bfa8a` | The expected failure of packet loss drops 50% instead of 30%, where it had begun to pass. | Weaker (read only): it no longer observes 30%. Neither outcome can fail CI. | Kept |
 | `be61cb1` | The setup of an ambiguous closing waits for all four votes instead of two. | Stricter (read only). The old setup could leave a write with one vote, and then failed. | Kept |
+
+## Verdicts by file
+
+A model that had written none of the changes read the remaining differences between `2370959` and `59dbd65` that remove or change a line of a test or check.
+These verdicts rest on reading alone.
+
+| File | Change | Verdict |
+|---|---|---|
+| `regressions/request_ids.rs`, `damaged_files.rs`, `moves.rs` | Shared functions, and more cases | As strict or stricter. The scripts, seeds and assertions of `2370959` remain. |
+| `regressions/id_removal.rs` | It sends `RemoveUnlessExempt` without exemptions, because version 4 refuses `RemoveRecords`. | As strict. The store executes both with the same call, and seeds below version 4 send the earlier step. |
+| `regressions/overlay.rs`, the simulator's `scenario.rs`, `fault_suite/leaders.rs`, `faults/second_clock.rs` | They set lease reads, which were the default. | As strict. Quorum reads have a further case. |
+| The simulator's `convergence.rs`, `faults/mod.rs` | Held epochs must be recorded. The final retries have one deadline and no jitter, and jobs stay slow after the faults. | Stricter |
+| `disk.rs`, `machine.rs`, `faults/markers.rs` | They track boots, and add faulty reads. | Stricter. File damage has the same kinds and probabilities. |
+| `salvage.rs`, `backups.rs` | Further salvages with a faulty read, and a check of copies that are one point | Stricter. The exemption below applies only to a new salvage. |
+| `clients.rs`, `upgrade.rs`, `dials.rs`, `operator.rs` | An extracted function, parameters and a counter | As strict |
+| `votes.rs` | It checks collected prefixes, and counts the votes of an interrupted sync that a start finds. It skips an epoch that names less than a majority. | Stricter on safety. The skipped epoch must execute nothing, so the old check was wrong there. |
+| `faults/file_damage.rs` | After a format error, a downgraded node's copy opens with the latest release. | The old check was wrong: `handle_version_refusal` permits the same refusal at a real start. A format error from damage still fails. |
+| `faults/clocks.rs` | A delayed repair no longer exempts new IDs. The nodes get `fast_clocks_from_s`. | The check is stricter. No seed requires a repair without that setting, because such a repair [was a bug](bug-upgrade-under-slow-clocks.md). The same holds for `upgrade/future_horizon.rs`. |
+| `faults/damage.rs` | A move's target can be emptied beyond a minority. The operator accepts dropped frames 2 s after a plain confirmation. | Stricter in its faults. Weaker on availability, since a dropped frame can now need an operator. |
+| `mutants/disks.toml`, `closing.toml`, `reads.toml`, `state.toml`, `id_removal.toml` | The patterns follow the code. | As strict. No mutant is removed, and no existing one became a stall. |
+| `upgrade/rolling.rs`, `recorded_files.rs`, `recorded_backup.rs` | They add version 3. `recorded_files.rs` opens its directory without the lock, on which it asserted nothing. | Stricter |
+| `cluster_choice.rs`, the process tests' `faults/markers.rs` | Shared functions, besides the replacement in the first table | As strict |
+| `storage/tests/log.rs` | A corrupted last frame must be reported. Segments are selected by their magic number. | Stricter |
+| `cli/import_export.rs` | The kill waits for finished records instead of any checkpoint. | As strict |
+| `generated_ids.rs`, `.ci/suites/redis` | They set `allow_counters_without_id`, which local clusters had set. | As strict |
+| Unit tests of `write_budget.rs` and `wall_clock.rs` | Fewer admitted writes, and an earlier trusted time after a jump | As strict. The values are exact. |
+| The model check | A range and lost members are parameters. | As strict. The defaults are the former constants. |
+| `.ci/suites/known-issues` (`85dd507`) | It installs `nft`, which `transfer_floods_slow_policer.py` needs. | As strict. No check changed. |
 
 ## An exemption for salvages after a rollback
 
