@@ -162,15 +162,14 @@ impl Diagnosis {
             }
         }
         awaited_nodes.extend(members.iter().filter(|node| !present.contains(node)));
-        // A drain waits for no running member, and one move replaces all draining members, whether they vote or not.
+        // A drain waits for no running member. It does wait for an absent one that is draining too, whose successor can be full.
         let is_running_non_voter = |&ReplicaObservation { node, .. }: &ReplicaObservation| {
             !present.contains(&node) && present.iter().all(|&voter| is_connected(node, voter))
         };
         let is_drain_blocked = self.cluster_version >= ClusterVersion::V4
             && health == Health::Degraded
             && present.len() == quorum_size
-            && !replicas.iter().any(is_running_non_voter)
-            && awaited_nodes.is_disjoint(&self.draining_nodes);
+            && !replicas.iter().any(is_running_non_voter);
         let blocked_draining_nodes = (present.into_iter())
             .filter(|node| is_drain_blocked && self.draining_nodes.contains(node))
             .collect();
@@ -354,6 +353,20 @@ mod tests {
                 "1 range degraded (7), waiting for nodes 4, 5"
             ]
         );
+    }
+
+    #[test]
+    fn drain_of_a_bare_majority_names_an_absent_member_that_is_draining_too() {
+        let diagnosis = Diagnosis {
+            draining_nodes: [NodeId(1), NodeId(3)].into(),
+            cluster_version: ClusterVersion::V4,
+            ..Diagnosis::default()
+        };
+        let replicas = [NodeId(1), NodeId(2)].map(ReplicaObservation::from_voter);
+        let range = diagnosis.assess_range(&MEMBERS[..3], &replicas);
+        let message = find_blocked_drains([&range].into_iter()).expect("the drain waits").message;
+        let expected = "the drain of node 1 waits for the return or replacement of node 3,";
+        assert!(message.starts_with(expected), "{message}");
     }
 
     #[test]
