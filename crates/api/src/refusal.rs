@@ -14,8 +14,11 @@ pub enum Refusal {
     /// A replica is at its memory or disk limit, and the write could grow the data.
     #[error("{0}")]
     Full(String),
-    /// No majority of the range's replicas answered within the request timeout.
-    #[error("no majority of the range's replicas answered within the request timeout")]
+    /// No majority of the range's replicas answered within the request timeout, or the request ID cannot be checked yet:
+    /// the clocks have no agreed time, or the range awaits the trace of a removal. The encoding has no field for the cause.
+    #[error(
+        "no majority of the range's replicas answered in time, or the request ID cannot be checked yet"
+    )]
     Unavailable,
     /// The node is not part of an initialized cluster.
     #[error("the node is not part of an initialized cluster")]

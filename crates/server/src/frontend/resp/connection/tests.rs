@@ -346,3 +346,29 @@ async fn partial_tls_record_is_unread_input() {
     assert_eq!(stream.read_u8().await.unwrap(), b'c');
     assert!(!has_unread_input(&stream).unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn unavailable_error_names_both_possible_causes() {
+    let mut connection = TestConnection::new();
+    let (_, tag, sink) = connection.submit_commands("ONCE booking SET a 1\r\n").await.remove(0);
+    sink.send(tag, Response::Refused(Refusal::Unavailable));
+    connection.run_connection(Duration::from_secs(1)).await;
+    let mut line = String::new();
+    connection.client.read_line(&mut line).unwrap();
+    assert!(line.starts_with("-TRYAGAIN no majority"), "{line}");
+    assert!(line.contains("or the request ID cannot be checked yet"), "{line}");
+}
+
+/// An expected failure: a connection that many callers share may never pause, so the first gap after 1 s ends a pipeline.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later write runs before the resend")]
+async fn pipeline_of_over_a_second_runs_no_write_behind_a_failed_one() {
+    let mut connection = TestConnection::new();
+    let (_, tag, sink) = connection.submit_commands("SET a 1\r\n").await.remove(0);
+    sink.send(tag, Response::Refused(Refusal::Unavailable));
+    for index in 2..30 {
+        connection.run_connection(Duration::from_millis(40)).await;
+        let requests = connection.submit_commands(&format!("SET a {index}\r\n")).await;
+        assert!(requests.is_empty(), "the later write runs before the resend: index {index}");
+    }
+}
