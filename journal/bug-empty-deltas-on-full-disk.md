@@ -22,4 +22,5 @@ in which the node loses all of its ranges, so it was not kept.
 ranges beyond the budget would still stall: at 2.5 kB each, 1,000 ranges do not fit into 1.5 MiB.
 
 **Tests.** `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` (`crates/simulator/tests/regressions/full_disk_images.rs`) is the expected failure for the first cause.
-`full_member_fetches_empty_deltas_that_are_within_its_shares` is its control. The exit has no test: the simulator's reported free space does not fall with its writes.
+`full_member_fetches_empty_deltas_that_are_within_its_shares` is its control. The simulator's reported free space does not fall with its writes, so the expected failure for the exit
+is a script, `tests/known_issues/core/catch_up_fills_disk.py`.

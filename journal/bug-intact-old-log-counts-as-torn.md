@@ -14,3 +14,4 @@ It also printed a line end as the two characters `\n`.
 **Test.** `confirmation_does_not_trust_a_segment_of_an_earlier_release_that_may_be_truncated` requires the refusal. No test checks the text.
 
 The expected failure for the stall is `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame`.
+That for values with many zero bytes is `only_replica_of_an_earlier_release_serves_with_stale_zeros_after_its_last_frame`.

@@ -24,3 +24,4 @@ messages need cluster version 4.
 None while no address changes.
 
 The expected failure for the stall below cluster version 4 is `members_of_the_configuration_log_find_each_other_below_cluster_version_4`.
+That for members without a common seed is `members_of_the_configuration_log_find_each_other_without_a_common_seed`.

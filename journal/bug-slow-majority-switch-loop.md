@@ -10,7 +10,7 @@ failed, and the successor named it again, because a slow majority cannot be left
 
 **Result.** In two runs on a busy machine, 66 of 1,734 and 0 of 1,707 writes of the last 70 s failed, against 32% to 100% before. The first run's split took 22 s, in three switches.
 
-**Test.** `majority_with_slow_syncs_has_time_to_open_an_epoch` fails without the longer time. The simulator has one sync per batch, so only the reproduction covers the stop.
+**Test.** `majority_with_slow_syncs_has_time_to_open_an_epoch` fails without the longer time. `node_stops_its_input_after_one_second_of_a_sync_and_not_of_a_batch` covers the stop.
 
 **Cost.** A stalling member that runs, but never opens an epoch, is replaced up to 6 s later.
 

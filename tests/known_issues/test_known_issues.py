@@ -27,6 +27,8 @@ TIMING_DEPENDENT_SCRIPTS = [
     "stress/overload_after_majority_returns.py",
     "core/generated_ids_copyset_clocks.py",
     "core/fast_clocks_at_start_fill_node.py",
+    "core/one_fast_clock_at_start_fills_node.py",
+    "core/catch_up_fills_disk.py",
     "core/slow_majority_delays_switch.py",
     "core/contended_key_with_slow_disks.py",
     "core/transfer_floods_slow_policer.py",
@@ -44,12 +46,14 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/rollback_beside_emptied_holders.py",
     "tools/salvage_older_copy.py",
     "tools/slow_clocks_execute_expired_id.py",
+    "tools/stalled_state_directory_blocks_start.py",
     "tools/two_undetected_rollbacks.py",
     "tools/undecidable_closing_after_reboots.py",
     "clients/redis_client_pauses_in_pipeline.py",
 ]
 # These must show their bug.
 DETERMINISTIC_SCRIPTS = [
+    "tools/import_cut_at_line_end.py",
     "tools/import_cut_in_last_column.py",
     "tools/import_empty_value_above_header.py",
 ]

@@ -3,7 +3,7 @@
 #[expect(dead_code, reason = "the other test targets use the remaining functions")]
 mod timed_commands;
 
-use epochkv_kv::{Command, Operation, RemovalStep, RemovedIdSet, Store};
+use epochkv_kv::{Command, Condition, Operation, RemovalStep, RemovedIdSet, Store};
 use epochkv_types::KeyInterval;
 use timed_commands::*;
 
@@ -24,4 +24,34 @@ fn long_lived_id_needs_the_complete_trace_in_any_letter_case() {
             }
         }
     }
+}
+
+/// Deletes a key, removes the ID `booking` as cluster version 2 did, and purges the tombstones before `purged_before_s`.
+fn check_resolve_after_purge(purged_before_s: u32) {
+    let mut store = Store::create_first(NOW_S);
+    let operations = [
+        ("booking", INCREMENT),
+        ("deletion", Operation::Delete { condition: Condition::Always }),
+        ("removal", Operation::RemoveRequestIds { end: None, min_age_s: 0 }),
+    ];
+    for (request_id, operation) in operations {
+        execute_command(&mut store, "a", request_id, operation, NOW_S, Some(NOW_S));
+    }
+    close_epoch(&mut store, NOW_S);
+    store.purge_tombstones(purged_before_s);
+    let command =
+        Command { key: "a".into(), request_id: "booking".into(), operation: Operation::Resolve };
+    assert!(store.needs_complete_trace(&command), "the applied write would be cancelled");
+}
+
+#[test]
+fn resolve_of_a_removed_id_needs_the_trace_while_no_tombstone_is_purged() {
+    check_resolve_after_purge(NOW_S);
+}
+
+/// An expected failure: the purge explains the only field that the removal has changed.
+#[test]
+#[should_panic(expected = "the applied write would be cancelled")]
+fn resolve_of_a_removed_id_needs_the_trace_after_a_purge() {
+    check_resolve_after_purge(NOW_S + 600);
 }

@@ -34,6 +34,16 @@ impl MovedCluster {
     }
 
     fn start_at(version: ClusterVersion, node_count: u32, replica_count: u8) -> Self {
+        Self::start_with_seeds(version, node_count, replica_count, |_| NodeId(node_count))
+    }
+
+    /// Each node but the last has the one seed that `get_seed` returns for its ID.
+    fn start_with_seeds(
+        version: ClusterVersion,
+        node_count: u32,
+        replica_count: u8,
+        get_seed: impl Fn(u32) -> NodeId,
+    ) -> Self {
         let genesis = Genesis {
             cluster_id: 100,
             nodes: (1..=node_count).map(|id| (create_info(id, "old"), BootId(id.into()))).collect(),
@@ -41,12 +51,11 @@ impl MovedCluster {
             created_at_ms: WALL_MS,
             cluster_version: version,
         };
-        let seed = NodeId(node_count);
         let start_node = |id| {
             let config = NodeConfig {
                 cluster_name: "test".into(),
                 info: create_info(id, NEW_ADDRESS),
-                seeds: Vec::from_iter((NodeId(id) != seed).then_some(seed)),
+                seeds: Vec::from_iter((id != node_count).then(|| get_seed(id))),
                 settings: Settings::default(),
                 supported_version: ClusterVersion::LATEST,
             };
@@ -57,7 +66,7 @@ impl MovedCluster {
             node.initialize(&genesis).unwrap();
             (node, storage)
         };
-        let known_addresses = (1..node_count).map(|id| (NodeId(id), seed)).collect();
+        let known_addresses = (1..node_count).map(|id| (NodeId(id), get_seed(id))).collect();
         Self { nodes: (1..=node_count).map(start_node).collect(), known_addresses, now_us: 1 }
     }
 
@@ -122,4 +131,17 @@ fn members_of_the_configuration_log_find_each_other_below_cluster_version_4() {
     let mut cluster = MovedCluster::start_at(ClusterVersion::V3, 4, 3);
     cluster.run_seconds(30);
     assert_eq!(cluster.list_addresses(), [NEW_ADDRESS; 4], "the nodes do not find each other");
+}
+
+/// An expected failure: a seed does not pass on the announcements that it gets. The seeds connect all six nodes, but no two
+/// members have the same.
+#[test]
+#[should_panic(expected = "the nodes do not find each other")]
+fn members_of_the_configuration_log_find_each_other_without_a_common_seed() {
+    let get_seed = |id: u32| NodeId((id + 3).min(6));
+    let mut cluster = MovedCluster::start_with_seeds(ClusterVersion::LATEST, 6, 3, get_seed);
+    let route = cluster.nodes[0].0.get_directory().get_configuration_route().unwrap();
+    assert!(route.nodes.iter().all(|node| node.0 <= 3), "a seed is a member: {route:?}");
+    cluster.run_seconds(30);
+    assert_eq!(cluster.list_addresses(), [NEW_ADDRESS; 6], "the nodes do not find each other");
 }

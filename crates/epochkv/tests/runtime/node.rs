@@ -133,6 +133,48 @@ async fn rollback_after_a_reboot_is_detected_until_the_position_file_is_deleted(
     assert_eq!(connect_client().await.get("key").await.unwrap().value.unwrap(), "old");
 }
 
+/// Without a reboot the marker exposes the rollback too, so the error must name it.
+#[tokio::test]
+async fn deliberate_rollback_succeeds_after_the_steps_in_the_error() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let get_path = |name: &str| directory.path().join(name);
+    let run_script = |script: &str| {
+        let status = Command::new("sh").args(["-c", script]).current_dir(&directory).status();
+        assert!(status.unwrap().success(), "{script}");
+    };
+    let start_node = || {
+        let mut command =
+            create_node_command(directory.path(), ports.get_base_port(), "log.format = 'json'");
+        Process::spawn(command.stderr(std::fs::File::create(get_path("log")).unwrap()))
+    };
+    let options = create_client_options(ports.get_base_port());
+    let connect_client = async || Client::connect(options.clone()).await.unwrap();
+
+    let mut node = start_node();
+    initialize_cluster(&AdminClient::new(options.clone()).unwrap(), None).await.unwrap();
+    connect_client().await.put("key", "old").await.unwrap();
+    node.stop(Signal::KILL).await;
+    run_script("cp -r data older-copy");
+    let mut node = start_node();
+    connect_client().await.put("key", "new").await.unwrap();
+    node.stop(Signal::KILL).await;
+
+    run_script("rm -r data && cp -r older-copy data");
+    let mut node = start_node();
+    let read_log = || std::fs::read_to_string(get_path("log")).unwrap();
+    common::wait_until("the node has recovered", async || read_log().contains("\"recovered\""))
+        .await;
+    node.stop(Signal::KILL).await;
+    let log = read_log();
+    let line = log.lines().find(|line| line.contains("position_file")).expect(&log);
+    let fields: serde_json::Value = line.parse().unwrap();
+    std::fs::remove_file(fields["position_file"].as_str().unwrap()).unwrap();
+    assert!(line.contains("node-ID-log-* in marker_directory"), "{line}");
+    run_script("rm markers/node-1-log-* && rm -r data && cp -r older-copy data");
+    let _node = start_node();
+    assert_eq!(connect_client().await.get("key").await.unwrap().value.unwrap(), "old");
+}
+
 #[test]
 fn failed_init_is_refused_only_if_no_node_took_the_genesis() {
     const TOKEN: &str = "0123456789abcdef";

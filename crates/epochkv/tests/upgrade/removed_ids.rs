@@ -71,3 +71,23 @@ async fn upgrade_under_fast_clocks_expires_no_later_id() {
     cluster.restart_with_offset(0).await;
     assert_only_new_ids_execute(&cluster, &booking, 0).await;
 }
+
+/// An expected failure: a node of the second release has no check for removed IDs, and clients retry a refusal there.
+#[tokio::test]
+#[should_panic(expected = "the retry applies again")]
+async fn removed_id_does_not_execute_while_a_node_of_the_second_release_runs() {
+    let cluster = Second.start_cluster(3, &[]).await;
+    // Without a leader, the old node proposes the write itself.
+    Second.run_line(&cluster, "range pin --all --protocol leaderless --strict").await;
+    let booking = format!("add seats 1 --json --request-id {}", create_request_id(-5, 30 * 86_400));
+    Second.run_line(&cluster, &booking).await;
+    Second.run_line(&cluster, "request-id remove --all --older-than 0s").await;
+    let upgraded_nodes = &cluster.list_nodes()[..2];
+    for &node in upgraded_nodes {
+        Current.install_on_node(&cluster, node).await;
+    }
+    let has_result = async || !Current.try_line(&cluster, &booking).await.stdout.is_empty();
+    wait_until("the retry has a result", has_result).await;
+    let seat_count = Current.run_line(&cluster, "get seats").await;
+    assert_eq!(seat_count.trim_end(), "1", "the retry applies again");
+}

@@ -268,3 +268,34 @@ fn stale_synced_position_is_ignored_after_a_reboot() {
     let process = Process::start_at(ClusterVersion::V3, 2, &data, &MemoryFileSystem::new());
     assert_eq!(process.get_counter("damaged_log_found"), 0, "the intact log counts as damaged");
 }
+
+/// Returns a directory of an earlier release that has `bytes` in place of the synced frame of a write.
+fn replace_last_frame(bytes: &[u8]) -> MemoryFileSystem {
+    let data = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
+    cut_last_frame(&data);
+    let mut file = data.open_file("0.segment", Caching::Buffered).unwrap();
+    file.write_at(file.get_size().unwrap(), bytes).unwrap();
+    file.sync_data().unwrap();
+    data
+}
+
+/// An expected failure: the directory equals that of an earlier release whose log ends in a reused segment.
+#[test]
+#[should_panic(expected = "the range serves without the synced write")]
+fn only_replica_of_an_earlier_release_does_not_serve_without_an_overwritten_frame() {
+    let data = replace_last_frame(&[0x5a; 4096]);
+    let mut process = Process::start(2, &data, &MemoryFileSystem::new());
+    let voting_count = count_voting_replicas_after_steps(&mut process);
+    assert_eq!(voting_count, 0, "the range serves without the synced write");
+}
+
+/// An expected failure. These are the bytes of an intact log that has never had the write, and that ends at a value with
+/// many zero bytes from the segment's previous use.
+#[test]
+#[should_panic(expected = "the intact log stalls its range")]
+fn only_replica_of_an_earlier_release_serves_with_stale_zeros_after_its_last_frame() {
+    let data = replace_last_frame(&[[0; 2048], [0x5a; 2048]].concat());
+    let mut process = Process::start(2, &data, &MemoryFileSystem::new());
+    let voting_count = count_voting_replicas_after_steps(&mut process);
+    assert_eq!(voting_count, 2, "the intact log stalls its range");
+}

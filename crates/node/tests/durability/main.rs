@@ -7,6 +7,7 @@ mod last_frame;
 mod markers;
 mod parallel_recovery;
 mod read_faults;
+mod slow_syncs;
 
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::{ConfigCommand, Genesis, NodeInfo};
