@@ -29,6 +29,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "core/fast_clocks_at_start_fill_node.py",
     "core/one_fast_clock_at_start_fills_node.py",
     "core/catch_up_fills_disk.py",
+    "core/returning_node_exceeds_data_limit.py",
     "core/slow_majority_delays_switch.py",
     "core/contended_key_with_slow_disks.py",
     "core/transfer_floods_slow_policer.py",
