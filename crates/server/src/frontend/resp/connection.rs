@@ -57,6 +57,8 @@ struct Connection<'a> {
     transfer_charge: Charge,
     /// Set when no further command is admitted. The admitted ones still get their replies.
     is_closing: bool,
+    /// Set from the node's shutdown; see [`Self::has_ended_admission`].
+    is_stopping: bool,
     /// Set from a [`DEADLOCK_TIMEOUT`] until the socket takes further output.
     is_refusing: bool,
     /// The count of refused commands that follow those in the pipeline.
@@ -107,7 +109,7 @@ pub async fn serve_connection(
             break;
         }
         let has_stall_timeout = !needs_response && connection.has_stall_timeout();
-        let may_deadlock = !(needs_input || needs_response || connection.is_closing)
+        let may_deadlock = !(needs_input || needs_response || connection.has_ended_admission())
             && connection.session.is_authenticated();
         let missing_size =
             connection.decoder.get_announced_size().saturating_sub(connection.input.len());
@@ -131,7 +133,10 @@ pub async fn serve_connection(
                 connection.error_release.record_input();
             }
             () = async { sleep_until(deadline.unwrap_or(now).into()).await }, if deadline.is_some() => {}
-            () = &mut shutdown, if !connection.is_closing => connection.is_closing = true,
+            () = &mut shutdown, if !connection.is_stopping => {
+                connection.is_stopping = true;
+                connection.error_release.record_shutdown();
+            }
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
             () = async { sleep(STALL_TIMEOUT).await }, if has_stall_timeout => {
@@ -188,6 +193,7 @@ impl<'a> Connection<'a> {
             pipeline_charge: memory.create_charge(0, Awaited::Node),
             transfer_charge: memory.create_charge(0, Awaited::Client),
             is_closing: false,
+            is_stopping: false,
             is_refusing: false,
             refused_count: 0,
         }
@@ -202,6 +208,9 @@ impl<'a> Connection<'a> {
         let blocked_state = loop {
             self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2);
             self.update_charge();
+            if self.is_stopping && self.pipeline.has_releasable_failure() {
+                self.pipeline.start_drain();
+            }
             // Other threads change the result, and a second call could admit a command ahead of the refused ones.
             let blocked_state = self.find_blocked_state();
             let has_capacity = blocked_state.is_none();
@@ -213,7 +222,7 @@ impl<'a> Connection<'a> {
                 self.pipeline.push_discarded(&[], reply, self.session.get_version());
                 continue;
             }
-            if self.is_closing || !has_capacity {
+            if self.has_ended_admission() || !has_capacity {
                 if self.is_discarding_input() {
                     self.refuse_input();
                 }
@@ -242,7 +251,7 @@ impl<'a> Connection<'a> {
             self.input.reserve(READ_SIZE);
         }
         match blocked_state {
-            _ if self.is_closing || self.is_refusing || self.refused_count > 0 => {
+            _ if self.has_ended_admission() || self.is_refusing || self.refused_count > 0 => {
                 InputState::Discarding
             }
             Some(state) => state,
@@ -251,9 +260,15 @@ impl<'a> Connection<'a> {
         }
     }
 
+    /// Returns whether the remaining input gets no replies. At the shutdown, a drain first refuses the commands behind a
+    /// failed one: a client resends the commands without a reply before its application can repeat the failed one.
+    fn has_ended_admission(&self) -> bool {
+        self.is_closing || (self.is_stopping && !self.pipeline.is_draining())
+    }
+
     /// Returns whether the connection reads even if it has no capacity.
     fn is_discarding_input(&self) -> bool {
-        self.is_refusing && !self.is_closing
+        self.is_refusing && !self.has_ended_admission()
     }
 
     /// Discards the buffered commands, and counts them.

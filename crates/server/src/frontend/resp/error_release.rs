@@ -4,6 +4,7 @@
 //! So they do not depend on the event that ended the previous wait.
 //!
 //! - Keys are released between two commands, after a pause of [`PIPELINE_GAP`] or after [`MAX_ERROR_DELAY`] without one.
+//!   The exit of a stopping node does not wait that long, so there an empty input suffices.
 //! - A key's errors leave together, unless the connection is at its limits.
 //! - A drain fails the running commands after [`DRAIN_TIMEOUT`], and sends a reply at least every [`MAX_REPLY_INTERVAL`].
 //! - A key that is in use is released even if the input is never empty: see [`MAX_DRAINED_DURATION`].
@@ -62,12 +63,19 @@ pub struct ErrorRelease {
     drained_since: Option<Instant>,
     /// The sequence number of the oldest command without an encoded reply, and the time at which it became the oldest.
     oldest_command: Option<(u64, Instant)>,
+    /// Whether a pipeline ends without a pause.
+    skips_pause: bool,
 }
 
 impl ErrorRelease {
     /// Notes that input has arrived.
     pub fn record_input(&mut self) {
         self.silent_since = None;
+    }
+
+    /// Notes that the node is stopping.
+    pub fn record_shutdown(&mut self) {
+        self.skips_pause = true;
     }
 
     /// Applies to `pipeline` the first rule whose condition holds at `now`.
@@ -98,7 +106,8 @@ impl ErrorRelease {
         }
         let has_pipeline_ended = input == InputState::Idle
             && self.release_deadline.is_some()
-            && (has_elapsed(self.silent_since, PIPELINE_GAP)
+            && (self.skips_pause
+                || has_elapsed(self.silent_since, PIPELINE_GAP)
                 || has_elapsed(self.release_deadline, Duration::ZERO));
         if has_pipeline_ended || has_elapsed(self.drained_since, MAX_DRAINED_DURATION) {
             pipeline.release_failures();

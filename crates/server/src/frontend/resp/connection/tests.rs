@@ -9,6 +9,7 @@ use epochkv_control::NodeInfo;
 use epochkv_node::{Refusal, Request};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use tokio_util::sync::CancellationToken;
 
 use super::super::cursors::CursorTable;
 use super::super::reply::Version;
@@ -26,6 +27,7 @@ struct TestConnection {
     client: BufReader<TcpStream>,
     /// A second descriptor of the node's socket.
     server_socket: TcpStream,
+    shutdown: CancellationToken,
 }
 
 fn create_listener_state(node: NodeHandle) -> ListenerState {
@@ -73,11 +75,18 @@ impl TestConnection {
         let stream = tokio::net::TcpStream::from_std(server_socket.try_clone().unwrap()).unwrap();
         let node = NodeHandle::create_without_core();
         let (state, activity) = (create_listener_state(node.clone()), create_activity());
+        let shutdown = state.context.shutdown.clone();
         let future = async move {
             let memory = state.context.node.get_memory_budget().create_account();
             serve_connection(ClientConnection::Left(stream), &state, activity, &memory).await
         };
-        Self { node, future: future.boxed_local(), client: BufReader::new(client), server_socket }
+        Self {
+            node,
+            future: future.boxed_local(),
+            client: BufReader::new(client),
+            server_socket,
+            shutdown,
+        }
     }
 
     /// Returns once the node's socket has all of `commands`. The runtime has not seen them.
@@ -213,6 +222,42 @@ async fn drain_of_a_connection_without_pauses_keeps_the_reply_deadline_and_ends(
         let requests = connection.submit_commands(&format!("SET {index} 1\r\n")).await;
         assert_eq!(requests.is_empty(), index < 27, "index {index}");
     }
+}
+
+/// A client resends the commands without a reply first, so they would precede its repetition of the failed one.
+#[tokio::test(start_paused = true)]
+async fn shutdown_does_not_separate_the_errors_of_a_key() {
+    let reads: String = (0..200).map(|index| format!("GET {index}\r\n")).collect();
+    for blocking_commands in ["SCAN 0\r\n", &reads] {
+        let mut connection = TestConnection::new();
+        let commands = format!("SET a 1\r\n{blocking_commands}SET a 2\r\nSET b 1\r\n");
+        let requests = connection.submit_commands(&commands).await;
+        connection.shutdown.cancel();
+        connection.run_connection(Duration::from_millis(10)).await;
+        for (_, tag, sink) in requests {
+            sink.send(tag, Response::Refused(Refusal::Unavailable));
+        }
+        connection.run_connection(Duration::from_millis(10)).await;
+        assert!(connection.node.take_requests().is_empty());
+        for command in commands.lines() {
+            assert_eq!(connection.read_error_code(), "-TRYAGAIN", "{command}");
+        }
+        assert_eq!(connection.read_error_code(), "", "the connection is closed");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_without_a_failed_command_refuses_none() {
+    let mut connection = TestConnection::new();
+    let requests = connection.submit_commands("GET a\r\n").await;
+    connection.shutdown.cancel();
+    connection.run_connection(Duration::from_millis(10)).await;
+    assert!(connection.submit_commands("SET a 1\r\n").await.is_empty());
+    for (_, tag, sink) in requests {
+        sink.send(tag, Response::Refused(Refusal::Invalid("key".into())));
+    }
+    connection.run_connection(Duration::from_millis(10)).await;
+    assert_eq!([(); 2].map(|()| connection.read_error_code()), ["-ERR", ""]);
 }
 
 #[tokio::test(start_paused = true)]
