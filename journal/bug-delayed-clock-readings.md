@@ -16,9 +16,25 @@ reference, and executed expired IDs until its clocks had settled. A first readin
 `node_that_starts_late_executes_no_expired_id` fails without that. Sending gossip only to a peer that has answered also passed that test. It changed the timing of every
 start, after which two scripted schedules failed, so it was not kept.
 
-**Limit.** This bounds no delay. A link that stays slow for longer still makes its peer look slow; an exact bound needs the sender's monotonic time in the gossip. That is a trade-off, and was not built. An independent review by a model
-saw little gain: it needs a new message, a node behind such links would have no readings and delay its writes, and the error is at most the link's delay, by which a proposal can be late anyway.
-
 **Test.** `reading_that_waited_does_not_count_and_a_clock_that_stays_behind_does` in `crates/node/src/network/gossip.rs`.
 
 **Cost.** A peer that returns with a slower clock counts up to 3.5 s later.
+
+## A lasting delay
+
+An independent review of the known issues, by a model, found that this case had a fix left to try.
+
+**Symptom.** The rules above bound no delay. In the simulator, with 1.5 s on all links, an ID executed 2 s after its lifetime. With 12 s and a `failure_timeout_ms` of 30,000, it executed after 10 s.
+
+**Fix.** A reading is late by at most the round trip. A node now proposes no write whose ID has expired by its own clock, and would have by the trusted time plus the longest recent round trip to a peer with a reading.
+As with other [disputed times](bug-slow-clock-executes-expired-id.md), the write goes to another replica or waits. No command's time changes, so no ID expires earlier. With delays of 1.5 to 12 s, none of those IDs executed.
+
+**Failed attempt.** A new gossip message carried the sender's monotonic time, and readings older than 4 s were ignored. Expired IDs still executed with delays of 1.5 and 3.5 s.
+
+**Tests.** `delay_on_all_links_executes_a_live_id_and_no_expired_one` in the simulator's regressions, which fails without the fix, and
+`lead_of_the_own_clock_is_disputed_only_up_to_the_delay_of_the_readings` in `wall_clock.rs`.
+
+**Limit.** The proposer's own clock must be right, and the round trips must show the delay: they do not include the wait for a retransmission of the gossip. A slow clock among delayed readings counts like
+[a majority of slow clocks](bug-slow-clock-executes-expired-id.md), for at most the delay.
+
+**Cost.** On a node whose clock is ahead, a write in the last round trip of its ID's lifetime takes a further hop, or expires. An expired ID behind delayed links can time out instead of being answered as expired.

@@ -37,10 +37,17 @@ No node has an input that differs. Refusing IDs from the future does not help: l
 After the correction, the nodes keep the old time until the jump has settled. During that time their inputs equal those of right clocks that have wrongly jumped forward, under which
 the IDs of right clocks must work. `clock_settling_ms` chooses between the two.
 
-That second case is a trade-off, not an impossibility, as an independent review by a model pointed out: a node could treat the times up to an unsettled forward jump as disputed, and let such writes wait. It was not built. A wrong forward jump
-of a majority would then stall all IDs from right clocks at once, where they now work for 10 minutes, to prevent one late first execution.
+**Failed attempt.** A trial build treated the times up to an unsettled forward jump as disputed, so that such writes wait. In two simulator scripts all clocks step forward by 300 s, and a write follows 5 s later:
 
-The expected failure is `tests/known_issues/tools/slow_clocks_execute_expired_id.py`.
+| The step is | The ID | Without the rule | With it |
+|---|---|---|---|
+| A correction | Expired 10 s ago | Executes, which is wrong | Does not execute |
+| Wrong | Is new, from a right clock | Executes | Does not execute, which breaks the promise for clocks that are ahead |
+
+No node can tell the steps apart. An ID that was created 300 s before a correction has the same bytes as the second row's, so any rule fails one of the two. The trial stalls every ID from a right clock for up to 10 minutes
+to prevent one late first execution, and was not kept. `id_from_a_right_clock_executes_before_a_wrong_forward_jump_settles` guards the second row.
+
+The expected failures are `tests/known_issues/tools/slow_clocks_execute_expired_id.py` and, for the first row, `corrected_slow_clocks_execute_no_expired_id_before_they_settle` in the simulator's regressions.
 
 An independent test of that fix, by a model, found that one fast clock of two readings brought back a time that a majority had corrected, so new IDs were answered as expired.
 The retained time is now at most the previous agreed one, and `fast_clock_of_two_readings_does_not_undo_a_correction` fails without that. The tester's script, with three real nodes, was rerun and passes.

@@ -40,6 +40,8 @@ pub(crate) struct WallClock {
     agreed_offset_ms: Option<i64>,
     /// The offset that a majority of the clocks has not passed, from the last time that enough had reported.
     upper_offset_ms: Option<i64>,
+    /// The longest recent round trip to a peer whose reading counted at that time. It bounds the delivery time of the readings.
+    max_reading_delay_us: u64,
     /// This node's own offset if it is near the majority's, and otherwise the nearest that is.
     cluster_offset_ms: Option<i64>,
     /// The offset of [`Self::get_request_id_time_ms`] at the last tick at which it had a result.
@@ -94,6 +96,13 @@ impl WallClock {
         let min_quorum_size = clock_count.min(replica_count.unwrap_or(MAX_REPLICA_COUNT)) / 2 + 1;
         self.record_offsets(offsets_ms, min_quorum_size, now_ms, settling_ms.min(max_settling_ms));
         self.update_cluster_offset(own_offset_ms, now.monotonic_us);
+        if self.agreed_offset_ms.is_some() {
+            self.max_reading_delay_us = links
+                .iter_clock_peers()
+                .filter(|(_, peer)| peer.find_wall_offset_ms(now.monotonic_us).is_some())
+                .map(|(_, peer)| peer.get_max_round_trip_us())
+                .fold(0, u64::max);
+        }
     }
 
     /// Runs after [`Self::record_offsets`].
@@ -195,15 +204,19 @@ impl WallClock {
     }
 
     /// Returns the Unix seconds that may have passed by a majority of the clocks, and not by a command's time. This node
-    /// cannot judge an ID that expires at them: its `wall_ms` is behind, the peers' readings are from before a correction,
-    /// or no time has had a majority yet. The result is `None` until enough clocks have reported once.
+    /// cannot judge an ID that expires at them: its `wall_ms` is behind, the peers' readings are delayed or from before a
+    /// correction, or no time has had a majority yet. The result is `None` until enough clocks have reported once.
     pub fn find_disputed_times(&self, wall_ms: u64, now_us: u64) -> Option<Range<u32>> {
         let trusted_s = self.convert_to_trusted_s(self.last_step?.0, now_us)?;
         let end_s = match self.has_reference {
             true => trusted_s,
             false => convert_to_unix_s(now_us / 1000, self.upper_offset_ms?),
         };
-        Some(convert_to_unix_s(wall_ms, 0).min(trusted_s)..end_s)
+        let own_s = convert_to_unix_s(wall_ms, 0);
+        // A reading is dated by its arrival, so its clock looks slow by the link's delay.
+        let undelayed_s =
+            self.convert_to_trusted_s(self.last_step?.0, now_us + self.max_reading_delay_us)?;
+        Some(own_s.min(trusted_s)..end_s.max(own_s.min(undelayed_s)))
     }
 
     /// Takes the offsets of the clocks that have reported. Fewer than `min_quorum_size` decide nothing.
@@ -462,5 +475,17 @@ mod tests {
         clock.record_offsets(vec![TRUE_OFFSET_MS], 1, 0, SETTLING_MS);
         clock.record_offsets(vec![TRUE_OFFSET_MS + HOUR_MS], 1, 1_000, SETTLING_MS);
         assert_eq!(clock.get_trusted_s(1_000_000), Some(1_800_000_001));
+    }
+
+    #[test]
+    fn lead_of_the_own_clock_is_disputed_only_up_to_the_delay_of_the_readings() {
+        let mut clock = WallClock::default();
+        clock.record_offsets(vec![100_000; 3], 2, 0, 0);
+        for (delay_us, wall_ms, expected) in
+            [(0, 900_000, 100..100), (3_000_000, 900_000, 100..103), (3_000_000, 102_000, 100..102)]
+        {
+            clock.max_reading_delay_us = delay_us;
+            assert_eq!(clock.find_disputed_times(wall_ms, 0), Some(expected));
+        }
     }
 }

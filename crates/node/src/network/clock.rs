@@ -48,6 +48,8 @@ pub(super) struct PathEstimate {
     samples: VecDeque<(u64, i64)>,
     next_sample_us: u64,
     pub round_trip_us: Option<u64>,
+    /// The maximum of the same samples, or 0. Unlike the median, it rises with the first delayed frame.
+    pub max_round_trip_us: u64,
     /// The peer's monotonic clock minus the local one.
     pub clock_difference_us: Option<i64>,
 }
@@ -65,6 +67,7 @@ impl PathEstimate {
             peer_sent_at_us.wrapping_add(round_trip_us / 2).wrapping_sub(now_us) as i64;
         self.samples.push_back((round_trip_us, difference_us));
         self.round_trip_us = get_median(self.samples.iter().map(|sample| sample.0));
+        self.max_round_trip_us = self.samples.iter().map(|sample| sample.0).fold(0, u64::max);
         self.clock_difference_us = get_median(self.samples.iter().map(|sample| sample.1))
             .filter(|_| self.samples.len() >= 3);
     }

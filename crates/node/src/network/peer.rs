@@ -117,6 +117,10 @@ impl Peer {
         self.path.round_trip_us
     }
 
+    pub fn get_max_round_trip_us(&self) -> u64 {
+        self.path.max_round_trip_us
+    }
+
     pub fn is_suspected(&self) -> bool {
         self.is_suspected
     }

@@ -1,6 +1,6 @@
 //! The lasting effects of wrong clocks on the times of request IDs and on their records.
 
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_kv::{Command, Operation, format_request_id_with_lifetime};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
@@ -60,4 +60,61 @@ fn running_nodes_free_the_records_from_a_forward_jump_when_their_lifetime_has_el
         run_passing_scenario(scenario).load_counters.get_count("sim_response_full")
     };
     assert_eq!([125_000, 150_000].map(count_full_refusals), [1, 0]);
+}
+
+fn set_all_wall_offsets(time_ms: u64, offset_ms: i64) -> Script {
+    let set_offset = |id| create_script(time_ms, Action::SetWallOffset(NodeId(id), offset_ms));
+    (1..=5).flat_map(set_offset).collect()
+}
+
+/// An expected failure: the clocks are corrected by 300 s at 5 s, and by them the ID has expired 10 s before its write.
+#[test]
+#[should_panic(expected = "the expired ID executes")]
+fn corrected_slow_clocks_execute_no_expired_id_before_they_settle() {
+    let script = [set_all_wall_offsets(5_000, 300_000), send_write(10_000, 1, 230_000, 60)];
+    let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
+    assert_eq!(counters.get_count("sim_response_write_applied"), 1, "the expired ID executes");
+}
+
+/// The nodes have the same inputs as after a correction of slow clocks, but the ID's clock is the right one.
+#[test]
+fn id_from_a_right_clock_executes_before_a_wrong_forward_jump_settles() {
+    let script = [set_all_wall_offsets(5_000, 300_000), send_write(10_000, 1, 0, 60)];
+    let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
+    assert_eq!(counters.get_count("sim_response_write_applied"), 2, "{counters:?}");
+}
+
+/// Returns whether any of `writes` executes, while all links have a delay of 1.5 s from 5 s to 21 s.
+fn has_executed_behind_delayed_links(protocol: PinnedProtocol, writes: Script) -> bool {
+    let delay_all_links = |time_ms, delay_us| -> Script {
+        let links = (1..=5).flat_map(|sender| (1..=5).map(move |receiver| (sender, receiver)));
+        (links.filter(|(sender, receiver)| sender != receiver))
+            .map(|(sender, receiver)| Action::DelayLink(NodeId(sender), NodeId(receiver), delay_us))
+            .flat_map(|action| create_script(time_ms, action))
+            .collect()
+    };
+    // A write can execute after its timeout, so a final one checks that the key is absent.
+    let operation = Operation::Add { delta: 1, min: None, max: None, if_present: true };
+    let command = Command { key: KEY.into(), request_id: "probe".into(), operation };
+    let script = [
+        delay_all_links(5_000, 1_500_000),
+        writes,
+        delay_all_links(21_000, 0),
+        create_script(35_000, Action::SendOnce(NodeId(2), Request::Write(command))),
+    ];
+    let scenario = Scenario { duration_us: 40_000_000, ..create_idle_scenario(protocol, &script) };
+    run_passing_scenario(scenario).load_counters.get_count("sim_response_write_unchanged") == 0
+}
+
+#[test]
+fn delay_on_all_links_executes_a_live_id_and_no_expired_one() {
+    // Each ID has expired at the start of the previous second.
+    let send_expired_write =
+        |time_ms: u64| send_write(time_ms, 1, -61_000 - (time_ms % 1_000) as i64, 60);
+    for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency] {
+        let expired_writes = (5_000..25_000).step_by(100).flat_map(send_expired_write).collect();
+        let results = [send_write(20_000, 1, -30_000, 60), expired_writes]
+            .map(|writes| has_executed_behind_delayed_links(protocol.clone(), writes));
+        assert_eq!(results, [true, false], "{protocol:?}");
+    }
 }
