@@ -32,7 +32,14 @@ The expected failure `two_replicas_with_dropped_frames_wait_for_the_fifth_at_clu
 
 **Failed attempt.** Below version 4, such a replica sent its report and its acceptance to no other member. That script then lost no write, but stalled with all five nodes running and upgraded: the configuration
 log lacked the two answers, and the version did not rise while it stalled. An intact segment of an earlier release that ends at its last frame also counts as a dropped frame, so an undamaged cluster that reboots for
-its upgrade could need `confirm-disks`. The change was not kept. Left to try: withhold the answers only after an invalid frame, which needs a second durable flag, or let the version rise without the log.
+its upgrade could need `confirm-disks`. The change was not kept.
+
+**Second failed attempt.** Below version 4, such a replica answered as unusable, which earlier releases can decode. The same script then stalled for the remaining 60 s, with all five nodes running and both ranges sealed.
+
+| Rejected by reading | Why |
+|---|---|
+| Withhold the answers only after an invalid frame | The script's frames are invalid, so it would stall as in the first attempt. So would an ordinary power loss that tears two frames of an earlier release. |
+| Let the version rise without the configuration log | Only that log knows every node. A rise without it could exclude a node of an earlier release, and would not help while one runs. |
 
 **Tests.** The script `two_replicas_with_dropped_frames_wait_for_the_fifth`, `consensus/tests/dropped_frames.rs`, and the mutant `dropped-frame-counts-as-unverified`.
 `five_reports_with_a_dropped_frame_do_not_show_which_write_has_executed` runs the executions on production replicas, and fails without the second fix. The node's tests have

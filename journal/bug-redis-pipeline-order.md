@@ -25,7 +25,7 @@ The generated ID of an unknown write goes to `UnresolvedIds`. The connection's n
 
 RESP has no way to tell whether a client has read a reply. A client that pauses for 100 ms inside a pipeline, or sends for over a second with moments of empty input,
 and does not read meanwhile, still looks like one that has seen the error. No rule on the node can separate the two: a client that read the error and gave up on the
-command sends the same bytes at the same times, and it must be able to use the key again.
+command sends the same bytes at the same times, and it must be able to use the key again. The expected failure is `tests/known_issues/clients/redis_client_pauses_in_pipeline.py`.
 
 A drain keeps three invariants:
 

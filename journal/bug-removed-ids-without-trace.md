@@ -66,4 +66,4 @@ execution used the lowercase one. Both now use the ID's slot. The test is `long_
 ## While an earlier release runs
 
 An independent test, by a model, showed that a client retries an upgraded node's refusal at a node of the earlier release, which executes the removed ID again. A final refusal would not end that, because a client
-can also try that node first, and its code cannot change. This case has no expected failure. Through Redis, the refusal has the text of a missing majority.
+can also try that node first, and its code cannot change. The expected failure is `id_that_the_second_release_removed_is_not_cancelled_by_that_release` in `upgrade/stored_data.rs`. Through Redis, the refusal has the text of a missing majority.

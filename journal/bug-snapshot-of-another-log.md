@@ -39,4 +39,8 @@ In each row the two directories have the same log, and headers with the same pos
 | A peer's file of version 1, which names no writer | The node's own file of version 1 |
 | A file that boot X wrote after the directory was copied, while X ran | A file that X wrote before it stopped; the log no longer shows where X ended |
 
+**Failed attempt.** A trial build made a directory unverified if it had any version 1 snapshot, also one that the checkpoint lists. Three intact nodes of the first release were stopped, and two
+were upgraded and started. They answered no read within 60 s; without the rule the whole test takes 4 s. The rule thus stalls an ordinary upgrade with one node down. It also still loads the wrong file, because
+it cannot discard the sound one. It was not kept, and `bare_majority_with_snapshots_of_the_first_release_serves_after_the_upgrade` in the upgrade suite guards that upgrade.
+
 The expected failure is `version_1_snapshot_at_the_position_of_a_checkpoint_without_boots_is_not_used`.

@@ -159,6 +159,16 @@ async fn id_that_the_second_release_removed_is_not_cancelled_after_an_upgrade() 
     Current.run_line(&cluster, "put a 2 --request-id next-booking").await;
 }
 
+/// An expected failure: a node of the second release answers without a trace of its removal.
+#[tokio::test]
+#[should_panic(expected = "the applied write is cancelled")]
+async fn id_that_the_second_release_removed_is_not_cancelled_by_that_release() {
+    let cluster = write_and_remove_id().await;
+    let output = Release::Second.try_line(&cluster, "resolve a booking --json").await;
+    let is_cancelled = String::from_utf8_lossy(&output.stdout).contains("cancelled");
+    assert!(!is_cancelled, "the applied write is cancelled");
+}
+
 /// An expected failure: the trace of a removal under version 3 hides the earlier removal, which has none.
 #[tokio::test]
 #[should_panic(expected = "the applied write is cancelled")]
@@ -236,6 +246,14 @@ async fn upgrade_two_nodes(cluster: &TestCluster) {
     cluster.start_nodes(&nodes[..2]).await.unwrap();
     let is_readable = async || Current.try_line(cluster, "get a").await.status.success();
     crate::common::wait_until("the upgraded nodes serve", is_readable).await;
+}
+
+/// Snapshots of the first release name no writer. They must not make an intact directory unverified.
+#[tokio::test]
+async fn bare_majority_with_snapshots_of_the_first_release_serves_after_the_upgrade() {
+    let (cluster, _) = write_data(Release::First, 3).await;
+    Release::First.run_line(&cluster, "put a 1").await;
+    upgrade_two_nodes(&cluster).await;
 }
 
 #[tokio::test]
