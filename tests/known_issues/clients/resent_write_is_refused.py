@@ -7,10 +7,12 @@ import socket
 
 from harness import Cluster, run_reproduction
 
+WRITE = b"ONCE booking-1 DECRBY seats 2\r\n"
 
-def send_write(cluster):
+
+def send_command(cluster, command):
     with socket.create_connection(("127.0.0.1", cluster.get_port(1, 1)), 30) as connection:
-        connection.sendall(b"ONCE booking-1 DECRBY seats 2\r\n")
+        connection.sendall(command)
         with connection.makefile("rb") as reader:
             return reader.readline()
 
@@ -18,11 +20,13 @@ def send_write(cluster):
 def check_resend(is_control):
     with Cluster(3, 3) as cluster:
         cluster.require_command("put", "seats", "500")
-        lost_reply = send_write(cluster)
+        lost_reply = send_command(cluster, WRITE)
         assert lost_reply == b":498\r\n", lost_reply
         if not is_control:
             cluster.set_isolated_nodes([1])
-        reply = send_write(cluster)
+            # The timeout of this read exceeds the failure timeout, so the node then knows that it has no majority.
+            assert send_command(cluster, b"GET seats\r\n").startswith(b"-TRYAGAIN")
+        reply = send_command(cluster, WRITE)
         print(reply)
         return reply.startswith(b"-TRYAGAIN")
 
