@@ -84,6 +84,17 @@ def test_invalid_arguments_are_rejected(client: Client, prefix: str) -> None:
         Client("127.0.0.1:7000")
 
 
+def test_absent_delta_is_rejected(client: Client, prefix: str) -> None:
+    with pytest.raises(TypeError, match="NoneType"):
+        client.add(prefix, None)
+    assert client.get(prefix).value is None
+
+
+def test_token_with_a_line_break_is_rejected() -> None:
+    with pytest.raises(ValueError, match="line break"):
+        Client(["127.0.0.1:7000"], token="secret\n")
+
+
 def test_roles_apply_over_tls() -> None:
     with start_cluster("--nodes", "1", "--tls") as cluster:
         ca_file = Path(cluster.read_field("ca_file"))

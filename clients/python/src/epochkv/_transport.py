@@ -194,6 +194,8 @@ class Transport:
                 f"timeout_s {timeout_s} or attempt_timeout_s {attempt_timeout_s} is not positive"
             )
             raise ValueError(message)
+        if token is not None and not (token.isascii() and token.isprintable()):
+            raise ValueError("token has a line break or another character outside printable ASCII")
         credentials = grpc.ssl_channel_credentials(ca_file.read_bytes()) if ca_file else None
         self._endpoints = [_Endpoint(address, credentials) for address in endpoints]
         self._metadata = () if token is None else (("authorization", f"Bearer {token}"),)

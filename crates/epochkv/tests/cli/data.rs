@@ -159,3 +159,11 @@ fn explicit_cluster_overrides_the_endpoints_variable() {
     command.env("EPOCHKV_ENDPOINTS", "127.0.0.1:0").args(["get", "a", "--cluster", "absent.json"]);
     run_command(&mut command, 2).assert_error_contains("absent.json");
 }
+
+#[test]
+fn value_that_starts_like_the_help_option_is_a_usage_error() {
+    let output = run_command(common::create_command().args(["put", "k", "-hello"]), 2);
+    output.assert_error_contains("'-- -hello'");
+    let help = run_command(common::create_command().args(["put", "-h"]), 0);
+    assert!(help.get_text().contains("Usage"));
+}
