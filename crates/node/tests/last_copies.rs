@@ -1,4 +1,6 @@
 //! After damage to a majority, which the simulator's fault model excludes, the nodes keep what a salvage can recover.
+//!
+//! The same cluster also runs a recovery with more ranges than the simulator can check in reasonable time.
 
 use epochkv_consensus::{BootId, NodeId, Pin, PinnedProtocol, RangeId};
 use epochkv_control::{ClusterVersion, ConfigCommand, Genesis, NodeInfo, NodeState};
@@ -327,4 +329,36 @@ fn earlier_remnant_does_not_stand_for_a_snapshot_with_a_damaged_header() {
     cluster.run_for(20);
     assert!(cluster.get_node(1 - holder).get_status().is_ready);
     assert_eq!(list_set_aside_files(&data).unwrap().len(), 2);
+}
+
+/// The sealer of rank 0 needs about 4 s for its round of visits, and only the member of rank 3 has requests.
+#[test]
+fn write_waits_for_one_rank_during_a_long_round_of_visits() {
+    /// Detection and the switch take about 0.7 s, and each rank adds 0.4 s.
+    const MAX_LATENCY_US: u64 = 1_500_000;
+    let mut cluster = Cluster::start(5, 5, Settings::default().max_log_bytes);
+    let keys: Vec<_> = (0..12_000).map(|index| format!("key-{index:05}").into()).collect();
+    let split = ConfigCommand::Split { keys: keys.clone(), reason: "test".into() };
+    cluster.run_request(Request::Configure(split));
+    cluster.run_for(10);
+    assert_eq!(cluster.get_node(4).get_status().voting_replica_count, 12_002);
+
+    cluster.machines[0].process = None;
+    cluster.start_node(0);
+    let (started_at_us, mut pending_count) = (cluster.now_us, 0);
+    for key in keys.into_iter().step_by(600) {
+        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        let command = Command { request_id: key.clone(), key, operation };
+        cluster.get_node(4).handle_request(pending_count, Request::Write(command));
+        pending_count += 1;
+    }
+    while pending_count > 0 {
+        for (_, response) in cluster.run_step() {
+            assert!(matches!(response, Response::Write(_)), "{response:?}");
+            pending_count -= 1;
+        }
+    }
+
+    let max_latency_us = cluster.now_us - started_at_us;
+    assert!(max_latency_us < MAX_LATENCY_US, "max_latency_us is {max_latency_us}");
 }

@@ -160,7 +160,7 @@ impl Node {
 
     fn visit_range(&mut self, id: RangeId, is_urgent: bool) {
         let (now_us, context) = (self.context.get_time_us(), &mut self.context);
-        let Some(Visit { range, due_at_us, mut returned_nodes }) =
+        let Some(Visit { range, due_at_us, is_ahead_of_round, mut returned_nodes }) =
             self.ranges.begin_visit(id, is_urgent, now_us)
         else {
             return;
@@ -172,7 +172,7 @@ impl Node {
         range.remove_expired_requests();
         range.report_expired_times(context);
         let previous_count = range.replica.get_log().get_unexecuted_count();
-        let is_settled = range.supervise_epoch(due_at_us, context);
+        let is_settled = range.supervise_epoch(due_at_us, is_ahead_of_round, context);
         let unexecuted_count = range.replica.get_log().get_unexecuted_count();
         self.configuration.offer_range(range);
 

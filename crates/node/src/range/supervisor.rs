@@ -120,8 +120,14 @@ impl Range {
     /// Runs at each visit. Returns whether the range needs no further visit until its next input.
     ///
     /// The delay of a recovery counts from `due_at_us`, so a request does not wait for it again on a node whose round of
-    /// visits has not reached this range since the failure.
-    pub fn supervise_epoch(&mut self, due_at_us: u64, context: &mut NodeContext) -> bool {
+    /// visits has not reached this range since the failure. If the visit `is_ahead_of_round`, the first ballot of a stalled
+    /// range waits for at most one rank, because the members of lower rank would start it only for a request of their own.
+    pub fn supervise_epoch(
+        &mut self,
+        due_at_us: u64,
+        is_ahead_of_round: bool,
+        context: &mut NodeContext,
+    ) -> bool {
         let Some(own_index) = self.replica.get_own_index() else { return false };
         let epoch = self.replica.get_log().get_epoch();
         let selection = self.data.select_members(epoch, MemberSet::default(), context);
@@ -166,6 +172,11 @@ impl Range {
             let supervision = &mut self.data.supervision;
             supervision.triggered_at_us.get_or_insert(due_at_us.max(supervision.opened_at_us));
             if !self.answer_confirmed_failure(&trigger, rank, sealers[0], context) {
+                let skips_ranks = is_ahead_of_round
+                    && trigger.delay_us == 0
+                    && self.data.supervision.last_switch_message_us == 0
+                    && selected.contains(own_index);
+                let rank = if skips_ranks { rank.min(1) } else { rank };
                 self.start_recovery_if_due(trigger, rank, context);
             }
             return false;

@@ -56,6 +56,8 @@ pub(crate) struct Visit<'a> {
     pub range: &'a mut Range,
     /// When the visit would have taken place on a node with few replicas.
     pub due_at_us: u64,
+    /// The visit is urgent and the round lasts several ticks, so the other members may not visit the range soon.
+    pub is_ahead_of_round: bool,
     /// The members that have become reachable, or whose link was reset, since the last visit.
     pub returned_nodes: Vec<NodeId>,
 }
@@ -239,7 +241,10 @@ impl RangeTable {
         }
         let returned = self.peer_returns.take_since(&mut range.marks.return_sequence);
         let returned_nodes = returned.filter(|node| range.data.nodes.contains(node)).collect();
-        Some(Visit { range, due_at_us, returned_nodes })
+        // Every member visits the configuration log at each tick.
+        let is_ahead_of_round =
+            is_urgent && id != RangeId::CONFIGURATION && self.visits.is_round_delayed(now_us);
+        Some(Visit { range, due_at_us, is_ahead_of_round, returned_nodes })
     }
 
     /// Disconnects `node` from every replica, and ends the streams to it.

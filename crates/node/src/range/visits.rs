@@ -76,6 +76,11 @@ impl VisitSchedule {
         self.round.is_empty()
     }
 
+    /// Returns whether a round that started before `now_us` is unfinished.
+    pub fn is_round_delayed(&self, now_us: u64) -> bool {
+        !self.is_round_finished() && self.round_started_at_us < now_us
+    }
+
     /// Removes a pseudo-random replica from the round. In a common order, the members of a long round would seal the
     /// same ranges at the same time.
     pub fn draw_from_round(&mut self, own_id: NodeId) -> Option<RangeId> {
