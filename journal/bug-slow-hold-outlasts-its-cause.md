@@ -12,5 +12,6 @@ Row FD2. Found in runs of the audit, by a model.
 slow only under load passes it.
 
 **Test.** `hold_ends_40_s_after_the_last_stall_despite_many_relapses`, which fails with the old limit.
+The audit then passed 16 of 16 runs of seed 1 on `59dbd65`, two at a time on five shared cores, at load averages of about 40 to 65 on 32 cores. Time ran out before the intended 20 runs.
 
 **Cost.** A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s. Repair or drain it.
