@@ -9,7 +9,7 @@ Found by a third independent test of the trust levels, by a model. It is a gap o
 **Fix.** Before that batch, the node durably creates the empty file `dropped-frame-<boot>`, which earlier releases ignore. A start and `salvage` read it. A start at
 version 4 removes it.
 
-**Still open.** The end positions of earlier boots are still forgotten below version 4. A trial kept them in the names of empty files, and detected a rollback across a further restart at version 3. But seed 2 of the simulator's families `default` and `late-commands` then counted an intact disk as rolled back. The cause was not established, and the trial was not kept.
+The end positions of earlier boots were forgotten in the same way, and [have files too](bug-rollback-report-sent-once.md#below-cluster-version-4).
 
 **Test.** `restart_keeps_a_dropped_frame_below_cluster_version_4`.
 

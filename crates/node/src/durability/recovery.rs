@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{BootId, DiskTrust, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, LogOutline, SnapshotHeader, Snapshots, StorageError};
 
+use super::boot_start_files::BootStartFiles;
 use super::checkpoint::create_header;
 use super::dropped_frame_files::DroppedFrameFiles;
 use super::file_queue::FileQueue;
@@ -116,6 +117,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
     let dropped_frames = DroppedFrameFiles::read(&data, node.context.get_metadata())?;
+    let boot_starts = BootStartFiles::read(&data)?;
     // An earlier release leaves no `synced-position`, and its intact segment can look like one that was cut short.
     let is_torn = outline.may_lack_synced_frame() || outline.is_truncated();
     let (marker, recorder) = assess_boot(
@@ -124,9 +126,11 @@ pub(crate) fn recover_node<F: FileSystem>(
         log_damage.is_some(),
         is_torn,
         &dropped_frames,
+        &boot_starts,
         position_files,
     )?;
     DroppedFrameFiles::write(&data, node.context.get_metadata())?;
+    boot_starts.write(&data, node.context.get_metadata(), node.recovered_position)?;
     if let Some(range) = unknown_range {
         // A peer's file would hide this node's votes, as a rollback does.
         tracing::warn!(range, "the log does not show that this node wrote the version 1 snapshot");

@@ -14,6 +14,7 @@ use epochkv_consensus::{BootId, DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, MarkedPosition, Marker, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::boot_start_files::BootStartFiles;
 use super::dropped_frame_files::DroppedFrameFiles;
 use super::position_files::{PositionFiles, PositionRecorder};
 use super::replay::RecoveredNode;
@@ -26,7 +27,7 @@ use crate::range::{Range, RangeTable};
 /// switch can take many boots to finish. A dropped boot cannot be distinguished from one of another directory.
 pub(super) const MAX_BOOT_COUNT: usize = 1_024;
 /// The count of earlier boots whose last log positions are kept for the comparison with a peer's late report.
-const MAX_END_POSITION_COUNT: usize = 64;
+pub(super) const MAX_END_POSITION_COUNT: usize = 64;
 
 /// The marker of the running log.
 pub(super) struct LogMarker<F: FileSystem> {
@@ -144,6 +145,7 @@ pub(super) fn assess_boot<F: FileSystem>(
     is_log_damaged: bool,
     has_invalid_last_frame: bool,
     dropped_frames: &DroppedFrameFiles,
+    boot_starts: &BootStartFiles,
     position_files: PositionFiles<F>,
 ) -> Result<(LogMarker<F>, PositionRecorder<F>), StorageError> {
     let (own_id, boot) = (node.context.get_own_id(), node.context.get_boot());
@@ -204,6 +206,7 @@ pub(super) fn assess_boot<F: FileSystem>(
     // The trust levels are in the first batch, so they are durable before the marker says that the log is current.
     TrustAssessor::new(&mut node.ranges, &mut node.context).lower_trust(trust, |metadata| {
         metadata.log_id = log_id;
+        boot_starts.restore_end_positions(metadata, LogPosition(recovered.position));
         metadata.record_log_end(LogPosition(recovered.position));
         dropped_frames.restore_boot(metadata);
         if may_lack_frame {
@@ -241,7 +244,7 @@ impl Metadata {
     }
 
     /// Notes that the latest boot has ended at `position`. Call it before the running boot joins the list.
-    fn record_log_end(&mut self, position: LogPosition) {
+    pub(super) fn record_log_end(&mut self, position: LogPosition) {
         let positions = &mut self.extension.log_ends.positions;
         positions.extend(self.boots.last().map(|&(boot, _)| (boot, position)));
         positions.drain(..positions.len().saturating_sub(MAX_END_POSITION_COUNT));

@@ -285,6 +285,21 @@ fn late_report_of_a_repaired_rollback_leaves_a_trusted_replica_usable() {
 /// in a restart of node 1, whose log has by then passed the reported position again.
 #[test]
 fn report_of_a_rollback_is_repeated_after_a_link_reset() {
+    check_repeated_report_of_a_rollback(|scenario| scenario);
+}
+
+/// The metadata of that version cannot hold the positions at which the earlier boots ended.
+#[test]
+fn report_of_a_rollback_counts_after_a_restart_at_cluster_version_3() {
+    check_repeated_report_of_a_rollback(|scenario| Scenario {
+        is_upgrade: true,
+        old_version: epochkv_node::ClusterVersion::V3,
+        upgrade_start_us: scenario.duration_us,
+        ..scenario
+    });
+}
+
+fn check_repeated_report_of_a_rollback(adapt_scenario: impl Fn(Scenario) -> Scenario) {
     let send_writes = |times_ms: std::ops::Range<u64>| -> Script {
         times_ms.step_by(20).flat_map(|time_ms| send_puts(time_ms, &[2], 1)).collect()
     };
@@ -300,7 +315,8 @@ fn report_of_a_rollback_is_repeated_after_a_link_reset() {
             inject_fault(14_000, restarted_nodes, NodeFault::Kill, 100),
         ];
         let scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
-        let counters = assert_passes(Scenario { duration_us: (9_000 + cut_ms) * 1000, ..scenario });
+        let scenario = Scenario { duration_us: (9_000 + cut_ms) * 1000, ..scenario };
+        let counters = assert_passes(adapt_scenario(scenario));
         assert_eq!(counters.get_count("rollback_detected_by_peer"), 1, "cut_ms {cut_ms}");
     }
 }
