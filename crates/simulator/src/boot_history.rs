@@ -33,7 +33,8 @@ impl Machine {
 
     /// Starts and stops the node `boot_count` times, before it joins a cluster.
     pub fn run_earlier_boots(&mut self, boot_count: usize) {
-        let random = &mut Random::new(self.config.info.id.0.into());
+        // The seed must differ from that of the run, whose generator would repeat these boot IDs.
+        let random = &mut Random::new(u64::from(self.config.info.id.0) << 48);
         for _ in 0..boot_count {
             let boot = BootId(random.draw_bits());
             self.disk.boots.push(boot);
