@@ -131,12 +131,14 @@ The classes are model-labelled: A is lost data, a wrong answer, double execution
 the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
 The cost in speed has been measured only [for the fixes together](../docs/performance.md#cost-of-the-fixes-in-030).
 
-Remaining cases without an expected failure: those that need an earlier release's executable, a memory image or stopped monotonic clocks; a second reboot on older copies; the retry of a
-removed ID; a late import on a restored cluster; the remaining cases of slow or stepping clocks; a bare majority with slow disks or packet loss; over 64 removed prefixes; growth by a few nodes; the memory of a returning node; and the limits of the clients, the connections and large writes.
+Remaining cases without an expected failure: the [late findings](bug-late-findings.md), a memory image, 190,000 ranges, an exit on a frozen file system, and a bare majority at 20% packet loss.
 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|
 | A | FA31 | [`salvage` exits with 0 on an older copy of a directory](bug-salvage-older-copy.md) | **Open** | `tools/salvage_older_copy.py` |  |
+| A |  | [A Redis library reports a refusal for a write that was applied](bug-refusal-of-resent-write.md) | **Open** | `clients/resent_write_is_refused.py` |  |
+| A to C |  | [Six findings without a fix](bug-late-findings.md), including truncated Redis errors at an exit, and a removed ID after an earlier executable's restore | **Open** | None |  |
+| A |  | [A shutdown reversed two pipelined writes of one key](bug-redis-shutdown-order.md) | Partly fixed | `shutdown_does_not_separate_the_errors_of_a_key` | Commands behind the failed one get `TRYAGAIN` |
 | A | FA3 | [After a reboot, a damaged last frame counted as torn](bug-damaged-last-frame.md) | Partly fixed | `only_replica_of_an_earlier_release_serves_once_its_dropped_frame_is_accepted` | After a torn write without that file, a range with only three running members needs a fourth, `declare-lost` or the option |
 | A | FA3 | [Below cluster version 4, a restart forgot a dropped frame](bug-dropped-frame-forgotten.md) | Partly fixed | `restart_keeps_a_dropped_frame_below_cluster_version_4` | Below version 4, a restart withdraws `--accept-dropped-frames` for the replicas that have not switched since |
 | A | FA3 | [A replica with a dropped frame counted among four usable answers](bug-dropped-frame-in-quorum.md) | Partly fixed | `two_replicas_with_dropped_frames_wait_for_the_fifth_at_cluster_version_3` | With such a log, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks`, and conflicting commands can make all five wait |
@@ -198,6 +200,8 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | A |  | [A second start with slow clocks erased a stored correction](bug-second-slow-start-erased-jump.md) | Fixed | `second_start_with_slow_clocks_does_not_age_an_id` | After such starts, removals keep IDs for longer by the size of both corrections |
 | A |  | [A start accepted a truncated segment](bug-start-on-truncated-segment.md) | Fixed | `start_treats_a_truncated_segment_as_damage` | A cut that removed only unused space also counts as damage |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
+| B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
+| B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
 | B |  | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](bug-empty-deltas-on-full-disk.md) | **Open** | `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` |  |
 | B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` | A start with a damaged log syncs the directory more often |
 | B | FB6 | [A short forward jump of the clocks filled a node permanently](bug-future-records-filled-node.md) | Partly fixed | `records_from_a_forward_jump_do_not_keep_a_node_full` | In a range that was full, other IDs that expire within 30 s of those records are answered as expired |
@@ -265,9 +269,12 @@ removed ID; a late import on a restored cluster; the remaining cases of slow or 
 | B |  | [A split could not be chosen again after one part had a later route](bug-split-closing-refused.md) | Fixed | `split_is_chosen_again_after_one_part_has_a_later_route` | A holder's epoch is weaker evidence against a split than before: only its keys are compared, unless it is a direct successor |
 | B |  | [The repair of a version 1 horizon came too late](bug-version-1-repair-delayed.md) | Fixed | `repair_of_a_version_1_horizon_does_not_wait_for_horizon_interval_ms` | None |
 | B |  | [A waiting drain blocked the repair that it waited for](bug-waiting-drain-blocks-repair.md) | Fixed | `refused_drain_of_a_bare_majority_replaces_the_unnamed_member_first` | If the only spare node replaces an unreachable member, the drain continues only when that member returns or a further node joins |
-| C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | None |  |
-| C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | None |  |
+| C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
+| C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
+| C |  | [A blocked drain named no cause](bug-blocked-drain-without-cause.md) | Fixed | `drain_of_a_bare_majority_names_an_absent_member_that_is_draining_too` | The message also appears during the move |
+| C |  | [A refusal wrongly blamed a missing majority](bug-unavailable-message.md) | Fixed | `unavailable_error_names_both_possible_causes` | None |
+| C |  | [Invalid arguments gave a success or a misleading error](bug-arguments-without-effect.md) | Fixed | `value_that_starts_like_the_help_option_is_a_usage_error` | None |
 | C | FC9 | [A removal missed old IDs after `cluster init` under fast clocks](bug-removal-after-future-init.md) | Partly fixed | `removal_by_age_selects_ids_of_a_cluster_that_was_initialized_a_year_ahead` | 4 bytes per permanent or long-lived ID, only in a range whose horizon is ahead |
 | C |  | [A generated ID was answered as expired just after slow clocks were corrected](bug-generated-id-expired-at-correction.md) | Partly fixed | `id_that_was_generated_during_a_correction_of_slow_clocks_is_not_answered_as_expired` | None measured |
 | C | FC1, FD1 | [`cluster status` called a switching cluster stalled](bug-false-stall-in-switch.md) | Fixed | `member_in_a_switch_counts_as_a_voter_only_if_it_is_ready_and_named` | A switch that is blocked although its members answer is reported after 3 s instead of at once |

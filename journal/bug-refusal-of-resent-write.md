@@ -7,9 +7,11 @@ in 3 of 3 runs. An application that repeats the ID gets the stored result. One t
 
 **Cause.** The refusal is true of the second attempt, and the library hides the first. The project's own clients keep a write unknown after an unknown attempt.
 
-**No fix exists on the node within the other promises.** A node that has no majority cannot read the request record, and the resend has the same bytes as a first attempt. The earlier attempt may have gone to another
+**No complete fix exists on the node within the other promises.** A node that has no majority may lack the request record, and the resend has the same bytes as a first attempt. The earlier attempt may have gone to another
 node, or preceded a restart, so a local list of IDs cannot separate them either. The node would have to answer `UNKNOWN` in place of every `TRYAGAIN` and `OOM` for a write. That breaks the promised `TRYAGAIN` behind a failed
 command and under overload, and programs that resend on that code. It would also leave a write outside `ONCE` without any safe retry.
+
+An independent check, by a model, confirmed that. It noted a partial fix that was not tried: a node whose own replica has the record could answer `UNKNOWN`.
 
 **Change.** The [manual](../docs/redis.md#errors) says that a refusal covers one attempt.
 

@@ -57,4 +57,4 @@ The expected failure for the wait after a start without a majority for any time 
 ## Records beside one fast clock
 
 An independent test, by a model, measured the cost of the later time. With one clock 50 minutes ahead, one node down and the third restarted, the records of plain writes stayed for that long, and a node with 1 MiB
-was still full 150 s after the correction. A lower limit on the lead would stall all such writes instead, so it is unchanged. This case has no expected failure of its own.
+was still full 150 s after the correction. A lower limit on the lead would stall all such writes instead, so it is unchanged. Its expected failure is `tests/known_issues/core/one_fast_clock_at_start_fills_node.py`.

@@ -105,3 +105,7 @@ And the undamaged members' directories, without the one with the bad sector, are
 - A rebuild near `min_free_disk_bytes` might restart repeatedly. An unread reflection stream holds undercharged memory.
 - A node now opens, renames and removes its files through its directory's descriptor with raw system calls. A fault shim in `LD_PRELOAD` sees those only in a build with
   `--features rustix/use-libc`, and must intercept the `*at` calls.
+
+## Boot IDs of the simulator
+
+`boot_history.rs` seeded its generator with the node ID, so a run whose seed equalled that ID could repeat the IDs of the earlier boots. It now uses another seed. No check or run seed has changed. This change has no independent verdict.
