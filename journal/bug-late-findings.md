@@ -16,3 +16,5 @@ Leads from reading only:
 - At a shutdown, any gap in the input ends a Redis pipeline. If the input never empties before the exit, the replies behind a held error are lost.
 - `needs_stalling_member` counts dead members as fast, so a dead minority and one slow member may still cause repeated takeovers.
 - A salvaged remnant has no expired IDs, so its restore may answer unused older IDs as expired.
+
+Seed 310001836 of `damage-catch-up` fails at `f9a4e2e`, as 1 of 78,000 fresh seeds: a salvaged copy lacks the record of a write. It was not traced, or run on earlier code.
