@@ -45,7 +45,7 @@ lifetimes above an hour expire. A backup or a salvage from before the adoption l
 
 **Fix.** A range refuses what it cannot answer yet. While the trace is missing, a replica refuses a `resolve` of a permanent ID and every command with a long-lived ID, unless the ID has a
 record, and proposes the trace itself. The cutoff is set only by clocks that have settled, or that are within 120 s of the expiry time. Until then the trace has an *open* cutoff, which a purge cannot hide, and
-long-lived IDs stay refused. Backups and salvages carry an open trace, which the restored cluster closes.
+long-lived IDs stay refused. Backups and salvages carry an open trace, which the restored cluster closes [during the restore](bug-restore-returned-before-cutoff.md).
 
 **Rejected.** To treat every range that might have had a removal in the same way, as in the failed attempt above. Every upgraded cluster that has deleted a key could then never cancel a permanent ID again,
 and would expire its unsent long-lived IDs. That breaks a promise for clusters that have never run a removal, so it is the worse bug.
@@ -66,4 +66,5 @@ execution used the lowercase one. Both now use the ID's slot. The test is `long_
 ## While an earlier release runs
 
 An independent test, by a model, showed that a client retries an upgraded node's refusal at a node of the earlier release, which executes the removed ID again. A final refusal would not end that, because a client
-can also try that node first, and its code cannot change. The expected failure is `id_that_the_second_release_removed_is_not_cancelled_by_that_release` in `upgrade/stored_data.rs`. Through Redis, the refusal has the text of a missing majority.
+can also try that node first, and its code cannot change. The expected failure for that retry is `removed_id_does_not_execute_while_a_node_of_the_second_release_runs` in `upgrade/removed_ids.rs`, and that for a `resolve` is
+`id_that_the_second_release_removed_is_not_cancelled_by_that_release` in `upgrade/stored_data.rs`. The refusal has one text for a missing majority and for an ID that cannot be checked yet.

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochkv_api::{KeyInterval, OperatorCommand};
+use epochkv_api::{ClusterVersion, KeyInterval, OperatorCommand};
 use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus};
 use epochkv_kv::{BackupItem, ExpiredIdSet, RemovalStep, RemovedIdSet, RestoredRecord};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -35,6 +35,7 @@ pub(super) struct Target<'a> {
     client: Client,
     progress: &'a dyn ProgressReporter,
     contents: TargetContents,
+    cluster_version: ClusterVersion,
     /// The Unix time before which every request ID expires. It is the earlier of the backup's end and the cluster's time,
     /// because a clock that is ahead would expire the IDs that clients are yet to create.
     pub horizon_ms: u64,
@@ -52,7 +53,7 @@ struct TargetContents {
 }
 
 impl<'a> Target<'a> {
-    /// Checks that the cluster has no key, and is not the source of `manifest`.
+    /// Checks that the cluster has no key, is not the source of `manifest`, and has the version that it needs.
     pub async fn open(
         admin: &'a AdminClient,
         manifest: &Manifest,
@@ -64,13 +65,16 @@ impl<'a> Target<'a> {
                 "the backup is of this cluster, {cluster_id}"
             )));
         }
-        let contents = read_contents(admin, progress).await?;
         let horizon_ms = manifest.finished_at_ms.min(admin.get_cluster_time_ms().await?);
+        let cluster_version = get_cluster_version(admin).await?;
+        check_cluster_version(cluster_version, compute_min_version(manifest, horizon_ms))?;
+        let contents = read_contents(admin, progress).await?;
         Ok(Self {
             admin,
             client: connect_bulk_client(admin).await?,
             progress,
             contents,
+            cluster_version,
             horizon_ms,
         })
     }
@@ -81,13 +85,17 @@ impl<'a> Target<'a> {
             if self.contents.requests.contains(&(key.clone(), request_id.clone())))
     }
 
-    /// Refuses a request record that the cluster has too: a retry would get the cluster's result.
+    /// Refuses a request record that the cluster has too: a retry would get the cluster's result. Also refuses a
+    /// record that the cluster cannot decode.
     pub fn check_item(&self, item: &BackupItem) -> Result<()> {
         match &item.record {
             RestoredRecord::Request { request_id, .. } if self.has_request_record(item) => {
                 let (key, id) =
                     (String::from_utf8_lossy(&item.key), String::from_utf8_lossy(request_id));
                 Err(create_target_error(format!("request ID {id:?} was used on key {key:?}")))
+            }
+            RestoredRecord::Fingerprints(_) => {
+                check_cluster_version(self.cluster_version, ClusterVersion::V4)
             }
             _ => Ok(()),
         }
@@ -104,11 +112,44 @@ impl<'a> Target<'a> {
         let operation = Operation::Restore(Box::new(tombstone));
         let deleted_keys = std::mem::take(&mut self.contents.deleted_keys);
         write_keys(&self.client, deleted_keys, &operation, "restore".into()).await?;
-        let floor_s = u32::try_from(self.horizon_ms / 1000).unwrap_or(u32::MAX);
+        let floor_s = convert_to_floor_s(self.horizon_ms);
         raise_expiry_floor(self.admin, &self.client, floor_s).await?;
-        adopt_expired_ids(self.admin, &self.client, manifest, floor_s).await?;
-        adopt_removed_ids(self.admin, &self.client, manifest).await?;
+        if let Some(ids) = find_expired_ids(manifest, floor_s) {
+            self.adopt_ids(RemovalStep::AdoptExpiredIds(ids), "the expired request IDs").await?;
+        }
+        if let Some(ids) = find_removed_ids(manifest) {
+            let is_open = has_open_cutoff(&ids);
+            self.adopt_ids(RemovalStep::AdoptRemovedIds(ids), "the removed request IDs").await?;
+            if is_open {
+                self.wait_for_cutoffs().await?;
+            }
+        }
         Ok(version_floor)
+    }
+
+    async fn adopt_ids(&self, step: RemovalStep, description: &str) -> Result<()> {
+        let operation = Operation::Removal(Box::new(step));
+        apply_to_every_range(self.admin, &self.client, &operation, description).await
+    }
+
+    /// Waits until every range has closed the open cutoffs that it adopted. Until then it refuses the IDs with a long lifetime.
+    ///
+    /// After a downtime or a jump of its clocks that takes `clock_settling_ms`, for which the other requests must not wait.
+    async fn wait_for_cutoffs(&self) -> Result<()> {
+        let started_at = Instant::now();
+        while started_at.elapsed() < TIMEOUT {
+            let is_open = read_range_copies(self.admin, &NoProgress, async |stream, _| {
+                Ok(has_open_cutoff(&stream.removed_ids))
+            });
+            if !is_open.await?.contains(&true) {
+                return Ok(());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        self.progress.report_notice(
+            "request IDs with a lifetime of over an hour and no record are refused as unavailable until the cluster's clocks have run steadily for clock_settling_ms",
+        );
+        Ok(())
     }
 
     /// Requests the floor in every range. It takes effect at a verification, which is the same point
@@ -181,6 +222,42 @@ fn create_target_error(cause: String) -> Error {
     Error::Precondition(format!("{cause}; a restore needs a new, empty cluster"))
 }
 
+async fn get_cluster_version(admin: &AdminClient) -> Result<ClusterVersion> {
+    let survey = admin.survey_cluster().await?;
+    let statuses = survey.nodes.iter().flat_map(|node| &node.status);
+    let joined = statuses.filter(|status| status.cluster_id.is_some());
+    (joined.map(|status| status.cluster_version).max())
+        .ok_or_else(|| Error::Precondition("no node reports the cluster version".into()))
+}
+
+/// Returns the lowest cluster version that executes the commands of [`Target::prepare_ranges`] correctly.
+fn compute_min_version(manifest: &Manifest, horizon_ms: u64) -> ClusterVersion {
+    match (find_expired_ids(manifest, convert_to_floor_s(horizon_ms)), find_removed_ids(manifest)) {
+        (Some(_), _) => ClusterVersion::V4,
+        // Version 3 would take an open cutoff for a time before every ID.
+        (None, Some(ids)) if has_open_cutoff(&ids) => ClusterVersion::V4,
+        (None, Some(_)) => ClusterVersion::V3,
+        (None, None) => ClusterVersion::V2,
+    }
+}
+
+fn check_cluster_version(version: ClusterVersion, min_version: ClusterVersion) -> Result<()> {
+    if version < min_version {
+        return Err(Error::Precondition(format!(
+            "the restore of this backup needs cluster version {min_version}, and the cluster has version {version}; upgrade every node"
+        )));
+    }
+    Ok(())
+}
+
+fn convert_to_floor_s(horizon_ms: u64) -> u32 {
+    u32::try_from(horizon_ms / 1000).unwrap_or(u32::MAX)
+}
+
+fn has_open_cutoff(removed_ids: &RemovedIdSet) -> bool {
+    !removed_ids.close_cutoffs(0).is_empty()
+}
+
 /// The floor grows with time, so a later restore of the same backup is above an earlier one too.
 fn choose_version_floor(manifest: &Manifest, now_ms: u64) -> u64 {
     let max_version = manifest.ranges.iter().map(|range| range.max_version).max().unwrap_or(0);
@@ -194,44 +271,27 @@ async fn raise_expiry_floor(admin: &AdminClient, client: &Client, floor_s: u32) 
     apply_to_every_range(admin, client, &operation, &format!("expiry floor {floor_s}")).await
 }
 
-/// Keeps every range from executing an ID that expires from `floor_s` on, and whose record the source has deleted. If the
+/// Returns the IDs whose records expiry has deleted in the source, unless all of them expire before `floor_s`. If the
 /// backup does not say which those are, any ID from before `floor_s` may be one.
-async fn adopt_expired_ids(
-    admin: &AdminClient,
-    client: &Client,
-    manifest: &Manifest,
-    floor_s: u32,
-) -> Result<()> {
+fn find_expired_ids(manifest: &Manifest, floor_s: u32) -> Option<ExpiredIdSet> {
     let (mut expired_ids, earlier_ids) =
         (ExpiredIdSet::default(), ExpiredIdSet::from_creation_time(floor_s));
     for range in &manifest.ranges {
         expired_ids.insert_set(range.expired_ids.as_ref().unwrap_or(&earlier_ids));
     }
-    if !expired_ids.has_expiry_from(floor_s) {
-        return Ok(());
-    }
-    let operation = Operation::Removal(Box::new(RemovalStep::AdoptExpiredIds(expired_ids)));
-    apply_to_every_range(admin, client, &operation, "the expired request IDs").await
+    expired_ids.has_expiry_from(floor_s).then_some(expired_ids)
 }
 
-/// Keeps every range from denying a write whose request record the source had removed. A backup without expired IDs may be
+/// Returns the IDs whose records the source may have removed, if there are any. A backup without expired IDs may be
 /// from a release that kept no trace of removals, so any permanent ID may be one.
-async fn adopt_removed_ids(
-    admin: &AdminClient,
-    client: &Client,
-    manifest: &Manifest,
-) -> Result<()> {
+fn find_removed_ids(manifest: &Manifest) -> Option<RemovedIdSet> {
     let mut removed_ids = RemovedIdSet::default();
     manifest.ranges.iter().for_each(|range| removed_ids.insert_set(&range.removed_ids));
     if manifest.ranges.iter().any(|range| range.expired_ids.is_none()) {
         let keys = KeyInterval { start: Bytes::new(), end: None };
         removed_ids.insert_set(&RemovedIdSet::from_interval(keys, 0));
     }
-    if removed_ids.is_empty() {
-        return Ok(());
-    }
-    let operation = Operation::Removal(Box::new(RemovalStep::AdoptRemovedIds(removed_ids)));
-    apply_to_every_range(admin, client, &operation, "the removed request IDs").await
+    (!removed_ids.is_empty()).then_some(removed_ids)
 }
 
 /// Repeats `operation`, which takes effect at a closing, until every range answers that it has.

@@ -48,6 +48,7 @@ impl From<Command> for request::Operation {
                     key,
                     request_id,
                     operation: operation.into(),
+                    restores_id_sets: true,
                 })
             }
         }
@@ -88,6 +89,12 @@ impl TryFrom<request::Operation> for Request {
             }
             Encoded::Resolve(resolve) => (resolve.key, resolve.request_id, Operation::Resolve),
             Encoded::Restore(restore) => match postcard::from_bytes(&restore.operation) {
+                // The node sees only the records, so it cannot tell which request IDs the source has given up.
+                Ok(Operation::Restore(..)) if !restore.restores_id_sets => {
+                    return Err(Refusal::invalid(
+                        "a restore by this client could let removed or expired request IDs execute again; use the executable of the nodes' release, 0.3.0 or later",
+                    ));
+                }
                 Ok(
                     operation @ (Operation::Restore(..)
                     | Operation::RemoveRequestIds { .. }

@@ -12,5 +12,6 @@ mod future_horizon;
 mod releases;
 #[cfg(target_arch = "x86_64")]
 mod removed_ids;
+mod restores;
 mod rolling;
 mod stored_data;

@@ -1,0 +1,96 @@
+//! Restores in which the backup, the command line and the target are of different releases.
+
+use crate::clock_cluster::create_request_id;
+use crate::releases::Release::{self, Current, First, Previous, Second};
+use crate::scenario::TestCluster;
+
+/// Starts a node of the second release, which applies a write with a long-lived ID and removes that ID. Returns the write's line too.
+async fn write_and_remove_long_lived_id() -> (TestCluster, String) {
+    let source = Second.start_cluster(1, &[]).await;
+    let booking = format!("add seats 1 --json --request-id {}", create_request_id(-5, 30 * 86_400));
+    Second.run_line(&source, &booking).await;
+    Second.run_line(&source, "request-id remove --all --older-than 0s").await;
+    (source, booking)
+}
+
+/// Backs up `source` with `release`, and returns the line that restores the backup.
+async fn create_backup(release: Release, source: &TestCluster) -> String {
+    release.run_line(source, "backup backup").await;
+    format!("restore {}", source.get_layout().get_directory().join("backup").display())
+}
+
+/// Stops and salvages the only node of `source`, and returns the line that restores the result.
+async fn create_salvage(source: &TestCluster) -> String {
+    let (nodes, layout) = (source.list_nodes(), source.get_layout());
+    source.terminate_nodes(&nodes).await.unwrap();
+    let data_directory = layout.get_data_directory(nodes[0]);
+    Current.run_line(source, &format!("salvage -o salvaged {}", data_directory.display())).await;
+    format!("restore {}", layout.get_directory().join("salvaged").display())
+}
+
+async fn assert_refused(release: Release, target: &TestCluster, line: &str, expected_text: &str) {
+    let output = release.try_line(target, line).await;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.contains(expected_text), "{release:?}: {output:?}");
+    let key = Current.try_line(target, "get seats --json").await;
+    let key: serde_json::Value = serde_json::from_slice(&key.stdout).unwrap();
+    assert_eq!(key["version"], 0, "the refused restore has changed the target");
+}
+
+/// Those releases do not give the target the IDs that the backup's source may have removed or expired.
+#[tokio::test]
+async fn restore_by_an_earlier_command_line_is_refused() {
+    let (source, booking) = write_and_remove_long_lived_id().await;
+    let (restore, target) =
+        (create_backup(Second, &source).await, Current.start_cluster(1, &[]).await);
+    for release in [First, Second, Previous] {
+        assert_refused(release, &target, &restore, "use the executable of the nodes' release")
+            .await;
+    }
+    Current.run_line(&target, &restore).await;
+    let output = Current.try_line(&target, &booking).await;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("id_expired"), "{output:?}");
+}
+
+/// A Redis client does not repeat a command after `TRYAGAIN`, as the command line does.
+#[tokio::test]
+async fn removed_id_is_expired_at_the_first_attempt_after_the_restore_of_a_salvage() {
+    let (source, booking) = write_and_remove_long_lived_id().await;
+    let (restore, target) = (create_salvage(&source).await, Current.start_cluster(1, &[]).await);
+    Current.run_line(&target, &restore).await;
+    let output = Current.try_line(&target, &booking).await;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("id_expired"), "{output:?}");
+    let node = target.list_nodes()[0];
+    assert_eq!(target.get_event_count(node, "request_before_removal_trace").await, 0);
+}
+
+#[tokio::test]
+async fn restore_of_an_earlier_backup_names_the_required_cluster_version() {
+    let (source, _) = write_and_remove_long_lived_id().await;
+    let restore = create_backup(Second, &source).await;
+    for (release, version) in [(Second, 2), (Previous, 3)] {
+        let text = format!("needs cluster version 4, and the cluster has version {version}");
+        assert_refused(Current, &release.start_cluster(1, &[]).await, &restore, &text).await;
+    }
+}
+
+/// Version 3 decodes the open cutoff of the salvage's trace, but takes it for a time in 1970.
+#[tokio::test]
+async fn restore_of_an_open_cutoff_into_version_3_is_refused() {
+    let (source, _) = write_and_remove_long_lived_id().await;
+    let (restore, target) = (create_salvage(&source).await, Previous.start_cluster(1, &[]).await);
+    assert_refused(Current, &target, &restore, "needs cluster version 4").await;
+}
+
+#[tokio::test]
+async fn only_a_backup_with_fingerprints_is_refused_by_version_3() {
+    let source = Current.start_cluster(1, &[]).await;
+    Current.run_line(&source, "add seats 1 --request-id booking").await;
+    Current.run_line(&source, "backup before").await;
+    Current.run_line(&source, "request-id remove --all --older-than 0s").await;
+    let (restore, target) =
+        (create_backup(Current, &source).await, Previous.start_cluster(1, &[]).await);
+    assert_refused(Current, &target, &restore, "needs cluster version 4").await;
+    let path = source.get_layout().get_directory().join("before");
+    Current.run_line(&target, &format!("restore {}", path.display())).await;
+}
