@@ -74,6 +74,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Review of the fixes for damaged files, salvage and operator commands](review-of-damage-salvage-and-removal.md)
 - [A second look at the lease fixes](review-of-leases.md)
 - [The tests of the known faults, run on the previous release](fault-rows.md)
+- [Reproductions whose steps a fix has outdated](outdated-reproductions.md)
 - [Checking the votes per stream](checking-stream-votes.md)
 - [Three loosened fault tests](loosened-fault-tests.md)
 - [Auditing the log thread, the datagrams and the node's threads](audit.md)

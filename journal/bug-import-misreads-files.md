@@ -22,7 +22,7 @@ FA26, the import half of FC10, and two later finds, all by independent tests of 
 
 Refusing the first would refuse valid files that common programs save, the second every file, and the third every spreadsheet with a title. For the first and the third, the check
 now prints a note that names the line and both readings (`check_names_each_row_that_a_faulty_file_could_have`). The status stays 0, so the expected failures
-`import_cut_in_last_column.py` and `import_empty_value_above_header.py` remain.
+`import_cut_in_last_column.py` and `import_empty_value_above_header.py` remain. That of the second is `import_cut_at_line_end.py`.
 
 An export could end with a row that counts its records, but other programs and earlier releases would read that row as a record, and its absence proves nothing about a file from elsewhere.
 Rejecting a title if the rows are sorted would reject `Capacity` above keys that start with `port/`.
