@@ -87,7 +87,7 @@ pub(crate) fn recover_node<F: FileSystem>(
         epochkv_storage::remove_synced_position(&data)?;
         summary = LogSummary::read(&data, config.supported_version)?;
     }
-    let Replayed { mut node, mut files, rejected_files, lost, remnants, log_damage } =
+    let Replayed { mut node, mut files, rejected_files, lost, remnants, log_damage, .. } =
         replay_directory(config, boot, &data, &summary, now)?;
 
     let unknown_file = files.iter().find(|&(&id, &header)| summary.has_unknown_writer(id, header));

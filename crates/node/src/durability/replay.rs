@@ -12,7 +12,7 @@ use super::checkpoint::Checkpointer;
 use super::deferred_records::DeferredRecords;
 use super::log_summary::LogSummary;
 use super::parallel::{LogWindows, map_in_parallel};
-use super::salvage::{Defect, SalvagedRange};
+use super::salvage::{Defect, LoggedCommits, SalvagedRange};
 use super::set_aside::SetAsideFiles;
 use super::snapshot_reader::{LoadedFile, SnapshotContent, load_file};
 use crate::context::NodeContext;
@@ -52,6 +52,8 @@ pub(super) struct Replayed {
     pub lost: BTreeMap<RangeId, String>,
     /// What was readable of the discarded replicas.
     pub remnants: Vec<SalvagedRange>,
+    /// The commits and closings in all sound batches and in the discarded replicas.
+    pub commits: LoggedCommits,
     /// Why the log lacks batches. Any replica may then be older than it was, and whole replicas may be missing.
     pub log_damage: Option<String>,
 }
@@ -61,6 +63,7 @@ struct Replay {
     files: BTreeMap<RangeId, SnapshotHeader>,
     rejected_files: BTreeMap<RangeId, String>,
     remnants: Vec<SalvagedRange>,
+    commits: LoggedCommits,
     /// The position up to which each loaded file, also a damaged one, holds the records of its range.
     covered_positions: FxHashMap<RangeId, LogPosition>,
     /// The ranges whose state at the current position is unknown. A replica of one is replayed only for its remnant.
@@ -103,6 +106,7 @@ pub(super) fn replay_directory<F: FileSystem>(
         files: BTreeMap::new(),
         rejected_files: BTreeMap::new(),
         remnants: Vec::new(),
+        commits: LoggedCommits::default(),
         covered_positions: FxHashMap::default(),
         defects: BTreeMap::new(),
         halted: BTreeSet::new(),
@@ -256,9 +260,10 @@ impl Replay {
     /// Drops the replica of `id`, if there is one, and keeps its records as a remnant.
     fn discard_replica(&mut self, id: RangeId, defect: &Defect) {
         let defect = self.defects.get(&id).unwrap_or(defect);
-        let range = self.node.ranges.find(id);
-        self.remnants
-            .extend(range.and_then(|range| SalvagedRange::from_replica(range, Some(defect))));
+        if let Some(range) = self.node.ranges.find(id) {
+            self.remnants.extend(SalvagedRange::from_replica(range, Some(defect)));
+            self.commits.add_log(range.replica.get_log());
+        }
         self.node.ranges.forget_replica(id);
         self.halted.remove(&id);
     }
@@ -285,9 +290,15 @@ impl Replay {
                 return Ok(());
             }
             LogRecord::Checkpoint(_) | LogRecord::CheckpointBoots(_) => return Ok(()),
-            LogRecord::Consensus { range, .. }
-            | LogRecord::Close { range, .. }
-            | LogRecord::SnapshotPart { range, .. }
+            LogRecord::Consensus { range, epoch_number, ref record } => {
+                self.commits.add_record(range, epoch_number, record);
+                range
+            }
+            LogRecord::Close { range, epoch_number, .. } => {
+                self.commits.add_closing(range, epoch_number);
+                range
+            }
+            LogRecord::SnapshotPart { range, .. }
             | LogRecord::Install { range, .. }
             | LogRecord::LowerTrust { range, .. }
             | LogRecord::Remove { range, .. } => range,
@@ -482,7 +493,7 @@ impl Replay {
             }
             lost.insert(id, defect.reason);
         }
-        let Self { mut node, files, rejected_files, remnants, .. } = self;
+        let Self { mut node, files, rejected_files, remnants, commits, .. } = self;
         // Without these, a node that has lost its log would join any cluster, and its epochs would supersede that
         // cluster's.
         let mut metadata = node.context.get_metadata().clone();
@@ -505,6 +516,6 @@ impl Replay {
                 summary.last_position, header.position
             )
         }));
-        Replayed { node, files, rejected_files, lost, remnants, log_damage }
+        Replayed { node, files, rejected_files, lost, remnants, commits, log_damage }
     }
 }

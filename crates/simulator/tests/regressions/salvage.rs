@@ -1,7 +1,8 @@
 //! Salvages of the directories of a running cluster.
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_simulator::Action;
+use epochkv_control::ConfigCommand;
+use epochkv_simulator::{Action, FileChange, NodeFault};
 
 use crate::scripts::*;
 
@@ -37,6 +38,44 @@ fn salvage_is_complete_at_every_step_of_a_split() {
     let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
     assert!(counters.get_count("sim_salvage_complete") > 120, "no salvage has met the parts");
     assert_eq!(counters.get_count("sim_salvage_incomplete"), 0);
+}
+
+/// Nodes 4 and 5 miss `command` and a write at `write_ms`, and node 2 returns to its copy from `backup_ms`. Node 3 loses
+/// its snapshot, so only its log shows that the three intact directories lack the write.
+fn check_salvage_with_older_copy(command: Option<ConfigCommand>, backup_ms: u64, write_ms: u64) {
+    let stop_ms = write_ms + 200;
+    let script = [
+        send_put(START_MS, 1, "filler", 200_000),
+        send_put(3_000, 1, "filler", 200_000),
+        inject_fault(5_000, &[4, 5], NodeFault::Kill, 5_000),
+        command.map_or(Script::new(), |command| send_command(5_000, 1, command)),
+        create_script(backup_ms, Action::Backup(NodeId(2))),
+        send_write_to_key(write_ms, 1, "key-00"),
+        inject_fault(stop_ms, &[2], NodeFault::Rollback, 500),
+        inject_fault(stop_ms, &[3], NodeFault::Kill, 500),
+        create_script(stop_ms, Action::DamageFile(NodeId(3), FileChange::Remove("1.snapshot"))),
+        salvage_nodes(stop_ms, &[2, 3, 4, 5]),
+    ];
+    let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+    scenario.settings.max_log_bytes = 100_000;
+    let counters = assert_passes(scenario);
+    assert_eq!(counters.get_count("sim_file_changed"), 1);
+    assert_ne!(counters.get_count("sim_salvage_incomplete"), 0, "backup_ms {backup_ms}");
+}
+
+#[test]
+fn salvage_detects_an_older_copy_by_the_commit_of_a_lost_replica() {
+    check_salvage_with_older_copy(None, 5_000, 5_010);
+}
+
+/// The copy is from before the switch, has accepted its closing, or has executed it.
+#[test]
+fn salvage_detects_an_older_copy_by_the_later_epoch_of_a_lost_replica() {
+    for command in [ConfigCommand::Verify, create_split("key-00")] {
+        for backup_ms in (5_000..5_300).step_by(15) {
+            check_salvage_with_older_copy(Some(command.clone()), backup_ms, 8_000);
+        }
+    }
 }
 
 fn send_write_to_key(time_ms: u64, node: u32, key: &str) -> Script {

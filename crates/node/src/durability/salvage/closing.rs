@@ -48,6 +48,15 @@ pub(super) fn close_epoch(replicas: &EpochReplicas, surveys: &[DirectorySurvey])
                 .and_then(|()| check_log_ends(epoch, &reports, with_dropped_frame, surveys))
                 .err()
         });
+        let epoch = log.get_epoch();
+        let is_outdated =
+            surveys.iter().any(|survey| survey.commits.is_beyond_closing(epoch, &closing));
+        let defect = defect.or_else(|| {
+            is_outdated.then(|| format!(
+                "the intact directories lack a commit or a closing of range {} that another one has logged, so one of them is an older copy",
+                epoch.range
+            ))
+        });
         Ok::<_, String>(ClosedEpoch { directory_index, log, closing, defect })
     };
     close_with_quorum().unwrap_or_else(|defect| {

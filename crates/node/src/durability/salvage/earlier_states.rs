@@ -73,6 +73,10 @@ impl DirectoryContent {
             replicas.filter_map(|range| SalvagedRange::from_replica(range, Some(&defect)));
         // Of equally late states the last one is selected, and the present files give the more precise defect.
         self.replayed.remnants.splice(0..0, replicas.chain(earlier.remnants));
+        self.replayed.commits.add_all(earlier.commits);
+        for range in earlier.node.ranges.iter() {
+            self.replayed.commits.add_log(range.replica.get_log());
+        }
         Ok(())
     }
 }

@@ -13,6 +13,7 @@
 mod closing;
 mod directory_view;
 mod earlier_states;
+mod logged_commits;
 mod passes;
 mod plan;
 mod remnant;
@@ -20,6 +21,7 @@ mod survey;
 
 use epochkv_storage::FileSystem;
 
+pub(super) use self::logged_commits::LoggedCommits;
 pub use self::passes::{SalvageStep, run_salvage};
 pub use self::plan::SalvagePlan;
 pub(super) use self::remnant::{Defect, find_key_bounds};

@@ -7,7 +7,7 @@ use epochkv_control::{ClusterVersion, IntervalMap, NodeInfo};
 use epochkv_storage::{FileSystem, Snapshots, StorageError};
 
 use super::directory_view::{DirectoryView, ReadDigest, ViewEntry};
-use super::{SalvageDescription, SalvagedRange};
+use super::{LoggedCommits, SalvageDescription, SalvagedRange};
 use crate::durability::OpenError;
 use crate::durability::dropped_frame_files::DroppedFrameFiles;
 use crate::durability::log_summary::LogSummary;
@@ -146,6 +146,7 @@ pub struct DirectorySurvey {
     pub damages: Vec<String>,
     pub(super) replicas: Vec<SurveyedReplica>,
     pub(super) remnants: Vec<SalvageDescription>,
+    pub(super) commits: LoggedCommits,
     /// `None` for a directory that is left out.
     metadata: Option<Metadata>,
     cluster_id: Option<u64>,
@@ -176,7 +177,7 @@ impl DirectorySurvey {
             has_uncertain_end,
             may_lack_synced_frame,
         } = content;
-        let Replayed { node, lost, remnants, log_damage, .. } = replayed;
+        let Replayed { node, lost, remnants, commits, log_damage, .. } = replayed;
         let (mut replicas, mut latest_epochs) = (Vec::new(), IntervalMap::default());
         for range in node.ranges.iter().filter(|range| range.data.id != RangeId::CONFIGURATION) {
             let number = range.data.epoch_number;
@@ -190,6 +191,7 @@ impl DirectorySurvey {
             damages,
             replicas,
             remnants: remnants.into_iter().map(|remnant| remnant.description).collect(),
+            commits,
             metadata: Some(node.context.get_metadata().clone()),
             cluster_id,
             has_uncertain_end,
