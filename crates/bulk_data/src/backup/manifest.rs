@@ -13,7 +13,7 @@ use super::BackupSummary;
 use crate::{Error, Result};
 
 const FILE_NAME: &str = "manifest.json";
-/// Version 2 has added [`RangeEntry::expired_ids`].
+/// Version 2 has added [`RangeEntry::expired_ids`] and [`RangeEntry::may_lack_requests`].
 const FORMAT_VERSION: u32 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +41,9 @@ pub(super) struct RangeEntry {
     /// `None` if they are unknown.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expired_ids: Option<ExpiredIdSet>,
+    /// Damage may have destroyed the records of IDs outside `expired_ids`. It is false if that is `None`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_requests: bool,
     pub byte_count: u64,
     pub checksum: String,
 }

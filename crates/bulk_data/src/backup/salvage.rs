@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use epochkv_api::KeyInterval;
 use epochkv_client::get_unix_ms;
+use epochkv_kv::RemovedIdSet;
 use epochkv_node::{DirectorySurvey, SalvageDescription, SalvageStep, SalvagedRange, run_salvage};
 use epochkv_storage::OsFileSystem;
 
@@ -165,15 +166,21 @@ fn write_range_file(
     directory: &Path,
     file_number: u64,
 ) -> Result<RangeEntry> {
+    let expired_ids = store.find_expired_ids(description.horizon_s);
+    let may_lack_requests = expired_ids.is_some() && description.horizon_s == 0;
+    let mut removed_ids = store.export_removed_ids(keys);
+    if may_lack_requests {
+        // `resolve` must not cancel a permanent ID whose record was lost.
+        removed_ids.insert_set(&RemovedIdSet::from_interval(keys.clone(), 0));
+    }
     let entry = RangeEntry {
         file_number,
         range_id: description.range.0,
         epoch_number: description.epoch_number,
         max_version: store.get_version_floor(),
-        removed_ids: store.export_removed_ids(keys),
-        expired_ids: store
-            .find_expired_ids(description.horizon_s)
-            .filter(|_| description.horizon_s > 0),
+        removed_ids,
+        expired_ids,
+        may_lack_requests,
         ..RangeEntry::default()
     };
     let mut writer = RangeWriter::create(directory, entry)?;

@@ -272,12 +272,15 @@ async fn raise_expiry_floor(admin: &AdminClient, client: &Client, floor_s: u32) 
 }
 
 /// Returns the IDs whose records expiry has deleted in the source, unless all of them expire before `floor_s`. If the
-/// backup does not say which those are, any ID from before `floor_s` may be one.
+/// backup does not say which those are, or may lack other records, any ID from before `floor_s` may be one.
 fn find_expired_ids(manifest: &Manifest, floor_s: u32) -> Option<ExpiredIdSet> {
     let (mut expired_ids, earlier_ids) =
         (ExpiredIdSet::default(), ExpiredIdSet::from_creation_time(floor_s));
     for range in &manifest.ranges {
         expired_ids.insert_set(range.expired_ids.as_ref().unwrap_or(&earlier_ids));
+        if range.may_lack_requests {
+            expired_ids.insert_set(&earlier_ids);
+        }
     }
     expired_ids.has_expiry_from(floor_s).then_some(expired_ids)
 }

@@ -106,6 +106,7 @@ fn salvage_snapshot(
     defect: &mut Defect,
 ) -> Result<Option<SnapshotContent>, OpenError> {
     let (mut content, mut is_damaged, mut follows_gap) = (None, false, false);
+    let mut has_store_fields = false;
     // The chunks hold the keys in order, and then the request records. `None` once those have started.
     let mut next_key = Some(Bytes::new());
     for chunk in chunks {
@@ -117,6 +118,8 @@ fn salvage_snapshot(
         let chunk = postcard::from_bytes(&chunk)?;
         if let SnapshotChunk::Replica(SnapshotPart::State(state)) = &chunk {
             let (keys, has_requests) = inspect_chunk(state)?;
+            has_store_fields |= Store::is_first_chunk(state);
+            defect.may_lack_requests |= follows_gap && has_requests;
             if let Some(start) =
                 next_key.clone().filter(|_| follows_gap && !Store::is_first_chunk(state))
             {
@@ -131,6 +134,7 @@ fn salvage_snapshot(
         }
         add_chunk(&mut content, chunk)?;
     }
+    defect.may_lack_requests |= follows_gap || !has_store_fields;
     let lost_start = next_key.filter(|_| follows_gap);
     defect.missing_keys.extend(lost_start.map(|start| KeyInterval { start, end: None }));
     Ok(content)

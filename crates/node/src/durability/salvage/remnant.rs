@@ -24,11 +24,13 @@ pub(crate) struct Defect {
     pub reason: String,
     /// The keys whose state is unknown, although later commands may have written them.
     pub missing_keys: Vec<KeyInterval>,
+    /// The state may include commands without their request records, or lack the traces of deleted records.
+    pub may_lack_requests: bool,
 }
 
 impl Defect {
     pub fn new(reason: impl ToString) -> Self {
-        Self { reason: reason.to_string(), missing_keys: Vec::new() }
+        Self { reason: reason.to_string(), missing_keys: Vec::new(), may_lack_requests: false }
     }
 }
 
@@ -41,7 +43,8 @@ pub struct SalvageDescription {
     pub epoch_number: EpochNumber,
     /// The count of that epoch's commands that the state includes.
     pub command_count: u64,
-    /// The expiry horizon, in Unix seconds, which is near the time of the last write; 0 if it is unknown.
+    /// The expiry horizon, in Unix seconds, which is near the time of the last write. It is 0 if it is unknown, or if a
+    /// missing request record does not prove that an ID beyond the horizon is unused.
     pub horizon_s: u32,
     /// The keys whose state the store holds.
     pub intervals: Vec<KeyInterval>,
@@ -114,6 +117,9 @@ impl SalvagedRange {
         let reason = defect.map(|defect| defect.reason.clone());
         let mut remnant = Self::from_closing(&range.data.durable.state, log, &closing, reason)?;
         remnant.description.intervals = subtract_missing_keys(&range.data.interval, defect);
+        if defect.is_some_and(|defect| defect.may_lack_requests) {
+            remnant.description.horizon_s = 0;
+        }
         Some(remnant)
     }
 

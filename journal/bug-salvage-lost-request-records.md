@@ -1,0 +1,22 @@
+# After the salvage of a damaged snapshot, an applied request ID executed again
+
+A lead from a review by a model, reproduced with real processes.
+
+**Symptom.** `salvage` reported a range as incomplete, and the restored cluster had the effect of a write. The retry of its ID applied it a second time, in two cases.
+
+| Damaged chunk of the snapshot | Cause |
+|---|---|
+| The first, with the epoch and the horizon | Without a horizon the backup omitted the range's expired IDs, although the store still had them. The substitute, all IDs from before the restore, lacks those of clocks that were ahead. |
+| One with request records | The backup listed the expired IDs as if the records were complete, so a missing record counted as an unused ID. |
+
+**Fix.** A remnant that may lack request records, or the store's fields, gets horizon 0, so the format of `.salvaged` files is unchanged. For horizon 0 the manifest now has both the known expired IDs
+and `may_lack_requests`, for which the restore also expires every earlier ID without a record. The range's keys count as keys with removed permanent IDs.
+
+**The other half of the lead is no bug.** Unused older IDs are answered as expired after such a restore, because nothing tells them from those whose records were lost.
+
+**Limit.** The retry of a permanent ID whose record was destroyed executes again; `resolve` answers *expired* for it. An ID with a lifetime also executes again if its record was destroyed and its time is later than the salvage. The report lists the range as incomplete.
+
+**Tests.** In `request_ids/restores.rs`, `id_that_a_jump_has_expired_stays_expired_after_the_loss_of_a_snapshots_epoch` and `id_whose_record_was_in_a_damaged_chunk_is_expired_after_a_salvage`.
+Both get *applied* without the fix.
+
+**Cost.** The report has no time for such a range, and the restore needs cluster version 4.
