@@ -16,6 +16,6 @@ connection, ahead of the application's retry of the first, so `k` ended as 1. 20
 
 **Test.** `shutdown_does_not_separate_the_errors_of_a_key` fails without the fix. `shutdown_without_a_failed_command_refuses_none` guards against the first option. The finder's script passes in both variants.
 
-**Still open.** The exit can [truncate the errors of a large pipeline](bug-late-findings.md).
+**Later.** The exit [truncated the errors of a large pipeline](bug-redis-exit-truncates-errors.md). Since that fix, the errors wait for the pause.
 
 **Cost.** Commands on other keys behind the failed one get `TRYAGAIN` instead of a closed connection.

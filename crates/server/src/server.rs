@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::TcpListener;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -81,9 +82,10 @@ pub enum ServerError {
 /// whether to apply [`ServerConfig::check_security`].
 pub async fn run_server(config: ServerConfig, mut signals: Signals) -> Result<(), ServerError> {
     let timeout = Duration::from_millis(config.runtime.shutdown_timeout_ms);
+    let (resp_closed_sender, resp_closed) = oneshot::channel();
     let start = move || {
         let credentials = Credentials::load(&config)?;
-        start_server(&config, &credentials).map(|server| (server, credentials))
+        start_server(&config, &credentials, resp_closed_sender).map(|server| (server, credentials))
     };
     let Some(started) = signals.run_startup_step(start).await? else {
         tracing::info!("stopping during the start-up");
@@ -92,7 +94,7 @@ pub async fn run_server(config: ServerConfig, mut signals: Signals) -> Result<()
     let ((context, mut frontends, failure), credentials) = started?;
     let handover = async {
         context.shutdown.cancelled().await;
-        tokio::time::timeout(timeout, run_handover(&context.node)).await
+        tokio::time::timeout(timeout, run_handover(&context.node, resp_closed)).await
     };
     tokio::pin!(failure, handover);
     loop {
@@ -115,10 +117,12 @@ pub async fn run_server(config: ServerConfig, mut signals: Signals) -> Result<()
     }
 }
 
-/// Returns the frontends' context, their tasks, and a future that ends when a thread fails.
+/// Returns the frontends' context, their tasks, and a future that ends when a thread fails. `resp_closed` gets a message
+/// when the last Redis connection has closed after the shutdown.
 fn start_server(
     config: &ServerConfig,
     credentials: &Credentials,
+    resp_closed: oneshot::Sender<()>,
 ) -> Result<(FrontendContext, JoinSet<()>, impl Future<Output = ServerError> + use<>), ServerError>
 {
     machine::raise_open_file_limit();
@@ -156,7 +160,11 @@ fn start_server(
         shutdown: CancellationToken::new(),
     };
     let mut frontends = JoinSet::new();
-    frontends.spawn(frontend::resp::serve(resp, context.clone()));
+    let serve_resp = frontend::resp::serve(resp, context.clone());
+    frontends.spawn(async move {
+        serve_resp.await;
+        let _ = resp_closed.send(());
+    });
     frontends.spawn(frontend::grpc::serve(grpc, context.clone()));
     frontends.spawn(frontend::http::serve(http, context.clone()));
     frontends.spawn(crate::health::run_checks(context.clone()));
@@ -182,10 +190,12 @@ fn bind_field<T>(
     bind(address).map_err(|cause| ServerError::Bind { field, address, cause })
 }
 
-async fn run_handover(node: &NodeHandle) {
+async fn run_handover(node: &NodeHandle, resp_closed: oneshot::Receiver<()>) {
     node.call(|node| node.begin_handover()).await;
     while !node.call(|node| node.is_handed_over()).await {
         tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
     }
+    // The exit resets the sockets. A Redis client that has read only some of a key's errors resends its writes out of order.
+    let _ = resp_closed.await;
     tokio::time::sleep(LINGER_DURATION).await;
 }

@@ -6,3 +6,4 @@ mod http;
 mod node;
 mod resp;
 mod resp_limits;
+mod resp_shutdown;

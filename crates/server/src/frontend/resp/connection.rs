@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::{BufMut, BytesMut};
 use epochkv_node::Response;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::ListenerState;
 use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
@@ -39,7 +39,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most bytes that one read takes beyond the announced ones.
 const MAX_READ_AHEAD_SIZE: usize = CONNECTION_ALLOWANCE / 2;
-/// The time for which a closing connection discards input.
+/// The time for which a closing connection discards input. After a pipeline's errors, that lasts until [`STALL_TIMEOUT`] has passed.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Connection<'a> {
@@ -59,6 +59,8 @@ struct Connection<'a> {
     is_closing: bool,
     /// Set from the node's shutdown; see [`Self::has_ended_admission`].
     is_stopping: bool,
+    /// Set once the stopping connection drains. It closes when that drain ends.
+    has_final_drain: bool,
     /// Set from a [`DEADLOCK_TIMEOUT`] until the socket takes further output.
     is_refusing: bool,
     /// The count of refused commands that follow those in the pipeline.
@@ -82,6 +84,9 @@ pub async fn serve_connection(
     let mut shutdown = std::pin::pin!(listener_state.context.shutdown.cancelled());
     let cluster_id = listener_state.context.node.get_cluster_id().await;
     let mut connection = Connection::new(listener_state, activity, cluster_id, memory);
+    if listener_state.context.shutdown.is_cancelled() {
+        connection.record_shutdown();
+    }
     let mut needs_flush = false;
     loop {
         let now = tokio::time::Instant::now().into_std();
@@ -133,10 +138,7 @@ pub async fn serve_connection(
                 connection.error_release.record_input();
             }
             () = async { sleep_until(deadline.unwrap_or(now).into()).await }, if deadline.is_some() => {}
-            () = &mut shutdown, if !connection.is_stopping => {
-                connection.is_stopping = true;
-                connection.error_release.record_shutdown();
-            }
+            () = &mut shutdown, if !connection.is_stopping => connection.record_shutdown(),
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
             () = async { sleep(STALL_TIMEOUT).await }, if has_stall_timeout => {
@@ -147,13 +149,14 @@ pub async fn serve_connection(
             }
         }
     }
+    let linger_deadline = connection.get_linger_deadline(tokio::time::Instant::now().into_std());
     drop(connection);
-    // Closing a socket with unread input resets it, and the client could lose the last replies.
+    // Input for a closed socket resets it, and the client could lose the last replies.
     let linger = async {
         writer.shutdown().await?;
         tokio::io::copy(&mut reader, &mut tokio::io::sink()).await.map(drop)
     };
-    timeout(LINGER_TIMEOUT, linger).await?
+    timeout_at(linger_deadline.into(), linger).await?
 }
 
 /// Returns whether the kernel or the TLS session has input. After a pause of the process, the runtime fires its timers before it
@@ -194,8 +197,33 @@ impl<'a> Connection<'a> {
             transfer_charge: memory.create_charge(0, Awaited::Client),
             is_closing: false,
             is_stopping: false,
+            has_final_drain: false,
             is_refusing: false,
             refused_count: 0,
+        }
+    }
+
+    fn record_shutdown(&mut self) {
+        self.is_stopping = true;
+        self.error_release.record_shutdown();
+    }
+
+    /// Returns the time until which the closing connection waits for the client's close. Only that shows that the client has
+    /// read all errors of a key. After a part of them, it would resend the later commands ahead of the failed one.
+    fn get_linger_deadline(&self, now: Instant) -> Instant {
+        let error_deadline =
+            self.error_release.find_last_error_time().map(|time| time + STALL_TIMEOUT);
+        error_deadline.unwrap_or(now).max(now + LINGER_TIMEOUT)
+    }
+
+    /// Starts a stopping connection's drain at its first failure, and closes the connection at the end of that drain. So
+    /// the whole pipeline is refused, and no repetition is.
+    fn update_final_drain(&mut self) {
+        if self.has_final_drain {
+            self.is_closing |= !self.pipeline.is_draining();
+        } else if self.pipeline.is_draining() || self.pipeline.has_releasable_failure() {
+            self.pipeline.start_drain();
+            self.has_final_drain = true;
         }
     }
 
@@ -208,8 +236,8 @@ impl<'a> Connection<'a> {
         let blocked_state = loop {
             self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2);
             self.update_charge();
-            if self.is_stopping && self.pipeline.has_releasable_failure() {
-                self.pipeline.start_drain();
+            if self.is_stopping {
+                self.update_final_drain();
             }
             // Other threads change the result, and a second call could admit a command ahead of the refused ones.
             let blocked_state = self.find_blocked_state();
@@ -251,12 +279,13 @@ impl<'a> Connection<'a> {
             self.input.reserve(READ_SIZE);
         }
         match blocked_state {
-            _ if self.has_ended_admission() || self.is_refusing || self.refused_count > 0 => {
+            _ if self.has_ended_admission() => InputState::Discarding,
+            _ if !self.is_stopping && (self.is_refusing || self.refused_count > 0) => {
                 InputState::Discarding
             }
-            Some(state) => state,
-            None if self.is_between_commands() => InputState::Idle,
-            None => InputState::Busy,
+            Some(state) if !self.is_stopping => state,
+            _ if self.is_between_commands() => InputState::Idle,
+            _ => InputState::Busy,
         }
     }
 
@@ -266,9 +295,9 @@ impl<'a> Connection<'a> {
         self.is_closing || (self.is_stopping && !self.pipeline.is_draining())
     }
 
-    /// Returns whether the connection reads even if it has no capacity.
+    /// Returns whether the connection reads even if it has no capacity. The final drain does, to find the pipeline's end.
     fn is_discarding_input(&self) -> bool {
-        self.is_refusing && !self.has_ended_admission()
+        (self.is_refusing || self.is_stopping) && !self.has_ended_admission()
     }
 
     /// Discards the buffered commands, and counts them.

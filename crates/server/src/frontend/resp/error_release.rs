@@ -4,9 +4,9 @@
 //! So they do not depend on the event that ended the previous wait.
 //!
 //! - Keys are released between two commands, after a pause of [`PIPELINE_GAP`] or after [`MAX_ERROR_DELAY`] without one.
-//!   The exit of a stopping node does not wait that long, so there an empty input suffices.
 //! - A key's errors leave together, unless the connection is at its limits.
 //! - A drain fails the running commands after [`DRAIN_TIMEOUT`], and sends a reply at least every [`MAX_REPLY_INTERVAL`].
+//!   The drain of a stopping node sends no error before its end.
 //! - A key that is in use is released even if the input is never empty: see [`MAX_DRAINED_DURATION`].
 
 use std::time::{Duration, Instant};
@@ -63,8 +63,10 @@ pub struct ErrorRelease {
     drained_since: Option<Instant>,
     /// The sequence number of the oldest command without an encoded reply, and the time at which it became the oldest.
     oldest_command: Option<(u64, Instant)>,
-    /// Whether a pipeline ends without a pause.
-    skips_pause: bool,
+    /// The last time at which errors could leave a pipeline of several commands.
+    errors_sent_at: Option<Instant>,
+    /// Set from the node's shutdown. The repetitions of early errors would then be refused behind later commands on their keys.
+    is_stopping: bool,
 }
 
 impl ErrorRelease {
@@ -75,7 +77,12 @@ impl ErrorRelease {
 
     /// Notes that the node is stopping.
     pub fn record_shutdown(&mut self) {
-        self.skips_pause = true;
+        self.is_stopping = true;
+    }
+
+    /// Returns the last time at which errors could leave a pipeline of several commands.
+    pub fn find_last_error_time(&self) -> Option<Instant> {
+        self.errors_sent_at
     }
 
     /// Applies to `pipeline` the first rule whose condition holds at `now`.
@@ -106,10 +113,10 @@ impl ErrorRelease {
         }
         let has_pipeline_ended = input == InputState::Idle
             && self.release_deadline.is_some()
-            && (self.skips_pause
-                || has_elapsed(self.silent_since, PIPELINE_GAP)
+            && (has_elapsed(self.silent_since, PIPELINE_GAP)
                 || has_elapsed(self.release_deadline, Duration::ZERO));
         if has_pipeline_ended || has_elapsed(self.drained_since, MAX_DRAINED_DURATION) {
+            self.record_errors(pipeline, now);
             pipeline.release_failures();
             self.release_deadline = None;
             return Outcome::Changed;
@@ -129,13 +136,22 @@ impl ErrorRelease {
         if matches!(input, InputState::Full | InputState::Discarding) {
             // The input cannot end before these replies have made room for it.
             pipeline.send_errors();
-        } else if is_overdue || (is_draining && has_elapsed(oldest_since, MAX_REPLY_INTERVAL)) {
+        } else if is_overdue
+            || (is_draining && !self.is_stopping && has_elapsed(oldest_since, MAX_REPLY_INTERVAL))
+        {
             pipeline.send_errors();
             self.release_deadline = self.release_deadline.max(Some(now + REPETITION_DELAY));
         } else {
             return Outcome::Wait(next_deadline);
         }
+        self.record_errors(pipeline, now);
         Outcome::Changed
+    }
+
+    fn record_errors(&mut self, pipeline: &Pipeline, now: Instant) {
+        if pipeline.get_command_count() > 1 {
+            self.errors_sent_at = Some(now);
+        }
     }
 
     fn update_timers(&mut self, pipeline: &Pipeline, input: InputState, now: Instant) {

@@ -27,6 +27,7 @@ mod writes;
 use std::sync::Arc;
 
 use tokio::net::TcpListener;
+use tokio_util::task::TaskTracker;
 
 use crate::{FrontendContext, Interface};
 
@@ -37,13 +38,15 @@ struct ListenerState {
     client_ids: std::sync::atomic::AtomicI64,
 }
 
-/// Serves the Redis protocol on `listener` until the shutdown.
+/// Serves the Redis protocol on `listener` until the shutdown, and returns once its connections have closed.
 pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let listener_state = Arc::new(ListenerState {
         context: context.clone(),
         cursors: cursors::CursorTable::new(),
         client_ids: 1.into(),
     });
+    let connections = TaskTracker::new();
+    let tracker = connections.clone();
     let serve_connection = move |stream, address, activity| {
         let listener_state = listener_state.clone();
         let placement = listener_state.context.threads.create_placement();
@@ -55,7 +58,9 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
                 tracing::debug!(%address, %error, "a Redis connection failed");
             }
         };
-        async move { placement.run_task(serve).await }
+        tracker.track_future(async move { placement.run_task(serve).await })
     };
     context.accept_connections(listener, Interface::Resp, serve_connection).await;
+    connections.close();
+    connections.wait().await;
 }

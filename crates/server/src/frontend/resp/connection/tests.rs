@@ -65,6 +65,10 @@ fn create_activity() -> ConnectionActivity {
 
 impl TestConnection {
     fn new() -> Self {
+        Self::with_command_limit(crate::Limits::default().max_requests_per_connection)
+    }
+
+    fn with_command_limit(max_command_count: usize) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (server_socket, _) = listener.accept().unwrap();
@@ -74,7 +78,8 @@ impl TestConnection {
         server_socket.set_nonblocking(true).unwrap();
         let stream = tokio::net::TcpStream::from_std(server_socket.try_clone().unwrap()).unwrap();
         let node = NodeHandle::create_without_core();
-        let (state, activity) = (create_listener_state(node.clone()), create_activity());
+        let (mut state, activity) = (create_listener_state(node.clone()), create_activity());
+        state.context.limits.max_requests_per_connection = max_command_count;
         let shutdown = state.context.shutdown.clone();
         let future = async move {
             let memory = state.context.node.get_memory_budget().create_account();
@@ -237,12 +242,48 @@ async fn shutdown_does_not_separate_the_errors_of_a_key() {
         for (_, tag, sink) in requests {
             sink.send(tag, Response::Refused(Refusal::Unavailable));
         }
-        connection.run_connection(Duration::from_millis(10)).await;
+        connection.run_connection(Duration::from_millis(200)).await;
         assert!(connection.node.take_requests().is_empty());
         for command in commands.lines() {
             assert_eq!(connection.read_error_code(), "-TRYAGAIN", "{command}");
         }
         assert_eq!(connection.read_error_code(), "", "the connection is closed");
+    }
+}
+
+/// The first error follows its command by `failure_ms`. The pipeline has short gaps, and exceeds `max_command_count`.
+#[tokio::test(start_paused = true)]
+async fn shutdown_refuses_a_whole_pipeline_and_no_repetition() {
+    for (max_command_count, failure_ms) in [(100, 10), (2, 10), (100, 5_000)] {
+        let case = format!("max_command_count {max_command_count}, failure_ms {failure_ms}");
+        let mut connection = TestConnection::with_command_limit(max_command_count);
+        let (_, tag, sink) = connection.submit_commands("SET a 0\r\n").await.remove(0);
+        connection.shutdown.cancel();
+        connection.run_connection(Duration::from_millis(failure_ms)).await;
+        sink.send(tag, Response::Refused(Refusal::Unavailable));
+        for index in 1..10 {
+            connection.run_connection(Duration::from_millis(40)).await;
+            assert!(!connection.has_unread_reply(), "{case}, index {index}");
+            assert!(connection.submit_commands(&format!("SET a {index}\r\n")).await.is_empty());
+        }
+        connection.run_connection(Duration::from_millis(200)).await;
+        assert!(connection.submit_commands("SET a 0\r\n").await.is_empty());
+        assert_eq!([(); 10].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 10], "{case}");
+        assert_eq!(connection.read_error_code(), "", "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_awaits_the_close_of_a_client_with_earlier_errors_of_a_pipeline() {
+    for (commands, awaits_close) in [("SET a 1\r\n", false), ("SET a 1\r\nSET a 2\r\n", true)] {
+        let mut connection = TestConnection::new();
+        let (_, tag, sink) = connection.submit_commands(commands).await.remove(0);
+        sink.send(tag, Response::Refused(Refusal::Unavailable));
+        connection.run_connection(Duration::from_millis(200)).await;
+        connection.shutdown.cancel();
+        connection.run_connection(Duration::from_millis(10)).await;
+        tokio::time::sleep(10 * LINGER_TIMEOUT).await;
+        assert_eq!(futures::poll!(&mut connection.future).is_pending(), awaits_close, "{commands}");
     }
 }
 
