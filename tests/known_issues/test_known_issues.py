@@ -51,7 +51,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/two_undetected_rollbacks.py",
     "tools/undecidable_closing_after_reboots.py",
     "clients/redis_client_pauses_in_pipeline.py",
-    "clients/resent_write_is_refused.py",
 ]
 # These must show their bug.
 DETERMINISTIC_SCRIPTS = [

@@ -6,4 +6,5 @@ mod http;
 mod node;
 mod resp;
 mod resp_limits;
+mod resp_resend;
 mod resp_shutdown;

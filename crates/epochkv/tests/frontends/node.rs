@@ -83,7 +83,7 @@ impl TestNode {
     }
 
     pub fn connect_resp(&self) -> RespClient {
-        RespClient(BufReader::new(connect_socket(self.resp)))
+        RespClient::connect(self.resp)
     }
 
     /// Sends a GET request, with `authorization` as the value of that header.
@@ -120,6 +120,10 @@ pub struct HttpResponse {
 pub struct RespClient(pub BufReader<TcpStream>);
 
 impl RespClient {
+    pub fn connect(address: SocketAddr) -> Self {
+        Self(BufReader::new(connect_socket(address)))
+    }
+
     pub fn send_bytes(&mut self, bytes: impl AsRef<[u8]>) {
         self.0.get_mut().write_all(bytes.as_ref()).unwrap();
     }

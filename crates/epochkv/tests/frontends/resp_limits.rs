@@ -106,6 +106,8 @@ fn incomplete_commands_exhaust_only_the_shared_memory() {
     assert!(replies[..2].iter().all(|reply| reply.starts_with("-TRYAGAIN")), "{replies:?}");
     assert_eq!(replies[2], "+OK");
     wait_until("the key is admitted again", || client.execute_inline("GET c") == "1");
+    let reply = client.execute(&["ONCE", "id", "SET", "e", &value]);
+    assert!(reply.starts_with("-UNKNOWN") && reply.contains("no buffer is free"), "{reply}");
     drop(stalled_clients);
     wait_until("the memory is released", || client.execute(&["SET", "b", &value]) == "+OK");
 }

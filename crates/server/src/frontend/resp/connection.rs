@@ -1,8 +1,8 @@
 //! Moves bytes between one client's socket and its pipeline.
 //!
 //! A connection at its limits stops reading, so TCP slows the client down. If the client does not read either, its
-//! further commands are refused, which takes only a counter. The connection is closed only after
-//! a framing error, at an eviction, or when the client holds shared memory or is unauthenticated, and stalls.
+//! further commands are refused, which takes only one bit each. The connection is closed only after
+//! a framing error, at an eviction, at [`MAX_REFUSED_COUNT`], or when the client holds shared memory or is unauthenticated, and stalls.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
 use super::error_release::{ErrorRelease, InputState, Outcome};
 use super::output::Output;
 use super::pipeline::Pipeline;
+use super::refused_commands::{RefusedCommands, is_under_once};
 use super::reply::Reply;
 use super::session::{Action, Session};
 use crate::frontend::ConnectionActivity;
@@ -30,6 +31,8 @@ const MAX_CONNECTION_SIZE: usize = 32 << 20;
 const MAX_UNAUTHENTICATED_SIZE: usize = 16 << 10;
 /// The largest discarded command that the session sees.
 const MAX_DISCARDED_SIZE: usize = MAX_UNAUTHENTICATED_SIZE;
+/// The count of discarded commands without a reply at which a connection closes. Their bits take 4 MiB.
+const MAX_REFUSED_COUNT: u64 = 32 << 20;
 /// The free space of the input buffer before a read.
 const READ_SIZE: usize = 8 << 10;
 /// The time that a client may stall while it holds shared memory or has not authenticated.
@@ -63,8 +66,8 @@ struct Connection<'a> {
     has_final_drain: bool,
     /// Set from a [`DEADLOCK_TIMEOUT`] until the socket takes further output.
     is_refusing: bool,
-    /// The count of refused commands that follow those in the pipeline.
-    refused_count: u64,
+    /// The refused commands that follow those in the pipeline.
+    refused_commands: RefusedCommands,
 }
 
 /// Serves one client until it disconnects or the node shuts down.
@@ -199,7 +202,7 @@ impl<'a> Connection<'a> {
             is_stopping: false,
             has_final_drain: false,
             is_refusing: false,
-            refused_count: 0,
+            refused_commands: RefusedCommands::default(),
         }
     }
 
@@ -242,11 +245,11 @@ impl<'a> Connection<'a> {
             // Other threads change the result, and a second call could admit a command ahead of the refused ones.
             let blocked_state = self.find_blocked_state();
             let has_capacity = blocked_state.is_none();
-            if self.refused_count > 0 && has_capacity {
-                self.refused_count -= 1;
+            if has_capacity && let Some(is_under_once) = self.refused_commands.pop_command() {
                 let reply = Reply::from_error(
                     "TRYAGAIN not executed: the connection has too many unread replies",
-                );
+                )
+                .qualify_refusal(is_under_once);
                 self.pipeline.push_discarded(&[], reply, self.session.get_version());
                 continue;
             }
@@ -280,7 +283,9 @@ impl<'a> Connection<'a> {
         }
         match blocked_state {
             _ if self.has_ended_admission() => InputState::Discarding,
-            _ if !self.is_stopping && (self.is_refusing || self.refused_count > 0) => {
+            _ if !self.is_stopping
+                && (self.is_refusing || self.refused_commands.get_count() > 0) =>
+            {
                 InputState::Discarding
             }
             Some(state) if !self.is_stopping => state,
@@ -305,10 +310,11 @@ impl<'a> Connection<'a> {
         while !self.is_closing {
             match self.decoder.decode_input(&mut self.input, MAX_DISCARDED_SIZE) {
                 Ok(Some(input)) => {
-                    self.refused_count += 1;
+                    self.refused_commands.push_command(matches!(&input, Input::Command(arguments) | Input::TooLarge(_, arguments) if is_under_once(arguments)));
                     if let Input::Command(command) = input {
                         self.is_closing = self.session.handle_discarded_command(&command);
                     }
+                    self.is_closing |= self.refused_commands.get_count() >= MAX_REFUSED_COUNT;
                 }
                 Ok(None) => return,
                 Err(_) => self.is_closing = true,
@@ -352,7 +358,8 @@ impl<'a> Connection<'a> {
             Ok(Some(Input::TooLarge(size, arguments))) => {
                 self.memory.record_refusal();
                 let message = format!("TRYAGAIN no buffer is free for a command of {size} bytes");
-                return Some(Action::Discard(arguments, Reply::from_error(message)));
+                let reply = Reply::from_error(message).qualify_refusal(is_under_once(&arguments));
+                return Some(Action::Discard(arguments, reply));
             }
             Err(error) => {
                 let reply = Reply::from_error(format_args!("ERR Protocol error: {error}"));
@@ -401,7 +408,9 @@ impl<'a> Connection<'a> {
     }
 
     fn update_charge(&mut self) {
-        let pipeline_size = self.pipeline.get_size() + self.pipeline.get_request_overhead();
+        let pipeline_size = self.pipeline.get_size()
+            + self.pipeline.get_request_overhead()
+            + self.refused_commands.get_size();
         let transfer_size = self.decoder.get_announced_size() + self.output.get_size();
         // Bytes move between the two in both directions, and must not count twice in between.
         self.transfer_charge.set_size(transfer_size.min(self.transfer_charge.get_size()));

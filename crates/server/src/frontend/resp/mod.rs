@@ -17,6 +17,7 @@ mod output;
 mod pattern;
 mod pipeline;
 mod reads;
+mod refused_commands;
 mod reply;
 mod scan;
 mod session;

@@ -124,7 +124,8 @@ impl Pipeline {
         if self.is_draining || self.failed_keys.contains_key(key) {
             self.failed_keys.record_failure(key, sequence);
             self.has_refused_command = true;
-            return self.push_reply(Reply::from_error(BEHIND_FAILURE), version);
+            let reply = Reply::from_error(BEHIND_FAILURE).qualify_refusal(task.is_under_once());
+            return self.push_reply(reply, version);
         }
         if let Some(key) = task.get_key() {
             let queue = self.key_queues.entry(key.clone()).or_default();
@@ -425,6 +426,7 @@ impl Pipeline {
     }
 
     fn set_reply(&mut self, sequence: u64, reply: Reply) {
+        let reply = reply.qualify_refusal(self.get_task(sequence).is_under_once());
         if reply.is_retryable() {
             let key = self.get_task(sequence).get_key().cloned();
             self.failed_keys.record_failure(key.as_deref(), sequence);

@@ -52,6 +52,20 @@ impl Reply {
         matches!(self, Self::Error(text) if text.starts_with("TRYAGAIN ") || text.starts_with("UNKNOWN "))
     }
 
+    /// Replaces `TRYAGAIN` by `UNKNOWN` if `is_under_once`.
+    ///
+    /// A client library resends a write after a lost reply, and reports only the last reply. The resend has the bytes of a first
+    /// attempt, so only the ID's record can show that the write had no effect, and such a refusal has not read it.
+    pub fn qualify_refusal(self, is_under_once: bool) -> Self {
+        let Self::Error(text) = &self else { return self };
+        match text.strip_prefix("TRYAGAIN ").filter(|_| is_under_once) {
+            Some(cause) => Self::Error(format!(
+                "UNKNOWN an earlier attempt may execute; retry with the same request ID. This one was refused: {cause}"
+            )),
+            None => self,
+        }
+    }
+
     /// Returns the approximate memory use, in bytes.
     pub fn get_size(&self) -> usize {
         size_of::<Self>()

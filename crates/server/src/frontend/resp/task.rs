@@ -49,6 +49,11 @@ impl Task {
         }
     }
 
+    /// Returns whether the task is a write under `ONCE`.
+    pub fn is_under_once(&self) -> bool {
+        matches!(self, Self::Write { request_id: Some(_), format, .. } if *format != WriteFormat::Fields)
+    }
+
     /// Returns whether the response can carry a value, whose size is unknown until it arrives.
     pub fn returns_value(&self) -> bool {
         matches!(

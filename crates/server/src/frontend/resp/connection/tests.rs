@@ -397,7 +397,7 @@ async fn discarded_command_decides_whether_later_commands_execute() {
             "{command}: {action:?}"
         );
     }
-    assert_eq!(connection.refused_count, cases.len() as u64);
+    assert_eq!(connection.refused_commands.get_count(), cases.len() as u64);
     assert_eq!(connection.session.get_version(), Version::Resp2);
 }
 
@@ -441,8 +441,51 @@ async fn unavailable_error_names_both_possible_causes() {
     connection.run_connection(Duration::from_secs(1)).await;
     let mut line = String::new();
     connection.client.read_line(&mut line).unwrap();
-    assert!(line.starts_with("-TRYAGAIN no majority"), "{line}");
+    assert!(line.starts_with("-UNKNOWN") && line.contains("refused: no majority"), "{line}");
     assert!(line.contains("or the request ID cannot be checked yet"), "{line}");
+}
+
+/// A library may have sent each write before, and it reports only the last reply.
+#[tokio::test(start_paused = true)]
+async fn refusal_without_the_record_of_an_id_does_not_deny_its_effect() {
+    let cases = [
+        (Refusal::Unavailable, "ONCE x DEL a", "-UNKNOWN"),
+        (Refusal::Overloaded, "ONCE x DEL a", "-UNKNOWN"),
+        (Refusal::Saturated, "ONCE x DEL a", "-UNKNOWN"),
+        (Refusal::Uninitialized, "ONCE x DEL a", "-UNKNOWN"),
+        (Refusal::Full("full".into()), "ONCE x DEL a", "-OOM"),
+        (Refusal::Unavailable, "DEL a", "-TRYAGAIN"),
+        (Refusal::Unavailable, "RESOLVE a x", "-TRYAGAIN"),
+    ];
+    for (refusal, command, expected) in cases {
+        let mut connection = TestConnection::new();
+        let (_, tag, sink) = connection.submit_commands(&format!("{command}\r\n")).await.remove(0);
+        sink.send(tag, Response::Refused(refusal.clone()));
+        connection.run_connection(Duration::from_millis(200)).await;
+        assert_eq!(connection.read_error_code(), expected, "{refusal:?} of {command}");
+    }
+}
+
+/// The first `ONCE` waits behind the read, and the second arrives after its failure. At the lower limit, both are discarded.
+#[tokio::test(start_paused = true)]
+async fn write_under_once_behind_a_failure_is_unknown() {
+    const WRITES: &str = "once x DEL a\r\nDEL a\r\n";
+    for max_command_count in [100, 1] {
+        let mut connection = TestConnection::with_command_limit(max_command_count);
+        let (_, tag, sink) =
+            connection.submit_commands(&format!("GET a\r\n{WRITES}")).await.remove(0);
+        connection.shutdown.cancel();
+        connection.run_connection(Duration::from_millis(10)).await;
+        sink.send(tag, Response::Refused(Refusal::Unavailable));
+        connection.run_connection(Duration::from_millis(10)).await;
+        assert!(connection.submit_commands(WRITES).await.is_empty());
+        connection.run_connection(Duration::from_millis(200)).await;
+        assert_eq!(
+            [(); 5].map(|()| connection.read_error_code()),
+            ["-TRYAGAIN", "-UNKNOWN", "-TRYAGAIN", "-UNKNOWN", "-TRYAGAIN"],
+            "max_command_count {max_command_count}"
+        );
+    }
 }
 
 /// An expected failure: a connection that many callers share may never pause, so the first gap after 1 s ends a pipeline.
