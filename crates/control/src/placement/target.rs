@@ -7,6 +7,7 @@ use epochkv_consensus::{NodeId, RangeId};
 
 use super::membership::swap_node;
 use super::{COPYSETS_PER_NODE, Copyset, Placement};
+use crate::ClusterVersion;
 
 impl Placement {
     /// Records whether `node` can receive replicas.
@@ -14,6 +15,11 @@ impl Placement {
         if self.nodes.get(&node).is_some_and(|node| node.is_reachable != is_reachable) {
             self.update_availability(node, |node| node.is_reachable = is_reachable);
         }
+    }
+
+    /// Returns whether `node`, in any state, has started since it was last reported unreachable.
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.is_reachable)
     }
 
     /// Returns whether `node` is active and reachable.
@@ -30,7 +36,12 @@ impl Placement {
 
     /// Returns the member list that `range` should move to from `current`, or `None` if it should stay. A node that
     /// stays keeps its index, and a new node takes the index of a leaving node of its region where there is one.
-    pub fn find_target(&self, range: RangeId, current: &[NodeId]) -> Option<Vec<NodeId>> {
+    pub fn find_target(
+        &self,
+        range: RangeId,
+        current: &[NodeId],
+        version: ClusterVersion,
+    ) -> Option<Vec<NodeId>> {
         let mut nodes = self.assignments.get(&range)?.clone();
         for index in 0..nodes.len() {
             if !self.is_available(nodes[index]) {
@@ -53,6 +64,16 @@ impl Placement {
                     && let Some(index) = joining.iter().position(is_match)
                 {
                     *member = joining.remove(index);
+                }
+            }
+        }
+        if version >= ClusterVersion::V4 {
+            // An unavailable member is still in `target` if its successor, of another region, is unavailable too.
+            for member in target.iter_mut().filter(|member| !self.is_available(**member)) {
+                let excluded = nodes.iter().chain(current).copied().collect();
+                if let Some(spare) = self.find_substitute(range, &excluded, *member, &[]) {
+                    *member = spare;
+                    nodes.push(spare);
                 }
             }
         }

@@ -153,7 +153,10 @@ impl ConfigState {
 
     pub(super) fn update_move_target(&mut self, range: RangeId) {
         let epoch = self.get_epoch(range).filter(|_| !self.split_parents.contains_key(&range));
-        match epoch.and_then(|epoch| self.placement.find_target(range, &get_member_nodes(epoch))) {
+        let version = self.get_cluster_version();
+        match epoch
+            .and_then(|epoch| self.placement.find_target(range, &get_member_nodes(epoch), version))
+        {
             Some(nodes) => self.move_targets.insert(range, nodes),
             None => {
                 self.extension.refusing_nodes.remove(&range);
@@ -207,31 +210,37 @@ impl ConfigState {
         true
     }
 
-    /// Returns `target`, in which the successor of a draining member replaces a lost or unreachable one instead if those
-    /// leave a bare majority. The drain waits for that repair, for which the placement has no other node. An unreachable
-    /// member is replaced only within its region.
+    /// Returns `target`, in which the successor of a running member replaces a lost or unreachable one instead if those
+    /// leave a bare majority. A drain or balancing waits for that repair, for which the placement has no other node. An
+    /// unreachable member is replaced only within its region, unless that has no active node.
     fn reassign_spare_to_lost_member(&self, range: RangeId, target: &[NodeId]) -> Vec<NodeId> {
-        let has_state =
-            |node, state| self.directory.get_node(node).is_some_and(|entry| entry.state == state);
         let get_region = |node| self.directory.get_node(node).map(|entry| &entry.info.region);
+        let accepts_any_region = |node| {
+            self.directory.get_node(node).is_some_and(|absent| {
+                let mut active =
+                    self.directory.iter_nodes().filter(|entry| entry.state == NodeState::Active);
+                absent.state == NodeState::Lost
+                    || active.all(|entry| entry.info.region != absent.info.region)
+            })
+        };
         let (current, mut nodes) = (get_member_nodes(&self.epochs[&range]), target.to_vec());
         let mut repair_indexes = (0..target.len())
             .filter(|&index| self.classify_departure(target[index]) == MoveUrgency::Repair);
-        let find_drained_index = |absent_node| {
+        let find_running_index = |absent_node| {
             (0..target.len()).find(|&index| {
                 current[index] != target[index]
-                    && has_state(current[index], NodeState::Draining)
-                    && (has_state(absent_node, NodeState::Lost)
-                        || get_region(absent_node) == get_region(target[index]))
+                    && self.classify_departure(current[index]) != MoveUrgency::Repair
+                    && (get_region(absent_node) == get_region(target[index])
+                        || accepts_any_region(absent_node))
             })
         };
         if self.get_cluster_version() >= ClusterVersion::V4
             && repair_indexes.clone().count() >= target.len() / 2
-            && let Some((lost_index, drained_index)) =
-                repair_indexes.find_map(|index| Some((index, find_drained_index(target[index])?)))
+            && let Some((lost_index, running_index)) =
+                repair_indexes.find_map(|index| Some((index, find_running_index(target[index])?)))
         {
-            nodes[lost_index] = target[drained_index];
-            nodes[drained_index] = current[drained_index];
+            nodes[lost_index] = target[running_index];
+            nodes[running_index] = current[running_index];
         }
         nodes
     }
@@ -285,7 +294,7 @@ impl ConfigState {
     fn classify_departure(&self, node: NodeId) -> MoveUrgency {
         match self.directory.get_node(node).map(|entry| entry.state) {
             _ if self.placement.is_available(node) => MoveUrgency::Balance,
-            Some(NodeState::Draining) => MoveUrgency::Drain,
+            Some(NodeState::Draining) if self.placement.is_reachable(node) => MoveUrgency::Drain,
             _ => MoveUrgency::Repair,
         }
     }

@@ -268,3 +268,58 @@ fn refused_drain_of_a_bare_majority_replaces_the_unnamed_member_first() {
         assert_eq!([1, 3].map(|id| count_memberships(&cluster, NodeId(id))), [0, 0]);
     }
 }
+
+/// Runs 100 entries in which `dead_node` does not vote, so each range abandons the moves that keep it.
+fn run_moves_of_bare_majorities(cluster: &mut Cluster, dead_node: NodeId) {
+    for _ in 0..100 {
+        let (mut commands, mut records) = (Vec::new(), Vec::new());
+        for (planned, epoch) in cluster.state.iter_planned_changes() {
+            let (range, change_id) = (planned.range, planned.id);
+            match &planned.change {
+                Change::Move { nodes } if nodes.contains(&dead_node) => {
+                    commands.push(ConfigCommand::AbandonChange { range, change_id })
+                }
+                _ => records.extend(carry_out_change(planned, epoch)),
+            }
+        }
+        commands.push(ConfigCommand::RecordEpochs(records));
+        cluster.execute_entry(&commands);
+    }
+}
+
+/// Node 3 is dead, the spare node 4 runs, and the spare node 5 is unreachable. Tries every assignment of the five nodes to
+/// three regions.
+#[test]
+fn only_reachable_spare_node_replaces_a_dead_member_whose_successor_is_unreachable() {
+    use NodeState::{Active, Draining, Lost};
+    let mut failures = Vec::new();
+    for layout in 0..3_usize.pow(5) {
+        let regions = [0, 1, 2, 3, 4].map(|index| layout / 3_usize.pow(index) % 3);
+        let create_node = |id: u32| make_node(id, regions[id as usize - 1]);
+        for (running_state, dead_state) in [Active, Draining]
+            .into_iter()
+            .flat_map(|running| [Active, Draining, Lost].map(|dead| (running, dead)))
+        {
+            let nodes = (1..=3).map(|id| (create_node(id), BootId(id.into()))).collect();
+            let mut cluster = Cluster::from_genesis(&Genesis { nodes, ..make_genesis(&[3], 3) }, 4);
+            cluster.execute_entry(&[4, 5].map(|id| ConfigCommand::AddNode(create_node(id))));
+            cluster.set_node_state(1, running_state).unwrap();
+            cluster.set_node_state(3, dead_state).unwrap();
+            cluster.execute_entry(&[3, 5].map(|id| ConfigCommand::ReportUnreachable {
+                range: RangeId(1),
+                node: NodeId(id),
+            }));
+            abandon_changes(&mut cluster);
+            run_moves_of_bare_majorities(&mut cluster, NodeId(3));
+            let is_last_of_region = [0, 1, 3, 4].iter().all(|&index| regions[index] != regions[2]);
+            // Node 4 comes from another region only if it is the target of a drain, or the first node of its region.
+            let is_target = running_state == Draining || !regions[..3].contains(&regions[3]);
+            let is_expected = regions[3] == regions[2]
+                || (dead_state != Active && is_last_of_region && is_target);
+            if is_expected && count_memberships(&cluster, NodeId(3)) > 0 {
+                failures.push((regions, running_state, dead_state));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "node 3 is still a member in {failures:?}");
+}

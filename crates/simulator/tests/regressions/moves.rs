@@ -151,6 +151,29 @@ fn moves_to_an_unreachable_node_without_replicas_stop_until_it_returns() {
     assert_eq!(counters.get_count("sim_cause_move"), 2);
 }
 
+/// The keys start on nodes 1 to 3. The drain of node 1 waits for the repair, so it must not reserve the spare node 4.
+#[test]
+fn dead_member_that_is_drained_with_a_running_one_gets_the_only_reachable_spare_node() {
+    let script = [
+        inject_fault(START_MS, &[3], NodeFault::Kill, 70_000),
+        create_script(4_000, Action::AddNode),
+        create_script(8_000, Action::AddNode),
+        inject_fault(10_000, &[5], NodeFault::Kill, 62_000),
+        drain_node(10_000, 1),
+        drain_node(10_000, 3),
+        create_script(70_000, Action::RecordEpoch),
+    ];
+    let mut scenario = Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0, 0],
+        initial_node_count: 3,
+        ..create_idle_scenario(LEADER, &script)
+    };
+    scenario.settings.replacement_timeout_ms = 10_000;
+    let epoch = &run_passing_scenario(scenario).recorded_epochs[0];
+    assert_eq!(epoch.get_named_members().len(), 3, "{epoch:?}");
+}
+
 #[test]
 fn node_that_is_added_after_its_loss_is_recorded_as_lost() {
     let info = NodeInfo {
