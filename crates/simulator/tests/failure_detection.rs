@@ -435,6 +435,27 @@ fn ballot_of_a_majority_with_slow_syncs_is_not_taken_over() {
 }
 
 #[test]
+fn ballot_that_needs_a_slow_member_because_a_minority_is_dead_is_not_taken_over() {
+    for slow_node in [6, 7, 8] {
+        let mut trial = Trial { writers: vec![7], ..Trial::new(&[], 30_000) };
+        for node in [9, 10] {
+            trial.add_action(0, Action::Fault(NodeId(node), NodeFault::Kill, 31_000_000));
+        }
+        for offset_ms in (4_000..30_000).step_by(20) {
+            let stall = Action::Fault(NodeId(slow_node), NodeFault::DiskStall, 950_000);
+            trial.add_action(offset_ms, stall);
+        }
+        trial.delay_links(0, slow_node, &MEMBERS, 1);
+        let verification = Request::Configure(ConfigCommand::Verify);
+        trial.add_action(8_000, Action::SendOnce(NodeId(1), verification));
+        let outcome = trial.run_trial();
+        // Each dead member may cost one switch, and the verification is the third.
+        outcome.assert_cost(u64::MAX, 3, 3, "dead minority");
+        assert_eq!(outcome.0.load_counters.get_count("switch_takeover"), 0, "node {slow_node}");
+    }
+}
+
+#[test]
 fn command_is_not_stuck_before_its_silent_proposer_could_be_suspected() {
     let mut trial = Trial { failure_timeout_ms: Some(40_000), ..Trial::new(&[8], 14_000) };
     trial.cut_links(&[8], &MEMBERS, 12_000);

@@ -349,7 +349,7 @@ impl Range {
         let returned =
             selected.subtract(named).subtract(self.data.get_held_members(context.get_time_us()));
         if self.replica.is_switching() {
-            return Some(self.plan_takeover(failed, context));
+            return Some(self.plan_takeover(selected, failed, context));
         }
         if !self.replica.is_voting() {
             // The voters start the switch that names this replica, unless none is left.
@@ -398,7 +398,12 @@ impl Range {
     }
 
     /// Returns when and why to take over the running switch.
-    fn plan_takeover(&self, failed: MemberSet, context: &NodeContext) -> RecoveryTrigger {
+    fn plan_takeover(
+        &self,
+        selected: MemberSet,
+        failed: MemberSet,
+        context: &NodeContext,
+    ) -> RecoveryTrigger {
         let sealer = self.replica.get_log().get_header().promised.map(|ballot| ballot.member);
         let is_sealer_alive = sealer.is_none_or(|sealer| {
             !context.links.is_suspected(self.get_epoch().get_member(sealer).node)
@@ -416,19 +421,18 @@ impl Range {
             && !is_anticipated
             && !self.must_abandon_cutover(failed, context)
             && !self.replica.is_expected_to_seal();
-        let awaits_syncs = can_wait && self.needs_stalling_member(context);
+        let awaits_syncs = can_wait && self.needs_stalling_member(selected, context);
         RecoveryTrigger {
             sync_delay_us: if awaits_syncs { SLOW_MAJORITY_DELAY_US } else { 0 },
             ..RecoveryTrigger::new(if can_wait { SWITCH_TIMEOUT_US } else { 0 }, reason)
         }
     }
 
-    /// Returns whether so many members stall that the others are no majority. A new ballot would then be no faster.
-    fn needs_stalling_member(&self, context: &NodeContext) -> bool {
-        let nodes = &self.data.nodes;
-        let is_stalling =
-            |&&node: &&_| context.is_stalling(node) && !context.links.is_suspected(node);
-        nodes.len() - nodes.iter().filter(is_stalling).count() < self.get_epoch().get_quorum_size()
+    /// Returns whether the `selected` members that do not stall are no majority. A new ballot would then be no faster.
+    fn needs_stalling_member(&self, selected: MemberSet, context: &NodeContext) -> bool {
+        let is_fast =
+            |&index: &MemberIndex| !context.is_stalling(self.data.nodes[usize::from(index)]);
+        selected.iter().filter(is_fast).count() < self.get_epoch().get_quorum_size()
     }
 
     fn describe_failure(&self, failed: MemberSet) -> String {
