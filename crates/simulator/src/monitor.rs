@@ -22,6 +22,8 @@ pub(crate) struct Monitor {
     pub established_routes: BTreeSet<(RangeId, EpochNumber)>,
     /// Whether a directory has ever listed a draining node.
     pub has_seen_drain: bool,
+    /// The end of a script's [`crate::Action::PauseMonitor`].
+    pub paused_until_us: u64,
     digests: BTreeMap<(RangeId, EpochNumber), u128>,
 }
 
@@ -98,6 +100,9 @@ impl Simulation {
 
     /// Reads the replicas of a process. One with an unsynced batch is skipped, since a crash can undo what it shows.
     pub fn observe_machine(&mut self, index: usize) -> Result<(), Failure> {
+        if self.get_time_us() < self.monitor.paused_until_us {
+            return Ok(());
+        }
         let Some(process) =
             self.machines[index].process.as_mut().filter(|process| !process.has_unsynced_state())
         else {

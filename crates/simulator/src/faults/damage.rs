@@ -12,6 +12,7 @@ use epochkv_node::{Node, ReplicaState, ReplicaStatus};
 
 use crate::Failure;
 use crate::machine::{get_machine_index, get_node_id};
+use crate::monitor::is_same_chain;
 use crate::simulation::Simulation;
 
 /// The time from the end of the faults until an operator looks at a stalled range.
@@ -41,6 +42,8 @@ pub(crate) struct DamageRecord {
     pub is_older_copy: bool,
     /// The boots that started after it.
     pub later_boots: Vec<BootId>,
+    /// The latest epochs when the cluster last recovered from it.
+    recovery_epochs: Vec<Epoch>,
 }
 
 /// The damaged nodes, by machine index.
@@ -132,16 +135,24 @@ impl Simulation {
             held_epochs,
             is_older_copy: false,
             later_boots: Vec::new(),
+            recovery_epochs: Vec::new(),
         });
     }
 
     /// Counts the members of a new `epoch` that are lost, or that it names with a boot from before their damage.
+    ///
+    /// The monitor can miss a short epoch, and see it much later on a stale replica. One that precedes a member's recovery
+    /// no longer depends on that member's lost data.
     pub(crate) fn count_damaged_members(&mut self, epoch: &Epoch) {
         for member in &epoch.members {
             let index = get_machine_index(member.node);
             let machine = &self.machines[index];
             let Some(record) = &machine.last_damage else { continue };
-            if !machine.is_member()
+            let is_successor =
+                |other: &Epoch| is_same_chain(other, epoch) && other.number > epoch.number;
+            if record.recovery_epochs.iter().any(is_successor) {
+                self.counters.add_count("sim_epoch_before_recovery_observed", 1);
+            } else if !machine.is_member()
                 || member.boot.is_some_and(|boot| !record.later_boots.contains(&boot))
             {
                 self.faults.damaged.entry(index).or_insert(record.damage);
@@ -196,9 +207,13 @@ impl Simulation {
 
     /// Call it right after an observation of all machines.
     pub fn forget_repaired_damage(&mut self) {
-        let mut damaged = std::mem::take(&mut self.faults.damaged);
-        damaged.retain(|&index, _| !self.has_recovered(index));
-        self.faults.damaged = damaged;
+        let indexes = self.faults.damaged.keys().copied();
+        for index in Vec::from_iter(indexes.filter(|&index| self.has_recovered(index))) {
+            self.faults.damaged.remove(&index);
+            if let Some(record) = &mut self.machines[index].last_damage {
+                record.recovery_epochs.clone_from(&self.monitor.latest_epochs);
+            }
+        }
     }
 
     /// Returns whether an imminent or unfinished switch of `epoch` may rely on the copy that the machine at `index` has lost.

@@ -409,3 +409,23 @@ fn full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected() {
     let report = run_passing_scenario(Scenario { duration_us: 30_000_000, ..scenario });
     assert_eq!(report.load_counters.get_count("copy_awaits_disk_space"), 0);
 }
+
+/// The monitor misses an epoch, which node 5 shows only after node 3 has recovered from a rollback. If that counted the
+/// rollback again, the operator would declare one of the three intact disks restored.
+#[test]
+fn late_observation_of_an_old_epoch_does_not_count_a_repaired_rollback_again() {
+    let script = [
+        create_script(START_MS, Action::PauseMonitor(5_000_000)),
+        inject_fault(START_MS, &[4], NodeFault::Kill, 2_000),
+        create_script(3_900, Action::Backup(NodeId(5))),
+        create_script(7_500, Action::Backup(NodeId(3))),
+        inject_fault(8_000, &[3], NodeFault::Rollback, 100),
+        create_script(13_000, Action::DeclareLost(NodeId(1))),
+        inject_fault(15_000, &[5], NodeFault::Rollback, 100),
+        inject_fault(15_000, &[3], NodeFault::PowerLoss, 100),
+        cut_links(15_000, &[2, 3, 4], &[5], 1_000),
+    ];
+    let counters = assert_passes(create_idle_scenario(PinnedProtocol::Timestamp, &script));
+    assert_ne!(counters.get_count("sim_epoch_before_recovery_observed"), 0);
+    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 1);
+}
