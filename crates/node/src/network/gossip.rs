@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use epochkv_consensus::NodeId;
 
-use super::{Links, Peer};
+use super::{AwaitedSync, Links, Peer};
 use crate::format::{Gossip, NodeCondition, PeerMessage};
 
 const GOSSIP_INTERVAL_US: u64 = 1_000_000;
@@ -33,6 +33,28 @@ pub(super) struct GossipSchedule {
     backlog_starts_us: BTreeMap<NodeId, u64>,
     /// This node's wall clock minus its monotonic clock, at the last tick.
     own_offset_ms: i64,
+    /// The oldest is first.
+    unsent: Vec<UnsentGossip>,
+}
+
+/// Gossip waits for a sync like other messages, but is encoded only when it leaves.
+#[derive(Debug)]
+struct UnsentGossip {
+    gossip: Gossip,
+    receivers: Vec<NodeId>,
+    sync: Option<AwaitedSync>,
+}
+
+impl GossipSchedule {
+    pub fn awaits_next_sync(&self) -> bool {
+        self.unsent.iter().any(|unsent| unsent.sync == Some(AwaitedSync::Next))
+    }
+
+    /// Makes the gossip that waits for `previous` wait for `next`.
+    pub fn advance_sync(&mut self, previous: AwaitedSync, next: Option<AwaitedSync>) {
+        let waiting = self.unsent.iter_mut().filter(|unsent| unsent.sync == Some(previous));
+        waiting.for_each(|unsent| unsent.sync = next);
+    }
 }
 
 impl Peer {
@@ -100,9 +122,22 @@ impl Links {
             self.gossip.sent_condition = condition.clone();
             self.gossip.next_gossip_us = now_us + GOSSIP_INTERVAL_US;
         }
-        let message = PeerMessage::Gossip(Box::new(Gossip { condition, round_trips_us, wall_ms }));
-        receivers.iter().for_each(|&node| self.send_message(node, &message));
+        if !receivers.is_empty() {
+            let gossip = Gossip { condition, round_trips_us, wall_ms };
+            let sync = self.is_pipelined.then_some(AwaitedSync::Next);
+            self.gossip.unsent.push(UnsentGossip { gossip, receivers: receivers.clone(), sync });
+        }
         receivers
+    }
+
+    /// Encodes the gossip whose sync has ended, with the present `wall_ms`. A receiver dates that reading by its arrival,
+    /// so one from before the sync would make this node's clock look slow.
+    pub fn send_released_gossip(&mut self, wall_ms: u64) {
+        let unsent = self.gossip.unsent.extract_if(.., |unsent| unsent.sync.is_none());
+        for UnsentGossip { gossip, receivers, .. } in unsent.collect::<Vec<_>>() {
+            let message = PeerMessage::Gossip(Box::new(Gossip { wall_ms, ..gossip }));
+            receivers.into_iter().for_each(|node| self.send_early_message(node, &message));
+        }
     }
 
     /// Returns the time and the offset of the previous reading of `sender`, if a new one with `offset_ms` may have waited

@@ -337,20 +337,20 @@ impl Links {
     /// Notes that the sync of the open batch has started.
     pub fn start_sync(&mut self) {
         self.iter_channels_mut().for_each(|link| link.held.start_sync());
+        self.gossip.advance_sync(AwaitedSync::Next, Some(AwaitedSync::Running));
     }
 
     /// Releases the messages that waited for the sync that has ended.
     pub fn finish_sync(&mut self) {
         let target_bytes = self.body_target_bytes;
         self.iter_channels_mut().for_each(|channel| channel.release_held_messages(target_bytes));
+        self.gossip.advance_sync(AwaitedSync::Running, None);
     }
 
     /// Returns whether a message waits for the sync of the open batch.
     pub fn awaits_next_sync(&self) -> bool {
-        self.peers
-            .values()
-            .flat_map(|peer| &peer.channels)
-            .any(|channel| channel.held.awaits_next_sync())
+        let mut channels = self.peers.values().flat_map(|peer| &peer.channels);
+        self.gossip.awaits_next_sync() || channels.any(|channel| channel.held.awaits_next_sync())
     }
 
     fn iter_channels_mut(&mut self) -> impl Iterator<Item = &mut ReliableChannel> {

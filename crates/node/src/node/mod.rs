@@ -289,6 +289,7 @@ impl Node {
             }
             _ => (context.log.get_synced_position(), &mut outputs.frames),
         };
+        context.links.send_released_gossip(context.get_wall_ms());
         context.links.build_link_frames(
             context.get_metadata().cluster_id,
             log_position,

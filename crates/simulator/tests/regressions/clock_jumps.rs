@@ -93,28 +93,44 @@ fn has_executed_behind_delayed_links(protocol: PinnedProtocol, writes: Script) -
             .flat_map(|action| create_script(time_ms, action))
             .collect()
     };
+    let script = [delay_all_links(5_000, 1_500_000), writes, delay_all_links(21_000, 0)];
+    has_executed_write(protocol, script.concat())
+}
+
+/// Returns whether any write of `script` executes.
+fn has_executed_write(protocol: PinnedProtocol, script: Script) -> bool {
     // A write can execute after its timeout, so a final one checks that the key is absent.
     let operation = Operation::Add { delta: 1, min: None, max: None, if_present: true };
     let command = Command { key: KEY.into(), request_id: "probe".into(), operation };
-    let script = [
-        delay_all_links(5_000, 1_500_000),
-        writes,
-        delay_all_links(21_000, 0),
-        create_script(35_000, Action::SendOnce(NodeId(2), Request::Write(command))),
-    ];
-    let scenario = Scenario { duration_us: 40_000_000, ..create_idle_scenario(protocol, &script) };
+    let probe = create_script(35_000, Action::SendOnce(NodeId(2), Request::Write(command)));
+    let scenario =
+        Scenario { duration_us: 40_000_000, ..create_idle_scenario(protocol, &[script, probe]) };
     run_passing_scenario(scenario).load_counters.get_count("sim_response_write_unchanged") == 0
+}
+
+/// Sends a write whose ID has expired at the start of the previous second.
+fn send_expired_write(time_ms: u64) -> Script {
+    send_write(time_ms, 1, -61_000 - (time_ms % 1_000) as i64, 60)
 }
 
 #[test]
 fn delay_on_all_links_executes_a_live_id_and_no_expired_one() {
-    // Each ID has expired at the start of the previous second.
-    let send_expired_write =
-        |time_ms: u64| send_write(time_ms, 1, -61_000 - (time_ms % 1_000) as i64, 60);
     for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency] {
         let expired_writes = (5_000..25_000).step_by(100).flat_map(send_expired_write).collect();
         let results = [send_write(20_000, 1, -30_000, 60), expired_writes]
             .map(|writes| has_executed_behind_delayed_links(protocol.clone(), writes));
+        assert_eq!(results, [true, false], "{protocol:?}");
+    }
+}
+
+#[test]
+fn slow_syncs_execute_a_live_id_and_no_expired_one() {
+    let stall_disks = |time_ms| inject_fault(time_ms, &[1, 2, 3, 4, 5], NodeFault::DiskStall, 690);
+    let stalls: Script = (5_000..25_000).step_by(700).flat_map(stall_disks).collect();
+    for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency] {
+        let expired_writes = (5_000..25_000).step_by(100).flat_map(send_expired_write).collect();
+        let results = [send_write(20_000, 1, -30_000, 60), expired_writes]
+            .map(|writes| has_executed_write(protocol.clone(), [stalls.clone(), writes].concat()));
         assert_eq!(results, [true, false], "{protocol:?}");
     }
 }
