@@ -7,7 +7,7 @@ use epochkv_api::{
     BootId, Directory, DirectoryDelta, Epoch, IntervalMap, KeyInterval, NodeEntry, NodeId,
     NodeState, NodeStatus, RangeId, ReplicaState, ReplicaStatus, Route,
 };
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 
 use crate::diagnosis::{Diagnosis, RangeHealth, ReplicaObservation, find_largest_clique};
 use crate::proto::decode_json;
@@ -16,6 +16,8 @@ use crate::{AdminClient, Error, NodeClient, Refusal, RefusalReason};
 /// The time after which a node counts as unreachable.
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_NODE_COUNT: usize = 256;
+
+type NodeStatuses = (NodeStatus, Vec<ReplicaStatus>);
 
 /// The answers of all nodes. They are not from one instant.
 #[derive(Clone, Debug)]
@@ -29,7 +31,7 @@ pub struct Survey {
 /// One node's answer.
 #[derive(Clone, Debug)]
 pub struct NodeReport {
-    /// Its entry in the node list.
+    /// Its entry in the node list, with the gRPC address at which it has answered.
     pub entry: NodeEntry,
     /// Its status, or why there is none. A lost node is not asked.
     pub status: Result<NodeStatus, Error>,
@@ -144,18 +146,22 @@ impl AdminClient {
         if directory.iter_nodes().next().is_none() {
             return Err(Refusal::from(epochkv_api::Refusal::Uninitialized).into());
         }
-        let (nodes, replicas): (Vec<_>, Vec<_>) = loop {
+        let (entries, answers) = loop {
             let entries = list_entries(&directory);
-            let calls: Vec<_> =
-                entries.iter().map(|entry| self.survey_node(entry.clone())).collect();
-            let answers = stream::iter(calls).buffered(MAX_CONCURRENT_NODE_COUNT).unzip();
+            let calls: Vec<_> = entries.iter().map(|entry| self.fetch_statuses(entry)).collect();
+            let answers =
+                stream::iter(calls).buffered(MAX_CONCURRENT_NODE_COUNT).collect::<Vec<_>>();
             let (answers, newer) =
                 tokio::join!(answers, self.find_newer_directory(&directory, &entries));
             directory = newer.unwrap_or(directory);
             if list_entries(&directory) == entries {
-                break answers;
+                break (entries, answers);
             }
         };
+        let moved_nodes = self.find_moved_nodes(&entries, &answers).await;
+        let (nodes, replicas): (Vec<_>, Vec<_>) = (entries.into_iter().zip(answers))
+            .map(|(entry, answer)| create_node_report(entry, answer, &moved_nodes))
+            .unzip();
         let replicas = nodes.iter().zip(replicas).flat_map(|(node, replicas)| {
             let id = node.entry.info.id;
             replicas.into_iter().map(move |replica| ((replica.epoch.range, id), replica))
@@ -186,27 +192,79 @@ impl AdminClient {
         newer.max_by_key(|answer| answer.0)?.1.get_directory().await.ok()
     }
 
-    async fn survey_node(&self, entry: NodeEntry) -> (NodeReport, Vec<ReplicaStatus>) {
-        match self.fetch_statuses(&entry).await {
-            Ok((status, replicas)) => (NodeReport { entry, status: Ok(status) }, replicas),
-            Err(error) => (NodeReport { entry, status: Err(error) }, Vec::new()),
+    /// Asks the listed address of `entry`, at which another node may answer.
+    async fn fetch_statuses(&self, entry: &NodeEntry) -> Result<NodeStatuses, Error> {
+        if entry.state == NodeState::Lost {
+            return Err(create_unavailable_error("the node is declared lost".into()));
         }
+        self.get_node(&entry.info.grpc_address).get_statuses(NODE_TIMEOUT).await
     }
 
-    async fn fetch_statuses(
+    /// Returns the answers from addresses that are not the answering node's listed one: among the `answers` for
+    /// `entries`, and from the other endpoints. Only the configuration log can list a new address, and it may be stalled.
+    async fn find_moved_nodes(
         &self,
-        entry: &NodeEntry,
-    ) -> Result<(NodeStatus, Vec<ReplicaStatus>), Error> {
-        let create_error = |message: String| Refusal::new(RefusalReason::Unavailable, message);
-        if entry.state == NodeState::Lost {
-            return Err(create_error("the node is declared lost".into()).into());
+        entries: &[NodeEntry],
+        answers: &[Result<NodeStatuses, Error>],
+    ) -> Vec<(String, NodeStatuses)> {
+        let asked = entries.iter().zip(answers).filter(|(entry, _)| entry.state != NodeState::Lost);
+        let (mut moved_nodes, mut is_complete) = (Vec::new(), true);
+        let mut endpoints: Vec<_> = self.get_endpoints().iter().collect();
+        for (NodeEntry { info, .. }, answer) in asked {
+            endpoints.retain(|endpoint| endpoint.get_address() != info.grpc_address);
+            match answer {
+                Ok((status, _)) if status.info.id == info.id => continue,
+                Ok(statuses) => moved_nodes.push((info.grpc_address.clone(), statuses.clone())),
+                Err(_) => {}
+            }
+            is_complete = false;
         }
-        let address = &entry.info.grpc_address;
-        let (status, replicas) = self.get_node(address).get_statuses(NODE_TIMEOUT).await?;
-        if status.info.id != entry.info.id {
-            return Err(create_error(format!("{address} is now node {}", status.info.id)).into());
+        if !is_complete {
+            let calls = endpoints.iter().map(|endpoint| endpoint.get_statuses(NODE_TIMEOUT));
+            let answers = endpoints.iter().zip(join_all(calls).await);
+            moved_nodes.extend(answers.filter_map(|(endpoint, answer)| {
+                Some((endpoint.get_address().to_owned(), answer.ok()?))
+            }));
         }
-        Ok((status, replicas))
+        moved_nodes
+    }
+}
+
+fn create_unavailable_error(message: String) -> Error {
+    Refusal::new(RefusalReason::Unavailable, message).into()
+}
+
+/// Returns the report of `entry` from the `answer` at its listed address, or else from the only process of `moved_nodes`
+/// that has its ID, has joined the cluster and advertises another address.
+fn create_node_report(
+    mut entry: NodeEntry,
+    answer: Result<NodeStatuses, Error>,
+    moved_nodes: &[(String, NodeStatuses)],
+) -> (NodeReport, Vec<ReplicaStatus>) {
+    let (id, listed_address) = (entry.info.id, entry.info.grpc_address.clone());
+    let error = match answer {
+        Ok((status, replicas)) if status.info.id == id => {
+            return (NodeReport { entry, status: Ok(status) }, replicas);
+        }
+        Ok((status, _)) => {
+            create_unavailable_error(format!("{listed_address} is now node {}", status.info.id))
+        }
+        Err(error) => error,
+    };
+    let mut candidates = moved_nodes.iter().filter(|(_, (status, _))| {
+        entry.state != NodeState::Lost
+            && status.info.id == id
+            && status.cluster_id.is_some()
+            && status.info.grpc_address != listed_address
+    });
+    match candidates.next() {
+        Some((address, (status, replicas)))
+            if candidates.all(|(_, (other, _))| other.boot == status.boot) =>
+        {
+            entry.info.grpc_address = address.clone();
+            (NodeReport { entry, status: Ok(status.clone()) }, replicas.clone())
+        }
+        _ => (NodeReport { entry, status: Err(error) }, Vec::new()),
     }
 }
 

@@ -8,6 +8,7 @@ mod scenario;
 mod confirm_disks;
 mod degraded_drain;
 mod markers;
+mod moved_nodes;
 mod overlay;
 mod packet_loss;
 mod second_clock;

@@ -1,0 +1,14 @@
+# A survivor with a new address could not be confirmed
+
+Found by an independent test of the core, by a model.
+
+**Symptom.** After a power loss three of five nodes returned, one with a new address. Every range stayed stalled, and `cluster confirm-disks` said that no range waits.
+
+**Cause.** The survey asked each node only at its listed address. Only the configuration log can change that address, and the log waited for the confirmation.
+
+**Fix.** If a node does not answer at its listed address, the survey takes the one process of the cluster that has its ID and advertises another address. It looks at the other listed addresses and at the
+endpoints. `status`, `declare-lost`, `can-stop` and `backup` use the same survey.
+
+**Test.** `disks_of_rebooted_nodes_with_new_addresses_are_confirmed`.
+
+**Cost.** While a node is down, a survey waits up to 3 s longer for a silent endpoint that is no listed address. The operator must give the new address as an endpoint.
