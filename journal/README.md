@@ -132,14 +132,11 @@ The classes are model-labelled: A is lost data, a wrong answer, double execution
 the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
 The cost in speed has been measured only [for the fixes together](../docs/performance.md#cost-of-the-fixes-in-030).
 
-Remaining cases without an expected failure: the [late findings](bug-late-findings.md), a memory image, 190,000 ranges, an exit on a frozen file system, and a bare majority at 20% packet loss.
+Remaining cases without an expected failure: a memory image, 190,000 ranges, an exit on a frozen file system, and a bare majority at 20% packet loss.
 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|
 | A | FA31 | [`salvage` exits with 0 on an older copy of a directory](bug-salvage-older-copy.md) | **Open** | `tools/salvage_older_copy.py` |  |
-| A |  | [A Redis library reports a refusal for a write that was applied](bug-refusal-of-resent-write.md) | **Open** | `clients/resent_write_is_refused.py` |  |
-| A to C |  | [Six findings without a fix](bug-late-findings.md), including truncated Redis errors at an exit, and a removed ID after an earlier executable's restore | **Open** | None |  |
-| A |  | [A shutdown reversed two pipelined writes of one key](bug-redis-shutdown-order.md) | Partly fixed | `shutdown_does_not_separate_the_errors_of_a_key` | Commands behind the failed one get `TRYAGAIN` |
 | A | FA3 | [After a reboot, a damaged last frame counted as torn](bug-damaged-last-frame.md) | Partly fixed | `only_replica_of_an_earlier_release_serves_once_its_dropped_frame_is_accepted` | After a torn write without that file, a range with only three running members needs a fourth, `declare-lost` or the option |
 | A | FA3 | [Below cluster version 4, a restart forgot a dropped frame](bug-dropped-frame-forgotten.md) | Partly fixed | `restart_keeps_a_dropped_frame_below_cluster_version_4` | Below version 4, a restart withdraws `--accept-dropped-frames` for the replicas that have not switched since |
 | A | FA3 | [A replica with a dropped frame counted among four usable answers](bug-dropped-frame-in-quorum.md) | Partly fixed | `two_replicas_with_dropped_frames_wait_for_the_fifth_at_cluster_version_3` | With such a log, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks`, and conflicting commands can make all five wait |
@@ -158,6 +155,9 @@ Remaining cases without an expected failure: the [late findings](bug-late-findin
 | A |  | [A backward step soon after a start deleted live request records](bug-backward-step-deleted-live-records.md) | Partly fixed | `backward_step_after_a_start_frees_no_record_whose_lifetime_has_not_elapsed` | Nodes that started with fast clocks stay full for the lifetime of their IDs, counted from the correction or a later restart |
 | A |  | [Gossip that had waited made right clocks look slow](bug-delayed-clock-readings.md) | Partly fixed | `node_that_starts_late_executes_no_expired_id` | A peer that returns with a slower clock counts up to 3.5 s later |
 | A |  | [A start accepted a cut that also removed the record of the upgrade](bug-truncation-before-upgrade-record.md) | Partly fixed | `start_treats_a_truncated_segment_as_damage_below_cluster_version_4` | A node that reboots for its upgrade after large writes can warn of a dropped frame, and then counts like one that has dropped it |
+| A |  | [A Redis library reported a refusal for a write that was applied](bug-refusal-of-resent-write.md) | Partly fixed | `resend_of_an_applied_write_to_an_isolated_node_is_unknown` | A refused `ONCE` write gets `UNKNOWN` |
+| A |  | [After an earlier release's restore, a removed ID executed again](bug-restore-by-earlier-release.md) | Partly fixed | `restore_by_an_earlier_command_line_is_refused` | Upgraded nodes refuse an earlier release's `restore` |
+| A |  | [After the salvage of a damaged snapshot, an applied request ID executed again](bug-salvage-lost-request-records.md) | Partly fixed | `id_whose_record_was_in_a_damaged_chunk_is_expired_after_a_salvage` | Unused earlier IDs expire, and the restore needs cluster version 4 |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -200,6 +200,11 @@ Remaining cases without an expected failure: the [late findings](bug-late-findin
 | A |  | [`salvage` trusted four directories of which two were truncated](bug-salvage-two-truncated-directories.md) | Fixed | `salvage_doubts_four_directories_of_which_two_may_be_truncated` | Intact directories of an earlier release can need one more member after large writes |
 | A |  | [A second start with slow clocks erased a stored correction](bug-second-slow-start-erased-jump.md) | Fixed | `second_start_with_slow_clocks_does_not_age_an_id` | After such starts, removals keep IDs for longer by the size of both corrections |
 | A |  | [A start accepted a truncated segment](bug-start-on-truncated-segment.md) | Fixed | `start_treats_a_truncated_segment_as_damage` | A cut that removed only unused space also counts as damage |
+| A |  | [A shutdown reversed two pipelined writes of one key](bug-redis-shutdown-order.md) | Fixed | `shutdown_does_not_separate_the_errors_of_a_key` | Commands behind the failed one get `TRYAGAIN` |
+| A |  | [A node's exit truncated the errors of a Redis pipeline](bug-redis-exit-truncates-errors.md) | Fixed | `slow_client_that_repeats_its_writes_reads_every_error_of_its_pipeline` | The exit waits for Redis clients |
+| A |  | [A restore into an earlier cluster version lost removed IDs, or named no cause](bug-restore-into-earlier-version.md) | Fixed | `restore_of_an_open_cutoff_into_version_3_is_refused` | One survey per restore |
+| A |  | [`salvage` called a range complete although a given log showed a later commit](bug-salvage-ignores-lost-replica.md) | Fixed | `salvage_detects_an_older_copy_by_the_commit_of_a_lost_replica` | One map update per replayed commit |
+| A |  | [Slow disks let expired request IDs execute](bug-clock-reading-waits-for-sync.md) | Fixed | `slow_syncs_execute_a_live_id_and_no_expired_one` | None measured |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
@@ -227,6 +232,8 @@ Remaining cases without an expected failure: the [late findings](bug-late-findin
 | B |  | [Clients kept a time that the cluster had corrected](bug-client-time-from-isolated-node.md) | Partly fixed | `test_silent_endpoints_leave_time_for_a_write` | Connecting through a node without a majority takes up to a quarter of the timeout longer |
 | B |  | [Slow disks on a majority caused endless switches](bug-slow-majority-switch-loop.md) | Partly fixed | `majority_with_slow_syncs_has_time_to_open_an_epoch` | A stalling member that runs, but never opens an epoch, is replaced up to 6 s later |
 | B |  | [After a downgrade, a rebuilt log counted as damaged](bug-stale-synced-position.md) | Partly fixed | `stale_synced_position_is_ignored_only_with_a_matching_marker` | Such a start reads the log once more |
+| B |  | [A restore returned before the cutoff of its removed IDs was set](bug-restore-returned-before-cutoff.md) | Partly fixed | `removed_id_is_expired_at_the_first_attempt_after_the_restore_of_a_salvage` | About a second for such a restore |
+| B |  | [A dead member was not replaced beside a reachable spare node](bug-dead-draining-member-not-repaired.md) | Partly fixed | `dead_member_that_is_drained_with_a_running_one_gets_the_only_reachable_spare_node` | One more switch; a substitute may share a region until the successor returns |
 | B | FB1 | [Splits kept a second copy of all data on disk](bug-splits-exhaust-disk.md) | Fixed | `checkpoint_after_splits_and_a_damaged_log_need_room_for_only_one_range` | A search sorts its files, and each split costs a checkpoint one more small job |
 | B | FB3 | [A member with a full disk fetched its missing replicas until it exited](bug-full-member-fetches-until-exit.md) | Fixed | `full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected` | A range that needs the answer of a member without room for it stalls until the disk has space |
 | B | FB3 | [A node with a full disk accepted moving replicas](bug-moves-fill-full-disk.md) | Fixed | `node_with_a_full_disk_refuses_the_replicas_of_a_failed_node` | A range stays degraded until a node of that region has disk space for it |
@@ -270,6 +277,8 @@ Remaining cases without an expected failure: the [late findings](bug-late-findin
 | B |  | [A split could not be chosen again after one part had a later route](bug-split-closing-refused.md) | Fixed | `split_is_chosen_again_after_one_part_has_a_later_route` | A holder's epoch is weaker evidence against a split than before: only its keys are compared, unless it is a direct successor |
 | B |  | [The repair of a version 1 horizon came too late](bug-version-1-repair-delayed.md) | Fixed | `repair_of_a_version_1_horizon_does_not_wait_for_horizon_interval_ms` | None |
 | B |  | [A waiting drain blocked the repair that it waited for](bug-waiting-drain-blocks-repair.md) | Fixed | `refused_drain_of_a_bare_majority_replaces_the_unnamed_member_first` | If the only spare node replaces an unreachable member, the drain continues only when that member returns or a further node joins |
+| B |  | [A survivor with a new address could not be confirmed](bug-moved-node-blocks-confirmation.md) | Fixed | `disks_of_rebooted_nodes_with_new_addresses_are_confirmed` | While a node is down, a survey can take 3 s longer |
+| B |  | [A switch was taken over while it waited for a slow member of a bare majority](bug-takeover-with-dead-minority.md) | Fixed | `ballot_that_needs_a_slow_member_because_a_minority_is_dead_is_not_taken_over` | Such a switch is taken over 7 s later after a lost message |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
@@ -306,3 +315,4 @@ Remaining cases without an expected failure: the [late findings](bug-late-findin
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
 | D | FD3 | [A slow worker could not finish the verification of many ranges](bug-digest-job-per-range.md) | Fixed | `slow_worker_hashes_many_ranges_between_two_verifications` | None is known |
 | D | FD4 | [The audit missed a commit below a majority](bug-audit-misses-a-small-quorum.md) | Fixed | See the entry | 11 s of a run of 435 s, on a debug build and an overloaded machine |
+| D |  | [The simulator's operator declared an intact disk restored](bug-simulator-recounts-repaired-damage.md) | Fixed | `late_observation_of_an_old_epoch_does_not_count_a_repaired_rollback_again` | None |
