@@ -10,7 +10,7 @@ Found by an independent test of [an earlier fix](bug-delayed-clock-readings.md#a
 
 **Failed attempt.** Sending gossip ahead of the sync also passed the new test. It changed the timing of every run, after which eight scripted schedules failed, so it was not kept.
 
-**Test.** `slow_syncs_execute_a_live_id_and_no_expired_one`, which fails without the fix.
+**Test.** `slow_syncs_execute_a_live_id_and_no_expired_one`, which fails without the fix. In two runs of the finder's script, none of the 320 IDs executed.
 
 **Limit.** Until a boot's first sync has ended, all its frames wait for that sync, and so does its first reading.
 

@@ -9,6 +9,6 @@ Found by an independent test of the core, by a model.
 **Fix.** If a node does not answer at its listed address, the survey takes the one process of the cluster that has its ID and advertises another address. It looks at the other listed addresses and at the
 endpoints. `status`, `declare-lost`, `can-stop` and `backup` use the same survey.
 
-**Test.** `disks_of_rebooted_nodes_with_new_addresses_are_confirmed`.
+**Test.** `disks_of_rebooted_nodes_with_new_addresses_are_confirmed`, which fails without the fix. The finder's script passes.
 
 **Cost.** While a node is down, a survey waits up to 3 s longer for a silent endpoint that is no listed address. The operator must give the new address as an endpoint.

@@ -90,6 +90,12 @@ def test_absent_delta_is_rejected(client: Client, prefix: str) -> None:
     assert client.get(prefix).value is None
 
 
+def test_boolean_delta_is_rejected(client: Client, prefix: str) -> None:
+    with pytest.raises(TypeError, match="bool"):
+        client.add(prefix, True)
+    assert client.get(prefix).value is None
+
+
 def test_token_with_a_line_break_is_rejected() -> None:
     with pytest.raises(ValueError, match="line break"):
         Client(["127.0.0.1:7000"], token="secret\n")

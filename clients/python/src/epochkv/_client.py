@@ -1,7 +1,6 @@
 """The operations of the data model."""
 
 import json
-import operator
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from types import TracebackType
@@ -145,8 +144,9 @@ class Client:
         request_id: bytes | str | None = None,
     ) -> WriteResult:
         """Adds `delta` to a counter if the sum is within the bounds. An absent key counts as 0."""
-        # Protobuf would read `None` as 0.
-        delta = operator.index(delta)
+        # Protobuf rejects every other wrong type, but would read `None` as 0.
+        if delta is None:
+            raise TypeError("delta must be an integer, not NoneType")
         request = proto.AddRequest(delta=delta, min=minimum, max=maximum, if_present=if_present)
         return self._write("Add", request, key, request_id)
 
