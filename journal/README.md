@@ -205,6 +205,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A restore into an earlier cluster version lost removed IDs, or named no cause](bug-restore-into-earlier-version.md) | Fixed | `restore_of_an_open_cutoff_into_version_3_is_refused` | One survey per restore |
 | A |  | [`salvage` called a range complete although a given log showed a later commit](bug-salvage-ignores-lost-replica.md) | Fixed | `salvage_detects_an_older_copy_by_the_commit_of_a_lost_replica` | One map update per replayed commit |
 | A |  | [Slow disks let expired request IDs execute](bug-clock-reading-waits-for-sync.md) | Fixed | `slow_syncs_execute_a_live_id_and_no_expired_one` | None measured |
+| A |  | [A second CSV header became a record, and an export left a formula unescaped](bug-csv-headers-and-formulas.md) | Fixed | `header_of_a_concatenated_csv_file_is_an_error` | A record that looks like a header needs an `encoding` column |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
@@ -310,6 +311,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [The status said "refuses writes" for a full node that had no key range](bug-status-of-full-node-without-ranges.md) | Fixed | `full_node_blocks_the_writes_of_only_its_own_ranges` | None |
 | C |  | [A table's output error was ignored](bug-table-output-error.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | None |
 | C |  | [A request's timeout started again when a stalled sync ended](bug-timeout-restarts-after-stall.md) | Fixed | `requests_from_a_stall_expire_after_its_end_and_later_ones_do_not` | Such a write is unknown also if the node could have refused it |
+| C |  | [A write that could not connect printed no JSON](bug-json-missing-after-refusal.md) | Fixed | `write_that_cannot_connect_prints_its_refusal_as_json` | None |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |

@@ -99,6 +99,7 @@ And the undamaged members' directories, without the one with the bad sector, are
 
 ## Leads that nobody has tried
 
+- One of 189 rounds of a test of `salvage` lacked a few dozen acknowledged writes. Its node was down on a port that other tests also allocate, so a node of another cluster probably took them. That is not proved; it did not recur on a private address.
 - A restore to a new path and a new address escapes the marker.
 - A node that misses `cluster init --force` keeps its old record, and may never join. Two duplicate processes that cannot reach each other may keep replacing each other.
 - A node that restarts on a stalled disk answers no health check, and a SIGTERM during a stall took 15.04 s.

@@ -54,6 +54,33 @@ fn csv_export_escapes_formulas_but_not_negative_counters() {
 }
 
 #[test]
+fn csv_export_escapes_a_formula_that_starts_with_an_integer() {
+    for value in ["+1\n*SUM(B2:B9)", "-1,5*A1", "x;-1,5*A1"] {
+        let output = write_pairs(Format::Csv, &create_pairs(&[("a", value)]));
+        assert!(output.ends_with(b",percent\n"), "{}", output.escape_ascii());
+    }
+}
+
+#[test]
+fn header_of_a_concatenated_csv_file_is_an_error() {
+    let headers = [
+        ("\"key\",\"value\"", "\u{feff}\"key\",\"value\""),
+        ("key,value", "Key, Value"),
+        ("key,value", "value,key"),
+        ("key,value,note", "value,key,comment"),
+        ("key,value,encoding", "value,key"),
+        ("key,value,encoding", "value,key,encoding"),
+    ];
+    for (first, second) in headers {
+        let content = format!("{first}\na,1\n{second}\n2,b\n");
+        let error = read_records(Format::Csv, content.as_bytes()).unwrap_err().to_string();
+        assert!(error.contains("line 3: the row repeats the header"), "{content:?}: {error}");
+    }
+    let pairs = create_pairs(&[("key", "value"), ("value", "key")]);
+    assert_eq!(read_pairs(Format::Csv, &write_pairs(Format::Csv, &pairs)), pairs);
+}
+
+#[test]
 fn spreadsheet_csv_gives_the_same_records_as_a_clean_file() {
     let expected = create_pairs(&[("cap/1", "5000"), ("São", "a,b")]);
     let utf16 = "\u{feff}key\tvalue\r\ncap/1\t5000\r\nSão\ta,b\r\n".encode_utf16();

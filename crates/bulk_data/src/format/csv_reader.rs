@@ -113,6 +113,23 @@ impl<R: BufRead> CsvReader<R> {
         (row.len() < header.column_count || lacks_encoding) && self.lacks_line_end()
     }
 
+    /// Returns whether the row could be the header of a concatenated file. A record of an export never can, because it has
+    /// a valid encoding.
+    fn is_row_header(&self) -> bool {
+        let has_name = |name: &str| {
+            self.row.iter().any(|field| {
+                // The parser keeps the quotes behind a byte order mark.
+                let field = field.strip_prefix("\u{feff}".as_bytes()).unwrap_or(field);
+                let unquoted = field.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\""));
+                unquoted.unwrap_or(field).trim_ascii().eq_ignore_ascii_case(name.as_bytes())
+            })
+        };
+        let is_encoding =
+            |field| decode_utf8(field).is_ok_and(|name| name.parse::<FieldEncoding>().is_ok());
+        let encoding_field = self.header.encoding_index.and_then(|index| self.row.get(index));
+        has_name("key") && has_name("value") && !encoding_field.is_some_and(is_encoding)
+    }
+
     fn decode_row(&self) -> Result<(Bytes, Bytes), String> {
         let Self { header, row, .. } = self;
         if row.as_slice().ends_with(END_MARKER) {
@@ -123,8 +140,7 @@ impl<R: BufRead> CsvReader<R> {
             true => check_quotes(text, header.delimiter, header.is_padded)?,
             false => Vec::new(),
         };
-        let first_field = row[0].strip_prefix("\u{feff}".as_bytes()).unwrap_or(&row[0]);
-        if std::iter::once(first_field).chain(row.iter().skip(1)).eq(&header.names) {
+        if self.is_row_header() {
             return Err("the row repeats the header; remove it, or use JSON Lines".to_owned());
         }
         let has_extra_field = row.iter().skip(header.column_count).any(|field| !is_blank(field));

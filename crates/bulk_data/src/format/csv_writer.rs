@@ -36,11 +36,12 @@ fn is_safe_text(field: &[u8]) -> bool {
     str::from_utf8(field).is_ok_and(|text| {
         !text.starts_with('\t')
             && !text.contains(|c: char| c.is_control() && c != '\n' && c != '\t')
-            && !text.split(CELL_SEPARATORS).any(is_formula)
+            // Under another delimiter, an integer before a separator is only the start of its cell.
+            && (text.parse::<i64>().is_ok() || !text.split(CELL_SEPARATORS).any(is_formula))
     })
 }
 
 fn is_formula(cell: &str) -> bool {
     let cell = cell.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
-    cell.starts_with(FORMULA_PREFIXES) && cell.parse::<i64>().is_err()
+    cell.starts_with(FORMULA_PREFIXES)
 }

@@ -167,3 +167,13 @@ fn value_that_starts_like_the_help_option_is_a_usage_error() {
     let help = run_command(common::create_command().args(["put", "-h"]), 0);
     assert!(help.get_text().contains("Usage"));
 }
+
+#[tokio::test]
+async fn write_that_cannot_connect_prints_its_refusal_as_json() {
+    let runner = Runner::start(1).await;
+    runner.cluster.kill_nodes(&[epochkv_consensus::NodeId(1)]).await.unwrap();
+    let mut command = common::create_client_command(&runner.cluster);
+    let output = run_command(command.args(["--json", "put", "key", "value"]), 3);
+    let object: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!([&object["status"], &object["key"]], ["refused", "key"]);
+}

@@ -237,7 +237,13 @@ pub(super) async fn run_write(
     connection: &ConnectionOptions,
 ) -> Result<ExitStatus> {
     let started_at = std::time::Instant::now();
-    let client = connection.connect_client().await?;
+    let client = connection.connect_client().await.inspect_err(|error| {
+        if let Some(error @ Error::Refused(_)) = error.downcast_ref()
+            && connection.json
+        {
+            note_output_error(print_json_outcome(&command, &Err(error.clone())));
+        }
+    })?;
     if command.request_id.is_empty() {
         command.request_id = client.create_request_id(GENERATED_ID_LIFETIME_S);
     }
