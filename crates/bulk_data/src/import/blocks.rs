@@ -2,8 +2,9 @@
 //!
 //! The checkpoint names a block and its request ID before the block's first put. A resumed import
 //! repeats the block with that ID, and gets the original results. Once the ID has expired, only the
-//! keys' states can tell which records were written.
+//! keys' states can tell which records were written. The others then start the next block.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
@@ -50,6 +51,9 @@ impl FromStr for UncertainRecordAction {
     }
 }
 
+/// A record with its index in the file.
+type IndexedRecord = (u64, Record);
+
 pub(super) struct BlockWriter<'a> {
     pub admin: &'a AdminClient,
     pub client: Client,
@@ -62,41 +66,71 @@ pub(super) struct BlockWriter<'a> {
 }
 
 impl BlockWriter<'_> {
-    /// Writes `records`, which start with those of `started_block`.
+    /// Writes `records`, which follow the `finished_count` of `position`.
     pub async fn write_blocks(
         &mut self,
-        mut records: impl Iterator<Item = Result<Record>>,
-        started_block: Option<StartedBlock>,
+        records: impl Iterator<Item = Result<Record>>,
+        position: ImportPosition,
     ) -> Result<()> {
-        if let Some(StartedBlock { record_count, request_id }) = started_block {
-            let block: Vec<_> = records.by_ref().take(record_count).collect::<Result<_>>()?;
-            self.write_block(&block, request_id.into()).await?;
-        }
+        let ImportPosition { finished_count, mut started_block, mut finished_indexes } = position;
+        let resumed_indexes = finished_indexes.clone();
+        let mut records = (finished_count..)
+            .zip(records)
+            .map(|(index, record)| Ok((index, record?)))
+            .filter(|record| !matches!(record, Ok((index, _)) if resumed_indexes.contains(index)));
+        // The records that blocks with an expired ID have left. They precede `records`.
+        let mut unwritten_records = VecDeque::new();
+        let mut follows_expired_id = false;
         let rate = self.options.max_rate.map_or(u64::MAX, u64::from);
         let rate_limited_count = rate.saturating_mul(TARGET_BLOCK_DURATION.as_secs());
         let mut max_count = rate_limited_count.min(FIRST_BLOCK_RECORD_COUNT as u64) as usize;
         loop {
-            let block = read_block(&mut records, max_count)?;
-            if block.is_empty() {
-                return Ok(());
+            let (block, has_expired_id): (Vec<_>, _);
+            if let Some(StartedBlock { record_count, request_id }) = started_block.take() {
+                block = records.by_ref().take(record_count).collect::<Result<_>>()?;
+                has_expired_id = self.write_block(&block, request_id.into()).await?;
+            } else {
+                let unwritten = std::iter::from_fn(|| unwritten_records.pop_front().map(Ok));
+                block = read_block(&mut unwritten.chain(&mut records), max_count)?;
+                let Some(&(first_index, _)) = block.first() else { return Ok(()) };
+                finished_indexes = finished_indexes.split_off(&first_index);
+                let started_at = Instant::now();
+                let request_id = self.start_block(&block, &finished_indexes)?;
+                has_expired_id = self.write_block(&block, request_id).await?;
+                max_count = match started_at.elapsed() < TARGET_BLOCK_DURATION {
+                    true => MAX_BLOCK_RECORD_COUNT.min(2 * max_count),
+                    false => max_count.div_ceil(2),
+                };
             }
-            let started_at = Instant::now();
-            let request_id = self.start_block(block.len())?;
-            self.write_block(&block, request_id).await?;
-            max_count = match started_at.elapsed() < TARGET_BLOCK_DURATION {
-                true => MAX_BLOCK_RECORD_COUNT.min(2 * max_count),
-                false => max_count.div_ceil(2),
-            };
+            if has_expired_id && follows_expired_id {
+                return Err(create_status_error(WriteStatus::IdExpired));
+            }
+            follows_expired_id = has_expired_id;
+            if has_expired_id {
+                finished_indexes.extend(block.iter().map(|(index, _)| index));
+                for record in self.select_unwritten_records(block).await?.into_iter().rev() {
+                    finished_indexes.remove(&record.0);
+                    unwritten_records.push_front(record);
+                }
+            }
         }
     }
 
-    /// Saves the checkpoint, and returns the block's request ID.
-    fn start_block(&mut self, record_count: usize) -> Result<Bytes> {
+    /// Saves the checkpoint, and returns the request ID of `block`, which is not empty.
+    fn start_block(
+        &mut self,
+        block: &[IndexedRecord],
+        finished_indexes: &BTreeSet<u64>,
+    ) -> Result<Bytes> {
         let request_id = self.client.create_request_id(REQUEST_ID_LIFETIME_S);
-        let block =
-            StartedBlock { record_count, request_id: String::from_utf8_lossy(&request_id).into() };
-        let finished_count = self.summary.get_finished_count();
-        let position = ImportPosition { finished_count, started_block: Some(block) };
+        let position = ImportPosition {
+            finished_count: block[0].0,
+            started_block: Some(StartedBlock {
+                record_count: block.len(),
+                request_id: String::from_utf8_lossy(&request_id).into(),
+            }),
+            finished_indexes: finished_indexes.clone(),
+        };
         match self.may_have_effect {
             true => self.checkpoint.save(position)?,
             false => self.checkpoint.create_file(position)?,
@@ -104,20 +138,16 @@ impl BlockWriter<'_> {
         Ok(request_id)
     }
 
-    async fn write_block(&mut self, block: &[Record], request_id: Bytes) -> Result<()> {
+    /// Returns whether `request_id` has expired. In that case it counts no record of `block`.
+    async fn write_block(&mut self, block: &[IndexedRecord], request_id: Bytes) -> Result<bool> {
         let commands =
-            block.iter().map(|record| create_put(record, self.get_condition(), &request_id));
+            block.iter().map(|(_, record)| create_put(record, self.get_condition(), &request_id));
         let initial_summary = self.summary;
-        let mut has_expired_id = self.write_puts(commands.collect()).await?;
+        let has_expired_id = self.write_puts(commands.collect()).await?;
         if has_expired_id {
             self.summary = initial_summary;
-            let commands = self.select_unwritten_records(block).await?;
-            has_expired_id = self.write_puts(commands).await?;
         }
-        match has_expired_id {
-            true => Err(create_status_error(WriteStatus::IdExpired)),
-            false => Ok(()),
-        }
+        Ok(has_expired_id)
     }
 
     /// Returns whether the request ID of any of `commands` has expired.
@@ -134,26 +164,27 @@ impl BlockWriter<'_> {
         Ok(observer.has_expired_id)
     }
 
-    /// Returns the puts that `block` still needs according to its keys' states, and counts its
-    /// other records.
-    async fn select_unwritten_records(&mut self, block: &[Record]) -> Result<Vec<Command>> {
-        let reads = stream::iter(block).map(async |record| {
-            self.client.get(record.key.clone()).await.map(|state| (record, state))
+    /// Returns the records of `block` that still need a put according to their keys' states, in
+    /// file order, and counts the others.
+    async fn select_unwritten_records(
+        &mut self,
+        block: Vec<IndexedRecord>,
+    ) -> Result<Vec<IndexedRecord>> {
+        let reads = stream::iter(block).map(async |(index, record)| {
+            self.client.get(record.key.clone()).await.map(|state| (index, record, state))
         });
         let mut states = reads.buffered(MAX_CONCURRENT_READ_COUNT);
-        let (mut commands, mut uncertain_records) = (Vec::new(), Vec::new());
-        while let Some((record, state)) = states.try_next().await? {
+        let (mut unwritten_records, mut uncertain_records) = (Vec::new(), Vec::new());
+        while let Some((index, record, state)) = states.try_next().await? {
             match state.value {
                 Some(value) if value == record.value => self.summary.resumed_count += 1,
                 Some(_) if !self.options.overwrites => self.summary.existing_count += 1,
-                None if state.version == 0 => {
-                    commands.push(create_put(record, self.get_condition(), &Bytes::new()));
-                }
-                _ => uncertain_records.push(record),
+                None if state.version == 0 => unwritten_records.push((index, record)),
+                _ => uncertain_records.push((index, record)),
             }
         }
         match (self.options.uncertain_record_action, uncertain_records.first()) {
-            (None, Some(first)) => {
+            (None, Some((_, first))) => {
                 return Err(Error::Precondition(format!(
                     "the interrupted run's request ID has expired, and {} of its records may have \
                      been written and then changed by a client; the first is key {:?} on line {}; \
@@ -163,12 +194,12 @@ impl BlockWriter<'_> {
                     first.line_number
                 )));
             }
-            (Some(UncertainRecordAction::Write), _) => commands.extend(
-                (uncertain_records.iter())
-                    .map(|record| create_put(record, self.get_condition(), &Bytes::new())),
-            ),
+            (Some(UncertainRecordAction::Write), _) => {
+                unwritten_records.extend(uncertain_records);
+                unwritten_records.sort_by_key(|&(index, _)| index);
+            }
             (_, None) => {}
-            (Some(UncertainRecordAction::Skip), Some(first)) => {
+            (Some(UncertainRecordAction::Skip), Some((_, first))) => {
                 self.progress.report_notice(&format!(
                     "skipped {} uncertain records; the first is on line {}",
                     uncertain_records.len(),
@@ -177,7 +208,7 @@ impl BlockWriter<'_> {
                 self.summary.resumed_count += uncertain_records.len() as u64;
             }
         }
-        Ok(commands)
+        Ok(unwritten_records)
     }
 
     fn get_condition(&self) -> Condition {
@@ -186,16 +217,16 @@ impl BlockWriter<'_> {
 }
 
 fn read_block(
-    records: &mut impl Iterator<Item = Result<Record>>,
+    records: &mut impl Iterator<Item = Result<IndexedRecord>>,
     max_count: usize,
-) -> Result<Vec<Record>> {
+) -> Result<Vec<IndexedRecord>> {
     let (mut block, mut byte_count) = (Vec::new(), 0);
     while block.len() < max_count
         && byte_count < max_count * MAX_MEAN_RECORD_SIZE
-        && let Some(record) = records.next().transpose()?
+        && let Some((index, record)) = records.next().transpose()?
     {
         byte_count += record.key.len() + record.value.len();
-        block.push(record);
+        block.push((index, record));
     }
     Ok(block)
 }

@@ -1,5 +1,6 @@
 //! The file that records how far an import has come.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -32,6 +33,9 @@ pub(super) struct StartedBlock {
 pub(super) struct ImportPosition {
     /// The count of leading records that have results.
     pub finished_count: u64,
+    /// The later records that a block with an expired request ID has finished. No further block includes them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub finished_indexes: BTreeSet<u64>,
     /// Absent from a checkpoint of release 0.2.0 or earlier.
     pub started_block: Option<StartedBlock>,
 }

@@ -172,7 +172,8 @@ pub async fn import_records(
     let position = checkpoint.load_position()?;
     let is_resumed = position.is_some();
     let position = position.unwrap_or_default();
-    let (record_count, resumed_count) = (record_hashes.len() as u64, position.finished_count);
+    let record_count = record_hashes.len() as u64;
+    let resumed_count = position.finished_count + position.finished_indexes.len() as u64;
     if let Some(path) = checkpoint.find_path().filter(|_| is_resumed) {
         let path = path.display();
         progress.report_notice(&format!(
@@ -181,7 +182,10 @@ pub async fn import_records(
     }
     split_ranges(admin, sample, progress).await;
     let mut records = source.read_checked_records(record_hashes)?;
-    records.by_ref().take(resumed_count as usize).try_for_each(|record| record.map(drop))?;
+    records
+        .by_ref()
+        .take(position.finished_count as usize)
+        .try_for_each(|record| record.map(drop))?;
     let mut writer = BlockWriter {
         admin,
         client: connect_bulk_client(admin).await?,
@@ -195,7 +199,7 @@ pub async fn import_records(
         writer.checkpoint.remove_superseded_files();
     }
     let started_at = Instant::now();
-    let outcome = match writer.write_blocks(records, position.started_block).await {
+    let outcome = match writer.write_blocks(records, position).await {
         Err(error @ Error::Incomplete(_)) => return Err(error),
         Err(error) if writer.may_have_effect => return Err(Error::Incomplete(Box::new(error))),
         outcome => outcome,

@@ -333,6 +333,71 @@ async fn import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_reco
     }
 }
 
+/// Replaces the request ID in the checkpoint of `a.csv` with an expired one.
+fn expire_request_id(runner: &Runner) {
+    let mut checkpoint = read_checkpoint(runner);
+    checkpoint["started_block"]["request_id"] = EXPIRED_ID.into();
+    let mut position = checkpoint.as_object().unwrap().clone();
+    position.retain(|name, _| name.starts_with("finished_") || name == "started_block");
+    let fields = json!([checkpoint["identity"], position]).to_string();
+    checkpoint["checksum"] = xxh3_64(fields.as_bytes()).into();
+    runner.write_file("a.csv.progress", checkpoint.to_string());
+}
+
+fn scan_keys(runner: &Runner) -> Vec<String> {
+    let text = runner.run_line("scan", 0).get_text().to_owned();
+    text.lines().map(|line| line.split('\t').next().unwrap().to_owned()).collect()
+}
+
+/// Kills `command` once the cluster has 5 further keys, and returns the last of them.
+async fn kill_after_new_keys(runner: &Runner, command: &mut Command) -> String {
+    let initial_keys = scan_keys(runner);
+    let mut import = command.spawn().unwrap();
+    let has_new_keys = async || scan_keys(runner).len() >= initial_keys.len() + 5;
+    common::wait_until("the import writes 5 keys", has_new_keys).await;
+    import.kill().unwrap();
+    import.wait().unwrap();
+    scan_keys(runner).into_iter().rfind(|key| !initial_keys.contains(key)).unwrap()
+}
+
+#[tokio::test]
+async fn import_that_resumes_after_its_id_has_expired_writes_each_record_once() {
+    for mode in ["", "--overwrite"] {
+        let runner = interrupt_import(mode).await;
+        // The next run finds this record finished, although earlier ones are unwritten.
+        runner.run_line("put cap/000099 500", 0);
+        expire_request_id(&runner);
+        let line = format!("import a.csv {mode} --uncertain-records write");
+        let mut command = runner.create_command(format!("{line} --max-rate 50"));
+        let written_key = kill_after_new_keys(&runner, &mut command).await;
+        let deleted_keys = ["cap/000000", "cap/000099", &written_key];
+        for key in deleted_keys {
+            runner.run_line(format!("del {key}"), 0);
+        }
+        let summary = runner.run_json(&line, 0);
+        let keys = scan_keys(&runner);
+        for key in deleted_keys {
+            assert!(!keys.iter().any(|other| other == key), "{mode}: {key} is written twice");
+        }
+        assert_eq!(keys.len(), 997);
+        let counts = ["written_count", "existing_count", "resumed_count"];
+        assert_eq!(counts.map(|name| summary[name].as_u64().unwrap()).iter().sum::<u64>(), 1_000);
+    }
+}
+
+#[tokio::test]
+async fn import_resumes_after_two_expired_ids() {
+    let runner = interrupt_import("").await;
+    runner.run_line("put cap/000099 500", 0);
+    expire_request_id(&runner);
+    kill_after_new_keys(&runner, &mut runner.create_command("import a.csv --max-rate 50")).await;
+    runner.run_line("del cap/000099", 0);
+    expire_request_id(&runner);
+    runner.run_line("import a.csv", 0);
+    runner.run_line("get cap/000099", 1);
+    assert_eq!(scan_keys(&runner).len(), 999);
+}
+
 /// An expected failure: after a restore, a key that never had a value has a version above 0.
 #[tokio::test]
 #[should_panic(expected = "the import stops")]
