@@ -88,6 +88,7 @@ impl BlockWriter<'_> {
             let (block, has_expired_id): (Vec<_>, _);
             if let Some(StartedBlock { record_count, request_id }) = started_block.take() {
                 block = records.by_ref().take(record_count).collect::<Result<_>>()?;
+                self.checkpoint.mark_conflicts()?;
                 has_expired_id = self.write_block(&block, request_id.into()).await?;
             } else {
                 let unwritten = std::iter::from_fn(|| unwritten_records.pop_front().map(Ok));
@@ -131,6 +132,7 @@ impl BlockWriter<'_> {
             }),
             finished_indexes: finished_indexes.clone(),
         };
+        self.checkpoint.mark_conflicts()?;
         match self.may_have_effect {
             true => self.checkpoint.save(position)?,
             false => self.checkpoint.create_file(position)?,
@@ -161,6 +163,8 @@ impl BlockWriter<'_> {
         let commands = commands.into_iter().map(Ok);
         write_commands(self.admin, commands, self.options.max_rate, &mut observer).await?;
         self.may_have_effect = true;
+        // Another import can have started during the puts.
+        self.checkpoint.mark_conflicts()?;
         Ok(observer.has_expired_id)
     }
 

@@ -13,6 +13,10 @@ use super::input_path::{hash_directory_entry, identify_input_path};
 use super::lock::ImportLock;
 use crate::{Error, Result};
 
+/// The extension of an empty file beside a checkpoint, which says that another import may have replaced its finished records.
+/// It is a separate file because the checkpoint's import may still run.
+const CONFLICT_EXTENSION: &str = "conflict";
+
 /// A checkpoint applies only to a run with an equal identity.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ImportIdentity {
@@ -64,6 +68,8 @@ impl Content {
 pub(super) struct Checkpoint {
     /// The possible paths, the preferred one first. Only one remains once a position is loaded or saved.
     paths: Vec<PathBuf>,
+    /// The possible path in the state directory.
+    state_path: Option<PathBuf>,
     identity: ImportIdentity,
     path_hash: Option<u64>,
     entry_hash: Option<u64>,
@@ -88,7 +94,8 @@ impl Checkpoint {
         let entry_hash = entry.as_deref().and_then(hash_directory_entry);
         let path_hash = entry.map(|path| xxh3_64(path.as_os_str().as_encoded_bytes()));
         let (paths, superseded, locks) = Default::default();
-        let mut checkpoint = Self { paths, identity, path_hash, entry_hash, superseded, locks };
+        let mut checkpoint =
+            Self { paths, state_path, identity, path_hash, entry_hash, superseded, locks };
         if let Some(path) = options.checkpoint_path.as_ref().filter(|_| path_hash.is_some()) {
             // A rename gives `input_path` to another file, whose lock is free.
             let locks = ImportLock::create_file(path.with_extension("progress.lock"))
@@ -113,7 +120,7 @@ impl Checkpoint {
                 _ => {}
             }
         }
-        if let Some(path) = state_path {
+        if let Some(path) = checkpoint.state_path.clone() {
             let lock = ImportLock::create_file(path.with_extension("lock"));
             checkpoint.locks.extend(lock.map_err(|_| create_running_error())?);
             checkpoint.paths.push(path);
@@ -132,9 +139,7 @@ impl Checkpoint {
 
     /// Locks and lists the checkpoints in `state_directory` that this import supersedes, unless their import still runs.
     fn add_superseded_files(&mut self, state_directory: &Path) {
-        let paths =
-            fs::read_dir(state_directory).into_iter().flatten().flatten().map(|entry| entry.path());
-        for path in paths.filter(|path| path.extension().is_some_and(|name| name == "progress")) {
+        for path in list_checkpoint_paths(state_directory) {
             let read_superseded = || {
                 let content = read_content(&path).ok()??;
                 let has_same_path = (self.path_hash.is_some()
@@ -153,15 +158,48 @@ impl Checkpoint {
         }
     }
 
+    /// Marks the cluster's checkpoints that overwrite with other records and have no input path. It is unknown whether
+    /// this import supersedes them. One that keeps existing values would not replace this import's after a restart either.
+    pub fn mark_conflicts(&self) -> Result<()> {
+        let state_directory = self.state_path.as_deref().and_then(Path::parent);
+        for path in state_directory.into_iter().flat_map(list_checkpoint_paths) {
+            let conflict_path = path.with_extension(CONFLICT_EXTENSION);
+            if !conflict_path.exists()
+                && let Ok(Some(content)) = read_content(&path)
+                && content.path_hash.is_none()
+                && content.identity.overwrites
+                && self.supersedes(&content)
+            {
+                epochkv_storage::replace_file(&conflict_path, &[])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the path that marks a conflict of the checkpoint at `path`, if that is in the state directory.
+    fn find_conflict_path(&self, path: &Path) -> Option<PathBuf> {
+        (self.state_path.as_deref() == Some(path)).then(|| path.with_extension(CONFLICT_EXTENSION))
+    }
+
+    fn remove_conflict_file(&self) {
+        // A file that stays only makes a resumed import stop.
+        _ = self.find_path().and_then(|path| self.find_conflict_path(path)).map(fs::remove_file);
+    }
+
     /// Returns the path that is in use, or else the preferred one.
     pub fn find_path(&self) -> Option<&Path> {
         self.paths.first().map(PathBuf::as_path)
     }
 
-    /// Returns the position in the first file that has this import's identity.
+    /// Returns the position in the first file that has this import's identity. Fails if it has a conflict.
     pub fn load_position(&mut self) -> Result<Option<ImportPosition>> {
         for path in self.paths.clone() {
             if let Some(content) = read_content(&path)?.filter(|c| c.identity == self.identity) {
+                if let Some(conflict_path) = self.find_conflict_path(&path)
+                    && conflict_path.try_exists()?
+                {
+                    return Err(create_conflict_error(&path, &conflict_path));
+                }
                 self.paths = vec![path];
                 return Ok(Some(content.position));
             }
@@ -173,6 +211,7 @@ impl Checkpoint {
     pub fn create_file(&mut self, position: ImportPosition) -> Result<()> {
         let mut causes = String::new();
         while !self.paths.is_empty() {
+            self.remove_conflict_file();
             let Err(error) = self.save(position.clone()) else {
                 self.paths.truncate(1);
                 self.remove_superseded_files();
@@ -216,9 +255,17 @@ impl Checkpoint {
         let is_foreign = |path: &&Path| matches!(read_content(path), Ok(Some(content)) if content.identity != self.identity);
         match self.find_path().filter(|path| !is_foreign(path)).map_or(Ok(()), fs::remove_file) {
             Err(error) if !is_absent(&error) => Err(error.into()),
-            _ => Ok(()),
+            _ => {
+                self.remove_conflict_file();
+                Ok(())
+            }
         }
     }
+}
+
+fn list_checkpoint_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.filter(|path| path.extension().is_some_and(|name| name == "progress"))
 }
 
 fn write_content(path: &Path, content: &Content) -> Result<()> {
@@ -239,6 +286,16 @@ fn read_content(path: &Path) -> Result<Option<Content>> {
         return Err(io::Error::other(message).into());
     };
     Ok(Some(content))
+}
+
+fn create_conflict_error(path: &Path, conflict_path: &Path) -> Error {
+    Error::Precondition(format!(
+        "an import of these records was interrupted, and another import may have replaced the \
+         values that it wrote; delete {} to import every record again, or delete {} to resume \
+         after the written records",
+        path.display(),
+        conflict_path.display()
+    ))
 }
 
 fn create_running_error() -> Error {

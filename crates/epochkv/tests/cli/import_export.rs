@@ -398,6 +398,36 @@ async fn import_resumes_after_two_expired_ids() {
     assert_eq!(scan_keys(&runner).len(), 999);
 }
 
+#[tokio::test]
+async fn overwriting_import_of_a_stream_does_not_resume_after_another_import() {
+    for (other_input, extension, expected) in
+        [("-", "progress", "500"), ("b.csv", "conflict", "other")]
+    {
+        let runner = Runner::start(1).await;
+        runner.write_file("a.csv", create_counter_csv(1_000));
+        let create_command = |input: &str, name: &str| {
+            let mut command = runner.create_command(format!("import {input} --overwrite"));
+            command.stdin(File::open(runner.get_path(name)).unwrap());
+            command
+        };
+        let key =
+            kill_after_new_keys(&runner, &mut create_command("- --max-rate 10", "a.csv")).await;
+        runner.write_file("b.csv", format!("key,value\n{key},other\n"));
+        run_command(&mut create_command(other_input, "b.csv"), 0);
+
+        let output = run_command(&mut create_command("-", "a.csv"), 3);
+        let state_directory = runner.get_path("state/epochkv");
+        let mut paths = state_directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let path = paths.find(|path| path.extension().unwrap() == extension).unwrap();
+        output.assert_error_contains(&format!("delete {}", path.display()));
+        fs::remove_file(path).unwrap();
+        run_command(&mut create_command("-", "a.csv"), 0);
+        assert_eq!(runner.run_line(format!("get {key}"), 0).get_text(), expected);
+        assert_eq!(scan_keys(&runner).len(), 1_000);
+        assert_eq!(state_directory.read_dir().unwrap().count(), 0);
+    }
+}
+
 /// An expected failure: after a restore, a key that never had a value has a version above 0.
 #[tokio::test]
 #[should_panic(expected = "the import stops")]
