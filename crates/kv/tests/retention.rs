@@ -4,7 +4,7 @@
 mod timed_commands;
 
 use epochkv_kv::WriteStatus::{Applied, ConditionFailed, IdExpired};
-use epochkv_kv::{ExpiryChange, Operation, RestoredRecord, Store};
+use epochkv_kv::{Command, ExpiryChange, Operation, RestoredRecord, Store};
 use timed_commands::*;
 
 #[test]
@@ -58,6 +58,26 @@ fn expired_times_include_the_ids_that_a_reopening_gives_up() {
             increment_counter(&mut store, &create_id(created_s, 60), horizon_s, Some(NOW_S));
         assert_eq!(result.status, expected, "created_s {created_s}");
     }
+}
+
+/// A full node answers from a read, which a reopening does not take into account.
+#[test]
+fn expiry_is_provisional_until_the_reopening() {
+    let (mut store, horizon_s, time_s) = (Store::new(0), NOW_S + YEAR_S, NOW_S + 5);
+    let [earlier, later] = [NOW_S - 5, time_s].map(|created_s| Command {
+        key: "counter".into(),
+        request_id: create_id(created_s, 60).into(),
+        operation: INCREMENT,
+    });
+    store.remove_expired_requests(horizon_s);
+    assert!(store.has_provisional_expiry(&later, time_s));
+    store.request_expiry_change(Some(ExpiryChange::Reopen { now_s: NOW_S }), horizon_s);
+    assert_eq!(store.find_result(&later, time_s).unwrap().status, IdExpired);
+    assert!(store.has_provisional_expiry(&later, time_s));
+    close_epoch(&mut store, horizon_s);
+    assert_eq!(store.find_result(&later, time_s), None);
+    assert_eq!(store.find_result(&earlier, time_s).unwrap().status, IdExpired);
+    assert!(!store.has_provisional_expiry(&earlier, time_s));
 }
 
 #[test]

@@ -86,6 +86,45 @@ async fn retry_at_the_data_limit_gets_the_original_result() {
     assert_eq!(cluster.run_successfully("get seats")["value"], "8");
 }
 
+/// The retry is in the reserve of the data limit, and the `resolve` is above it.
+#[tokio::test]
+async fn id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint() {
+    let cluster = TestCluster::start(1, &["max_data_bytes=800000"]).await;
+    let create_booking = |key: &str| format!("add {key} 1 --timeout 2s --request-id booking");
+    for key in ["retried", "resolved"] {
+        cluster.run_successfully(&create_booking(key));
+    }
+    cluster.run_successfully("request-id remove --all --older-than 0s");
+    let client = connect_client(&cluster.local, None).await;
+    client.put("filler", "7".repeat(800_100)).await.unwrap();
+    wait_until("puts are refused", async || {
+        cluster.run_line("put probe 1 --if-version 99").0 == REFUSED
+    })
+    .await;
+    assert_eq!(cluster.run_line(&create_booking("retried")).1["status"], "id_expired");
+
+    wait_until("the reserve is exhausted", async || {
+        let (key, request_id) = ("k".repeat(2000), create_request_id(0, 600));
+        cluster.run_line(&format!("resolve {key} {request_id}")).0 == REFUSED
+    })
+    .await;
+    assert_eq!(cluster.run_line(&create_booking("retried")).1["status"], "id_expired");
+    // A refusal as full would state that the booking has not been applied.
+    for line in [&create_booking("resolved"), "resolve resolved booking --timeout 2s"] {
+        let (status, output) = cluster.run_line(line);
+        assert!(
+            status == REFUSED && output.to_string().contains("cannot be checked yet"),
+            "{output}"
+        );
+    }
+
+    cluster.run_successfully("request-id remove --all --older-than 0s --drop-fingerprints");
+    cluster.run_successfully("del filler");
+    wait_until("puts work", async || cluster.run_line("put key value").0 == 0).await;
+    assert_eq!(cluster.run_line(&create_booking("retried")).1["status"], "id_expired");
+    assert_eq!(cluster.run_successfully("get retried")["value"], "1");
+}
+
 #[tokio::test]
 async fn full_cluster_is_emptied_by_removing_permanent_ids() {
     let cluster = TestCluster::start(3, &["max_data_bytes=20000"]).await;

@@ -6,7 +6,7 @@ use super::Store;
 use super::id_removal::is_removable;
 use super::request_table::RequestSlot;
 use super::retention::RemovalByAge;
-use crate::codec::Scratch;
+use crate::codec::{Reader, Scratch};
 use crate::packed_map::Position;
 use crate::payload::{Addition, Change, CommandView, ConditionView, OperationView};
 use crate::records::{KeyRecord, RequestRecord, parse_counter};
@@ -143,7 +143,7 @@ impl Store {
     }
 
     /// Returns what a duplicate of `command` with the Unix time `time_s` gets, or `None` if its ID may still execute. It
-    /// changes nothing, so it answers only what lasts without a new record.
+    /// changes nothing, so it answers only what lasts without a new record, unless [`Self::has_provisional_expiry`] holds.
     pub fn find_result(&self, command: &Command, time_s: u32) -> Option<WriteResult> {
         let mut payload = Vec::new();
         encode_command(command, &mut payload);
@@ -167,6 +167,18 @@ impl Store {
             return Some(describe_state(WriteStatus::IdExpired, state));
         }
         Some(answer_duplicate(&record?, fingerprint, state))
+    }
+
+    /// Returns whether the ID of `command` is expired only by state that can be deleted: a fingerprint, or a horizon that
+    /// is about to be reopened. Only the command's execution at the Unix time `time_s` makes that answer final.
+    pub fn has_provisional_expiry(&self, command: &Command, time_s: u32) -> bool {
+        let mut bytes = Scratch::new();
+        EncodedId::write(&command.request_id, &mut bytes);
+        let Some(id) = EncodedId::read(&mut Reader(&bytes)) else { return false };
+        let slot = self.requests.find_slot_in_any_case(id, &command.key);
+        self.requests.get_record(&slot).is_none()
+            && (self.fingerprints.contains_id(id, &command.key)
+                || (self.requests.is_given_up(slot.get_id()) && self.may_reopen(time_s)))
     }
 
     /// Returns the stored result of the command's ID, or else executes `change` (`None` for a

@@ -142,6 +142,15 @@ impl Retention {
         self.requested.removals.insert(removal);
     }
 
+    /// Returns whether an [`ExpiryChange::Reopen`] can still be requested, or waits for a closing.
+    fn is_reopenable(&self) -> bool {
+        !self.is_confirmed
+            || matches!(
+                self.requested.change,
+                Some((ExpiryChange::Reopen { .. } | ExpiryChange::ReopenBefore { .. }, _))
+            )
+    }
+
     pub fn has_reopened(&self) -> bool {
         self.forgotten != ForgottenIds::default()
     }
@@ -208,13 +217,8 @@ impl Store {
     /// Returns the IDs that the range has given up at `horizon_s`, which a backup must carry. It is `None` while an
     /// [`ExpiryChange::Reopen`] may yet replace them.
     pub fn find_expired_ids(&self, horizon_s: u32) -> Option<ExpiredIdSet> {
-        let Retention { intervals, forgotten, is_confirmed, requested } = &self.requests.retention;
-        if !is_confirmed
-            || matches!(
-                requested.change,
-                Some((ExpiryChange::Reopen { .. } | ExpiryChange::ReopenBefore { .. }, _))
-            )
-        {
+        let Retention { intervals, forgotten, .. } = &self.requests.retention;
+        if self.requests.retention.is_reopenable() {
             return None;
         }
         let horizon_s = horizon_s.max(self.requests.get_floor_s());
@@ -271,6 +275,13 @@ impl Store {
     /// Returns whether the range needs an [`ExpiryChange::Reopen`] at the Unix time `now_s`.
     pub fn must_reopen(&self, now_s: u32, horizon_s: u32) -> bool {
         self.has_unconfirmed_horizon() && is_far_ahead(horizon_s, now_s)
+    }
+
+    /// Returns whether an [`ExpiryChange::Reopen`] may yet accept an ID that is created at the Unix time `time_s`.
+    pub(super) fn may_reopen(&self, time_s: u32) -> bool {
+        self.requests.retention.is_reopenable()
+            && time_s > 0
+            && is_far_ahead(self.requests.get_floor_s(), time_s)
     }
 
     /// Executes a horizon command of cluster version 2. Every replica must execute those in the same order.

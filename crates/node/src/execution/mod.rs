@@ -154,6 +154,11 @@ fn compute_response(
             let refusal = requests.find_deferred_refusal(request_number)?;
             let time_s = (context.get_wall_clock())
                 .get_command_time_s(context.get_wall_ms(), context.get_time_us());
+            // `IdExpired` would not be final, and `Full` would deny an earlier attempt that was applied.
+            if matches!(refusal, Refusal::Full(_)) && store.has_provisional_expiry(command, time_s)
+            {
+                return Some(Response::Refused(Refusal::Unavailable));
+            }
             store
                 .find_result(command, time_s)
                 .map_or_else(|| Response::Refused(refusal.clone()), Response::Write)
