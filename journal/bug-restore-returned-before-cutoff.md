@@ -15,4 +15,5 @@ rest of `clock_settling_ms`. To wait longer would keep all other requests out to
 
 **Cost.** About a second for such a restore, and 60 s in the case above.
 
-**Test.** `removed_id_is_expired_at_the_first_attempt_after_the_restore_of_a_salvage` in `crates/epochkv/tests/upgrade/restores.rs`.
+**Test.** `removed_id_is_expired_at_the_first_attempt_after_the_restore_of_a_salvage` in `crates/epochkv/tests/upgrade/restores.rs`. The expected failure for the limit is
+`removed_id_is_expired_after_the_restore_of_a_salvage_into_a_target_that_was_down`, which takes 65 s.

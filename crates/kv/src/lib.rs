@@ -28,10 +28,11 @@ pub use removal::{
 };
 pub use request_id::{
     GENERATED_LIFETIME_S, format_request_id, format_request_id_with_lifetime, get_request_expiry_s,
-    is_permanent_id,
+    is_permanent_id, normalize_request_id,
 };
 pub use store::{
     ACCESS_GROUP_SIZE, Access, ExpiryChange, IdFingerprint, KeyChange, MAX_COPIED_VALUE_SIZE,
-    MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats, prefetch_accesses,
+    MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats, compute_id_fingerprint,
+    is_id_in_sets, prefetch_accesses,
 };
 pub use validation::{InvalidCommand, validate_key, validate_lifetime};

@@ -92,6 +92,16 @@ pub(crate) fn find_case_variants(request_id: &[u8]) -> Option<[Scratch; 2]> {
     }))
 }
 
+/// Returns `request_id` with its UUID in lower case, the form in which cluster version 2 stores it.
+pub fn normalize_request_id(request_id: &Bytes) -> Bytes {
+    match find_uuid_text(request_id) {
+        Some(text) if text.iter().any(u8::is_ascii_uppercase) => {
+            [&text.to_ascii_lowercase(), &request_id[text.len()..]].concat().into()
+        }
+        _ => request_id.clone(),
+    }
+}
+
 /// A request ID with an embedded time.
 pub(crate) struct TimedId {
     pub unix_ms: u64,

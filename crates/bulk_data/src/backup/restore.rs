@@ -1,13 +1,13 @@
 //! Replays a backup into an empty cluster. Every key gets the first version above the new floor.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use epochkv_client::{AdminClient, WriteResult, WriteStatus};
-use epochkv_kv::{BackupItem, RestoredRecord, get_request_expiry_s};
+use epochkv_client::{AdminClient, Command, WriteResult, WriteStatus};
+use epochkv_kv::{BackupItem, RestoredRecord, get_request_expiry_s, normalize_request_id};
 use serde::Serialize;
 
 use super::BackupSummary;
-use super::manifest::Manifest;
+use super::manifest::{Manifest, RangeEntry};
 use super::range_file::read_items;
 use super::target::Target;
 use super::verification::{create_conflict_error, verify_restore};
@@ -55,34 +55,78 @@ pub async fn restore_backup(
     let target = Target::open(admin, &manifest, progress).await;
     let horizon_ms = target.as_ref().map_or(0, |target| target.horizon_ms);
     let (mut sample, mut total_count) = (KeySample::default(), 0);
+    let (mut fingerprint_item_count, mut has_uppercase_uuids) = (0, false);
     visit_items(directory, &manifest, progress, |item| {
         total_count += u64::from(!is_expired(item, horizon_ms));
-        if let RestoredRecord::Key { value: Some(value), .. } = &item.record {
-            sample.add_record(&item.key, value.len());
+        match &item.record {
+            RestoredRecord::Key { value: Some(value), .. } => {
+                sample.add_record(&item.key, value.len())
+            }
+            RestoredRecord::Request { request_id, .. } => {
+                has_uppercase_uuids |= normalize_request_id(request_id) != request_id
+            }
+            RestoredRecord::Fingerprints(_) => fingerprint_item_count += 1,
+            _ => {}
         }
         target.as_ref().map_or(Ok(()), |target| target.check_item(item))
     })?;
     let mut target = target?;
     let version_floor = target.prepare_ranges(&manifest).await?;
     split_ranges(admin, sample, progress).await;
-    let owned_directory = directory.to_owned();
-    let commands = manifest.ranges.clone().into_iter().flat_map(move |entry| {
-        let (items, error) = match read_items(&owned_directory, &entry) {
-            Ok(items) => (items, None),
-            Err(error) => (Vec::new(), Some(Err(error))),
-        };
-        let items = items.into_iter().filter(move |item| !is_expired(item, horizon_ms));
-        items.map(move |item| Ok(renumber_item(item, version_floor).into_command())).chain(error)
-    });
-    let mut observer =
-        RestoreObserver { total_count, version_floor, has_conflict: false, progress };
-    write_commands(admin, commands, None, &mut observer).await?;
+    let mut observer = RestoreObserver {
+        total_count,
+        earlier_count: 0,
+        version_floor,
+        has_conflict: has_uppercase_uuids,
+        progress,
+    };
+    let select_commands = |selects_fingerprints| {
+        read_commands(directory.to_owned(), manifest.ranges.clone(), version_floor, move |item| {
+            is_fingerprint_item(item) == selects_fingerprints && !is_expired(item, horizon_ms)
+        })
+    };
+    // A fingerprint replaces no record, so nothing would show a retry that has executed between its key and it.
+    let has_fingerprints = fingerprint_item_count > 0;
+    if has_fingerprints {
+        write_commands(admin, select_commands(true), None, &mut observer).await?;
+        observer.earlier_count = fingerprint_item_count;
+    }
+    let result = async {
+        target.check_concurrent_requests(directory, &manifest, has_fingerprints).await?;
+        write_commands(admin, select_commands(false), None, &mut observer).await
+    };
+    result.await.map_err(|error| match error {
+        Error::Incomplete(_) => error,
+        _ if has_fingerprints => Error::Incomplete(Box::new(error)),
+        _ => error,
+    })?;
     if observer.has_conflict {
         let result =
             verify_restore(admin, &target, (directory, &manifest), version_floor, progress);
         result.await.map_err(|error| Error::Incomplete(Box::new(error)))?;
     }
     Ok(RestoreSummary { backup: manifest.get_summary(), version_floor })
+}
+
+/// Iterates over the commands of the items of `ranges` for which `is_selected` holds.
+fn read_commands(
+    directory: PathBuf,
+    ranges: Vec<RangeEntry>,
+    version_floor: u64,
+    is_selected: impl Fn(&BackupItem) -> bool + Copy,
+) -> impl Iterator<Item = Result<Command>> {
+    ranges.into_iter().flat_map(move |entry| {
+        let (items, error) = match read_items(&directory, &entry) {
+            Ok(items) => (items, None),
+            Err(error) => (Vec::new(), Some(Err(error))),
+        };
+        let items = items.into_iter().filter(is_selected);
+        items.map(move |item| Ok(renumber_item(item, version_floor).into_command())).chain(error)
+    })
+}
+
+fn is_fingerprint_item(item: &BackupItem) -> bool {
+    matches!(item.record, RestoredRecord::Fingerprints(_))
 }
 
 /// Returns whether `item` is a request record that no range needs once it has passed `horizon_ms`.
@@ -101,8 +145,11 @@ pub(super) fn renumber_item(mut item: BackupItem, version_floor: u64) -> BackupI
 
 struct RestoreObserver<'a> {
     total_count: u64,
+    /// The count of commands that an earlier load has written.
+    earlier_count: u64,
     version_floor: u64,
-    /// Whether a record has met another one, which may be its own duplicate.
+    /// Whether a record has met another one, which may be its own duplicate. It starts as true if the backup has a UUID
+    /// in upper case, whose record does not meet a client's record in lower case.
     has_conflict: bool,
     progress: &'a dyn ProgressReporter,
 }
@@ -122,6 +169,7 @@ impl LoadObserver for RestoreObserver<'_> {
     }
 
     fn record_progress(&mut self, written_count: u64) {
+        let written_count = self.earlier_count + written_count;
         self.progress.report_progress("restoring records", written_count, self.total_count);
     }
 }

@@ -4,17 +4,23 @@
 //! IDs whose records had expired before it. So every range needs a version floor above the former
 //! and an expiry floor past the latter.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochkv_api::{ClusterVersion, KeyInterval, OperatorCommand};
-use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus};
-use epochkv_kv::{BackupItem, ExpiredIdSet, RemovalStep, RemovedIdSet, RestoredRecord};
+use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus, get_unix_ms};
+use epochkv_kv::{
+    BackupItem, ExpiredIdSet, IdFingerprint, RemovalStep, RemovedIdSet, RestoredRecord,
+    compute_id_fingerprint, get_request_expiry_s, is_id_in_sets, is_permanent_id,
+    normalize_request_id,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::manifest::Manifest;
 use super::range_copies::read_range_copies;
+use super::restore::visit_items;
 use crate::load::connect_bulk_client;
 use crate::{Error, ProgressReporter, Result};
 
@@ -22,6 +28,9 @@ use crate::{Error, ProgressReporter, Result};
 const VERSIONS_PER_MS: u64 = 1_000;
 /// Covers the source's further changes, and the difference between the clocks of backup and restore.
 const VERSION_MARGIN: u64 = 1 << 40;
+
+/// How far the time of an ID that a cluster accepts can be ahead of its clocks.
+const MAX_ID_LEAD_MS: u64 = 3_600_000;
 
 pub(super) const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 /// Keys are not empty.
@@ -39,6 +48,9 @@ pub(super) struct Target<'a> {
     /// The Unix time before which every request ID expires. It is the earlier of the backup's end and the cluster's time,
     /// because a clock that is ahead would expire the IDs that clients are yet to create.
     pub horizon_ms: u64,
+    /// The IDs that the source may have executed although the backup has no record of them. Every range adopts them.
+    expired_ids: Option<ExpiredIdSet>,
+    removed_ids: Option<RemovedIdSet>,
 }
 
 #[derive(Default)]
@@ -48,8 +60,22 @@ struct TargetContents {
     /// The highest version of any floor or tombstone.
     max_version: u64,
     deleted_keys: Vec<Bytes>,
-    /// The key and the ID of each request record.
+    /// The key and the normalized ID of each request record.
     requests: HashSet<(Bytes, Bytes)>,
+    /// Those of `requests` whose answer is not `IdExpired`.
+    unexpired_requests: Vec<(Bytes, Bytes)>,
+    /// The permanent IDs of `unexpired_requests`, by key and fingerprint.
+    permanent_ids: HashMap<(Bytes, IdFingerprint), Bytes>,
+}
+
+impl TargetContents {
+    /// Refuses a fingerprint of `item` whose ID has a record, because a retry would get that record's result.
+    fn check_fingerprints(&self, BackupItem { key, record }: &BackupItem) -> Result<()> {
+        let RestoredRecord::Fingerprints(fingerprints) = record else { return Ok(()) };
+        (fingerprints.iter())
+            .find_map(|&fingerprint| self.permanent_ids.get(&(key.clone(), fingerprint)))
+            .map_or(Ok(()), |request_id| Err(create_used_id_error(key, request_id)))
+    }
 }
 
 impl<'a> Target<'a> {
@@ -65,37 +91,84 @@ impl<'a> Target<'a> {
                 "the backup is of this cluster, {cluster_id}"
             )));
         }
-        let horizon_ms = manifest.finished_at_ms.min(admin.get_cluster_time_ms().await?);
+        let now_ms = admin.get_cluster_time_ms().await?;
+        let horizon_ms = manifest.finished_at_ms.min(now_ms);
+        let cutoff_ms = choose_cutoff_ms(manifest.finished_at_ms, now_ms.max(get_unix_ms()));
+        let expired_ids = find_expired_ids(
+            manifest,
+            convert_to_floor_s(horizon_ms),
+            convert_to_floor_s(cutoff_ms),
+        );
+        let removed_ids = find_removed_ids(manifest);
         let cluster_version = get_cluster_version(admin).await?;
-        check_cluster_version(cluster_version, compute_min_version(manifest, horizon_ms))?;
+        check_cluster_version(
+            cluster_version,
+            compute_min_version(expired_ids.as_ref(), removed_ids.as_ref()),
+        )?;
         let contents = read_contents(admin, progress).await?;
-        Ok(Self {
+        let target = Self {
             admin,
             client: connect_bulk_client(admin).await?,
             progress,
             contents,
             cluster_version,
             horizon_ms,
-        })
+            expired_ids,
+            removed_ids,
+        };
+        target.check_adopted_ids(&target.contents)?;
+        Ok(target)
+    }
+
+    /// Refuses a request record of `contents` whose ID the source may have executed and then removed or expired.
+    fn check_adopted_ids(&self, contents: &TargetContents) -> Result<()> {
+        let removed_ids = self.removed_ids.clone().unwrap_or_default();
+        let expired_ids = self.expired_ids.clone().unwrap_or_default();
+        let floor_s = convert_to_floor_s(self.horizon_ms);
+        let conflict = contents.unexpired_requests.iter().find(|(key, request_id)| {
+            get_request_expiry_s(request_id).is_none_or(|expiry_s| expiry_s >= floor_s)
+                && is_id_in_sets(request_id, key, &removed_ids, &expired_ids)
+        });
+        conflict.map_or(Ok(()), |(key, request_id)| Err(create_used_id_error(key, request_id)))
+    }
+
+    /// Checks that no client has used an ID of the backup in `directory` before the adopted sets and the fingerprints were
+    /// in effect. The cluster must have no restored key or request record yet.
+    pub async fn check_concurrent_requests(
+        &self,
+        directory: &Path,
+        manifest: &Manifest,
+        has_fingerprints: bool,
+    ) -> Result<()> {
+        if !has_fingerprints && self.removed_ids.is_none() && self.expired_ids.is_none() {
+            return Ok(());
+        }
+        let contents = read_contents(self.admin, self.progress).await?;
+        self.check_adopted_ids(&contents)?;
+        if has_fingerprints && contents.permanent_ids != self.contents.permanent_ids {
+            visit_items(directory, manifest, self.progress, |item| {
+                contents.check_fingerprints(item)
+            })?;
+        }
+        Ok(())
     }
 
     /// Returns whether `item` is a request record whose ID the cluster had before the restore.
     pub fn has_request_record(&self, BackupItem { key, record }: &BackupItem) -> bool {
         matches!(record, RestoredRecord::Request { request_id, .. }
-            if self.contents.requests.contains(&(key.clone(), request_id.clone())))
+            if self.contents.requests.contains(&(key.clone(), normalize_request_id(request_id))))
     }
 
-    /// Refuses a request record that the cluster has too: a retry would get the cluster's result. Also refuses a
+    /// Refuses a request record or a fingerprint whose ID the cluster has too: a retry would get the cluster's result. Also refuses a
     /// record that the cluster cannot decode.
     pub fn check_item(&self, item: &BackupItem) -> Result<()> {
         match &item.record {
             RestoredRecord::Request { request_id, .. } if self.has_request_record(item) => {
-                let (key, id) =
-                    (String::from_utf8_lossy(&item.key), String::from_utf8_lossy(request_id));
-                Err(create_target_error(format!("request ID {id:?} was used on key {key:?}")))
+                Err(create_used_id_error(&item.key, &normalize_request_id(request_id)))
             }
             RestoredRecord::Fingerprints(_) => {
-                check_cluster_version(self.cluster_version, ClusterVersion::V4)
+                check_cluster_version(self.cluster_version, ClusterVersion::V4)?;
+                self.contents.check_fingerprints(item)
             }
             _ => Ok(()),
         }
@@ -114,10 +187,10 @@ impl<'a> Target<'a> {
         write_keys(&self.client, deleted_keys, &operation, "restore".into()).await?;
         let floor_s = convert_to_floor_s(self.horizon_ms);
         raise_expiry_floor(self.admin, &self.client, floor_s).await?;
-        if let Some(ids) = find_expired_ids(manifest, floor_s) {
+        if let Some(ids) = self.expired_ids.clone() {
             self.adopt_ids(RemovalStep::AdoptExpiredIds(ids), "the expired request IDs").await?;
         }
-        if let Some(ids) = find_removed_ids(manifest) {
+        if let Some(ids) = self.removed_ids.clone() {
             let is_open = has_open_cutoff(&ids);
             self.adopt_ids(RemovalStep::AdoptRemovedIds(ids), "the removed request IDs").await?;
             if is_open {
@@ -195,7 +268,11 @@ async fn read_contents(
                         let key = String::from_utf8_lossy(&key);
                         return Err(create_target_error(format!("key {key:?} exists")));
                     }
-                    RestoredRecord::Request { request_id, .. } => {
+                    RestoredRecord::Request { request_id, result, .. } => {
+                        let request_id = normalize_request_id(&request_id);
+                        if result.status != WriteStatus::IdExpired {
+                            part.unexpired_requests.push((key.clone(), request_id.clone()));
+                        }
                         part.requests.insert((key, request_id));
                     }
                     RestoredRecord::Key { value: None, version } => {
@@ -214,12 +291,24 @@ async fn read_contents(
         contents.max_version = contents.max_version.max(part.max_version);
         contents.deleted_keys.extend(part.deleted_keys);
         contents.requests.extend(part.requests);
+        contents.unexpired_requests.extend(part.unexpired_requests);
     }
+    contents.permanent_ids = (contents.unexpired_requests.iter())
+        .filter(|(_, request_id)| is_permanent_id(request_id))
+        .map(|(key, request_id)| {
+            ((key.clone(), compute_id_fingerprint(request_id)), request_id.clone())
+        })
+        .collect();
     Ok(contents)
 }
 
 fn create_target_error(cause: String) -> Error {
     Error::Precondition(format!("{cause}; a restore needs a new, empty cluster"))
+}
+
+fn create_used_id_error(key: &[u8], request_id: &[u8]) -> Error {
+    let (key, id) = (String::from_utf8_lossy(key), String::from_utf8_lossy(request_id));
+    create_target_error(format!("request ID {id:?} was used on key {key:?}"))
 }
 
 async fn get_cluster_version(admin: &AdminClient) -> Result<ClusterVersion> {
@@ -231,11 +320,14 @@ async fn get_cluster_version(admin: &AdminClient) -> Result<ClusterVersion> {
 }
 
 /// Returns the lowest cluster version that executes the commands of [`Target::prepare_ranges`] correctly.
-fn compute_min_version(manifest: &Manifest, horizon_ms: u64) -> ClusterVersion {
-    match (find_expired_ids(manifest, convert_to_floor_s(horizon_ms)), find_removed_ids(manifest)) {
+fn compute_min_version(
+    expired_ids: Option<&ExpiredIdSet>,
+    removed_ids: Option<&RemovedIdSet>,
+) -> ClusterVersion {
+    match (expired_ids, removed_ids) {
         (Some(_), _) => ClusterVersion::V4,
         // Version 3 would take an open cutoff for a time before every ID.
-        (None, Some(ids)) if has_open_cutoff(&ids) => ClusterVersion::V4,
+        (None, Some(ids)) if has_open_cutoff(ids) => ClusterVersion::V4,
         (None, Some(_)) => ClusterVersion::V3,
         (None, None) => ClusterVersion::V2,
     }
@@ -271,11 +363,18 @@ async fn raise_expiry_floor(admin: &AdminClient, client: &Client, floor_s: u32) 
     apply_to_every_range(admin, client, &operation, &format!("expiry floor {floor_s}")).await
 }
 
+/// Returns the Unix time before which the source's IDs were created. `now_ms` is the latest time of any present clock.
+///
+/// A backup that ends far after it is taken for one of fast clocks, whose end would expire every new ID until then.
+fn choose_cutoff_ms(finished_at_ms: u64, now_ms: u64) -> u64 {
+    if finished_at_ms <= now_ms + MAX_ID_LEAD_MS { finished_at_ms } else { now_ms }
+}
+
 /// Returns the IDs whose records expiry has deleted in the source, unless all of them expire before `floor_s`. If the
-/// backup does not say which those are, or may lack other records, any ID from before `floor_s` may be one.
-fn find_expired_ids(manifest: &Manifest, floor_s: u32) -> Option<ExpiredIdSet> {
+/// backup does not say which those are, or may lack other records, any ID from before `cutoff_s` may be one.
+fn find_expired_ids(manifest: &Manifest, floor_s: u32, cutoff_s: u32) -> Option<ExpiredIdSet> {
     let (mut expired_ids, earlier_ids) =
-        (ExpiredIdSet::default(), ExpiredIdSet::from_creation_time(floor_s));
+        (ExpiredIdSet::default(), ExpiredIdSet::from_creation_time(cutoff_s));
     for range in &manifest.ranges {
         expired_ids.insert_set(range.expired_ids.as_ref().unwrap_or(&earlier_ids));
         if range.may_lack_requests {

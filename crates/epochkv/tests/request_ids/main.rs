@@ -7,4 +7,5 @@ mod common;
 mod generated_ids;
 mod outcomes;
 mod removal;
+mod restore_conflicts;
 mod restores;

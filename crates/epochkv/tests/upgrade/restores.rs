@@ -1,6 +1,7 @@
 //! Restores in which the backup, the command line and the target are of different releases.
 
-use crate::clock_cluster::create_request_id;
+use crate::clock_cluster::{self, create_request_id};
+use crate::common::wait_until;
 use crate::releases::Release::{self, Current, First, Previous, Second};
 use crate::scenario::TestCluster;
 
@@ -62,6 +63,56 @@ async fn removed_id_is_expired_at_the_first_attempt_after_the_restore_of_a_salva
     assert!(String::from_utf8_lossy(&output.stdout).contains("id_expired"), "{output:?}");
     let node = target.list_nodes()[0];
     assert_eq!(target.get_event_count(node, "request_before_removal_trace").await, 0);
+}
+
+/// An expected failure: after a downtime of over 120 s, the target sets no cutoff before `clock_settling_ms` have passed.
+#[tokio::test]
+#[should_panic(expected = "the retry is refused")]
+async fn removed_id_is_expired_after_the_restore_of_a_salvage_into_a_target_that_was_down() {
+    let (source, booking) = write_and_remove_long_lived_id().await;
+    let restore = create_salvage(&source).await;
+    let target = clock_cluster::TestCluster::start(1, &[]).await;
+    target.restart_with_offset(86_400).await;
+    target.run_successfully(&restore);
+    let (status, output) = target.run_line(&booking.replace("--json", "--timeout 1s"));
+    assert_ne!(status, 3, "the retry is refused: {output}");
+}
+
+/// Restores a backup without expired IDs while the clocks of the target and of the command line are wrong by these offsets.
+/// Then corrects them, and checks that a removed ID does not execute.
+async fn restore_under_slow_clocks(node_offset_s: i64, client_offset_s: i64) {
+    let (source, booking) = write_and_remove_long_lived_id().await;
+    let restore = create_backup(Second, &source).await;
+    let target = clock_cluster::TestCluster::start(1, &[]).await;
+    target.restart_with_offset(node_offset_s).await;
+    target.set_all_offsets(client_offset_s);
+    target.set_node_offsets(&target.nodes, node_offset_s);
+    target.run_successfully(&restore);
+    target.run_successfully("add generated 1");
+    target.restart_with_offset(0).await;
+    let booking = booking.replace("--json", "");
+    wait_until("the retry has a result", async || {
+        target.run_line(&booking).1["status"].is_string()
+    })
+    .await;
+    assert_eq!(target.run_successfully("get seats")["value"], "1", "the retry applies again");
+}
+
+#[tokio::test]
+async fn removed_id_does_not_execute_after_a_restore_into_a_target_with_slow_clocks() {
+    restore_under_slow_clocks(-86_400, 0).await;
+}
+
+#[tokio::test]
+async fn removed_id_does_not_execute_after_a_restore_while_every_clock_is_minutes_behind() {
+    restore_under_slow_clocks(-600, -600).await;
+}
+
+/// An expected failure: the restore cannot tell this from a backup that ended under fast clocks.
+#[tokio::test]
+#[should_panic(expected = "the retry applies again")]
+async fn removed_id_does_not_execute_after_a_restore_while_every_clock_is_a_day_behind() {
+    restore_under_slow_clocks(-86_400, -86_400).await;
 }
 
 #[tokio::test]

@@ -40,9 +40,13 @@ pub(super) struct FingerprintTable {
 pub(super) struct FingerprintBatch(BTreeMap<Vec<u8>, (u32, Vec<IdFingerprint>)>);
 
 fn compute_fingerprint(id: EncodedId) -> IdFingerprint {
-    let text = id.format_text();
-    let variants = find_case_variants(&text);
-    xxh3_64(variants.as_ref().map_or(&text[..], |[lowercase, _]| lowercase)).to_be_bytes()
+    compute_id_fingerprint(&id.format_text())
+}
+
+/// Returns the fingerprint that a removal keeps of the permanent `request_id`.
+pub fn compute_id_fingerprint(request_id: &[u8]) -> IdFingerprint {
+    let variants = find_case_variants(request_id);
+    xxh3_64(variants.as_ref().map_or(request_id, |[lowercase, _]| lowercase)).to_be_bytes()
 }
 
 fn encode_block_key(key: &[u8], upper_bound: Option<IdFingerprint>) -> Scratch {

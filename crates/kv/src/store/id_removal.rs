@@ -101,6 +101,22 @@ fn is_block_selected(selection: &IdSelection, exemptions: IdExemptions, entry: E
         && selection.keys.contains(&copy_block_command_key(entry))
 }
 
+/// Returns whether a range that has adopted `removed` and `expired` answers a `resolve` of the lower-case `request_id`
+/// as expired, if it has no record on `key`. An open cutoff includes every ID with a long lifetime.
+pub fn is_id_in_sets(
+    request_id: &[u8],
+    key: &[u8],
+    removed: &RemovedIdSet,
+    expired: &ExpiredIdSet,
+) -> bool {
+    let mut removal = IdRemoval { removed: removed.clone(), ..IdRemoval::default() };
+    removal.removed.insert_set(&removed.close_cutoffs(u32::MAX));
+    removal.extension.expired = expired.clone();
+    let mut bytes = Scratch::new();
+    EncodedId::write(request_id, &mut bytes);
+    EncodedId::read(&mut Reader(&bytes)).is_some_and(|id| removal.must_expire(id, key, true))
+}
+
 impl IdRemoval {
     /// Returns the encoding, or `None` for the default, with which older snapshots and digests must not change.
     pub fn encode_changes(&self) -> Option<Vec<u8>> {
