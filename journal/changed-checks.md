@@ -52,6 +52,9 @@ A model that had not written the change read each one. It also ran the test unle
 | `bbc7059` | The script of the drain's stall is deleted, because its setup cannot succeed at version 4. | Weaker in kind (read only). Its replacements assert whether a move occurs, and lose no target. | Kept |
 | `c4bfa8a` | The expected failure of packet loss drops 50% instead of 30%, where it had begun to pass. | Weaker (read only): it no longer observes 30%. Neither outcome can fail CI. | Kept |
 | `be61cb1` | The setup of an ambiguous closing waits for all four votes instead of two. | Stricter (read only). The old setup could leave a write with one vote, and then failed. | Kept |
+| `ef9af62` | `shutdown_does_not_separate_the_errors_of_a_key` waits 200 ms instead of 10. | Weaker in timing only (read only): a stopping node now keeps the pause that ends a pipeline. | Kept |
+| `4d1b8d2` | Tests expect `UNKNOWN` for a refused write under `ONCE`, and a process test replaces an expected failure. | As strict or stricter (read only). The audit took those replies for unknown outcomes, so it no longer checked that they have no effect. | Restored |
+| `bb546e6` | The simulator counts no repaired damage again. | Stricter (read only): it admits more faults, and excuses fewer. | Kept |
 
 ## Verdicts by file
 

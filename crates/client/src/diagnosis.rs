@@ -104,6 +104,14 @@ impl Diagnosis {
                     (ProblemKind::NotJoined, "has not joined".to_owned())
                 }
                 Ok(status) => {
+                    let address = &status.info.grpc_address;
+                    if *address != entry.info.grpc_address {
+                        let message = format!(
+                            "node {id} has the address {address}, which the node list lacks"
+                        );
+                        let problem = Problem::new(ProblemKind::NotJoined, [id], message);
+                        diagnosis.node_problems.push(problem);
+                    }
                     statuses.insert(id, status);
                     continue;
                 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use epochkv_api::{KeyInterval, NodeEntry, NodeId, Route};
+use epochkv_api::{KeyInterval, NodeId, NodeInfo, Route};
 use epochkv_client::{AdminClient, BackupStream, NodeClient, Refusal, RefusalReason};
 use epochkv_kv::SelectionQuery;
 use futures::stream::FuturesUnordered;
@@ -42,7 +42,8 @@ pub(super) async fn read_interval_copies<T>(
 ) -> Result<Vec<T>> {
     let (mut unfinished, mut finished) = (intervals, Vec::new());
     let directory = admin.get_directory().await?;
-    let mut sources = Sources::new(admin, directory.iter_nodes(), directory.iter_routes());
+    let nodes = directory.iter_nodes().map(|entry| &entry.info);
+    let mut sources = Sources::new(admin, nodes, directory.iter_routes());
     let mut stalled_since = None;
     loop {
         let parts: Vec<_> =
@@ -80,7 +81,7 @@ pub(super) async fn read_interval_copies<T>(
         // The endpoint may be cut off, and a split or a move may be in no directory yet, because
         // the configuration log has no majority. The replicas themselves know their epochs.
         let survey = admin.survey_cluster().await?;
-        let nodes = survey.nodes.iter().filter(|node| node.status.is_ok()).map(|node| &node.entry);
+        let nodes = survey.nodes.iter().flat_map(|node| &node.status).map(|status| &status.info);
         sources = Sources::new(admin, nodes, survey.iter_key_routes());
     }
     finished.sort_by(|(first, _), (second, _)| first.cmp(second));
@@ -106,11 +107,11 @@ struct Source {
 impl Sources {
     fn new<'a>(
         admin: &AdminClient,
-        nodes: impl Iterator<Item = &'a NodeEntry>,
+        nodes: impl Iterator<Item = &'a NodeInfo>,
         routes: impl Iterator<Item = &'a Route>,
     ) -> Self {
         let options = admin.get_options();
-        let create_source = |NodeEntry { info, .. }: &NodeEntry| {
+        let create_source = |info: &NodeInfo| {
             let source = Source {
                 client: admin.get_node(&info.grpc_address),
                 is_remote: Some(&info.region) != options.region.as_ref(),

@@ -31,7 +31,7 @@ pub struct Survey {
 /// One node's answer.
 #[derive(Clone, Debug)]
 pub struct NodeReport {
-    /// Its entry in the node list, with the gRPC address at which it has answered.
+    /// Its entry in the node list. The status has another address while a change is not yet listed.
     pub entry: NodeEntry,
     /// Its status, or why there is none. A lost node is not asked.
     pub status: Result<NodeStatus, Error>,
@@ -64,7 +64,9 @@ impl Survey {
         let mut voters = range.list_voters();
         let find_status = |id: NodeId| {
             let index = self.nodes.binary_search_by_key(&id, |node| node.entry.info.id).ok()?;
-            self.nodes[index].status.as_ref().ok()
+            let NodeReport { entry, status } = &self.nodes[index];
+            // Clients do not find a node at an unlisted address.
+            status.as_ref().ok().filter(|s| s.info.grpc_address == entry.info.grpc_address)
         };
         // An earlier release shows its shutdown only by not being ready.
         let may_be_leaving = |status: &NodeStatus| status.is_leaving.unwrap_or(!status.is_ready);
@@ -206,7 +208,7 @@ impl AdminClient {
         &self,
         entries: &[NodeEntry],
         answers: &[Result<NodeStatuses, Error>],
-    ) -> Vec<(String, NodeStatuses)> {
+    ) -> Vec<NodeStatuses> {
         let asked = entries.iter().zip(answers).filter(|(entry, _)| entry.state != NodeState::Lost);
         let (mut moved_nodes, mut is_complete) = (Vec::new(), true);
         let mut endpoints: Vec<_> = self.get_endpoints().iter().collect();
@@ -214,17 +216,14 @@ impl AdminClient {
             endpoints.retain(|endpoint| endpoint.get_address() != info.grpc_address);
             match answer {
                 Ok((status, _)) if status.info.id == info.id => continue,
-                Ok(statuses) => moved_nodes.push((info.grpc_address.clone(), statuses.clone())),
+                Ok(statuses) => moved_nodes.push(statuses.clone()),
                 Err(_) => {}
             }
             is_complete = false;
         }
         if !is_complete {
             let calls = endpoints.iter().map(|endpoint| endpoint.get_statuses(NODE_TIMEOUT));
-            let answers = endpoints.iter().zip(join_all(calls).await);
-            moved_nodes.extend(answers.filter_map(|(endpoint, answer)| {
-                Some((endpoint.get_address().to_owned(), answer.ok()?))
-            }));
+            moved_nodes.extend(join_all(calls).await.into_iter().flatten());
         }
         moved_nodes
     }
@@ -237,9 +236,9 @@ fn create_unavailable_error(message: String) -> Error {
 /// Returns the report of `entry` from the `answer` at its listed address, or else from the only process of `moved_nodes`
 /// that has its ID, has joined the cluster and advertises another address.
 fn create_node_report(
-    mut entry: NodeEntry,
+    entry: NodeEntry,
     answer: Result<NodeStatuses, Error>,
-    moved_nodes: &[(String, NodeStatuses)],
+    moved_nodes: &[NodeStatuses],
 ) -> (NodeReport, Vec<ReplicaStatus>) {
     let (id, listed_address) = (entry.info.id, entry.info.grpc_address.clone());
     let error = match answer {
@@ -251,17 +250,14 @@ fn create_node_report(
         }
         Err(error) => error,
     };
-    let mut candidates = moved_nodes.iter().filter(|(_, (status, _))| {
+    let mut candidates = moved_nodes.iter().filter(|(status, _)| {
         entry.state != NodeState::Lost
             && status.info.id == id
             && status.cluster_id.is_some()
             && status.info.grpc_address != listed_address
     });
     match candidates.next() {
-        Some((address, (status, replicas)))
-            if candidates.all(|(_, (other, _))| other.boot == status.boot) =>
-        {
-            entry.info.grpc_address = address.clone();
+        Some((status, replicas)) if candidates.all(|(other, _)| other.boot == status.boot) => {
             (NodeReport { entry, status: Ok(status.clone()) }, replicas.clone())
         }
         _ => (NodeReport { entry, status: Err(error) }, Vec::new()),

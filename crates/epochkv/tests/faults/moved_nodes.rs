@@ -61,3 +61,22 @@ async fn disks_of_rebooted_nodes_with_new_addresses_are_confirmed() {
     })
     .await;
 }
+
+/// Clients find a node only at its listed address, so `status --wait` must not end a rolling restart's step before.
+#[tokio::test]
+async fn cluster_is_healthy_only_once_a_new_address_is_listed() {
+    let cluster = TestCluster::start(common::create_options(3)).await;
+    let address = cluster.get_node(NODES[0]).get_address().replace("127.0.0.1", "127.0.0.2");
+    cluster.kill_nodes(&NODES[..3]).await.unwrap();
+    let _node = MovedNode::start(&cluster, NODES[0], &address);
+    let get_status = || {
+        let mut command = common::create_command();
+        let output = command.args(["--endpoints", &address, "cluster", "status"]).output().unwrap();
+        (output.status.success(), String::from_utf8(output.stdout).unwrap())
+    };
+    let problem = format!("node 1 has the address {address}, which the node list lacks");
+    common::wait_until("the status names the address", async || get_status().1.contains(&problem))
+        .await;
+    cluster.start_nodes(&NODES[1..3]).await.unwrap();
+    common::wait_until("the cluster is healthy", async || get_status().0).await;
+}

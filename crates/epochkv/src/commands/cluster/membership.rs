@@ -309,9 +309,10 @@ pub(super) async fn run_declare_lost(
     };
     let others: Vec<_> = survey.nodes.iter().filter(|node| node.entry.info.id != lost).collect();
     // The nodes come first: the configuration log itself may be waiting for this answer.
-    let calls = others.iter().filter(|node| node.status.is_ok()).map(|node| async {
-        admin.get_node(&node.entry.info.grpc_address).declare_lost(lost).await
-    });
+    let calls = others
+        .iter()
+        .flat_map(|node| &node.status)
+        .map(|status| async { admin.get_node(&status.info.grpc_address).declare_lost(lost).await });
     let node_outcomes = join_all(calls).await;
     let informed_count = node_outcomes.iter().flatten().count();
     let command = OperatorCommand::SetNodeState { node: lost, state: NodeState::Lost };
