@@ -158,6 +158,8 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A Redis library reported a refusal for a write that was applied](bug-refusal-of-resent-write.md) | Partly fixed | `resend_of_an_applied_write_to_an_isolated_node_is_unknown` | A refused `ONCE` write gets `UNKNOWN` |
 | A |  | [After an earlier release's restore, a removed ID executed again](bug-restore-by-earlier-release.md) | Partly fixed | `restore_by_an_earlier_command_line_is_refused` | Upgraded nodes refuse an earlier release's `restore` |
 | A |  | [After the salvage of a damaged snapshot, an applied request ID executed again](bug-salvage-lost-request-records.md) | Partly fixed | `id_whose_record_was_in_a_damaged_chunk_is_expired_after_a_salvage` | Unused earlier IDs expire, and the restore needs cluster version 4 |
+| A |  | [A node's exit truncated the errors of a Redis pipeline](bug-redis-exit-truncates-errors.md) | Partly fixed | `slow_client_that_repeats_its_writes_reads_every_error_of_its_pipeline` | The exit waits for Redis clients |
+| A |  | [A removed ID executed again after a restore into a target with slow clocks](bug-restore-cutoff-from-slow-target.md) | Partly fixed | `removed_id_does_not_execute_after_a_restore_into_a_target_with_slow_clocks` | A backup from fast clocks expires right clocks' IDs for up to an hour |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -201,11 +203,12 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A second start with slow clocks erased a stored correction](bug-second-slow-start-erased-jump.md) | Fixed | `second_start_with_slow_clocks_does_not_age_an_id` | After such starts, removals keep IDs for longer by the size of both corrections |
 | A |  | [A start accepted a truncated segment](bug-start-on-truncated-segment.md) | Fixed | `start_treats_a_truncated_segment_as_damage` | A cut that removed only unused space also counts as damage |
 | A |  | [A shutdown reversed two pipelined writes of one key](bug-redis-shutdown-order.md) | Fixed | `shutdown_does_not_separate_the_errors_of_a_key` | Commands behind the failed one get `TRYAGAIN` |
-| A |  | [A node's exit truncated the errors of a Redis pipeline](bug-redis-exit-truncates-errors.md) | Fixed | `slow_client_that_repeats_its_writes_reads_every_error_of_its_pipeline` | The exit waits for Redis clients |
 | A |  | [A restore into an earlier cluster version lost removed IDs, or named no cause](bug-restore-into-earlier-version.md) | Fixed | `restore_of_an_open_cutoff_into_version_3_is_refused` | One survey per restore |
 | A |  | [`salvage` called a range complete although a given log showed a later commit](bug-salvage-ignores-lost-replica.md) | Fixed | `salvage_detects_an_older_copy_by_the_commit_of_a_lost_replica` | One map update per replayed commit |
 | A |  | [Slow disks let expired request IDs execute](bug-clock-reading-waits-for-sync.md) | Fixed | `slow_syncs_execute_a_live_id_and_no_expired_one` | None measured |
 | A |  | [A second CSV header became a record, and an export left a formula unescaped](bug-csv-headers-and-formulas.md) | Fixed | `header_of_a_concatenated_csv_file_is_an_error` | A record that looks like a header needs an `encoding` column |
+| A |  | [`restore` exited with 0 although the target had answered a removed ID](bug-restore-ignored-removed-ids.md) | Fixed | `restore_fails_if_the_target_has_cancelled_an_id_with_a_fingerprint` | A backup with fingerprints is read once more |
+| A |  | [A full node answered *expired* from a fingerprint, and the ID executed later](bug-full-node-expiry-from-fingerprint.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | While the reserve is exhausted, those IDs get no answer |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |

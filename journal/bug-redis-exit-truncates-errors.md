@@ -25,6 +25,9 @@ To meet that exit, a stopping connection also took any gap in its input for the 
 
 A pipeline above `max_requests_per_connection` whose errors have begun to leave before the signal is still reversed. That is the [open case](bug-redis-pipeline-order.md) of a connection at its limits.
 
+**Limit.** A client that blocks beyond `shutdown_timeout_ms` still loses errors: an independent test of this fix, by a model, reversed about 800 of 3,000 keys that way. The node cannot wait without a bound, and a crash
+has the same effect. The expected failure is `client_that_blocks_beyond_the_shutdown_timeout_reads_every_error_of_its_pipeline`.
+
 **Tests.** These fail without the fix: `slow_client_that_repeats_its_writes_reads_every_error_of_its_pipeline`, `shutdown_refuses_a_whole_pipeline_and_no_repetition` and
 `shutdown_awaits_the_close_of_a_client_with_earlier_errors_of_a_pipeline`.
 

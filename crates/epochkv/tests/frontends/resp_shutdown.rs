@@ -41,6 +41,22 @@ fn slow_client_that_repeats_its_writes_reads_every_error_of_its_pipeline() {
     wait_for_exit(&mut node);
 }
 
+/// An expected failure: the client's first repetition resets the connection, and a library then drops the unread errors.
+#[test]
+#[should_panic(expected = "the connection is reset")]
+fn client_that_blocks_beyond_the_shutdown_timeout_reads_every_error_of_its_pipeline() {
+    let mut node = TestNode::start_uninitialized("[runtime]\nshutdown_timeout_ms = 1000");
+    let mut client = node.connect_resp();
+    client.send_bytes("SET k 1\r\nSET k 2\r\n");
+    assert!(client.read_reply().starts_with("-TRYAGAIN"));
+    send_sigterm(&node);
+    wait_for_exit(&mut node);
+    for _ in 0..1_000 {
+        assert!(client.0.get_mut().write_all(b"SET k 1\r\n").is_ok(), "the connection is reset");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
 #[test]
 fn idle_and_silent_clients_do_not_prevent_the_exit() {
     let mut node = TestNode::start(CONFIG);
