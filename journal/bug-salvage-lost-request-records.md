@@ -14,7 +14,12 @@ and `may_lack_requests`, for which the restore also expires every earlier ID wit
 
 **The other half of the lead is no bug.** Unused older IDs are answered as expired after such a restore, because nothing tells them from those whose records were lost.
 
-**Limit.** The retry of a permanent ID whose record was destroyed executes again; `resolve` answers *expired* for it. An ID with a lifetime also executes again if its record was destroyed and its time is later than the salvage. The report lists the range as incomplete.
+**Open: the retry of a permanent ID whose record was destroyed executes again.** `resolve` answers *expired* for it. Two clusters, of which one has used the ID and the other a neighboring ID
+in the same chunk, leave the same sound chunks. The only answer that is safe for both is *expired* for every unknown permanent ID in the chunk's interval. Such an ID has no time,
+so that refusal would last forever and include new IDs: all of them if the last chunk is lost, since it has no upper bound. A second copy of the IDs in the snapshot would only move the case to
+two damaged chunks, and existing files lack it. An intact replica's directory avoids the case. The expected failure is `permanent_id_whose_record_was_in_a_damaged_chunk_is_not_applied_again`.
+
+**Limit.** An ID with a lifetime also executes again if its record was destroyed and its time is later than the salvage. The report lists the range as incomplete.
 
 **Tests.** In `request_ids/restores.rs`, `id_that_a_jump_has_expired_stays_expired_after_the_loss_of_a_snapshots_epoch` and `id_whose_record_was_in_a_damaged_chunk_is_expired_after_a_salvage`.
 Both get *applied* without the fix.

@@ -7,7 +7,7 @@ use crate::{
 };
 
 /// How far the time in a request ID may be ahead of the node's clock.
-const MAX_REQUEST_ID_LEAD_S: u64 = 3600;
+pub(crate) const MAX_REQUEST_ID_LEAD_S: u64 = 3600;
 
 /// How far a restore's expiry floor may be ahead of the node's clock. It is below the lifetime of generated IDs.
 const MAX_EXPIRY_FLOOR_LEAD_S: u64 = 20;

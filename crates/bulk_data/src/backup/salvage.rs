@@ -141,7 +141,9 @@ pub fn salvage_backup(
         )));
     }
     files.sort_by(|(_, left), (_, right)| left.keys.start.cmp(&right.keys.start));
-    let (entries, intervals): (_, Vec<_>) = files.into_iter().unzip();
+    let (mut entries, intervals): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+    // Missing keys have no entry of their own, and a restore adopts the IDs of all entries in every range.
+    missing_keys.iter().for_each(|keys| add_lost_requests(&mut entries[0], keys));
     let manifest = create_manifest(cluster_id, entries, &intervals);
     manifest.save(output_directory)?;
     Ok(SalvageReport { backup: manifest.get_summary(), intervals, missing_keys, damages })
@@ -160,29 +162,33 @@ fn create_manifest(
     Manifest { cluster_id, started_at_ms, finished_at_ms, ranges }
 }
 
+/// Records in `entry` that any request record of `keys` may be lost. An entry without expired IDs implies that already.
+fn add_lost_requests(entry: &mut RangeEntry, keys: &KeyInterval) {
+    if entry.expired_ids.is_some() {
+        entry.may_lack_requests = true;
+        // `resolve` must not cancel a permanent ID whose record was lost.
+        entry.removed_ids.insert_set(&RemovedIdSet::from_interval(keys.clone(), 0));
+    }
+}
+
 fn write_range_file(
     SalvagedRange { description, store }: &SalvagedRange,
     keys: &KeyInterval,
     directory: &Path,
     file_number: u64,
 ) -> Result<RangeEntry> {
-    let expired_ids = store.find_expired_ids(description.horizon_s);
-    let may_lack_requests = expired_ids.is_some() && description.horizon_s == 0;
-    let mut removed_ids = store.export_removed_ids(keys);
-    if may_lack_requests {
-        // `resolve` must not cancel a permanent ID whose record was lost.
-        removed_ids.insert_set(&RemovedIdSet::from_interval(keys.clone(), 0));
-    }
-    let entry = RangeEntry {
+    let mut entry = RangeEntry {
         file_number,
         range_id: description.range.0,
         epoch_number: description.epoch_number,
         max_version: store.get_version_floor(),
-        removed_ids,
-        expired_ids,
-        may_lack_requests,
+        removed_ids: store.export_removed_ids(keys),
+        expired_ids: store.find_expired_ids(description.horizon_s),
         ..RangeEntry::default()
     };
+    if description.horizon_s == 0 {
+        add_lost_requests(&mut entry, keys);
+    }
     let mut writer = RangeWriter::create(directory, entry)?;
     let mut items = store.iter_backup_items().filter(|item| keys.contains(&item.key)).peekable();
     while items.peek().is_some() {

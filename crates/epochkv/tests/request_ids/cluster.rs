@@ -126,3 +126,61 @@ impl TestCluster {
         self.run_successfully(&line)["request_count"].as_u64().unwrap()
     }
 }
+
+/// Returns the offset of the record of the ID `permanent-booking` in a snapshot's `content`.
+pub fn find_booking_record(content: &[u8]) -> usize {
+    let pattern = b"permanent-booking";
+    content.windows(pattern.len()).rposition(|window| window == pattern).unwrap()
+}
+
+/// The steps of a salvage of a cluster of one node with `max_log_bytes=262144`.
+impl TestCluster {
+    /// Moves all earlier writes from the log into the snapshot.
+    pub async fn truncate_log(&self) {
+        let admin = self.local.create_admin_client().unwrap();
+        let get_checkpoint_count = async || {
+            let status = admin.get_endpoints()[0].get_status().await.unwrap();
+            status.counters.get("checkpoint").copied().unwrap_or(0)
+        };
+        // These keys separate the store's fields and the counter from the request records.
+        for index in 0..4 {
+            self.run_successfully(&format!("put filler-{index} {}", "7".repeat(100_000)));
+        }
+        let expected_count = get_checkpoint_count().await + 3;
+        common::wait_until("the log is truncated", async || {
+            self.run_successfully(&format!("put filler-0 {}", "9".repeat(100_000)));
+            get_checkpoint_count().await >= expected_count
+        })
+        .await;
+    }
+
+    /// Stops the node, and inverts a bit of its largest snapshot at the offset that `find_offset` returns for the content.
+    pub async fn damage_snapshot(&self, find_offset: impl Fn(&[u8]) -> usize) {
+        self.local.kill_nodes(&self.nodes).await.unwrap();
+        let data = self.local.get_layout().get_data_directory(self.nodes[0]);
+        let paths = data.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let snapshots =
+            paths.filter(|path| path.extension().is_some_and(|text| text == "snapshot"));
+        let path = snapshots.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+        let mut content = std::fs::read(&path).unwrap();
+        let offset = find_offset(&content);
+        content[offset] ^= 1;
+        std::fs::write(path, content).unwrap();
+    }
+
+    /// Salvages the stopped node's directory, which must give status 1, and restores the result into a new cluster. It
+    /// checks that new IDs work there.
+    pub async fn restore_incomplete_salvage(&self) -> Self {
+        let layout = self.local.get_layout();
+        let (data, backup) =
+            (layout.get_data_directory(self.nodes[0]), layout.get_directory().join("salvaged"));
+        let (status, report) =
+            self.run_line(&format!("salvage {} -o {}", data.display(), backup.display()));
+        assert_eq!(status, 1, "{report}");
+        let target = Self::start(1, &[]).await;
+        target.run_successfully(&format!("restore {}", backup.display()));
+        target.run_successfully("add generated 1");
+        target.run_successfully(&format!("add own 1 --request-id {}", create_request_id(0, 600)));
+        target
+    }
+}

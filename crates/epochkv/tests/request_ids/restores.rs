@@ -6,7 +6,7 @@ use epochkv_client::get_unix_ms;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::cluster::{TestCluster, YEAR_S, create_request_id};
+use crate::cluster::{TestCluster, YEAR_S, create_request_id, find_booking_record};
 use crate::common::wait_until;
 
 /// Restores the backup at `path` into a new cluster, and checks that new IDs work there.
@@ -44,48 +44,16 @@ async fn id_that_a_settled_jump_has_expired_stays_expired_after_two_restores() {
 
 /// The offset of the content of a snapshot's first chunk, which holds the epoch; see `docs/storage.md`.
 const FIRST_CHUNK_OFFSET: usize = 64 + 12;
+/// An offset in a snapshot's header, without which no chunk is used.
+const FILE_HEADER_OFFSET: usize = 20;
 
-/// Moves all earlier writes of the only node of `source` from its log into its snapshot, and stops it. Then damages the
-/// chunk that contains `pattern`, or the first chunk for `None`, and restores a salvage of the directory.
-async fn restore_damaged_snapshot(source: &TestCluster, pattern: Option<&[u8]>) -> TestCluster {
-    let admin = source.local.create_admin_client().unwrap();
-    let get_checkpoint_count = async || {
-        let status = admin.get_endpoints()[0].get_status().await.unwrap();
-        status.counters.get("checkpoint").copied().unwrap_or(0)
-    };
-    // These keys separate the store's fields and the counter from the request records.
-    for index in 0..4 {
-        source.run_successfully(&format!("put filler-{index} {}", "7".repeat(100_000)));
-    }
-    let expected_count = get_checkpoint_count().await + 3;
-    wait_until("the log is truncated", async || {
-        source.run_successfully(&format!("put filler-0 {}", "9".repeat(100_000)));
-        get_checkpoint_count().await >= expected_count
-    })
-    .await;
-    source.local.kill_nodes(&source.nodes).await.unwrap();
-
-    let data = source.local.get_layout().get_data_directory(source.nodes[0]);
-    let find_offset = |content: &[u8], pattern: &[u8]| {
-        content.windows(pattern.len()).rposition(|window| window == pattern)
-    };
-    let paths = data.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let snapshots = paths.filter(|path| path.extension().is_some_and(|text| text == "snapshot"));
-    let path = snapshots.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
-    let mut content = std::fs::read(&path).unwrap();
-    let offset = match pattern {
-        Some(pattern) => find_offset(&content, pattern).unwrap(),
-        None => FIRST_CHUNK_OFFSET,
-    };
-    content[offset] ^= 1;
-    std::fs::write(path, content).unwrap();
-
-    let directory = TempDir::new().unwrap();
-    let backup = directory.path().join("salvaged");
-    let (status, report) =
-        source.run_line(&format!("salvage {} -o {}", data.display(), backup.display()));
-    assert_eq!(status, 1, "{report}");
-    restore_backup(&backup).await
+/// Damages the snapshot of `source` as [`TestCluster::damage_snapshot`] does, and restores a salvage of the directory.
+async fn restore_damaged_snapshot(
+    source: &TestCluster,
+    find_offset: impl Fn(&[u8]) -> usize,
+) -> TestCluster {
+    source.damage_snapshot(find_offset).await;
+    source.restore_incomplete_salvage().await
 }
 
 #[tokio::test]
@@ -97,7 +65,8 @@ async fn id_that_a_jump_has_expired_stays_expired_after_the_loss_of_a_snapshots_
     source.set_all_offsets(YEAR_S + 90_000);
     wait_until("the record is deleted", async || source.count_request_records() == 0).await;
 
-    let target = restore_damaged_snapshot(&source, None).await;
+    source.truncate_log().await;
+    let target = restore_damaged_snapshot(&source, |_| FIRST_CHUNK_OFFSET).await;
     target.set_all_offsets(YEAR_S);
     assert_eq!(target.run_line(&booking).1["status"], "id_expired");
     assert_eq!(target.run_successfully("get counter")["value"], "1");
@@ -110,11 +79,56 @@ async fn id_whose_record_was_in_a_damaged_chunk_is_expired_after_a_salvage() {
     source.run_successfully(&booking);
     source.run_successfully("add counter 1 --request-id permanent-booking");
 
-    let target = restore_damaged_snapshot(&source, Some(b"permanent-booking")).await;
+    source.truncate_log().await;
+    let target = restore_damaged_snapshot(&source, find_booking_record).await;
     assert_eq!(target.run_line(&booking).1["status"], "id_expired");
     let resolution = target.run_line("resolve counter permanent-booking").1;
     assert_eq!(resolution["status"], "id_expired", "{resolution}");
     assert_eq!(target.run_successfully("get counter")["value"], "2");
+}
+
+#[tokio::test]
+async fn logged_retry_is_not_applied_to_a_snapshot_that_has_lost_its_record() {
+    let source = TestCluster::start(1, &["max_log_bytes=262144"]).await;
+    let booking = format!("add counter 1 --request-id {}", create_request_id(-2, 86_400));
+    source.run_successfully(&booking);
+    source.run_successfully("add counter 1 --request-id permanent-booking");
+    source.truncate_log().await;
+    source.run_successfully(&booking);
+    source.run_successfully("resolve counter permanent-booking");
+
+    let target = restore_damaged_snapshot(&source, find_booking_record).await;
+    assert_eq!(target.run_successfully("get counter")["value"], "2");
+    let resolution = target.run_line("resolve counter permanent-booking").1;
+    assert_ne!(resolution["status"], "cancelled", "{resolution}");
+}
+
+#[tokio::test]
+async fn ids_of_missing_keys_are_expired_after_a_salvage() {
+    let source = TestCluster::start(1, &["max_log_bytes=262144"]).await;
+    source.run_successfully("range split m");
+    let booking = format!("add counter 1 --request-id {}", create_request_id(-2, 86_400));
+    source.run_successfully(&booking);
+    source.run_successfully("add counter 1 --request-id permanent-booking");
+    source.truncate_log().await;
+
+    let target = restore_damaged_snapshot(&source, |_| FILE_HEADER_OFFSET).await;
+    assert_eq!(target.run_line(&booking).1["status"], "id_expired");
+    assert_eq!(target.run_line("resolve counter permanent-booking").1["status"], "id_expired");
+}
+
+/// An expected failure: without its record, nothing tells a used permanent ID from a new one.
+#[tokio::test]
+#[should_panic(expected = "the retry is applied")]
+async fn permanent_id_whose_record_was_in_a_damaged_chunk_is_not_applied_again() {
+    let source = TestCluster::start(1, &["max_log_bytes=262144"]).await;
+    let booking = "add counter 1 --request-id permanent-booking";
+    source.run_successfully(booking);
+    source.truncate_log().await;
+
+    let target = restore_damaged_snapshot(&source, find_booking_record).await;
+    target.run_line(booking);
+    assert_eq!(target.run_successfully("get counter")["value"], "1", "the retry is applied");
 }
 
 #[tokio::test]

@@ -11,6 +11,8 @@ mod scenario;
 mod future_horizon;
 mod releases;
 #[cfg(target_arch = "x86_64")]
+mod remnants;
+#[cfg(target_arch = "x86_64")]
 mod removed_ids;
 mod restores;
 mod rolling;

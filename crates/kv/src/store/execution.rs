@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::Store;
 use super::id_removal::is_removable;
+use super::lost_records::ReplayAction;
 use super::request_table::RequestSlot;
 use super::retention::RemovalByAge;
 use crate::codec::{Reader, Scratch};
@@ -196,14 +197,15 @@ impl Store {
             Some(_) => self.requests.find_slot_in_any_case(command.id, command.key),
             None => self.requests.find_slot(command.id, command.key),
         };
-        let (id, time_s) = (slot.get_id(), time_s.unwrap_or(0));
+        let (id, origin_time_s, time_s) = (slot.get_id(), time_s, time_s.unwrap_or(0));
         let is_given_up = self.requests.retention.has_given_up(id, horizon_s);
         if is_given_up {
             self.requests.retention.record_rejection(time_s, horizon_s);
         }
         let is_expired = is_given_up || id.expiry_s < time_s;
-        let (state, fingerprint) = (self.keys.get_state(position), command.compute_fingerprint());
+        let fingerprint = command.compute_fingerprint();
         if let Some(record) = self.requests.get_record(&slot) {
+            let state = self.keys.get_state(position);
             return match is_expired {
                 true => describe_state(WriteStatus::IdExpired, state),
                 false => answer_duplicate(&record, change.map(|_| fingerprint), state),
@@ -211,6 +213,20 @@ impl Store {
         }
         let is_removed = self.requests.removal.must_expire(id, command.key, change.is_none())
             || self.fingerprints.contains_id(command.id, command.key);
+        let action = match self.has_lost_records() && !is_expired && !is_removed {
+            true => self.choose_replay_action(id, command.key, change, horizon_s, origin_time_s),
+            false => ReplayAction::Execute,
+        };
+        if action != ReplayAction::Execute {
+            if let (ReplayAction::ExecuteWithoutResult, Some(change)) = (action, change) {
+                self.execute_change(command.key, change, position, horizon_s, handle_change);
+            }
+            let state = self.keys.get_state(self.keys.get_map().find_position(command.key));
+            let result = describe_state(WriteStatus::IdExpired, state);
+            self.store_result(&slot, fingerprint, &result, horizon_s, time_s, false);
+            return result;
+        }
+        let state = self.keys.get_state(position);
         // An expired ID gets a record too: a slower attempt with a lower horizon or time must not execute.
         let result = match change {
             _ if is_expired || is_removed => describe_state(WriteStatus::IdExpired, state),

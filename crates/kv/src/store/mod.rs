@@ -6,6 +6,7 @@ mod expired_intervals;
 mod fingerprint_table;
 mod id_removal;
 mod key_table;
+mod lost_records;
 mod median;
 mod prefetch;
 mod request_table;
@@ -25,6 +26,7 @@ use fingerprint_table::{FingerprintTable, copy_block_command_key, get_block_fing
 pub use fingerprint_table::{IdFingerprint, compute_id_fingerprint};
 pub use id_removal::is_id_in_sets;
 use key_table::KeyTable;
+pub use lost_records::LostRecords;
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
 pub use request_table::PermanentRequestStats;
 use request_table::{RequestTable, split_request_key};
@@ -69,6 +71,8 @@ pub struct Store {
     keys: KeyTable,
     requests: RequestTable,
     fingerprints: FingerprintTable,
+    /// `None` unless the store comes from a damaged snapshot.
+    lost_records: Option<Box<LostRecords>>,
 }
 
 impl std::fmt::Debug for Store {
@@ -166,7 +170,12 @@ impl Store {
         let parts =
             self.keys.split_at_keys(split_keys).zip(self.requests.split_at_keys(split_keys));
         (parts.zip(self.fingerprints.split_at_keys(split_keys)))
-            .map(|((keys, requests), fingerprints)| Store { keys, requests, fingerprints })
+            .map(|((keys, requests), fingerprints)| Store {
+                keys,
+                requests,
+                fingerprints,
+                lost_records: self.lost_records.clone(),
+            })
             .collect()
     }
 

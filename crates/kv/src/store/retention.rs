@@ -19,7 +19,7 @@ use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, GENERATED_LIFETIME_S, NO_
 /// wrong at the genesis and are corrected within this time leave no interval in the future.
 const GENESIS_MARGIN_S: u32 = 55;
 /// How long cluster version 1 could take writes after a jump, before their stamps showed it.
-const STAMP_MARGIN_S: u32 = 15;
+pub(super) const STAMP_MARGIN_S: u32 = 15;
 
 /// A change of the expired intervals, with the Unix time `now_s` that the range's coordinator trusts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

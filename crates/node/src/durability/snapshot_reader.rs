@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochkv_consensus::{KeyInterval, RangeId};
-use epochkv_kv::{RestoredRecord, Store};
+use epochkv_kv::{LostRecords, RestoredRecord, Store};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
 
 use super::OpenError;
@@ -106,20 +106,19 @@ fn salvage_snapshot(
     defect: &mut Defect,
 ) -> Result<Option<SnapshotContent>, OpenError> {
     let (mut content, mut is_damaged, mut follows_gap) = (None, false, false);
-    let mut has_store_fields = false;
+    let mut lost_records = LostRecords::default();
     // The chunks hold the keys in order, and then the request records. `None` once those have started.
     let mut next_key = Some(Bytes::new());
     for chunk in chunks {
         let Ok(chunk) = chunk else {
             (is_damaged, follows_gap) = (true, true);
+            lost_records.add_lost_chunk();
             content.get_or_insert(SnapshotContent::Records(Store::new(0)));
             continue;
         };
         let chunk = postcard::from_bytes(&chunk)?;
         if let SnapshotChunk::Replica(SnapshotPart::State(state)) = &chunk {
-            let (keys, has_requests) = inspect_chunk(state)?;
-            has_store_fields |= Store::is_first_chunk(state);
-            defect.may_lack_requests |= follows_gap && has_requests;
+            let (keys, has_requests) = inspect_chunk(state, &mut lost_records)?;
             if let Some(start) =
                 next_key.clone().filter(|_| follows_gap && !Store::is_first_chunk(state))
             {
@@ -134,16 +133,23 @@ fn salvage_snapshot(
         }
         add_chunk(&mut content, chunk)?;
     }
-    defect.may_lack_requests |= follows_gap || !has_store_fields;
+    if let Some(SnapshotContent::Replica(snapshot)) = &mut content {
+        snapshot.get_store_mut().set_lost_records(lost_records);
+    }
     let lost_start = next_key.filter(|_| follows_gap);
     defect.missing_keys.extend(lost_start.map(|start| KeyInterval { start, end: None }));
     Ok(content)
 }
 
-/// Returns the first and the last key of a store's `chunk`, and whether it has request records or fingerprints.
-fn inspect_chunk(chunk: &[u8]) -> Result<(Option<(Bytes, Bytes)>, bool), SnapshotError> {
+/// Returns the first and the last key of a store's `chunk`, and whether it has request records or fingerprints. It also
+/// passes the chunk to `lost_records`.
+fn inspect_chunk(
+    chunk: &[u8],
+    lost_records: &mut LostRecords,
+) -> Result<(Option<(Bytes, Bytes)>, bool), SnapshotError> {
     let mut store = Store::new(0);
     store.load_chunk(chunk)?;
+    lost_records.add_sound_chunk(&store, Store::is_first_chunk(chunk));
     let has_requests =
         store.iter_backup_items().any(|item| !matches!(item.record, RestoredRecord::Key { .. }));
     Ok((super::salvage::find_key_bounds(&store), has_requests))

@@ -139,6 +139,10 @@ impl SnapshotBuilder {
         Ok(())
     }
 
+    pub fn get_store_mut(&mut self) -> &mut Store {
+        &mut self.store
+    }
+
     pub fn finish(self) -> Result<(EpochLog, DurableState), SnapshotError> {
         let contents = match self.is_configuration() {
             true => {

@@ -12,11 +12,16 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::closing::count_instances;
+use crate::ClusterVersion;
 use crate::durability::OpenError;
 use crate::encoding::encode_value;
 use crate::job::{RemnantExtent, ReplacedReplica};
 use crate::range::{Range, SnapshotError};
 use crate::state_machine::StateMachine;
+
+/// The version in the header of a salvaged file whose description shows a loss of request records. Earlier releases
+/// write 0, and ignore the field.
+const FILE_VERSION: ClusterVersion = ClusterVersion::V4;
 
 /// What is wrong with a replica's state.
 #[derive(Clone, Debug)]
@@ -24,13 +29,11 @@ pub(crate) struct Defect {
     pub reason: String,
     /// The keys whose state is unknown, although later commands may have written them.
     pub missing_keys: Vec<KeyInterval>,
-    /// The state may include commands without their request records, or lack the traces of deleted records.
-    pub may_lack_requests: bool,
 }
 
 impl Defect {
     pub fn new(reason: impl ToString) -> Self {
-        Self { reason: reason.to_string(), missing_keys: Vec::new(), may_lack_requests: false }
+        Self { reason: reason.to_string(), missing_keys: Vec::new() }
     }
 }
 
@@ -97,15 +100,17 @@ impl SalvagedRange {
         let mut state = state.find_store().map(|_| state.clone())?;
         let range = log.get_epoch().range;
         log.execute_closing(closing, |instance| state.apply(range, instance, &mut None));
+        let store = state.find_store()?.clone();
         let description = SalvageDescription {
             range,
             epoch_number: log.get_epoch().number,
-            command_count: count_instances(closing.end),
-            horizon_s: state.horizon_s,
+            command_count: count_instances(closing.end)
+                .saturating_sub(store.get_skipped_write_count()),
+            horizon_s: if store.has_lost_records() { 0 } else { state.horizon_s },
             intervals: vec![log.get_epoch().interval.clone()],
             defect,
         };
-        Some(Self { description, store: state.find_store()?.clone() })
+        Some(Self { description, store })
     }
 
     /// Returns the remnant of a key range after all of its logged commands.
@@ -117,9 +122,6 @@ impl SalvagedRange {
         let reason = defect.map(|defect| defect.reason.clone());
         let mut remnant = Self::from_closing(&range.data.durable.state, log, &closing, reason)?;
         remnant.description.intervals = subtract_missing_keys(&range.data.interval, defect);
-        if defect.is_some_and(|defect| defect.may_lack_requests) {
-            remnant.description.horizon_s = 0;
-        }
         Some(remnant)
     }
 
@@ -171,7 +173,8 @@ impl SalvagedRange {
             true => iter_chunks().fold(0, |hash, chunk| xxh3_64_with_seed(&chunk, hash)),
             false => description.range.0,
         };
-        files.write(SnapshotHeader::default(), [(id, iter_chunks())])
+        let header = SnapshotHeader { cluster_version: FILE_VERSION.0, ..Default::default() };
+        files.write(header, [(id, iter_chunks())])
     }
 
     /// Returns what the salvaged files of `data` hold. A file that cannot be read now may hold anything, and so may a
@@ -201,16 +204,35 @@ impl SalvagedRange {
         salvaged_ids.into_iter().map(read_extent).chain(unread).collect()
     }
 
+    /// Returns the remnant of the file `id`, and whether an earlier release has written it.
     pub(super) fn read_file<F: FileSystem>(
         files: &Snapshots<F>,
         id: u64,
-    ) -> Result<Self, OpenError> {
-        let (_, mut chunks) = files.read(id)?;
+    ) -> Result<(Self, bool), OpenError> {
+        let (header, mut chunks) = files.read(id)?;
         let description = postcard::from_bytes(&chunks.next().ok_or(SnapshotError::Incomplete)??)?;
         let mut store = Store::new(0);
         for chunk in chunks {
             store.load_chunk(&chunk?).map_err(SnapshotError::from)?;
         }
-        Ok(Self { description, store })
+        Ok((Self { description, store }, header.cluster_version < FILE_VERSION.0))
+    }
+
+    /// Adds this remnant of an earlier release to `remnants`. That release has neither recorded a loss of request
+    /// records nor skipped their duplicates, so each remnant that has replayed the same commands takes precedence.
+    pub(super) fn insert_as_fallback(mut self, remnants: &mut Vec<Self>) {
+        let own = &mut self.description;
+        let replayed_count = own.command_count;
+        for Self { description, store } in &*remnants {
+            if description.epoch_number == own.epoch_number
+                && description.range == own.range
+                && description.command_count + store.get_skipped_write_count() >= replayed_count
+            {
+                own.command_count = own.command_count.min(description.command_count);
+            }
+        }
+        own.horizon_s = 0;
+        // Of equally late states the last one is selected.
+        remnants.insert(0, self);
     }
 }

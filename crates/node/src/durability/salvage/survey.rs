@@ -66,8 +66,9 @@ pub(super) fn read_directory<F: FileSystem>(
     let files = Snapshots::for_salvaged(view);
     for id in files.list()? {
         match SalvagedRange::read_file(&files, id) {
-            Ok(range) if foreign_ids.contains(&range.description.range.0) => {}
-            Ok(range) => content.replayed.remnants.push(range),
+            Ok((range, _)) if foreign_ids.contains(&range.description.range.0) => {}
+            Ok((range, true)) => range.insert_as_fallback(&mut content.replayed.remnants),
+            Ok((range, false)) => content.replayed.remnants.push(range),
             Err(OpenError::Storage(error)) if error.is_damage() => {
                 content.damages.push(error.to_string())
             }

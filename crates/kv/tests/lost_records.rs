@@ -1,0 +1,121 @@
+//! The replay of commands on the sound chunks of a damaged export.
+
+#[expect(dead_code, reason = "the other test targets use the remaining functions")]
+mod timed_commands;
+
+use epochkv_kv::{Condition, LostRecords, Operation, Store, WriteStatus};
+use timed_commands::*;
+
+const ID_COUNT: u32 = 20_000;
+
+fn create_put(value: impl Into<bytes::Bytes>, condition: Condition) -> Operation {
+    Operation::Put { value: value.into(), condition, returns_previous: false }
+}
+
+fn execute_at(
+    store: &mut Store,
+    key: &str,
+    id: &str,
+    operation: Operation,
+    time_s: u32,
+) -> WriteStatus {
+    execute_command(store, key, id, operation, NOW_S, Some(time_s)).status
+}
+
+/// Returns a store whose first chunk has only keys, in which each of `ids` has incremented the key of the same name.
+fn create_store(ids: &[String]) -> Store {
+    let mut store = Store::create_first(NOW_S);
+    let filler = create_put(vec![7; 200_000], Condition::Always);
+    execute_at(&mut store, "~", &create_id(NOW_S, 60), filler, NOW_S);
+    for id in ids {
+        assert_eq!(execute_at(&mut store, id, id, INCREMENT, NOW_S), WriteStatus::Applied);
+    }
+    store
+}
+
+/// Loads the chunks of `store`, without the one that `reverse_index` chunks follow.
+fn drop_chunk(store: &Store, reverse_index: usize) -> Store {
+    let (mut remnant, mut lost) = (Store::new(0), LostRecords::default());
+    let chunks = Vec::from_iter(store.clone().into_chunks(None));
+    for (index, chunk) in chunks.iter().enumerate() {
+        if chunks.len() - 1 - index == reverse_index {
+            lost.add_lost_chunk();
+            continue;
+        }
+        let mut content = Store::new(0);
+        content.load_chunk(chunk).unwrap();
+        lost.add_sound_chunk(&content, Store::is_first_chunk(chunk));
+        remnant.load_chunk(chunk).unwrap();
+    }
+    remnant.set_lost_records(lost);
+    remnant
+}
+
+#[test]
+fn duplicates_are_skipped_and_ids_outside_the_lost_chunk_execute() {
+    let ids = Vec::from_iter((0..ID_COUNT).map(|index| format!("id-{index:05}")));
+    let mut remnant = drop_chunk(&create_store(&ids), 1).split_at_keys(&["!".into()]).remove(1);
+    for id in &ids {
+        execute_at(&mut remnant, id, id, INCREMENT, NOW_S + 1);
+        assert_eq!(remnant.get(id.as_bytes()).value.unwrap(), "1", "{id}");
+    }
+    assert!((1..u64::from(ID_COUNT) / 2).contains(&remnant.get_skipped_write_count()));
+    for id in ["id", "id-99999", &create_id(NOW_S, 600)] {
+        assert_eq!(execute_at(&mut remnant, "new", id, INCREMENT, NOW_S + 1), WriteStatus::Applied);
+    }
+}
+
+#[test]
+fn loss_of_keys_alone_skips_nothing() {
+    let mut store = create_store(&[]);
+    for key in ["a", "b"] {
+        let filler = create_put(vec![7; 200_000], Condition::Always);
+        execute_at(&mut store, key, "permanent", filler, NOW_S);
+    }
+    let chunk_count = store.clone().into_chunks(None).count();
+    assert!(!drop_chunk(&store, chunk_count - 2).has_lost_records());
+}
+
+#[test]
+fn id_executes_in_a_lost_chunk_only_if_it_is_later_than_the_snapshot() {
+    let ids = [create_id(NOW_S, 86_400), create_id(NOW_S + 600, 86_400), "permanent".into()];
+    let mut remnant = drop_chunk(&create_store(&ids), 0);
+    assert_eq!(
+        execute_at(&mut remnant, &ids[0], &ids[0], INCREMENT, NOW_S),
+        WriteStatus::IdExpired
+    );
+    let time_s = NOW_S + 900;
+    assert_eq!(
+        execute_at(&mut remnant, &ids[1], &ids[1], INCREMENT, time_s),
+        WriteStatus::IdExpired
+    );
+    let status = execute_at(&mut remnant, &ids[2], &ids[2], Operation::Resolve, time_s);
+    assert_eq!(status, WriteStatus::IdExpired);
+    let new_id = create_id(time_s, 60);
+    assert_eq!(execute_at(&mut remnant, "new", &new_id, INCREMENT, time_s), WriteStatus::Applied);
+}
+
+#[test]
+fn only_unconditional_writes_follow_a_skipped_write() {
+    let mut remnant = drop_chunk(&create_store(&[]), 0);
+    execute_at(&mut remnant, "lock", "permanent", create_put("first", Condition::Absent), NOW_S);
+    for (time_s, condition, expected) in [
+        (NOW_S + 10, Condition::Absent, None),
+        (NOW_S + 11, Condition::Always, Some("later".into())),
+    ] {
+        let (id, put) = (create_id(time_s, 60), create_put("later", condition));
+        assert_eq!(execute_at(&mut remnant, "lock", &id, put, time_s), WriteStatus::IdExpired);
+        assert_eq!(remnant.get(b"lock").value, expected);
+    }
+}
+
+/// An expected failure: this retry equals the first attempt of a new ID from a right clock.
+#[test]
+#[should_panic(expected = "the retry is applied")]
+fn id_of_a_fast_clock_is_skipped_if_its_first_retry_arrives_at_its_embedded_time() {
+    let ids = [create_id(NOW_S, 86_400), create_id(NOW_S + 600, 86_400)];
+    let mut remnant = drop_chunk(&create_store(&ids), 0);
+    execute_at(&mut remnant, &ids[0], &ids[0], INCREMENT, NOW_S);
+    let status = execute_at(&mut remnant, &ids[1], &ids[1], INCREMENT, NOW_S + 600);
+    assert_eq!(status, WriteStatus::IdExpired, "the retry is applied");
+}

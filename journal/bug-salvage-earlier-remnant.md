@@ -1,0 +1,15 @@
+# A remnant of an earlier release hid the loss of request records
+
+Found by an independent test of the [earlier fix](bug-salvage-lost-request-records.md), by a model.
+
+**Symptom.** Release 0.2.0 had started on a snapshot with a damaged chunk of request records. After a salvage and a restore, a retry applied again, and `resolve` cancelled an applied ID.
+
+**Cause.** Only horizon 0 shows the loss, and that release writes the real horizon. Its `.salvaged` file took precedence over the equally late state from the snapshot that it had set aside.
+
+**Fix.** A new `.salvaged` file has version 4 in its header, which earlier releases ignore. Any other counts as lacking request records, and yields to a replay of the same commands by this release.
+
+**Limit.** If the log has been truncated since, that file is the latest state, with any [retry that its writer has applied again](bug-salvage-replays-retry.md).
+
+**Test.** `remnant_of_the_previous_release_does_not_hide_lost_request_records` of the upgrade suite fails without the fix.
+
+**Cost.** The restore of such a remnant expires unused earlier IDs, and needs cluster version 4.
