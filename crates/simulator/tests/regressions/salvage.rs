@@ -78,6 +78,38 @@ fn salvage_detects_an_older_copy_by_the_later_epoch_of_a_lost_replica() {
     }
 }
 
+/// Node 3 has truncated the split from its log. It loses the snapshot of the written part, also that of the other, or
+/// also the parent's marker.
+#[test]
+fn salvage_detects_an_older_copy_from_before_a_split() {
+    for names in [
+        &["2.snapshot"][..],
+        &["2.snapshot", "3.snapshot"],
+        &["1.snapshot", "2.snapshot", "3.snapshot"],
+    ] {
+        let mut script = vec![
+            inject_fault(5_000, &[4, 5], NodeFault::Kill, 9_000),
+            create_script(5_000, Action::Backup(NodeId(2))),
+            send_command(5_100, 1, create_split("key-01")),
+            send_write_to_key(12_000, 1, "key-00"),
+            inject_fault(12_200, &[2], NodeFault::Rollback, 500),
+            inject_fault(12_200, &[3], NodeFault::Kill, 500),
+        ];
+        for time_ms in [7_000, 8_000, 9_000, 10_000] {
+            script.extend(["filler", "other-filler"].map(|key| send_put(time_ms, 1, key, 200_000)));
+        }
+        let remove_file =
+            |&name| create_script(12_200, Action::DamageFile(NodeId(3), FileChange::Remove(name)));
+        script.extend(names.iter().map(remove_file));
+        script.push(salvage_nodes(12_200, &[2, 3, 4, 5]));
+        let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+        scenario.settings.max_log_bytes = 100_000;
+        let counters = assert_passes(scenario);
+        assert_eq!(counters.get_count("sim_file_changed"), names.len() as u64);
+        assert_ne!(counters.get_count("sim_salvage_incomplete"), 0, "{names:?}");
+    }
+}
+
 fn send_write_to_key(time_ms: u64, node: u32, key: &str) -> Script {
     let operation =
         epochkv_kv::Operation::Add { delta: 1, min: None, max: None, if_present: false };

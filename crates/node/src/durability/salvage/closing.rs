@@ -49,8 +49,10 @@ pub(super) fn close_epoch(replicas: &EpochReplicas, surveys: &[DirectorySurvey])
                 .err()
         });
         let epoch = log.get_epoch();
-        let is_outdated =
-            surveys.iter().any(|survey| survey.commits.is_beyond_closing(epoch, &closing));
+        let is_outdated = surveys.iter().any(|survey| {
+            survey.commits.is_beyond_closing(epoch, &closing)
+                || survey.has_epoch_beyond(epoch, &closing)
+        });
         let defect = defect.or_else(|| {
             is_outdated.then(|| format!(
                 "the intact directories lack a commit or a closing of range {} that another one has logged, so one of them is an older copy",

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochLog, EpochNumber, NodeId, RangeId};
+use epochkv_consensus::{
+    BootId, Closing, DiskTrust, Epoch, EpochLog, EpochNumber, KeyInterval, NodeId, RangeId,
+};
 use epochkv_control::{ClusterVersion, IntervalMap, NodeInfo};
 use epochkv_storage::{FileSystem, Snapshots, StorageError};
 
@@ -158,10 +160,33 @@ pub struct DirectorySurvey {
     has_damaged_log: bool,
     /// The number and the trust level of the latest replica of each key.
     latest_epochs: IntervalMap<(EpochNumber, DiskTrust)>,
+    /// The highest epoch number that a replica, a remnant, a split or the configuration shows for each key.
+    known_epochs: IntervalMap<EpochNumber>,
     /// The last epoch of each replica that the node has removed.
     removed_ranges: BTreeMap<RangeId, EpochNumber>,
     /// The ranges whose replica has been discarded for damage.
     lost_ranges: BTreeSet<RangeId>,
+}
+
+fn collect_known_epochs(Replayed { node, remnants, .. }: &Replayed) -> IntervalMap<EpochNumber> {
+    let mut epochs = IntervalMap::default();
+    let mut insert_epoch =
+        |keys: &KeyInterval, number: EpochNumber| epochs.insert(keys, number.0, number);
+    for range in node.ranges.iter() {
+        match range.data.durable.state.find_configuration() {
+            Some(state) => (state.get_directory().iter_routes())
+                .for_each(|route| insert_epoch(&route.interval, route.number)),
+            None => insert_epoch(&range.data.interval, range.data.epoch_number),
+        }
+    }
+    for SalvagedRange { description, .. } in remnants {
+        description.intervals.iter().for_each(|keys| insert_epoch(keys, description.epoch_number));
+    }
+    let splits = node.ranges.removed.values().flat_map(|removed| &removed.split);
+    for part in splits.flat_map(|closing| &closing.successors) {
+        insert_epoch(&part.interval, part.number);
+    }
+    epochs
 }
 
 impl DirectorySurvey {
@@ -171,6 +196,7 @@ impl DirectorySurvey {
     }
 
     pub(super) fn from_content(content: DirectoryContent) -> Self {
+        let known_epochs = collect_known_epochs(&content.replayed);
         let DirectoryContent {
             replayed,
             damages,
@@ -199,6 +225,7 @@ impl DirectorySurvey {
             may_lack_synced_frame,
             has_damaged_log: log_damage.is_some(),
             latest_epochs,
+            known_epochs,
             removed_ranges: removed.map(|(&id, removed)| (id, removed.epoch_number)).collect(),
             lost_ranges: lost.into_keys().chain(node.ranges.iter_lost_ranges()).collect(),
         }
@@ -211,6 +238,22 @@ impl DirectorySurvey {
 
     pub(super) fn find_node(&self) -> Option<NodeId> {
         Some(self.metadata.as_ref()?.node)
+    }
+
+    /// Returns whether the directory shows an epoch beyond `closing`, which a salvage has selected for `epoch`. A majority
+    /// accepts a closing before its successors exist, and opens those before they end.
+    pub(super) fn has_epoch_beyond(&self, epoch: &Epoch, closing: &Closing) -> bool {
+        let has_ended = |epoch: &Epoch| {
+            let is_member = self.find_node().is_some_and(|node| epoch.find_member(node).is_some());
+            // A copy on another node can be removed while its epoch runs.
+            let has_removal = (self.removed_ranges.get(&epoch.range)).is_some_and(|&number| {
+                number > epoch.number || (is_member && number == epoch.number)
+            });
+            let mut known = self.known_epochs.iter_overlapping(&epoch.interval);
+            has_removal || known.any(|(_, &number)| number > epoch.number)
+        };
+        closing.successors.iter().any(has_ended)
+            || (closing.successors.is_empty() && has_ended(epoch))
     }
 
     /// Returns whether a last frame that is invalid or cut off, or that a start has dropped, may have held a record of `epoch`.
