@@ -8,7 +8,8 @@ Found by an independent test of the [earlier fix](bug-salvage-lost-request-recor
 
 **Fix.** A new `.salvaged` file has version 4 in its header, which earlier releases ignore. Any other counts as lacking request records, and yields to a replay of the same commands by this release.
 
-**Limit.** If the log has been truncated since, that file is the latest state, with any [retry that its writer has applied again](bug-salvage-replays-retry.md).
+**Open.** Once that release has taken a checkpoint, which it often does at once, its file is the only copy of the writes after the snapshot. It includes any [logged retry that its writer has applied again](bug-salvage-replays-retry.md),
+whose record looks like that of a first attempt. Preferring the snapshot would drop all of those writes. The expected failure is `remnant_of_the_previous_release_has_no_retry_after_a_checkpoint`.
 
 **Test.** `remnant_of_the_previous_release_does_not_hide_lost_request_records` of the upgrade suite fails without the fix.
 

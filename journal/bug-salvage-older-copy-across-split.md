@@ -12,5 +12,6 @@ a remnant, a split or the configuration's routes, or the marker of a removed rep
 **Limit.** A logged commit does not name its range's keys. Without any such evidence, this is the [open case](bug-salvage-older-copy.md).
 
 **Tests.** The script `salvage_detects_an_older_copy_from_before_a_split` fails without the fix. The mutant is `salvage-ignores-the-parts-of-a-truncated-split`.
+The new evidence hid the mutant `salvage-ignores-the-closing-of-a-lost-replica` from the existing scripts, so it has the new script `salvage_detects_an_older_copy_by_the_closing_of_a_lost_replica`.
 
 **Cost.** A salvage keeps one more map of key intervals per directory.

@@ -78,6 +78,30 @@ fn salvage_detects_an_older_copy_by_the_later_epoch_of_a_lost_replica() {
     }
 }
 
+/// Node 3 stops between its vote for the first write after a switch and the commit, and loses its snapshot.
+#[test]
+fn salvage_detects_an_older_copy_by_the_closing_of_a_lost_replica() {
+    let mut incomplete_counts = Vec::new();
+    for stop_ms in (5_500..5_640).step_by(10) {
+        let script = [
+            send_put(START_MS, 1, "filler", 200_000),
+            send_put(3_000, 1, "filler", 200_000),
+            inject_fault(5_000, &[4, 5], NodeFault::Kill, 5_000),
+            create_script(5_000, Action::Backup(NodeId(2))),
+            send_command(5_000, 1, ConfigCommand::Verify),
+            send_write_to_key(5_500, 1, "key-00"),
+            inject_fault(stop_ms, &[3], NodeFault::Kill, 1_000),
+            inject_fault(5_800, &[2], NodeFault::Rollback, 500),
+            create_script(5_800, Action::DamageFile(NodeId(3), FileChange::Remove("1.snapshot"))),
+            salvage_nodes(5_800, &[2, 3, 4, 5]),
+        ];
+        let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+        scenario.settings.max_log_bytes = 100_000;
+        incomplete_counts.push(assert_passes(scenario).get_count("sim_salvage_incomplete"));
+    }
+    assert!(!incomplete_counts.contains(&0), "{incomplete_counts:?}");
+}
+
 /// Node 3 has truncated the split from its log. It loses the snapshot of the written part, also that of the other, or
 /// also the parent's marker.
 #[test]

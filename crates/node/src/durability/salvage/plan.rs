@@ -32,10 +32,12 @@ pub struct SalvagePlan {
     missing_keys: Vec<KeyInterval>,
 }
 
+const COMMAND_COUNT_BITS: u32 = 36;
+const MAX_COMMAND_COUNT: u64 = (1 << COMMAND_COUNT_BITS) - 1;
+
 /// Returns a number above 0 that is higher for a later state of a key.
 fn compute_rank(epoch_number: EpochNumber, command_count: u64) -> u64 {
-    const COMMAND_COUNT_BITS: u32 = 36;
-    (epoch_number.0 + 1) << COMMAND_COUNT_BITS | command_count.min((1 << COMMAND_COUNT_BITS) - 1)
+    (epoch_number.0 + 1) << COMMAND_COUNT_BITS | command_count.min(MAX_COMMAND_COUNT)
 }
 
 impl SalvagePlan {
@@ -61,12 +63,14 @@ impl SalvagePlan {
         }
         for ((_, number), replicas) in epochs {
             let closed = close_epoch(&replicas, surveys);
-            let command_count = match closed.defect {
-                None => u64::MAX,
-                Some(_) => count_instances(closed.closing.end),
+            let rank = match (&closed.defect, closed.closing.successors.first()) {
+                (Some(_), _) => compute_rank(number, count_instances(closed.closing.end)),
+                (None, None) => compute_rank(number, MAX_COMMAND_COUNT),
+                // The successors have committed nothing, so only a complete state of them is better.
+                (None, Some(successor)) => compute_rank(successor.number, MAX_COMMAND_COUNT - 1),
             };
             let keys = &closed.log.get_epoch().interval;
-            selected.insert(keys, compute_rank(number, command_count), Some(sources.len()));
+            selected.insert(keys, rank, Some(sources.len()));
             sources.push((Source::Epoch(Box::new(closed)), Vec::new()));
         }
         let mut missing_keys = Vec::new();

@@ -100,12 +100,13 @@ impl SalvagedRange {
         let mut state = state.find_store().map(|_| state.clone())?;
         let range = log.get_epoch().range;
         log.execute_closing(closing, |instance| state.apply(range, instance, &mut None));
-        let store = state.find_store()?.clone();
+        let (store, command_count) = (state.find_store()?.clone(), count_instances(closing.end));
+        // Only an epoch without commands has the count 0.
+        let skipped_count = store.get_skipped_write_count().min(command_count.saturating_sub(1));
         let description = SalvageDescription {
             range,
             epoch_number: log.get_epoch().number,
-            command_count: count_instances(closing.end)
-                .saturating_sub(store.get_skipped_write_count()),
+            command_count: command_count - skipped_count,
             horizon_s: if store.has_lost_records() { 0 } else { state.horizon_s },
             intervals: vec![log.get_epoch().interval.clone()],
             defect,
@@ -218,20 +219,20 @@ impl SalvagedRange {
         Ok((Self { description, store }, header.cluster_version < FILE_VERSION.0))
     }
 
+    /// Returns whether this remnant has executed or skipped all commands of `other`.
+    pub(super) fn has_replayed(&self, other: &SalvageDescription) -> bool {
+        let own = &self.description;
+        (own.range, own.epoch_number) == (other.range, other.epoch_number)
+            && own.command_count + self.store.get_skipped_write_count() >= other.command_count
+    }
+
     /// Adds this remnant of an earlier release to `remnants`. That release has neither recorded a loss of request
     /// records nor skipped their duplicates, so each remnant that has replayed the same commands takes precedence.
     pub(super) fn insert_as_fallback(mut self, remnants: &mut Vec<Self>) {
-        let own = &mut self.description;
-        let replayed_count = own.command_count;
-        for Self { description, store } in &*remnants {
-            if description.epoch_number == own.epoch_number
-                && description.range == own.range
-                && description.command_count + store.get_skipped_write_count() >= replayed_count
-            {
-                own.command_count = own.command_count.min(description.command_count);
-            }
-        }
-        own.horizon_s = 0;
+        let replays = remnants.iter().filter(|other| other.has_replayed(&self.description));
+        let counts = replays.map(|other| other.description.command_count);
+        self.description.command_count = counts.fold(self.description.command_count, u64::min);
+        self.description.horizon_s = 0;
         // Of equally late states the last one is selected.
         remnants.insert(0, self);
     }

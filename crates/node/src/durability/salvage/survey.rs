@@ -65,19 +65,39 @@ pub(super) fn read_directory<F: FileSystem>(
     };
     // A start that has set aside another cluster's snapshot may have saved the records of that file.
     let foreign_ids = content.add_earlier_states(&view)?;
-    let files = Snapshots::for_salvaged(view);
+    let (files, mut saved) = (Snapshots::for_salvaged(view), Vec::new());
     for id in files.list()? {
         match SalvagedRange::read_file(&files, id) {
             Ok((range, _)) if foreign_ids.contains(&range.description.range.0) => {}
-            Ok((range, true)) => range.insert_as_fallback(&mut content.replayed.remnants),
-            Ok((range, false)) => content.replayed.remnants.push(range),
+            Ok(file) => saved.push(file),
             Err(OpenError::Storage(error)) if error.is_damage() => {
                 content.damages.push(error.to_string())
             }
             Err(error) => return Err(error),
         }
     }
+    content.add_saved_remnants(saved);
     Ok(content)
+}
+
+impl DirectoryContent {
+    /// Adds the remnants of the salvaged files, each with whether an earlier release has written it.
+    fn add_saved_remnants(&mut self, saved: Vec<(SalvagedRange, bool)>) {
+        let Replayed { remnants, commits, .. } = &mut self.replayed;
+        for (SalvagedRange { description, .. }, _) in &saved {
+            if description.command_count > 0
+                && !remnants.iter().any(|other| other.has_replayed(description))
+            {
+                commits.add_possible_commit(description.range, description.epoch_number);
+            }
+        }
+        for (range, is_of_earlier_release) in saved {
+            match is_of_earlier_release {
+                true => range.insert_as_fallback(remnants),
+                false => remnants.push(range),
+            }
+        }
+    }
 }
 
 /// Rejects each snapshot of `view` that does not belong to `cluster_id`, and returns those with the reason. An unknown
@@ -204,13 +224,14 @@ impl DirectorySurvey {
             has_uncertain_end,
             may_lack_synced_frame,
         } = content;
-        let Replayed { node, lost, remnants, commits, log_damage, .. } = replayed;
+        let Replayed { node, lost, remnants, mut commits, log_damage, .. } = replayed;
         let (mut replicas, mut latest_epochs) = (Vec::new(), IntervalMap::default());
         for range in node.ranges.iter().filter(|range| range.data.id != RangeId::CONFIGURATION) {
             let number = range.data.epoch_number;
             let trust =
                 if log_damage.is_some() { DiskTrust::Unusable } else { range.replica.get_trust() };
             latest_epochs.insert(&range.data.interval, number.0, (number, trust));
+            commits.add_log(range.replica.get_log());
             replicas.push(SurveyedReplica { log: range.replica.get_log().clone(), trust });
         }
         let removed = node.ranges.removed.iter();
@@ -298,7 +319,51 @@ mod tests {
 
     use super::*;
     use crate::durability::salvage::closing::close_epoch;
+    use crate::durability::salvage::plan::SalvagePlan;
     use crate::durability::trust::tests::create_metadata;
+
+    /// Nodes 1 and 2 have accepted a switch. Only node 3 has opened the next epoch, and its snapshot is damaged.
+    #[test]
+    fn intact_majority_outranks_a_remnant_of_an_epoch_without_commits() {
+        let members = [1, 2, 3].map(|node| Member { node: NodeId(node), boot: Some(BootId(1)) });
+        let epoch = Epoch::create_initial(
+            RangeId(1),
+            members.into(),
+            ProtocolKind::MultiPaxos { leader: 0 },
+        );
+        let mut log = EpochLog::new(epoch.clone(), 0);
+        let successors = vec![Epoch { number: EpochNumber(2), ..epoch.clone() }];
+        let closing = Closing { successors, ..Closing::from_all_instances(&log, &[]) };
+        log.apply(Record::Accept(Ballot { round: 1, member: 0, boot: BootId(1) }, closing.into()));
+        for may_have_commit in [false, true] {
+            let mut surveys = [1, 2, 3].map(|node| DirectorySurvey {
+                metadata: Some(Metadata {
+                    node: NodeId(node),
+                    boots: vec![(BootId(1), DiskTrust::Trusted)],
+                    ..create_metadata()
+                }),
+                ..DirectorySurvey::default()
+            });
+            for survey in &mut surveys[..2] {
+                survey
+                    .replicas
+                    .push(SurveyedReplica { log: log.clone(), trust: DiskTrust::Trusted });
+            }
+            surveys[2].lost_ranges.insert(epoch.range);
+            surveys[2].remnants.push(SalvageDescription {
+                range: epoch.range,
+                epoch_number: EpochNumber(2),
+                command_count: 1,
+                horizon_s: 0,
+                intervals: vec![epoch.interval.clone()],
+                defect: Some("damage".into()),
+            });
+            if may_have_commit {
+                surveys[2].commits.add_possible_commit(epoch.range, EpochNumber(2));
+            }
+            assert_eq!(SalvagePlan::new(&surveys).has_source_in(2), may_have_commit);
+        }
+    }
 
     /// Nodes 1 and 2 have accepted a move to nodes 4, 5 and 3. The lost end of node 4 may have opened that epoch.
     #[test]
