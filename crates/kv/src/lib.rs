@@ -27,8 +27,8 @@ pub use removal::{
     IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,
 };
 pub use request_id::{
-    GENERATED_LIFETIME_S, format_request_id, format_request_id_with_lifetime, get_request_expiry_s,
-    is_permanent_id, normalize_request_id,
+    GENERATED_LIFETIME_S, find_embedded_time, format_request_id, format_request_id_with_lifetime,
+    get_request_expiry_s, is_permanent_id, normalize_request_id,
 };
 pub use store::{
     ACCESS_GROUP_SIZE, Access, ExpiryChange, IdFingerprint, KeyChange, LostRecords,

@@ -56,7 +56,7 @@ pub fn get_request_expiry_s(request_id: &[u8]) -> Option<u32> {
 
 /// Returns the embedded Unix millisecond of an ID that has the form of one that expires, and whether its lifetime ends
 /// too late for the binary form, which would make it permanent.
-pub(crate) fn find_embedded_time(request_id: &[u8]) -> Option<(u64, bool)> {
+pub fn find_embedded_time(request_id: &[u8]) -> Option<(u64, bool)> {
     if let Some(id) = TimedId::parse_in_any_case(request_id) {
         return Some((id.unix_ms, id.get_expiry_s().is_none()));
     }

@@ -3,7 +3,10 @@
 //! A minority of wrong clocks has no effect. A jump of a majority is followed at once if it goes back, and if it goes
 //! forward only after the clocks have run steadily for the settling time.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+
+use epochkv_consensus::{BootId, NodeId};
 
 use crate::Time;
 use crate::expired_times::ExpiredTimes;
@@ -30,6 +33,14 @@ pub(crate) enum AbandonedTimes {
     AfterForwardJump(Range<u32>),
     /// No earlier time contradicts them, so they may be right, and the backward step that ended them wrong.
     BeforeBackwardStep(Range<u32>),
+}
+
+/// The trusted time as an offset from a peer's monotonic clock, which keeps running while the own one is stopped.
+#[derive(Debug)]
+struct PeerReference {
+    boot: BootId,
+    /// The peer's wall clock minus its monotonic clock, when its reading was last near the trusted time.
+    offset_ms: i64,
 }
 
 /// Every offset is a Unix time minus the monotonic time.
@@ -62,6 +73,9 @@ pub(crate) struct WallClock {
     /// Whether the clocks of a majority have shown the same time, or a settled one lies between them.
     has_reference: bool,
     is_settled: bool,
+    peer_references: BTreeMap<NodeId, PeerReference>,
+    /// The offset up to which the trusted time may lag, because the own monotonic clock was stopped.
+    resumed_offset_ms: Option<i64>,
     /// The offset of the stamp time after its last jump.
     stamp_offset_ms: Option<i64>,
     /// The monotonic time since which [`Self::get_request_id_time_ms`] has a result.
@@ -94,7 +108,10 @@ impl WallClock {
         let clock_count = links.iter_clock_peers().count() + 1;
         // Silent nodes must not leave the decision to a minority of some range's members.
         let min_quorum_size = clock_count.min(replica_count.unwrap_or(MAX_REPLICA_COUNT)) / 2 + 1;
+        let previous_trusted_ms = self.trusted_offset_ms;
         self.record_offsets(offsets_ms, min_quorum_size, now_ms, settling_ms.min(max_settling_ms));
+        self.update_peer_references(links, previous_trusted_ms, now.monotonic_us);
+        self.resumed_offset_ms = self.find_resumed_offset_ms(links, own_offset_ms);
         self.update_cluster_offset(own_offset_ms, now.monotonic_us);
         if self.agreed_offset_ms.is_some() {
             self.max_reading_delay_us = links
@@ -103,6 +120,57 @@ impl WallClock {
                 .map(|(_, peer)| peer.get_max_round_trip_us())
                 .fold(0, u64::max);
         }
+    }
+
+    /// Runs after [`Self::record_offsets`], which has replaced `previous_trusted_ms`.
+    fn update_peer_references(
+        &mut self,
+        links: &Links,
+        previous_trusted_ms: Option<i64>,
+        now_us: u64,
+    ) {
+        let Some(trusted_ms) = self.trusted_offset_ms else { return };
+        let is_near = |offset_ms: i64| offset_ms.abs_diff(trusted_ms) <= MAX_DRIFT_MS as u64;
+        self.peer_references.retain(|&node, reference| {
+            previous_trusted_ms.is_some_and(is_near)
+                && links.find_peer(node).is_some_and(|peer| peer.get_boot() == Some(reference.boot))
+        });
+        for (node, peer) in links.iter_clock_peers() {
+            if peer.find_wall_offset_ms(now_us).is_some_and(is_near)
+                && let Some((boot, sample)) = peer.get_boot().zip(peer.find_remote_offset())
+                && sample.is_confirmed
+            {
+                self.peer_references
+                    .insert(node, PeerReference { boot, offset_ms: sample.offset_ms });
+            }
+        }
+    }
+
+    /// Returns the offset up to which the trusted time may lag, if a peer's monotonic clock has run on without the own one.
+    /// The wall clocks alone look the same as after a forward jump of all of them.
+    fn find_resumed_offset_ms(&self, links: &Links, own_offset_ms: i64) -> Option<i64> {
+        let (trusted_ms, (agreed_ms, _)) = (self.trusted_offset_ms?, self.last_step?);
+        let (mut peer_offset_ms, mut has_peer_step, mut has_new_peer) = (i64::MIN, false, false);
+        for (node, peer) in links.iter_clock_peers() {
+            let Some(monotonic_offset_ms) = peer.find_monotonic_offset_ms() else { continue };
+            let Some(&PeerReference { offset_ms, .. }) = self.peer_references.get(&node) else {
+                has_new_peer = true;
+                continue;
+            };
+            peer_offset_ms = peer_offset_ms.max(offset_ms.saturating_add(monotonic_offset_ms));
+            has_peer_step |= (peer.find_remote_offset()).is_some_and(|sample| {
+                sample.offset_ms > offset_ms.saturating_add(MAX_DRIFT_MS / 2)
+            });
+        }
+        // Heartbeats show a pause before the next readings do, so the own clock counts too.
+        let latest_ms = agreed_ms.max(own_offset_ms);
+        // The margins cover the error of a reference.
+        if peer_offset_ms > trusted_ms.saturating_add(MAX_DRIFT_MS / 2) {
+            return Some(latest_ms.min(peer_offset_ms.saturating_add(MAX_DRIFT_MS)));
+        }
+        // A peer that has started during the pause cannot show it, so then another one must confirm a jump.
+        (has_new_peer && !has_peer_step && latest_ms > trusted_ms.saturating_add(MAX_DRIFT_MS))
+            .then_some(latest_ms)
     }
 
     /// Runs after [`Self::record_offsets`].
@@ -205,13 +273,17 @@ impl WallClock {
 
     /// Returns the Unix seconds that may have passed by a majority of the clocks, and not by a command's time. This node
     /// cannot judge an ID that expires at them: its `wall_ms` is behind, the peers' readings are delayed or from before a
-    /// correction, or no time has had a majority yet. The result is `None` until enough clocks have reported once.
+    /// correction, its monotonic clock was stopped, or no time has had a majority yet. The result is `None` until enough
+    /// clocks have reported once.
     pub fn find_disputed_times(&self, wall_ms: u64, now_us: u64) -> Option<Range<u32>> {
         let trusted_s = self.convert_to_trusted_s(self.last_step?.0, now_us)?;
         let end_s = match self.has_reference {
             true => trusted_s,
             false => convert_to_unix_s(now_us / 1000, self.upper_offset_ms?),
         };
+        let resumed_s =
+            self.resumed_offset_ms.map(|offset_ms| convert_to_unix_s(now_us / 1000, offset_ms));
+        let end_s = end_s.max(resumed_s.unwrap_or(0));
         let own_s = convert_to_unix_s(wall_ms, 0);
         // A reading is dated by its arrival, so its clock looks slow by the link's delay.
         let undelayed_s =

@@ -20,6 +20,18 @@ const MAX_READING_DELAY_MS: i64 = 1_000;
 const MAX_FIRST_READING_DELAY_MS: i64 = 10_000;
 /// The time within which new gossip follows the gossip that has waited.
 const BACKLOG_DURATION_US: u64 = 2_500_000;
+/// The highest difference between two values of [`RemoteOffset::offset_ms`] that confirm each other.
+const MAX_REMOTE_OFFSET_ERROR_MS: u64 = 500;
+
+/// A peer's wall clock minus its own monotonic clock. No pause of this node changes it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RemoteOffset {
+    pub offset_ms: i64,
+    /// Whether an earlier frame gave the same offset. That of retransmitted gossip is too low.
+    pub is_confirmed: bool,
+    /// The peer's monotonic time in the frame.
+    sent_at_us: u64,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct GossipSchedule {
@@ -63,6 +75,31 @@ impl Peer {
         let offset_ms = self.wall_offset_ms?;
         let received_at_ms = (self.gossip.wall_ms as i64).wrapping_sub(offset_ms);
         ((now_us / 1000) as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
+    }
+
+    pub fn find_remote_offset(&self) -> Option<RemoteOffset> {
+        self.remote_offset
+    }
+
+    /// Compares the `wall_ms` of the peer's gossip with the time of its latest heartbeat.
+    fn record_remote_offset(&mut self, wall_ms: u64) {
+        let Some((sent_at_us, _)) = self.received else { return };
+        let offset_ms = (wall_ms as i64).wrapping_sub((sent_at_us / 1000) as i64);
+        let previous = (self.remote_offset).filter(|previous| {
+            previous.offset_ms.abs_diff(offset_ms) <= MAX_REMOTE_OFFSET_ERROR_MS
+        });
+        if previous
+            .is_none_or(|previous| sent_at_us >= previous.sent_at_us + GOSSIP_INTERVAL_US * 3 / 4)
+        {
+            let is_confirmed = previous.is_some();
+            self.remote_offset = Some(RemoteOffset { offset_ms, is_confirmed, sent_at_us });
+        }
+    }
+
+    /// Returns the peer's monotonic clock minus the local one. It is too low by the delay of the latest heartbeat.
+    pub fn find_monotonic_offset_ms(&self) -> Option<i64> {
+        let (sent_at_us, received_at_us) = self.received?;
+        Some((sent_at_us / 1000) as i64 - (received_at_us / 1000) as i64)
     }
 
     /// Returns whether the peer has no replica or no time yet. It then reports no round trip.
@@ -182,6 +219,9 @@ impl Links {
         let (old, new) = (&peer.gossip.condition, &gossip.condition);
         let has_changed = old.suspected != new.suspected || old.is_leaving != new.is_leaving;
         let was_asking = peer.is_asking_for_time(now_us);
+        if wall_offset_ms == Some(offset_ms) {
+            peer.record_remote_offset(gossip.wall_ms);
+        }
         (peer.gossip, peer.wall_offset_ms) = (gossip, wall_offset_ms);
         if !was_asking && peer.is_asking_for_time(now_us) {
             self.gossip.early_receivers.push(sender);

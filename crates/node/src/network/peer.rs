@@ -5,6 +5,7 @@ use epochkv_consensus::{BootId, LinkState, LogPosition, Timestamp};
 
 use super::SNAPSHOT_WINDOW_BYTES;
 use super::clock::PathEstimate;
+use super::gossip::RemoteOffset;
 use super::previous_positions::PreviousPositions;
 use super::reliable_channel::ReliableChannel;
 
@@ -83,6 +84,7 @@ pub(crate) struct Peer {
     pub(super) gossip: Gossip,
     /// The peer's wall clock minus the local monotonic clock.
     pub(super) wall_offset_ms: Option<i64>,
+    pub(super) remote_offset: Option<RemoteOffset>,
 }
 
 /// The failure detector's results for one peer.
@@ -310,6 +312,7 @@ impl Peer {
         self.previous_positions.add_position(remote.boot, std::mem::take(&mut self.log_position));
         (self.path, self.received, self.gossip, self.is_reachable, self.latest_echo_us) =
             Default::default();
+        self.remote_offset = None;
         self.link_state =
             LinkState { grant_expiry_us: self.link_state.grant_expiry_us, ..LinkState::default() };
         Handshake::Reset

@@ -1,6 +1,6 @@
 //! The answer to a write whose request ID was generated with a time that the key's range does not share.
 
-use epochkv_kv::{GENERATED_LIFETIME_S, WriteStatus, get_request_expiry_s};
+use epochkv_kv::{GENERATED_LIFETIME_S, WriteStatus, find_embedded_time, get_request_expiry_s};
 
 use super::{Caller, PendingRequest};
 use crate::context::NodeContext;
@@ -21,22 +21,44 @@ impl PendingRequest {
         get_request_expiry_s(&command.request_id)
     }
 
+    /// Like [`Self::find_expiry_s`], also for an ID that was generated from a clock beyond 2106.
+    fn find_unbounded_expiry_s(&self) -> Option<u64> {
+        let Request::Write(command) = &self.request else { return None };
+        self.find_expiry_s().map(u64::from).or_else(|| {
+            let (unix_ms, _) = find_embedded_time(&command.request_id)?;
+            Some(unix_ms / 1000 + u64::from(GENERATED_LIFETIME_S))
+                .filter(|&expiry_s| expiry_s >= u32::MAX.into())
+        })
+    }
+
+    /// Returns whether the time of the request's ID is invalid by this node's present time.
+    fn has_invalid_time(&self, context: &NodeContext) -> bool {
+        let Request::Write(command) = &self.request else { return false };
+        command.validate_arguments().is_ok()
+            && command.validate_times(context.get_wall_ms()).is_err()
+    }
+
     /// Returns whether the request's ID may have been generated from this machine's clock, which may be wrong, or from a
     /// time of the cluster that has since been corrected. If the ID `is_expired`, the node's present time is wrong too.
     fn may_have_local_time(&self, is_expired: bool, context: &NodeContext) -> bool {
         let Caller::Client { .. } = self.caller else { return false };
-        let Some(expiry_s) = self.find_expiry_s() else { return false };
+        let Some(expiry_s) = self.find_unbounded_expiry_s() else { return false };
         let own_offset_ms =
             (context.get_wall_ms() as i64).wrapping_sub((context.get_time_us() / 1000) as i64);
+        // The clock may have been stepped while the request waited.
+        let arrival_offset_ms =
+            (self.arrived_at_wall_ms as i64).wrapping_sub((self.arrived_at_us / 1000) as i64);
         let submitted_at_us = self.arrived_at_us.saturating_sub(MAX_SUBMISSION_DELAY_US);
         let clock = context.get_wall_clock();
+        let local_offsets_ms = (!clock.had_cluster_time(submitted_at_us))
+            .then_some([arrival_offset_ms, own_offset_ms]);
         (clock.iter_outdated_offsets_ms(submitted_at_us, own_offset_ms))
-            .chain((!clock.had_cluster_time(submitted_at_us)).then_some(own_offset_ms))
+            .chain(local_offsets_ms.into_iter().flatten())
             .chain(clock.announced_offset_ms.filter(|_| is_expired))
             .map(|offset_ms| (self.arrived_at_us / 1000).saturating_add_signed(offset_ms) / 1000)
             .any(|arrived_at_s| {
                 let expected_expiry_s = arrived_at_s + u64::from(GENERATED_LIFETIME_S);
-                expected_expiry_s.abs_diff(expiry_s.into()) <= MAX_ID_AGE_S
+                expected_expiry_s.abs_diff(expiry_s) <= MAX_ID_AGE_S
             })
     }
 
@@ -58,8 +80,8 @@ impl PendingRequest {
         context: &mut NodeContext,
     ) -> Response {
         let is_expired = is_expired(&response);
-        let is_future =
-            matches!(response, Response::Refused(Refusal::Invalid(_))) && !self.tried.is_empty();
+        let is_future = matches!(response, Response::Refused(Refusal::Invalid(_)))
+            && (!self.tried.is_empty() || self.has_invalid_time(context));
         if !(is_expired || is_future) || !self.may_have_local_time(is_expired, context) {
             return response;
         }
@@ -100,6 +122,7 @@ mod tests {
                 location: Location::Queued,
                 charge: WriteCharge::from_size(0),
                 arrived_at_us: 0,
+                arrived_at_wall_ms: 0,
                 moved_at_us: 0,
                 first_use_s: None,
                 open_attempt_count,

@@ -73,6 +73,8 @@ struct PendingRequest {
     location: Location,
     charge: WriteCharge,
     arrived_at_us: u64,
+    /// This machine's wall clock at `arrived_at_us`.
+    arrived_at_wall_ms: u64,
     moved_at_us: u64,
     /// For a change with a permanent request ID: the lowest stamp of its record; see [`first_use`].
     first_use_s: Option<u32>,

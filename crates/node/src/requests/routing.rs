@@ -137,6 +137,7 @@ impl RequestRouter {
             caller,
             location: Location::Queued,
             arrived_at_us: now_us,
+            arrived_at_wall_ms: context.get_wall_ms(),
             moved_at_us: now_us,
             open_attempt_count: 0,
             tried: SmallVec::new(),

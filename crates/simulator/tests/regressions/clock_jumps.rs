@@ -99,12 +99,17 @@ fn has_executed_behind_delayed_links(protocol: PinnedProtocol, writes: Script) -
 
 /// Returns whether any write of `script` executes.
 fn has_executed_write(protocol: PinnedProtocol, script: Script) -> bool {
+    has_executed_write_by(35_000, protocol, script)
+}
+
+/// Returns whether any write of `script` has executed by `time_ms`.
+fn has_executed_write_by(time_ms: u64, protocol: PinnedProtocol, script: Script) -> bool {
     // A write can execute after its timeout, so a final one checks that the key is absent.
     let operation = Operation::Add { delta: 1, min: None, max: None, if_present: true };
     let command = Command { key: KEY.into(), request_id: "probe".into(), operation };
-    let probe = create_script(35_000, Action::SendOnce(NodeId(2), Request::Write(command)));
-    let scenario =
-        Scenario { duration_us: 40_000_000, ..create_idle_scenario(protocol, &[script, probe]) };
+    let probe = create_script(time_ms, Action::SendOnce(NodeId(2), Request::Write(command)));
+    let duration_us = (time_ms + 5_000) * 1000;
+    let scenario = Scenario { duration_us, ..create_idle_scenario(protocol, &[script, probe]) };
     run_passing_scenario(scenario).load_counters.get_count("sim_response_write_unchanged") == 0
 }
 
@@ -132,5 +137,55 @@ fn slow_syncs_execute_a_live_id_and_no_expired_one() {
         let results = [send_write(20_000, 1, -30_000, 60), expired_writes]
             .map(|writes| has_executed_write(protocol.clone(), [stalls.clone(), writes].concat()));
         assert_eq!(results, [true, false], "{protocol:?}");
+    }
+}
+
+/// Node 1 is frozen for 40 s with right wall clocks, and `restarted_nodes` restart meanwhile.
+fn has_executed_after_freeze(restarted_nodes: &[u32], age_ms: i64) -> bool {
+    let script = [
+        inject_fault(5_000, &[1], NodeFault::Freeze, 40_000),
+        (restarted_nodes.iter().zip((10_000..).step_by(7_000)))
+            .flat_map(|(&node, time_ms)| inject_fault(time_ms, &[node], NodeFault::Kill, 100))
+            .collect(),
+        (45_100..60_000)
+            .step_by(100)
+            .flat_map(|time_ms| send_write(time_ms, 1, -age_ms, 20))
+            .collect(),
+    ];
+    has_executed_write_by(65_000, PinnedProtocol::Dependency, script.concat())
+}
+
+#[test]
+fn node_whose_monotonic_clock_was_stopped_executes_a_live_id_and_no_expired_one() {
+    for restarted_nodes in [&[][..], &[2, 3, 4, 5]] {
+        let results =
+            [10_000, 22_000].map(|age_ms| has_executed_after_freeze(restarted_nodes, age_ms));
+        assert_eq!(results, [true, false], "restarted_nodes {restarted_nodes:?}");
+    }
+}
+
+/// Node 1 starts with a wrong clock and without links, takes a write with an ID from that clock, and is then corrected.
+#[test]
+fn generated_id_is_refused_as_unavailable_after_a_step_of_the_own_clock() {
+    const CENTURY_MS: i64 = 100 * 365 * 86_400_000;
+    for (offset_ms, is_corrected) in
+        [(-120_000, true), (4_000_000, true), (CENTURY_MS, true), (CENTURY_MS, false)]
+    {
+        let script = [
+            create_script(3_000, Action::SetWallOffset(NodeId(1), offset_ms)),
+            inject_fault(3_000, &[1], NodeFault::Kill, 100),
+            cut_links(3_000, &[2, 3, 4, 5], &[1], 700),
+            send_write(3_500, 1, offset_ms, 60),
+            create_script(
+                if is_corrected { 3_600 } else { 9_000 },
+                Action::SetWallOffset(NodeId(1), 0),
+            ),
+        ];
+        let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
+        assert_eq!(
+            counters.get_count("local_time_refused"),
+            1,
+            "offset_ms {offset_ms}: {counters:?}"
+        );
     }
 }
