@@ -21,7 +21,7 @@ pub use codec::DecodeError;
 pub use command::*;
 pub use expired_ids::ExpiredIdSet;
 pub use packed_map::prefetch_value;
-pub use payload::{encode_command, get_encoded_key};
+pub use payload::{encode_command, find_encoded_expiry_s, get_encoded_key};
 pub use records::parse_counter;
 pub use removal::{
     IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,

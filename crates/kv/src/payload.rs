@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{Reader, Scratch, Writer, select_flag};
 use crate::records::RequestRecord;
-use crate::request_id::EncodedId;
+use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{
     Command, Condition, IdFingerprint, MAX_KEY_SIZE, Operation, RemovalStep, RestoredRecord,
 };
@@ -128,6 +128,11 @@ fn encode_restored_record(record: &RestoredRecord, output: &mut Vec<u8>) {
 #[inline]
 pub fn get_encoded_key(payload: &[u8]) -> &[u8] {
     Reader(payload).read_sized().unwrap_or_default()
+}
+
+/// Returns the last Unix second of the request ID in a payload from [`encode_command`], unless that ID is permanent.
+pub fn find_encoded_expiry_s(payload: &[u8]) -> Option<u32> {
+    Some(CommandView::decode(payload)?.id.expiry_s).filter(|&expiry_s| expiry_s != NO_EXPIRY)
 }
 
 /// A command that borrows from its payload.

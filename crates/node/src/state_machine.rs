@@ -136,6 +136,17 @@ pub(crate) fn find_command(instance: &Instance) -> Option<&[u8]> {
     }
 }
 
+/// Returns whether the ID of `proposal` was live at its origin's time, and has expired at the Unix second `now_s`.
+pub(crate) fn has_expired_in_transit(proposal: &Proposal, now_s: u32) -> bool {
+    let [TIMED_COMMAND_KIND | FIRST_USE_COMMAND_KIND, timed @ ..] = &proposal.payload[..] else {
+        return false;
+    };
+    timed.split_first_chunk().is_some_and(|(time, command)| {
+        epochkv_kv::find_encoded_expiry_s(command)
+            .is_some_and(|expiry_s| (u32::from_le_bytes(*time)..now_s).contains(&expiry_s))
+    })
+}
+
 impl StateMachine {
     /// Executes a committed command of `range`. Live execution, closings, followers, replay and salvage all end here.
     ///

@@ -19,7 +19,7 @@ const MAX_READING_DELAY_MS: i64 = 1_000;
 /// The same for a first reading, which is compared with the own clock. The rise from a smaller delay is no jump of the clocks.
 const MAX_FIRST_READING_DELAY_MS: i64 = 10_000;
 /// The time within which new gossip follows the gossip that has waited.
-const BACKLOG_DURATION_US: u64 = 2_500_000;
+pub(super) const BACKLOG_DURATION_US: u64 = 2_500_000;
 /// The highest difference between two values of [`RemoteOffset::offset_ms`] that confirm each other.
 const MAX_REMOTE_OFFSET_ERROR_MS: u64 = 500;
 

@@ -426,6 +426,17 @@ impl Links {
         Arrival { has_reset: handshake != Handshake::Unchanged, is_in_order }
     }
 
+    /// Returns whether a message from `node` may have waited during a partition, or during a pause of this node.
+    pub fn may_have_backlog(&self, node: NodeId, now_us: u64) -> bool {
+        self.resumed_at_us.is_some_and(|at_us| now_us < at_us + gossip::BACKLOG_DURATION_US)
+            || self.find_peer(node).is_some_and(Peer::may_have_backlog)
+    }
+
+    /// Runs after the body of a frame for which [`Self::receive_frame`] has returned `is_in_order`.
+    pub fn finish_frame(&mut self, sender: NodeId, header: &LinkHeader) {
+        self.get_peer_mut(sender).finish_frame(header);
+    }
+
     /// Discounts the time for which this node itself did not run, so that it does not suspect its peers for it.
     pub fn discount_own_pause(&mut self, duration_us: u64, now_us: u64) {
         if duration_us >= self.failure_timeout_us / 2 {

@@ -56,6 +56,8 @@ pub(crate) struct Peer {
     resumed_at_us: u64,
     /// When the peer was first suspected after its last answer. Unlike the silence, it spans gaps in the monitoring.
     first_suspected_at_us: Option<u64>,
+    /// Whether messages from the time of a suspicion may be outstanding.
+    may_have_backlog: bool,
     /// While the buffers exceed their limit: their state at the last comparison.
     overflow: Option<BufferSample>,
     pub(super) log_position: LogPosition,
@@ -125,6 +127,17 @@ impl Peer {
 
     pub fn is_suspected(&self) -> bool {
         self.is_suspected
+    }
+
+    /// Returns whether a message that arrives from the peer may have waited during a partition.
+    pub fn may_have_backlog(&self) -> bool {
+        self.may_have_backlog
+    }
+
+    /// Notes that the body of an in-order frame with `header` has been handled.
+    pub(super) fn finish_frame(&mut self, header: &LinkHeader) {
+        let is_current = header.channel == Channel::Control && header.position.is_current;
+        self.may_have_backlog &= !is_current || self.is_suspected;
     }
 
     /// Returns what the peer last said about itself.
@@ -234,6 +247,7 @@ impl Peer {
         self.has_timed_out = self.is_suspected && has_timed_out;
         if self.is_suspected {
             self.first_suspected_at_us.get_or_insert(now_us);
+            self.may_have_backlog = true;
         }
         self.is_reachable = !is_silent && (self.is_reachable || has_answered);
         before != (self.is_suspected, self.is_reachable())

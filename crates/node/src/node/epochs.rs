@@ -6,15 +6,35 @@
 use std::sync::Arc;
 
 use epochkv_consensus::{
-    Closing, Epoch, EpochNumber, Message, NodeId, RangeId, Release, SwitchMessage,
+    Closing, Epoch, EpochNumber, Message, NodeId, Order, RangeId, Release, SwitchMessage,
 };
 
 use super::tick::MIN_TICK_US;
+use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::execution::answer_read;
 use crate::format::{LogRecord, PeerMessage, StreamItem, Transition};
 use crate::range::{EpochInput, Role, agrees_with_later_epochs};
+use crate::state_machine::has_expired_in_transit;
 use crate::{ClusterVersion, Node};
+
+/// Returns whether `message` has waited in a link until the ID of its command expired, and could still be ordered
+/// after the operations since then. A slot or a timestamp precedes those.
+fn is_expired_backlog(sender: NodeId, message: &Message, context: &NodeContext) -> bool {
+    let proposal = match message {
+        Message::Submit(proposal) | Message::SubmitEarly { proposal, .. } => proposal,
+        Message::Propose { instance, .. } if matches!(instance.order, Order::Dependencies(_)) => {
+            &instance.proposal
+        }
+        _ => return false,
+    };
+    // Without a backlog, only a difference between the clocks could make the ID look expired, and that would last.
+    let now_us = context.get_time_us();
+    context.links.may_have_backlog(sender, now_us)
+        // Unlike a command's time, this one is known also while the peers' readings are outdated.
+        && (context.get_wall_clock().find_disputed_times(context.get_wall_ms(), now_us))
+            .is_some_and(|times| has_expired_in_transit(proposal, times.start))
+}
 
 impl Node {
     pub(super) fn handle_epoch_input(
@@ -64,6 +84,12 @@ impl Node {
             }
             Message::Switch(_) | Message::Cutover(_) => {
                 range.data.supervision.last_switch_message_us = context.get_time_us()
+            }
+            // The message counts as lost. The switch that follows drops the command, unless it is committed already.
+            _ if is_expired_backlog(sender, &message, context) => {
+                context.count_event("expired_proposal_dropped");
+                range.data.supervision.opened_or_reset.insert(member);
+                return range.run(context, |replica, _| replica.disconnect_member(member));
             }
             _ => {}
         }

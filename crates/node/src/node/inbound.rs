@@ -148,6 +148,7 @@ impl Node {
             return Ok(());
         }
         let result = self.handle_body((sender, header.source.boot), Some(header.channel), body);
+        self.context.links.finish_frame(sender, header);
         if result.is_err() {
             self.context.links.reset_peer(sender);
             self.handle_link_reset(sender);

@@ -68,6 +68,8 @@ pub(crate) struct Supervision {
     pub copies: PointCopies,
     /// The end of [`RETURN_GRACE_US`] after the last visit without a majority.
     grace_until_us: u64,
+    /// This replica has suspected a majority during the epoch, so no switch may have ended the lanes of silent members.
+    has_suspected_majority: bool,
     queried_at_us: u64,
     has_answered_failure: bool,
     triggered_at_us: Option<u64>,
@@ -138,12 +140,14 @@ impl Range {
             .filter(|&node| context.links.is_suspected(node))
             .count();
         let has_missed_switch = self.replica.is_voting() && self.data.supervision.is_superseded;
-        let is_cut_off = has_missed_switch
-            || epoch.get_named_members().len() - suspected_count < epoch.get_quorum_size();
+        let suspects_majority =
+            epoch.get_named_members().len() - suspected_count < epoch.get_quorum_size();
+        let is_cut_off = has_missed_switch || suspects_majority;
         let quorum_size = epoch.get_quorum_size();
         let can_close = selected.len() >= quorum_size;
         let trigger = self.find_recovery_trigger(selection, context);
         self.data.supervision.is_cut_off = is_cut_off;
+        self.data.supervision.has_suspected_majority |= suspects_majority;
         // Holders with unusable or unverified disks may be a majority, and still need another member's answer.
         let needs_holders = !can_close || self.data.supervision.attempt_count > 0;
         if (trigger.is_some() && needs_holders) || own_index == epoch.coordinator {
@@ -189,6 +193,20 @@ impl Range {
         let is_complete = self.replica.get_connected_members() == self.data.named_members;
         let is_idle = own_index != self.get_epoch().coordinator || self.coordinate_epoch(context);
         is_idle && is_complete
+    }
+
+    /// Returns whether a proposer may hold commands from an outage of the majority that have not arrived here. A closing
+    /// can carry one after its ID has expired, so a read must wait for them or for that closing.
+    pub fn awaits_proposer_backlog(&self, context: &NodeContext) -> bool {
+        let supervision = &self.data.supervision;
+        supervision.has_suspected_majority && {
+            let connected = self.replica.get_connected_members();
+            let disconnected = supervision.opened_or_reset.subtract(connected);
+            self.get_proposers().iter().any(|member| {
+                let peer = context.links.find_peer(self.data.nodes[usize::from(member)]);
+                disconnected.contains(member) || peer.is_some_and(|peer| peer.may_have_backlog())
+            })
+        }
     }
 
     /// Returns whether a majority, or this node, has just returned, and a named boot outside `selected` may follow.

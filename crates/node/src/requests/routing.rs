@@ -191,6 +191,8 @@ impl RequestRouter {
             && now_us < pending.arrived_at_us + get_attempt_timeout_us(context);
         if range.is_serving()
             && has_command_time(&pending.request, context)
+            && !(matches!(pending.request, Request::Get(_) | Request::Scan(_))
+                && range.awaits_proposer_backlog(context))
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))
         {
             if pending.may_have_lost_record(range, context) {

@@ -189,3 +189,66 @@ fn generated_id_is_refused_as_unavailable_after_a_step_of_the_own_clock() {
         );
     }
 }
+
+/// Cuts the links between the `first` and the `second` nodes at 5 s.
+fn partition_nodes(first: &[u32], second: &[u32], duration_ms: u64) -> Script {
+    [cut_links(5_000, first, second, duration_ms), cut_links(5_000, second, first, duration_ms)]
+        .concat()
+}
+
+/// Nodes 1 to 4 lack a majority for 12 s, and node 5 returns 0.8 s after them. It has proposed an ID that lives for 2 s.
+#[test]
+fn proposal_that_expired_during_a_partition_does_not_execute() {
+    for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency] {
+        let results = [60, 2].map(|lifetime_s| {
+            let script = [
+                partition_nodes(&[1, 2], &[3, 4], 12_000),
+                partition_nodes(&[1, 2, 3, 4], &[5], 12_800),
+                send_write(5_010, 5, 0, lifetime_s),
+            ];
+            has_executed_write(protocol.clone(), script.concat())
+        });
+        assert_eq!(results, [true, false], "{protocol:?}");
+    }
+}
+
+#[test]
+fn proposal_that_expired_during_a_pause_of_its_voters_does_not_execute() {
+    for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency] {
+        let results = [60, 2].map(|lifetime_s| {
+            let script = [
+                inject_fault(5_000, &[1, 2, 3, 4], NodeFault::Pause, 12_000),
+                send_write(5_010, 5, 0, lifetime_s),
+            ];
+            has_executed_write(protocol.clone(), script.concat())
+        });
+        assert_eq!(results, [true, false], "{protocol:?}");
+    }
+}
+
+/// The leader has given a slot to an ID that lives for 2 s, and every closing with its report carries that slot.
+#[test]
+fn read_after_a_partition_waits_for_the_backlog_of_the_leader() {
+    let script = [
+        partition_nodes(&[2, 3], &[4, 5], 12_000),
+        partition_nodes(&[2, 3, 4, 5], &[1], 12_800),
+        send_write(5_010, 1, 0, 2),
+        create_script(17_300, Action::Send(NodeId(2), Request::Get(KEY.into()))),
+    ];
+    let scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+    let report = run_passing_scenario(Scenario { duration_us: 25_000_000, ..scenario });
+    let latency_us = report.scripted_requests.last().unwrap().latency_us;
+    assert!(latency_us > Some(500_000), "the read precedes the expired write: {latency_us:?}");
+}
+
+/// An expected failure: the delay is below the failure timeout, and the ID's lifetime ends while its proposal is in transit.
+#[test]
+#[should_panic(expected = "the expired ID executes")]
+fn proposal_that_expires_on_a_working_link_does_not_execute() {
+    let delay_link = |id| create_script(4_000, Action::DelayLink(NodeId(5), NodeId(id), 450_000));
+    let script = [(1..=4).flat_map(delay_link).collect(), send_write(5_600, 5, -60_000, 60)];
+    assert!(
+        !has_executed_write(pin_leader_to_node_1(), script.concat()),
+        "the expired ID executes"
+    );
+}
