@@ -11,9 +11,11 @@ the times in between are [disputed](bug-slow-clock-executes-expired-id.md): a wr
 With such a peer, the times are disputed unless another peer's wall clock has stepped against its own monotonic clock. No message or format changes.
 
 **Failed attempts.** With restarted peers, two versions still executed the ID. Gossip that was retransmitted after the pause gave an offset that was too low, and the next gossip looked like a step. An offset now counts only once two frames agree on it.
+That stalled IDs from right clocks after a wrong jump at the start of all nodes, so the rule for restarted peers begins a few seconds after a node's own start
+(`id_from_a_right_clock_executes_after_a_wrong_forward_jump_at_the_start`).
 
 **Test.** `node_whose_monotonic_clock_was_stopped_executes_a_live_id_and_no_expired_one` in the simulator's regressions, with and without restarts of the peers. It fails without the fix. The tester's script passes.
 
-**Cost.** Until the clocks have settled, an expired ID takes a further hop from that node. A wrong forward jump of all clocks within about 2 s of the start of all nodes cannot be confirmed, so IDs from right clocks then wait instead of executing.
+**Cost.** Until the clocks have settled, an expired ID takes a further hop from that node.
 
-**Limit.** If the monotonic clocks of a node and of all its running peers stop together, their inputs equal those after a correction of slow clocks, for which no fix exists.
+**Limit.** If the monotonic clocks of a node and of all its running peers stop together, their inputs equal those after a correction of slow clocks, for which no fix exists. A pause in the first seconds after a start is not recognized either.

@@ -18,6 +18,8 @@ use crate::stamp_history::StampTime;
 const MAX_DRIFT_MS: i64 = 15_000;
 /// The time for which the peers' readings from before a step of the clocks can still decide the cluster's time.
 const STALE_READING_MS: u64 = 5_000;
+/// The time after the first [`PeerReference`] within which every running peer with the trusted time gets one.
+const MIN_REFERENCE_DURATION_US: u64 = 2_000_000;
 /// The highest lead of a new ID's time while no time has had a majority. A node accepts an ID that is an hour ahead, and
 /// the record of the ID stays for that much longer.
 const MAX_UNDECIDED_LEAD_MS: i64 = 3_600_000 - MAX_DRIFT_MS;
@@ -74,6 +76,8 @@ pub(crate) struct WallClock {
     has_reference: bool,
     is_settled: bool,
     peer_references: BTreeMap<NodeId, PeerReference>,
+    /// The monotonic times of the first and the latest update of `peer_references` for the present trusted time.
+    reference_times_us: Option<Range<u64>>,
     /// The offset up to which the trusted time may lag, because the own monotonic clock was stopped.
     resumed_offset_ms: Option<i64>,
     /// The offset of the stamp time after its last jump.
@@ -131,9 +135,11 @@ impl WallClock {
     ) {
         let Some(trusted_ms) = self.trusted_offset_ms else { return };
         let is_near = |offset_ms: i64| offset_ms.abs_diff(trusted_ms) <= MAX_DRIFT_MS as u64;
+        if !previous_trusted_ms.is_some_and(is_near) {
+            (self.peer_references, self.reference_times_us) = Default::default();
+        }
         self.peer_references.retain(|&node, reference| {
-            previous_trusted_ms.is_some_and(is_near)
-                && links.find_peer(node).is_some_and(|peer| peer.get_boot() == Some(reference.boot))
+            links.find_peer(node).is_some_and(|peer| peer.get_boot() == Some(reference.boot))
         });
         for (node, peer) in links.iter_clock_peers() {
             if peer.find_wall_offset_ms(now_us).is_some_and(is_near)
@@ -142,6 +148,9 @@ impl WallClock {
             {
                 self.peer_references
                     .insert(node, PeerReference { boot, offset_ms: sample.offset_ms });
+                if self.agreed_offset_ms.is_some_and(is_near) {
+                    self.reference_times_us.get_or_insert(now_us..now_us).end = now_us;
+                }
             }
         }
     }
@@ -169,8 +178,14 @@ impl WallClock {
             return Some(latest_ms.min(peer_offset_ms.saturating_add(MAX_DRIFT_MS)));
         }
         // A peer that has started during the pause cannot show it, so then another one must confirm a jump.
-        (has_new_peer && !has_peer_step && latest_ms > trusted_ms.saturating_add(MAX_DRIFT_MS))
-            .then_some(latest_ms)
+        // Right after this node's own start, every peer lacks a reference.
+        let is_established = (self.reference_times_us.as_ref())
+            .is_some_and(|times| times.end - times.start >= MIN_REFERENCE_DURATION_US);
+        (is_established
+            && has_new_peer
+            && !has_peer_step
+            && latest_ms > trusted_ms.saturating_add(MAX_DRIFT_MS))
+        .then_some(latest_ms)
     }
 
     /// Runs after [`Self::record_offsets`].

@@ -252,3 +252,12 @@ fn proposal_that_expires_on_a_working_link_does_not_execute() {
         "the expired ID executes"
     );
 }
+
+/// The nodes have had no time to compare their peers' wall clocks with their monotonic ones.
+#[test]
+fn id_from_a_right_clock_executes_after_a_wrong_forward_jump_at_the_start() {
+    for time_ms in (100..3_000).step_by(400) {
+        let script = [set_all_wall_offsets(time_ms, 300_000), send_write(10_000, 1, 0, 60)];
+        assert!(has_executed_write(LEADER, script.concat()), "time_ms {time_ms}");
+    }
+}
