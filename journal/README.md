@@ -315,6 +315,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [A table's output error was ignored](bug-table-output-error.md) | Fixed | `output_error_does_not_change_the_status_of_a_write` | None |
 | C |  | [A request's timeout started again when a stalled sync ended](bug-timeout-restarts-after-stall.md) | Fixed | `requests_from_a_stall_expire_after_its_end_and_later_ones_do_not` | Such a write is unknown also if the node could have refused it |
 | C |  | [A write that could not connect printed no JSON](bug-json-missing-after-refusal.md) | Fixed | `write_that_cannot_connect_prints_its_refusal_as_json` | None |
+| C |  | [An import failed when its only endpoint stopped](bug-import-reconnects-per-block.md) | Fixed | `import_continues_through_other_nodes_after_its_only_endpoint_stops` | None |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |

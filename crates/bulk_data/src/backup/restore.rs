@@ -11,7 +11,7 @@ use super::manifest::{Manifest, RangeEntry};
 use super::range_file::read_items;
 use super::target::Target;
 use super::verification::{create_conflict_error, verify_restore};
-use crate::load::{KeySample, LoadObserver, split_ranges, write_commands};
+use crate::load::{KeySample, LoadObserver, connect_load_clients, split_ranges, write_commands};
 use crate::{Error, ProgressReporter, Result};
 
 /// What a restore has written.
@@ -85,15 +85,16 @@ pub async fn restore_backup(
             is_fingerprint_item(item) == selects_fingerprints && !is_expired(item, horizon_ms)
         })
     };
+    let clients = connect_load_clients(admin).await?;
     // A fingerprint replaces no record, so nothing would show a retry that has executed between its key and it.
     let has_fingerprints = fingerprint_item_count > 0;
     if has_fingerprints {
-        write_commands(admin, select_commands(true), None, &mut observer).await?;
+        write_commands(&clients, select_commands(true), None, &mut observer).await?;
         observer.earlier_count = fingerprint_item_count;
     }
     let result = async {
         target.check_concurrent_requests(directory, &manifest, has_fingerprints).await?;
-        write_commands(admin, select_commands(false), None, &mut observer).await
+        write_commands(&clients, select_commands(false), None, &mut observer).await
     };
     result.await.map_err(|error| match error {
         Error::Incomplete(_) => error,

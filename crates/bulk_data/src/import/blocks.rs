@@ -9,9 +9,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochkv_client::{
-    AdminClient, Client, Command, Condition, Operation, WriteResult, WriteStatus,
-};
+use epochkv_client::{Client, Command, Condition, Operation, WriteResult, WriteStatus};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::checkpoint::{Checkpoint, ImportPosition, StartedBlock};
@@ -55,7 +53,7 @@ impl FromStr for UncertainRecordAction {
 type IndexedRecord = (u64, Record);
 
 pub(super) struct BlockWriter<'a> {
-    pub admin: &'a AdminClient,
+    pub load_clients: Vec<Client>,
     pub client: Client,
     pub options: &'a ImportOptions,
     pub progress: &'a dyn ProgressReporter,
@@ -161,7 +159,7 @@ impl BlockWriter<'_> {
             progress: self.progress,
         };
         let commands = commands.into_iter().map(Ok);
-        write_commands(self.admin, commands, self.options.max_rate, &mut observer).await?;
+        write_commands(&self.load_clients, commands, self.options.max_rate, &mut observer).await?;
         self.may_have_effect = true;
         // Another import can have started during the puts.
         self.checkpoint.mark_conflicts()?;

@@ -19,7 +19,7 @@ use self::blocks::BlockWriter;
 pub use self::blocks::UncertainRecordAction;
 use self::checkpoint::{Checkpoint, ImportIdentity};
 use crate::format::{Charset, Format, FormatError, Record, Records};
-use crate::load::{KeySample, connect_bulk_client, split_ranges};
+use crate::load::{KeySample, connect_bulk_client, connect_load_clients, split_ranges};
 use crate::temporary_copy::ChecksumReader;
 use crate::{Error, ProgressReporter, Result};
 
@@ -187,7 +187,7 @@ pub async fn import_records(
         .take(position.finished_count as usize)
         .try_for_each(|record| record.map(drop))?;
     let mut writer = BlockWriter {
-        admin,
+        load_clients: connect_load_clients(admin).await?,
         client: connect_bulk_client(admin).await?,
         options,
         progress,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use epochkv_client::{AdminClient, Client, ClientOptions};
 
 pub(crate) use self::pre_split::{KeySample, split_ranges};
-pub(crate) use self::writer::{LoadObserver, write_commands};
+pub(crate) use self::writer::{LoadObserver, connect_load_clients, write_commands};
 use crate::Result;
 
 /// The least timeout of a bulk request. It is below the 60 s for which a request ID is remembered.

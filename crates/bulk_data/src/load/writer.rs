@@ -9,7 +9,7 @@ use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
 use epochkv_client::{
-    AdminClient, Command, Completion, Reply, Request, Submission, WriteResult,
+    AdminClient, Client, Command, Completion, Reply, Request, Submission, WriteResult,
     create_completion_channel,
 };
 use futures::future::try_join_all;
@@ -77,10 +77,15 @@ struct Window {
     written_count: u64,
 }
 
+/// Connects the clients for all calls of [`write_commands`]. They learn the other nodes, so they outlast their endpoints.
+pub(crate) async fn connect_load_clients(admin: &AdminClient) -> Result<Vec<Client>> {
+    try_join_all((0..CLIENT_COUNT).map(|_| connect_bulk_client(admin))).await
+}
+
 /// Writes `commands` in any order, at most `max_rate` per second, and stops at the first error.
 /// That error is [`crate::Error::Incomplete`] if any command may have executed.
 pub(crate) async fn write_commands(
-    admin: &AdminClient,
+    clients: &[Client],
     commands: impl Iterator<Item = Result<Command>> + Send + 'static,
     max_rate: Option<NonZeroU64>,
     observer: &mut impl LoadObserver,
@@ -91,7 +96,6 @@ pub(crate) async fn write_commands(
         .clamp(1, MAX_BATCH_COMMAND_COUNT as u64) as usize;
     let reader =
         tokio::task::spawn_blocking(move || read_blocks(commands, batch_size, block_sender));
-    let clients = try_join_all((0..CLIENT_COUNT).map(|_| connect_bulk_client(admin))).await?;
     let (sink, mut receiver) = create_completion_channel();
     let (mut window, mut unsent, mut completions) = (Window::new(), VecDeque::new(), Vec::new());
     let (mut has_more_blocks, mut next_send_at) = (true, Instant::now());

@@ -484,3 +484,15 @@ async fn export_follows_a_symbolic_link_and_syncs_the_directory() {
     run_command(runner.create_command("export --output all.csv").env("LD_PRELOAD", &library), 4)
         .assert_error_contains("cannot sync its directory");
 }
+
+/// The first block has 1,000 records, so the second starts after the endpoint has stopped.
+#[tokio::test]
+async fn import_continues_through_other_nodes_after_its_only_endpoint_stops() {
+    let (runner, node) = (Runner::start(3).await, epochkv_consensus::NodeId(1));
+    runner.write_file("a.csv", create_counter_csv(1_050));
+    let endpoint = &runner.cluster.get_client_options(None).unwrap().endpoints[0];
+    let mut import = start_import(&runner, &format!("--max-rate 100 --endpoints {endpoint}")).await;
+    runner.cluster.kill_nodes(&[node]).await.unwrap();
+    assert!(import.wait().unwrap().success());
+    assert_eq!(runner.run_line("scan", 0).get_text().lines().count(), 1_050);
+}
