@@ -160,6 +160,11 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [After the salvage of a damaged snapshot, an applied request ID executed again](bug-salvage-lost-request-records.md) | Partly fixed | `id_whose_record_was_in_a_damaged_chunk_is_expired_after_a_salvage` | Unused earlier IDs expire, and the restore needs cluster version 4 |
 | A |  | [A node's exit truncated the errors of a Redis pipeline](bug-redis-exit-truncates-errors.md) | Partly fixed | `slow_client_that_repeats_its_writes_reads_every_error_of_its_pipeline` | The exit waits for Redis clients |
 | A |  | [A removed ID executed again after a restore into a target with slow clocks](bug-restore-cutoff-from-slow-target.md) | Partly fixed | `removed_id_does_not_execute_after_a_restore_into_a_target_with_slow_clocks` | A backup from fast clocks expires right clocks' IDs for up to an hour |
+| A |  | [`salvage` applied a logged retry a second time](bug-salvage-replays-retry.md) | Partly fixed | `logged_retry_is_not_applied_to_a_snapshot_that_has_lost_its_record` | Ambiguous writes are skipped |
+| A |  | [A remnant of an earlier release hid the loss of request records](bug-salvage-earlier-remnant.md) | Partly fixed | `remnant_of_the_previous_release_does_not_hide_lost_request_records` | Unused earlier IDs expire |
+| A |  | [One damaged directory overrode an intact majority](bug-salvage-remnant-outranks-majority.md) | Partly fixed | `intact_majority_outranks_a_remnant_of_an_epoch_without_commits` | None |
+| A |  | [A node whose monotonic clock had stopped executed expired IDs](bug-frozen-node-executes-expired-id.md) | Partly fixed | `node_whose_monotonic_clock_was_stopped_executes_a_live_id_and_no_expired_one` | Such an ID takes a further hop |
+| A |  | [A proposal executed long after its ID's lifetime](bug-proposal-expired-in-partition.md) | Partly fixed | `proposal_that_expired_during_a_partition_does_not_execute` | One switch; after a majority's outage, reads wait 1.2 s and a switch for an absent proposer |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -209,6 +214,9 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A second CSV header became a record, and an export left a formula unescaped](bug-csv-headers-and-formulas.md) | Fixed | `header_of_a_concatenated_csv_file_is_an_error` | A record that looks like a header needs an `encoding` column |
 | A |  | [`restore` exited with 0 although the target had answered a removed ID](bug-restore-ignored-removed-ids.md) | Fixed | `restore_fails_if_the_target_has_cancelled_an_id_with_a_fingerprint` | A backup with fingerprints is read once more |
 | A |  | [A full node answered *expired* from a fingerprint, and the ID executed later](bug-full-node-expiry-from-fingerprint.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | While the reserve is exhausted, those IDs get no answer |
+| A |  | [The request IDs of missing keys counted as unused](bug-salvage-missing-keys-ids.md) | Fixed | `ids_of_missing_keys_are_expired_after_a_salvage` | Unused earlier IDs expire |
+| A |  | [`salvage` accepted an older copy from before a split](bug-salvage-older-copy-across-split.md) | Fixed | `salvage_detects_an_older_copy_from_before_a_split` | None |
+| A |  | [A write without an ID failed after a step of a starting node's clock](bug-generated-id-after-own-clock-step.md) | Fixed | `generated_id_is_refused_as_unavailable_after_a_step_of_the_own_clock` | 8 bytes per pending request |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
