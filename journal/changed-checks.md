@@ -55,6 +55,7 @@ A model that had not written the change read each one. It also ran the test unle
 | `ef9af62` | `shutdown_does_not_separate_the_errors_of_a_key` waits 200 ms instead of 10. | Weaker in timing only (read only): a stopping node now keeps the pause that ends a pipeline. | Kept |
 | `4d1b8d2` | Tests expect `UNKNOWN` for a refused write under `ONCE`, and a process test replaces an expected failure. | As strict or stricter (read only). The audit took those replies for unknown outcomes, so it no longer checked that they have no effect. | Restored |
 | `bb546e6` | The simulator counts no repaired damage again. | Stricter (read only): it admits more faults, and excuses fewer. | Kept |
+| `f0a3c94` | The audit counts a refused attempt under `ONCE` as refused again. | Stricter (read only) | Kept |
 
 ## Verdicts by file
 

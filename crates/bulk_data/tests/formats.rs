@@ -55,8 +55,8 @@ fn csv_export_escapes_formulas_but_not_negative_counters() {
 
 #[test]
 fn csv_export_escapes_a_formula_that_starts_with_an_integer() {
-    for value in ["+1\n*SUM(B2:B9)", "-1,5*A1", "x;-1,5*A1"] {
-        let output = write_pairs(Format::Csv, &create_pairs(&[("a", value)]));
+    for pair in [("a", "+1\n*SUM(B2:B9)"), ("a", "-1,5*A1"), ("a", "x;-1,5*A1"), ("-1", "5*A1")] {
+        let output = write_pairs(Format::Csv, &create_pairs(&[pair]));
         assert!(output.ends_with(b",percent\n"), "{}", output.escape_ascii());
     }
 }
@@ -67,6 +67,8 @@ fn header_of_a_concatenated_csv_file_is_an_error() {
         ("\"key\",\"value\"", "\u{feff}\"key\",\"value\""),
         ("key,value", "Key, Value"),
         ("key,value", "value,key"),
+        ("key\u{a0},value", "key\u{a0},value"),
+        ("key,value,encoding", "value,key,"),
         ("key,value,note", "value,key,comment"),
         ("key,value,encoding", "value,key"),
         ("key,value,encoding", "value,key,encoding"),
@@ -76,7 +78,9 @@ fn header_of_a_concatenated_csv_file_is_an_error() {
         let error = read_records(Format::Csv, content.as_bytes()).unwrap_err().to_string();
         assert!(error.contains("line 3: the row repeats the header"), "{content:?}: {error}");
     }
-    let pairs = create_pairs(&[("key", "value"), ("value", "key")]);
+    let pairs = create_pairs(&[("key", "value"), ("value", "key"), ("\"Value\"", "key ")]);
+    let earlier_export = b"key,value,encoding\nkey,value,\n";
+    assert_eq!(read_pairs(Format::Csv, earlier_export), pairs[..1]);
     assert_eq!(read_pairs(Format::Csv, &write_pairs(Format::Csv, &pairs)), pairs);
 }
 

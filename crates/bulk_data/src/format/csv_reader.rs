@@ -113,21 +113,19 @@ impl<R: BufRead> CsvReader<R> {
         (row.len() < header.column_count || lacks_encoding) && self.lacks_line_end()
     }
 
-    /// Returns whether the row could be the header of a concatenated file. A record of an export never can, because it has
-    /// a valid encoding.
+    /// Returns whether the row could be the header of a concatenated file. A record of an export never can: it names
+    /// its encoding, or has the header's order.
     fn is_row_header(&self) -> bool {
-        let has_name = |name: &str| {
-            self.row.iter().any(|field| {
-                // The parser keeps the quotes behind a byte order mark.
-                let field = field.strip_prefix("\u{feff}".as_bytes()).unwrap_or(field);
-                let unquoted = field.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\""));
-                unquoted.unwrap_or(field).trim_ascii().eq_ignore_ascii_case(name.as_bytes())
-            })
-        };
-        let is_encoding =
-            |field| decode_utf8(field).is_ok_and(|name| name.parse::<FieldEncoding>().is_ok());
-        let encoding_field = self.header.encoding_index.and_then(|index| self.row.get(index));
-        has_name("key") && has_name("value") && !encoding_field.is_some_and(is_encoding)
+        let Self { header, row, .. } = self;
+        let find_column = |name| row.iter().position(|field| is_column_name(field, name));
+        let Some(indexes) = find_column("key").zip(find_column("value")) else { return false };
+        match header.encoding_index.and_then(|index| row.get(index)) {
+            Some(field) if is_blank(field) => indexes != (header.key_index, header.value_index),
+            Some(field) => {
+                !decode_utf8(field).is_ok_and(|name| name.parse::<FieldEncoding>().is_ok())
+            }
+            None => true,
+        }
     }
 
     fn decode_row(&self) -> Result<(Bytes, Bytes), String> {
@@ -194,6 +192,13 @@ impl<R: BufRead> Iterator for CsvReader<R> {
             }
         }
     }
+}
+
+/// Returns whether `field` names the column `name` in a header behind the start of the input.
+pub(super) fn is_column_name(field: &[u8], name: &str) -> bool {
+    // The parser keeps the quotes behind a byte order mark.
+    let is_padding = |c: char| c.is_whitespace() || c == '"' || c == '\u{feff}';
+    str::from_utf8(field).is_ok_and(|text| text.trim_matches(is_padding).eq_ignore_ascii_case(name))
 }
 
 fn is_blank(field: &[u8]) -> bool {

@@ -6,6 +6,8 @@ use std::io::{self, Write};
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 
+use super::csv_reader::is_column_name;
+
 pub(super) const HEADER: &[u8] = b"key,value,encoding\n";
 
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
@@ -22,7 +24,13 @@ pub(super) fn write_records<'a>(
 ) -> io::Result<()> {
     let mut writer = csv::Writer::from_writer(output);
     for (key, value) in records {
-        if is_safe_text(key) && is_safe_text(value) && key.trim_ascii() == key {
+        let is_counter = str::from_utf8(value).is_ok_and(|text| text.parse::<i64>().is_ok());
+        let is_swapped_header = is_column_name(key, "value") && is_column_name(value, "key");
+        if is_safe_text(key)
+            && (is_counter || is_safe_text(value))
+            && key.trim_ascii() == key
+            && !is_swapped_header
+        {
             writer.write_record([key, value, b""])?;
         } else {
             let [key, value] = [key, value].map(|f| percent_encode(f, ESCAPED_BYTES).to_string());
@@ -36,8 +44,7 @@ fn is_safe_text(field: &[u8]) -> bool {
     str::from_utf8(field).is_ok_and(|text| {
         !text.starts_with('\t')
             && !text.contains(|c: char| c.is_control() && c != '\n' && c != '\t')
-            // Under another delimiter, an integer before a separator is only the start of its cell.
-            && (text.parse::<i64>().is_ok() || !text.split(CELL_SEPARATORS).any(is_formula))
+            && !text.split(CELL_SEPARATORS).any(is_formula)
     })
 }
 
