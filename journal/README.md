@@ -217,6 +217,8 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [The request IDs of missing keys counted as unused](bug-salvage-missing-keys-ids.md) | Fixed | `ids_of_missing_keys_are_expired_after_a_salvage` | Unused earlier IDs expire |
 | A |  | [`salvage` accepted an older copy from before a split](bug-salvage-older-copy-across-split.md) | Fixed | `salvage_detects_an_older_copy_from_before_a_split` | None |
 | A |  | [A write without an ID failed after a step of a starting node's clock](bug-generated-id-after-own-clock-step.md) | Fixed | `generated_id_is_refused_as_unavailable_after_a_step_of_the_own_clock` | 8 bytes per pending request |
+| A |  | [An import that resumed after its request ID had expired wrote records twice](bug-import-late-resume-writes-twice.md) | Fixed | `import_that_resumes_after_its_id_has_expired_writes_each_record_once` | The checkpoint lists the finished records of the expired block |
+| A |  | [An abandoned import of a stream made a later one skip records](bug-import-stream-skips-records.md) | Fixed | `overwriting_import_of_a_stream_does_not_resume_after_another_import` | The retry is refused after any import of other records |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
