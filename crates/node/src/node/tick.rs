@@ -61,7 +61,8 @@ impl Node {
         self.lead_configuration();
         let urgent = self.visit_urgent_ranges();
         self.visit_background_ranges();
-        self.catch_ups.handle_tick(&urgent, &self.ranges, &mut self.context);
+        let has_set_aside_files = self.set_aside_files.has_files();
+        self.catch_ups.handle_tick(&urgent, has_set_aside_files, &self.ranges, &mut self.context);
         self.submit_internal_commands();
         self.requests.handle_tick(TICK_US, &mut self.ranges, &mut self.context);
         self.context.exchange_fullness();

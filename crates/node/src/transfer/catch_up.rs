@@ -67,7 +67,12 @@ impl CatchUp {
     }
 
     /// Returns whether the node still requires the epoch, and a copy could still replace what it has.
-    pub fn is_needed(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
+    pub fn is_needed(
+        &self,
+        has_set_aside_files: bool,
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) -> bool {
         let (own_id, epoch) = (context.get_own_id(), &self.epoch);
         // The image of a new replica could take the space that the log needs, which would stop the node.
         let lacks_space =
@@ -80,9 +85,12 @@ impl CatchUp {
             Some(range) => range.data.epoch_number < epoch.number || range.needs_donor(),
             None => ranges.is_after_removal(epoch, own_id),
         };
+        // Set-aside files are removed only after the rebuild, so it must not wait for their space. `has_image_space`
+        // still limits each image.
+        let awaits_space = lacks_space && !has_set_aside_files;
         // A slow node spends its time on forwarding its clients' requests.
         let is_postponed =
-            (context.is_slow() || lacks_space) && has_majority_of_peers(epoch, context);
+            (context.is_slow() || awaits_space) && has_majority_of_peers(epoch, context);
         is_required && is_possible && !context.is_leaving() && !is_postponed
     }
 
@@ -103,11 +111,20 @@ impl CatchUp {
         self.next_probe_us = now_us + PROBE_INTERVAL_US;
     }
 
+    /// Returns the size that counts in addition to the image on a full disk. A missing replica that its range can do
+    /// without leaves space for the files that a checkpoint replaces, for remnants, and for the images of other ranges.
+    pub fn compute_margin_bytes(&self, ranges: &RangeTable, context: &NodeContext) -> u64 {
+        let is_optional = context.lacks_disk_space(self.epoch.range)
+            && ranges.find(self.epoch.range).is_none()
+            && has_majority_of_peers(&self.epoch, context);
+        if is_optional { context.get_settings().max_range_bytes } else { 0 }
+    }
+
     /// Returns whether the disk has no room for the image, at its last known size.
     pub fn lacks_image_space(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
         let id = self.epoch.range;
-        context.lacks_disk_space(id)
-            && !has_image_space(id, ranges, 0, self.min_image_bytes, context)
+        let required_bytes = self.min_image_bytes + self.compute_margin_bytes(ranges, context);
+        context.lacks_disk_space(id) && !has_image_space(id, ranges, 0, required_bytes, context)
     }
 
     /// Asks the next donor for a stream with the ID `stream`, if an attempt is due. Returns the donor. An image without
@@ -130,7 +147,8 @@ impl CatchUp {
         if self.lacks_image_space(ranges, context) {
             context.count_event("copy_awaits_disk_space");
             let is_probe_due = may_probe && context.get_time_us() >= self.next_probe_us;
-            if !is_probe_due || !has_image_space(self.epoch.range, ranges, 0, 1, context) {
+            let min_bytes = 1 + self.compute_margin_bytes(ranges, context);
+            if !is_probe_due || !has_image_space(self.epoch.range, ranges, 0, min_bytes, context) {
                 return None;
             }
         }

@@ -124,6 +124,7 @@ impl CatchUps {
     pub fn handle_tick(
         &mut self,
         urgent: &[RangeId],
+        has_set_aside_files: bool,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) {
@@ -131,19 +132,21 @@ impl CatchUps {
             context.set_receiving_exempt_records(false);
         }
         for &id in [RangeId::CONFIGURATION].iter().chain(urgent) {
-            self.check_catch_up(id, ranges, context);
+            self.check_catch_up(id, has_set_aside_files, ranges, context);
             self.request_stream(id, ranges, context);
         }
         let rotation = self.by_range.range(RangeId(self.next_check)..).map(|(&id, _)| id);
         let mut checked: Vec<_> = rotation.take(MAX_CHECKS_PER_TICK).collect();
         self.next_check = checked.get(MAX_CHECKS_PER_TICK - 1).map_or(0, |last| last.0 + 1);
         checked.extend(&self.awaiting_snapshot);
-        checked.into_iter().for_each(|id| self.check_catch_up(id, ranges, context));
+        checked
+            .into_iter()
+            .for_each(|id| self.check_catch_up(id, has_set_aside_files, ranges, context));
 
         for _ in 0..self.queue.len().min(MAX_SNAPSHOT_COUNT) {
             let has_capacity = self.awaiting_snapshot.len() < MAX_SNAPSHOT_COUNT;
             let Some(id) = self.queue.pop_front_if(|_| has_capacity) else { break };
-            self.check_catch_up(id, ranges, context);
+            self.check_catch_up(id, has_set_aside_files, ranges, context);
             self.request_stream(id, ranges, context);
             if self.by_range.get(&id).is_some_and(|catch_up| catch_up.stream.is_none()) {
                 self.queue.push_back(id);
@@ -161,14 +164,17 @@ impl CatchUps {
         context: &mut NodeContext,
     ) -> Option<StreamEvent> {
         let current = (donor, stream_id, self.get_reset_count(donor));
-        let stream = (self.by_range.get_mut(&id).and_then(|catch_up| catch_up.stream.as_mut()))
+        let catch_up = self.by_range.get_mut(&id);
+        let margin_bytes =
+            catch_up.as_ref().map_or(0, |catch_up| catch_up.compute_margin_bytes(ranges, context));
+        let stream = (catch_up.and_then(|catch_up| catch_up.stream.as_mut()))
             .filter(|stream| (stream.donor, stream.id, stream.reset_count) == current);
         let Some(stream) = stream else {
             self.charge_discarded_item(id, &item, context);
             return None;
         };
         let now_us = context.get_time_us();
-        match stream.apply_item(id, item, ranges, context) {
+        match stream.apply_item(id, item, margin_bytes, ranges, context) {
             Ok(event) => {
                 if matches!(event, Some(StreamEvent::Installed { .. })) {
                     self.awaiting_snapshot.remove(&id);
@@ -249,14 +255,20 @@ impl CatchUps {
     }
 
     /// Drops the catch-up of range `id` if it is not needed, and its stream if that is broken or stalled.
-    fn check_catch_up(&mut self, id: RangeId, ranges: &RangeTable, context: &mut NodeContext) {
+    fn check_catch_up(
+        &mut self,
+        id: RangeId,
+        has_set_aside_files: bool,
+        ranges: &RangeTable,
+        context: &mut NodeContext,
+    ) {
         let is_broken = self.find_stream(id).is_some_and(|stream| !self.is_intact(stream));
         let Some(catch_up) = self.by_range.get_mut(&id) else { return };
         let range = ranges.find(id);
         if let Some(range) = range {
             catch_up.record_epoch(range.get_epoch(), None);
         }
-        if !catch_up.is_needed(ranges, context) {
+        if !catch_up.is_needed(has_set_aside_files, ranges, context) {
             catch_up.stop_stream(context);
             self.awaiting_snapshot.remove(&id);
             self.by_range.remove(&id);

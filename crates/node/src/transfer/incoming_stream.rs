@@ -111,18 +111,19 @@ impl IncomingStream {
         context.links.is_suspected(self.donor)
     }
 
-    /// Applies `item` to the replica of range `id`.
+    /// Applies `item` to the replica of range `id`. On a full disk, `margin_bytes` count in addition to its image.
     pub fn apply_item(
         &mut self,
         id: RangeId,
         item: StreamItem,
+        margin_bytes: u64,
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) -> Result<Option<StreamEvent>, StreamEnd> {
         if let Phase::Probing { image_bytes } = &mut self.phase {
             if let StreamItem::Snapshot(part) = &item {
                 *image_bytes += compute_part_bytes(part);
-                if has_image_space(id, ranges, 0, *image_bytes, context) {
+                if has_image_space(id, ranges, 0, *image_bytes + margin_bytes, context) {
                     return Ok(None);
                 }
             }
@@ -135,7 +136,7 @@ impl IncomingStream {
         }
         match item {
             StreamItem::Snapshot(part) => {
-                self.add_snapshot_part(id, part, ranges, context).map(|()| None)
+                self.add_snapshot_part(id, part, margin_bytes, ranges, context).map(|()| None)
             }
             StreamItem::SnapshotEnd => self.finish_snapshot(id, ranges, context).map(Some),
             StreamItem::Record(epoch_number, record) => {
@@ -161,6 +162,7 @@ impl IncomingStream {
         &mut self,
         id: RangeId,
         mut part: SnapshotPart,
+        margin_bytes: u64,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Result<(), StreamEnd> {
@@ -169,7 +171,7 @@ impl IncomingStream {
             header.is_delta &= !ranges.find(id).is_some_and(|range| range.data.is_quarantined);
         }
         if context.lacks_disk_space(id) {
-            self.reserve_disk_space(id, &part, ranges, context)?;
+            self.reserve_disk_space(id, &part, margin_bytes, ranges, context)?;
         }
         let mut base = None;
         let (position, logged_part) = (context.log.get_next_position(), part.clone());
@@ -195,11 +197,12 @@ impl IncomingStream {
         &mut self,
         id: RangeId,
         part: &SnapshotPart,
+        margin_bytes: u64,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Result<(), StreamEnd> {
         let part_bytes = compute_part_bytes(part);
-        if !has_image_space(id, ranges, self.reserved_bytes, part_bytes, context) {
+        if !has_image_space(id, ranges, self.reserved_bytes, part_bytes + margin_bytes, context) {
             return Err(StreamEnd::DiskFull { min_image_bytes: self.reserved_bytes + part_bytes });
         }
         context.reserve_image_space(part_bytes);

@@ -4,7 +4,7 @@ use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::Request;
-use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
+use epochkv_simulator::{Action, FileChange, NodeFault, RunReport, Scenario};
 
 use crate::scripts::*;
 
@@ -114,6 +114,26 @@ fn restarted_member_reserves_snapshot_space_for_its_log() {
     let report = run_with_full_disk(18_005, &script, 512 << 20);
     assert!(count_space_waits(&report) > 0);
     assert_last_read_is_fast(&report);
+}
+
+/// Node 3 loses its replica of 12 MB with its damaged log, while nodes 1 and 2 keep a majority. The image needs 32 MiB,
+/// twice its size, and twice the `max_range_bytes` of 64 MiB. Without that space, the set-aside log must stay.
+#[test]
+fn full_member_with_set_aside_files_rebuilds_its_replica_if_a_checkpoint_keeps_its_space() {
+    for (free_mib, expected_removal_count) in [(190, 1), (175, 0), (60, 0)] {
+        let puts = (100..).step_by(100).zip(KEYS);
+        let script = [
+            puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, 1_000_000)).collect(),
+            inject_fault(2_500, &[3], NodeFault::Kill, 5_000),
+            create_script(3_000, Action::DamageFile(NodeId(3), FileChange::CorruptFirstBatch)),
+            create_script(7_505, Action::ReportFreeDiskSpace(NodeId(3), free_mib << 20)),
+        ];
+        let report = run_with_full_disk(7_505, &script, 512 << 20);
+        assert_eq!(report.load_counters.get_count("damaged_log_found"), 1);
+        let removal_count = report.load_counters.get_count("set_aside_files_removed");
+        assert_eq!(removal_count, expected_removal_count, "Liveness at free_mib {free_mib}");
+        assert_eq!(count_space_waits(&report) > 0, removal_count == 0, "free_mib {free_mib}");
+    }
 }
 
 fn send_delete((time_ms, key): (u64, &'static str)) -> Script {
