@@ -293,6 +293,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [A waiting drain blocked the repair that it waited for](bug-waiting-drain-blocks-repair.md) | Fixed | `refused_drain_of_a_bare_majority_replaces_the_unnamed_member_first` | If the only spare node replaces an unreachable member, the drain continues only when that member returns or a further node joins |
 | B |  | [A survivor with a new address could not be confirmed](bug-moved-node-blocks-confirmation.md) | Fixed | `disks_of_rebooted_nodes_with_new_addresses_are_confirmed` | While a node is down, a survey can take 3 s longer |
 | B |  | [A switch was taken over while it waited for a slow member of a bare majority](bug-takeover-with-dead-minority.md) | Fixed | `ballot_that_needs_a_slow_member_because_a_minority_is_dead_is_not_taken_over` | Such a switch is taken over 7 s later after a lost message |
+| B |  | [A set-aside log kept the disk full, and the rebuild waited for space](bug-set-aside-log-blocks-rebuild.md) | Fixed | `full_member_with_set_aside_files_rebuilds_its_replica_if_a_checkpoint_keeps_its_space` | Such a node uses space below `min_free_disk_bytes`, down to about 160 MiB |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
