@@ -207,7 +207,7 @@ impl NodeClient {
         self.send_confirmation(proto::ConfirmDiskRequest {
             boot: boot.0,
             is_restored,
-            accepts_dropped_frame: false,
+            ..Default::default()
         })
         .await
     }
@@ -219,6 +219,24 @@ impl NodeClient {
             boot: boot.0,
             is_restored: false,
             accepts_dropped_frame: true,
+            is_original_emptied: false,
+        })
+        .await
+    }
+
+    /// Like [`Self::confirm_disk`] for a directory that was not restored, and that has run on another machine. If the
+    /// original starts there, acknowledged writes can be lost. `accepts_dropped_frame` has the effect of
+    /// [`Self::confirm_disk_with_dropped_frame`].
+    pub async fn confirm_moved_disk(
+        &self,
+        boot: BootId,
+        accepts_dropped_frame: bool,
+    ) -> Result<(), Error> {
+        self.send_confirmation(proto::ConfirmDiskRequest {
+            boot: boot.0,
+            is_restored: false,
+            accepts_dropped_frame,
+            is_original_emptied: true,
         })
         .await
     }

@@ -66,6 +66,8 @@ pub struct FrontendContext {
     pub threads: FrontendThreads,
     /// The node's location and addresses.
     pub info: Arc<NodeInfo>,
+    /// The path of the data directory.
+    pub data_directory: Arc<std::path::Path>,
     /// Maps tokens to roles.
     pub authenticator: Authenticator,
     /// `None` if clients connect without TLS.

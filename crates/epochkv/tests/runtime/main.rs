@@ -6,6 +6,7 @@ mod connections;
 mod dev;
 mod faults;
 mod file_modes;
+mod migration;
 mod node;
 mod peers;
 mod rotation;

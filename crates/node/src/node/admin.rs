@@ -138,6 +138,16 @@ impl Node {
         Ok(())
     }
 
+    /// Notes that the data directory has run on another machine, where the original may still match its marker.
+    pub fn report_moved_directory(&mut self) {
+        self.context.count_event("directory_moved");
+    }
+
+    /// Returns whether [`Self::report_moved_directory`] was called.
+    pub fn has_moved_directory(&self) -> bool {
+        self.context.get_counters().contains_key("directory_moved")
+    }
+
     fn check_boot(&self, boot: BootId) -> Result<(), String> {
         let (own_id, own_boot) = (self.context.get_own_id(), self.context.get_boot());
         match boot == own_boot {

@@ -24,6 +24,7 @@ mod handle;
 mod large_writes;
 mod listings;
 mod log_writer;
+pub(crate) mod machine_files;
 mod memory_prefaulter;
 mod memory_purger;
 mod peer_sockets;

@@ -19,6 +19,7 @@ use super::core_loop::CoreLoop;
 use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::log_writer::LogWriter;
+use super::machine_files::detect_moved_directory;
 use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
 use super::peer_sockets::PeerSockets;
@@ -170,6 +171,12 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
         position_files,
         clock::get_time(),
     )?;
+    if detect_moved_directory(config, &data_directory, &canonical_markers, &state_directories)
+        .map_err(|cause| ServerError::System { action: "list the data directory", cause })?
+    {
+        tracing::warn!("the data directory has run on another machine; empty the original there");
+        node.report_moved_directory();
+    }
     let has_cluster = node.get_status().cluster_id.is_some();
     let read_record = |directory: &std::path::Path| {
         ClusterRecord::read(directory, config.id, &name, has_cluster).map_err(convert_error)

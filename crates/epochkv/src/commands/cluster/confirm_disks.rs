@@ -26,6 +26,10 @@ pub struct ConfirmDisksArguments {
     /// this can lose acknowledged writes
     #[arg(long)]
     accept_dropped_frames: bool,
+    /// State that no other machine keeps an original of a listed node's data directory. Without this, a node whose
+    /// directory has run on another machine stays unverified
+    #[arg(long)]
+    originals_emptied: bool,
 }
 
 pub(super) async fn run_confirm_disks(
@@ -58,6 +62,9 @@ pub(super) async fn run_confirm_disks(
         return Ok(ExitStatus::Success);
     }
     listed.retain(|node| !restored.contains(&node.info.id));
+    let (moved, listed): (Vec<_>, Vec<_>) = listed
+        .into_iter()
+        .partition(|node| has_moved_directory(node) && !arguments.originals_emptied);
 
     // A confirmed node could otherwise form a majority with a restored one that is still trusted.
     let accepts_dropped_frames = arguments.accept_dropped_frames;
@@ -68,8 +75,9 @@ pub(super) async fn run_confirm_disks(
     }
     sender.send_statements(&listed, false).await?;
 
-    let (unconfirmed, confirmed): (Vec<_>, Vec<_>) =
+    let (with_dropped_frame, confirmed): (Vec<_>, Vec<_>) =
         listed.into_iter().partition(|node| has_dropped_frame(node) && !accepts_dropped_frames);
+    let unconfirmed = [with_dropped_frame, moved.clone()].concat();
     let text = format!(
         "confirmed {} and rejected {}; `cluster status` shows when the ranges serve",
         format_count(confirmed.len(), "disk"),
@@ -82,8 +90,26 @@ pub(super) async fn run_confirm_disks(
         "unconfirmed": list_ids(&unconfirmed),
     });
     note_output_error(print_outcome(is_json, document, text));
-    format_dropped_frames(&unconfirmed).for_each(print_diagnostic);
+    if !accepts_dropped_frames {
+        format_dropped_frames(&unconfirmed).for_each(print_diagnostic);
+    }
+    format_moved_directories(&moved).for_each(print_diagnostic);
     Ok(ExitStatus::from_check(unconfirmed.is_empty()))
+}
+
+fn has_moved_directory(node: &NodeStatus) -> bool {
+    node.counters.contains_key("directory_moved")
+}
+
+/// Returns a line for each of `nodes` that a statement confirms only with `--originals-emptied`.
+fn format_moved_directories(nodes: &[&NodeStatus]) -> impl Iterator<Item = String> {
+    nodes.iter().filter(|node| has_moved_directory(node)).map(|node| {
+        format!(
+            "The data directory of node {} has run on another machine. Empty the original there, if there \
+             is one, or power that machine off. The node stays unverified without --originals-emptied.",
+            node.info.id
+        )
+    })
 }
 
 fn has_dropped_frame(node: &NodeStatus) -> bool {
@@ -124,9 +150,13 @@ struct StatementSender<'a> {
 
 impl StatementSender<'_> {
     async fn send_statements(&mut self, nodes: &[&NodeStatus], is_restored: bool) -> Result<()> {
-        for NodeStatus { info, boot, .. } in nodes {
+        for status @ NodeStatus { info, boot, .. } in nodes {
             let node = self.admin.get_node(&info.grpc_address);
             let outcome = match self.accepts_dropped_frames && !is_restored {
+                // `run_confirm_disks` passes a moved directory only with `--originals-emptied`.
+                accepts_dropped_frame if has_moved_directory(status) && !is_restored => {
+                    node.confirm_moved_disk(*boot, accepts_dropped_frame).await
+                }
                 true => node.confirm_disk_with_dropped_frame(*boot).await,
                 false => node.confirm_disk(*boot, is_restored).await,
             };
@@ -193,16 +223,18 @@ fn format_question(stall: &Problem, statuses: &[&NodeStatus]) -> String {
     let suspects = suspects.map(|node| {
         format!("\nNode {} has run on other data than its directory holds.", node.info.id)
     });
-    let dropped_frames = format_dropped_frames(statuses).map(|line| format!("\n{line}"));
+    let conditions = format_dropped_frames(statuses).chain(format_moved_directories(statuses));
+    let conditions = conditions.map(|line| format!("\n{line}"));
     let listing_id = format_listing_id(statuses);
     format!(
         "{}. Nothing was changed.\n\
          Starting the missing nodes with their data also ends the stall. Otherwise, find out whether \
          one of these data directories was restored from a backup or a disk snapshot. A wrong answer \
-         can lose acknowledged writes.{}\n  \
+         can lose acknowledged writes. If a node runs on a copy of its directory or a clone of its \
+         machine, empty the original first: its start can lose them too.{}\n  \
          None was:   epochkv cluster confirm-disks --listing {listing_id} --none-restored\n  \
          Node N was: epochkv cluster confirm-disks --listing {listing_id} --restored N",
         stall.message,
-        suspects.chain(dropped_frames).collect::<String>()
+        suspects.chain(conditions).collect::<String>()
     )
 }

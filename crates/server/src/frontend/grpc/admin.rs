@@ -19,6 +19,7 @@ use super::budget::CallMemory;
 use super::data::create_unknown_status;
 use crate::frontend::charged_body::compute_response_charge;
 use crate::frontend::listing_budget::ListingBudget;
+use crate::runtime::machine_files::remove_move_record;
 use crate::{FaultInjector, FaultRules, NodeHandle, Role, machine};
 
 type CallResult<T> = Result<Response<T>, Status>;
@@ -243,15 +244,26 @@ impl Admin for AdminService {
     }
 
     async fn confirm_disk(&self, request: Request<proto::ConfirmDiskRequest>) -> CallResult<Empty> {
-        let proto::ConfirmDiskRequest { boot, is_restored, accepts_dropped_frame } =
-            self.admit_call(request, Role::Admin).await?;
+        let proto::ConfirmDiskRequest {
+            boot,
+            is_restored,
+            accepts_dropped_frame,
+            is_original_emptied,
+        } = self.admit_call(request, Role::Admin).await?;
         let result = self.get_node().call(move |node| {
+            if node.has_moved_directory() && !is_restored && !is_original_emptied {
+                return Err("the data directory has run on another machine, and is_original_emptied is not set".into());
+            }
             if accepts_dropped_frame {
                 node.accept_dropped_frame(BootId(boot))?;
             }
             node.confirm_directory(BootId(boot), is_restored)
         });
         result.await.map_err(Refusal::invalid)?;
+        if is_original_emptied {
+            let data_directory = self.gate.context.data_directory.clone();
+            _ = tokio::task::spawn_blocking(move || remove_move_record(&data_directory)).await;
+        }
         Ok(Response::new(Empty {}))
     }
 

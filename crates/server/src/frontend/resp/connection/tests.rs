@@ -32,6 +32,7 @@ struct TestConnection {
 
 fn create_listener_state(node: NodeHandle) -> ListenerState {
     let context = FrontendContext {
+        data_directory: std::path::Path::new("data").into(),
         node,
         threads: FrontendThreads::new(1),
         info: Arc::new(NodeInfo {
