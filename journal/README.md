@@ -165,6 +165,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [One damaged directory overrode an intact majority](bug-salvage-remnant-outranks-majority.md) | Partly fixed | `intact_majority_outranks_a_remnant_of_an_epoch_without_commits` | None |
 | A |  | [A node whose monotonic clock had stopped executed expired IDs](bug-frozen-node-executes-expired-id.md) | Partly fixed | `node_whose_monotonic_clock_was_stopped_executes_a_live_id_and_no_expired_one` | Such an ID takes a further hop |
 | A |  | [A proposal executed long after its ID's lifetime](bug-proposal-expired-in-partition.md) | Partly fixed | `proposal_that_expired_during_a_partition_does_not_execute` | One switch; after a majority's outage, reads wait 1.2 s and a switch for an absent proposer |
+| A |  | [A confirmed copy and its original were both trusted](bug-moved-directory-confirmed.md) | Partly fixed | `moved_directory_is_confirmed_only_with_the_statement_that_its_original_is_emptied` | A moved directory needs `--originals-emptied` once |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -223,6 +224,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
 | B |  | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](bug-empty-deltas-on-full-disk.md) | **Open** | `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` |  |
+| B |  | [A whole cluster that returns to copies from different moments stalls](bug-return-to-staggered-copies.md) | **Open**, outside the fault model | None |  |
 | B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` | A start with a damaged log syncs the directory more often |
 | B | FB6 | [A short forward jump of the clocks filled a node permanently](bug-future-records-filled-node.md) | Partly fixed | `records_from_a_forward_jump_do_not_keep_a_node_full` | In a range that was full, other IDs that expire within 30 s of those records are answered as expired |
 | B | FB6 | [Records of fast clocks with many or long lifetimes, or from a start, kept a cluster full](bug-future-records-other-lifetimes.md) | Partly fixed | `records_from_a_forward_jump_are_freed_when_their_lifetime_has_elapsed` | Each search reads up to 20,000 further records |

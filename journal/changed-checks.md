@@ -56,6 +56,7 @@ A model that had not written the change read each one. It also ran the test unle
 | `4d1b8d2` | Tests expect `UNKNOWN` for a refused write under `ONCE`, and a process test replaces an expected failure. | As strict or stricter (read only). The audit took those replies for unknown outcomes, so it no longer checked that they have no effect. | Restored |
 | `bb546e6` | The simulator counts no repaired damage again. | Stricter (read only): it admits more faults, and excuses fewer. | Kept |
 | `f0a3c94` | The audit counts a refused attempt under `ONCE` as refused again. | Stricter (read only) | Kept |
+| `601eac0` | `remnant_of_the_previous_release_does_not_hide_lost_request_records`, which `713c028` had added, reverts every file except the remnant. | Weaker (read only). Its assertion after a real start of 0.2.0 became [an expected failure](bug-salvage-earlier-remnant.md). | Kept |
 
 ## Verdicts by file
 
