@@ -86,7 +86,7 @@ async fn retry_at_the_data_limit_gets_the_original_result() {
     assert_eq!(cluster.run_successfully("get seats")["value"], "8");
 }
 
-/// The retry is in the reserve of the data limit, and the `resolve` is above it.
+/// The first `resolve` is in the reserve of the data limit, and the second is above it.
 #[tokio::test]
 async fn id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint() {
     let cluster = TestCluster::start(1, &["max_data_bytes=800000"]).await;
@@ -101,6 +101,15 @@ async fn id_that_a_full_node_answered_as_expired_never_executes_without_its_fing
         cluster.run_line("put probe 1 --if-version 99").0 == REFUSED
     })
     .await;
+    // The record of a retry would take the reserve permanently.
+    for line in [&create_booking("retried"), "del retried --timeout 2s --request-id booking"] {
+        let (status, output) = cluster.run_line(line);
+        assert!(
+            status == REFUSED && output.to_string().contains("cannot be checked yet"),
+            "{output}"
+        );
+    }
+    assert_eq!(cluster.run_line("resolve retried booking").1["status"], "id_expired");
     assert_eq!(cluster.run_line(&create_booking("retried")).1["status"], "id_expired");
 
     wait_until("the reserve is exhausted", async || {

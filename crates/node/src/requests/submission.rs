@@ -202,20 +202,21 @@ impl RequestRouter {
         };
         let is_accepted = match fullness {
             Fullness::Available => true,
-            Fullness::Full => {
-                let find_store = || range.data.durable.state.find_store();
-                let has_value =
-                    || find_store().is_some_and(|store| store.get(&command.key).value.is_some());
-                let time_s = (context.get_wall_clock())
-                    .get_command_time_s(context.get_wall_ms(), context.get_time_us());
-                // Like a resolve, a write with an expired ID stores only its request record.
-                !command.may_grow_data(has_value)
-                    || find_store()
-                        .is_some_and(|store| store.has_provisional_expiry(command, time_s))
-            }
+            Fullness::Full => !command.may_grow_data(|| {
+                let store = range.data.durable.state.find_store();
+                store.is_some_and(|store| store.get(&command.key).value.is_some())
+            }),
             Fullness::Exhausted => range.data.durable.state.find_store().is_some_and(|store| {
                 self.pending.write_budget.frees_memory(command, store, range.data.nodes.len())
             }),
+        };
+        // A delete with a removed ID frees nothing, and its permanent record would stay in the reserve.
+        let is_removed_delete = || {
+            let time_s = (context.get_wall_clock())
+                .get_command_time_s(context.get_wall_ms(), context.get_time_us());
+            matches!(command.operation, Operation::Delete { .. })
+                && (range.data.durable.state.find_store())
+                    .is_some_and(|store| store.has_provisional_expiry(command, time_s))
         };
         let format_reason = || {
             context.get_capacity().format_reason(
@@ -224,7 +225,11 @@ impl RequestRouter {
                 context.get_settings(),
             )
         };
-        if is_accepted { Ok(()) } else { Err(Refusal::Full(format_reason())) }
+        if is_accepted && !is_removed_delete() {
+            Ok(())
+        } else {
+            Err(Refusal::Full(format_reason()))
+        }
     }
 }
 
