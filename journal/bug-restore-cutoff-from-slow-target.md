@@ -6,12 +6,9 @@ Found by reading the code, by a model, and then reproduced on processes.
 
 **Cause.** For a backup [without expired IDs](bug-backup-expired-ids.md), or a salvage that may lack records, the target expires the IDs that were created before a cutoff. That was the earlier of the backup's end and the target's time.
 
-**Fix.** The cutoff is the backup's end, unless that is over an hour ahead of the clocks of both the target and the command line. It is then the later of those.
+**Fix.** The restore refuses if the backup's end is ahead of the target's time. See [the cutoff's present rule](bug-restore-cutoff-from-wrong-command-line.md).
 
-**Limit.** If both are over an hour behind, the ID still executes again. The restore sees the same times as for a backup that ended under fast clocks. To take the end there too would expire every ID from
-a right clock until that time, possibly for years, and keep the records of generated IDs for as long. To refuse would make that backup unusable.
-
-**Cost.** After the restore of such a backup from clocks that were up to an hour ahead, IDs from right clocks are expired until its end has come. Generated IDs work.
+**Failed attempt.** To take the backup's end unless it was over an hour ahead of both the target and the command line. If both were over an hour behind, the ID still executed again, and a fast command line expired new IDs.
 
 **Tests.** In `crates/epochkv/tests/upgrade/restores.rs`: `removed_id_does_not_execute_after_a_restore_into_a_target_with_slow_clocks` and `removed_id_does_not_execute_after_a_restore_while_every_clock_is_minutes_behind`.
-The expected failure is `removed_id_does_not_execute_after_a_restore_while_every_clock_is_a_day_behind`.
+The case of the failed attempt is `removed_id_does_not_execute_after_a_restore_while_every_clock_is_a_day_behind`.

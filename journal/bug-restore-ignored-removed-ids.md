@@ -14,6 +14,6 @@ key. The restore then reads the target again and repeats the check, and from the
 **Rejected.** To verify at the end only. That reports a double execution, which the new order prevents.
 
 **Cost.** A backup with fingerprints is read once more, and the target, which has no keys yet, is too. After a removal without fingerprints, or with a backup by release 0.2.0, any permanent ID that the target has
-used on an affected key makes the restore refuse. With such an old backup, so does any unexpired ID from before its end.
+used on an affected key makes the restore refuse. With such an old backup, so does any unexpired ID from before the cutoff. [Applied writes are exempt](bug-restore-refused-deleted-keys.md) from what an old backup only implies.
 
 **Tests.** `crates/epochkv/tests/request_ids/restore_conflicts.rs`.

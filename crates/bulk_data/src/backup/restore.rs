@@ -45,14 +45,18 @@ pub(super) fn visit_items(
 }
 
 /// Writes the keys and request records of the backup in `directory` to an empty cluster.
+///
+/// If the backup does not list its expired IDs or may lack records, the IDs with a lifetime from before the Unix time
+/// `cutoff_ms` expire. The default is the cluster's time, provided that the clocks agree.
 pub async fn restore_backup(
     admin: &AdminClient,
     directory: &Path,
+    cutoff_ms: Option<u64>,
     progress: &dyn ProgressReporter,
 ) -> Result<RestoreSummary> {
     let manifest = Manifest::load(directory)?;
     // A damaged backup is reported before a wrong target.
-    let target = Target::open(admin, &manifest, progress).await;
+    let target = Target::open(admin, &manifest, cutoff_ms, progress).await;
     let horizon_ms = target.as_ref().map_or(0, |target| target.horizon_ms);
     let (mut sample, mut total_count) = (KeySample::default(), 0);
     let (mut fingerprint_item_count, mut has_uppercase_uuids) = (0, false);

@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use epochkv_api::{ClusterVersion, KeyInterval, OperatorCommand};
@@ -29,8 +29,8 @@ const VERSIONS_PER_MS: u64 = 1_000;
 /// Covers the source's further changes, and the difference between the clocks of backup and restore.
 const VERSION_MARGIN: u64 = 1 << 40;
 
-/// How far the time of an ID that a cluster accepts can be ahead of its clocks.
-const MAX_ID_LEAD_MS: u64 = 3_600_000;
+/// The largest difference between two clocks that does not count as a disagreement.
+const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 
 pub(super) const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 /// Keys are not empty.
@@ -51,6 +51,8 @@ pub(super) struct Target<'a> {
     /// The IDs that the source may have executed although the backup has no record of them. Every range adopts them.
     expired_ids: Option<ExpiredIdSet>,
     removed_ids: Option<RemovedIdSet>,
+    /// The parts of both sets that the manifest lists. The rest stands in for what it does not know.
+    listed_ids: (RemovedIdSet, ExpiredIdSet),
 }
 
 #[derive(Default)]
@@ -62,8 +64,8 @@ struct TargetContents {
     deleted_keys: Vec<Bytes>,
     /// The key and the normalized ID of each request record.
     requests: HashSet<(Bytes, Bytes)>,
-    /// Those of `requests` whose answer is not `IdExpired`.
-    unexpired_requests: Vec<(Bytes, Bytes)>,
+    /// Those of `requests` whose answer is not `IdExpired`, with that answer.
+    unexpired_requests: Vec<(Bytes, Bytes, WriteStatus)>,
     /// The permanent IDs of `unexpired_requests`, by key and fingerprint.
     permanent_ids: HashMap<(Bytes, IdFingerprint), Bytes>,
 }
@@ -83,6 +85,7 @@ impl<'a> Target<'a> {
     pub async fn open(
         admin: &'a AdminClient,
         manifest: &Manifest,
+        cutoff_ms: Option<u64>,
         progress: &'a dyn ProgressReporter,
     ) -> Result<Self> {
         let cluster_id = manifest.cluster_id;
@@ -92,8 +95,8 @@ impl<'a> Target<'a> {
             )));
         }
         let now_ms = admin.get_cluster_time_ms().await?;
+        let cutoff_ms = choose_cutoff_ms(manifest, cutoff_ms, now_ms, get_unix_ms())?;
         let horizon_ms = manifest.finished_at_ms.min(now_ms);
-        let cutoff_ms = choose_cutoff_ms(manifest.finished_at_ms, now_ms.max(get_unix_ms()));
         let expired_ids = find_expired_ids(
             manifest,
             convert_to_floor_s(horizon_ms),
@@ -115,21 +118,29 @@ impl<'a> Target<'a> {
             horizon_ms,
             expired_ids,
             removed_ids,
+            listed_ids: collect_listed_ids(manifest),
         };
         target.check_adopted_ids(&target.contents)?;
         Ok(target)
     }
 
     /// Refuses a request record of `contents` whose ID the source may have executed and then removed or expired.
+    ///
+    /// An applied write, whose key has been deleted since, conflicts only with the listed IDs. Its record denies no
+    /// execution in the source, and keeps a retry from executing.
     fn check_adopted_ids(&self, contents: &TargetContents) -> Result<()> {
         let removed_ids = self.removed_ids.clone().unwrap_or_default();
         let expired_ids = self.expired_ids.clone().unwrap_or_default();
         let floor_s = convert_to_floor_s(self.horizon_ms);
-        let conflict = contents.unexpired_requests.iter().find(|(key, request_id)| {
+        let conflict = contents.unexpired_requests.iter().find(|(key, request_id, status)| {
+            let (removed_ids, expired_ids) = match status {
+                WriteStatus::Applied => (&self.listed_ids.0, &self.listed_ids.1),
+                _ => (&removed_ids, &expired_ids),
+            };
             get_request_expiry_s(request_id).is_none_or(|expiry_s| expiry_s >= floor_s)
-                && is_id_in_sets(request_id, key, &removed_ids, &expired_ids)
+                && is_id_in_sets(request_id, key, removed_ids, expired_ids)
         });
-        conflict.map_or(Ok(()), |(key, request_id)| Err(create_used_id_error(key, request_id)))
+        conflict.map_or(Ok(()), |(key, request_id, _)| Err(create_used_id_error(key, request_id)))
     }
 
     /// Checks that no client has used an ID of the backup in `directory` before the adopted sets and the fingerprints were
@@ -271,7 +282,11 @@ async fn read_contents(
                     RestoredRecord::Request { request_id, result, .. } => {
                         let request_id = normalize_request_id(&request_id);
                         if result.status != WriteStatus::IdExpired {
-                            part.unexpired_requests.push((key.clone(), request_id.clone()));
+                            part.unexpired_requests.push((
+                                key.clone(),
+                                request_id.clone(),
+                                result.status,
+                            ));
                         }
                         part.requests.insert((key, request_id));
                     }
@@ -294,8 +309,8 @@ async fn read_contents(
         contents.unexpired_requests.extend(part.unexpired_requests);
     }
     contents.permanent_ids = (contents.unexpired_requests.iter())
-        .filter(|(_, request_id)| is_permanent_id(request_id))
-        .map(|(key, request_id)| {
+        .filter(|(_, request_id, _)| is_permanent_id(request_id))
+        .map(|(key, request_id, _)| {
             ((key.clone(), compute_id_fingerprint(request_id)), request_id.clone())
         })
         .collect();
@@ -363,11 +378,49 @@ async fn raise_expiry_floor(admin: &AdminClient, client: &Client, floor_s: u32) 
     apply_to_every_range(admin, client, &operation, &format!("expiry floor {floor_s}")).await
 }
 
-/// Returns the Unix time before which the source's IDs were created. `now_ms` is the latest time of any present clock.
+/// Returns the Unix time before which the IDs were created that the backup may neither have nor list.
 ///
-/// A backup that ends far after it is taken for one of fast clocks, whose end would expire every new ID until then.
-fn choose_cutoff_ms(finished_at_ms: u64, now_ms: u64) -> u64 {
-    if finished_at_ms <= now_ms + MAX_ID_LEAD_MS { finished_at_ms } else { now_ms }
+/// The end of such a backup is from one machine's clock, which may have been behind, so the target's time counts. A cutoff
+/// that is too early lets an ID execute again, and one in the future expires every new ID, so the clocks must agree.
+fn choose_cutoff_ms(
+    manifest: &Manifest,
+    requested_ms: Option<u64>,
+    target_ms: u64,
+    local_ms: u64,
+) -> Result<u64> {
+    let (end_ms, max_cutoff_ms) = (manifest.finished_at_ms, target_ms + MAX_CLOCK_DIFFERENCE_MS);
+    let is_used =
+        manifest.ranges.iter().any(|range| range.expired_ids.is_none() || range.may_lack_requests);
+    let clocks_agree =
+        end_ms <= max_cutoff_ms && target_ms.abs_diff(local_ms) <= MAX_CLOCK_DIFFERENCE_MS;
+    let [end, target, local] = [end_ms, target_ms, local_ms].map(format_time);
+    match requested_ms {
+        Some(cutoff_ms) if cutoff_ms > max_cutoff_ms => Err(Error::Precondition(format!(
+            "--expire-ids-before {} is after the cluster's time, {target}; correct the option or the cluster's clocks",
+            format_time(cutoff_ms)
+        ))),
+        Some(cutoff_ms) => Ok(cutoff_ms),
+        None if clocks_agree || !is_used => Ok(end_ms.max(target_ms)),
+        None => Err(Error::Precondition(format!(
+            "the restore of this backup must expire the request IDs from before its end, but the clocks disagree: \
+             the backup ended at {end}, the cluster's time is {target}, and this machine's is {local}; \
+             correct the wrong clock, or, if the backup's was ahead, pass --expire-ids-before with a time between the backup's true end and now"
+        ))),
+    }
+}
+
+fn format_time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
+    let unix_s = convert_to_floor_s(unix_ms).into();
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_s))
+}
+
+fn collect_listed_ids(manifest: &Manifest) -> (RemovedIdSet, ExpiredIdSet) {
+    let (mut removed_ids, mut expired_ids) = (RemovedIdSet::default(), ExpiredIdSet::default());
+    for range in &manifest.ranges {
+        removed_ids.insert_set(&range.removed_ids);
+        range.expired_ids.iter().for_each(|ids| expired_ids.insert_set(ids));
+    }
+    (removed_ids, expired_ids)
 }
 
 /// Returns the IDs whose records expiry has deleted in the source, unless all of them expire before `floor_s`. If the
@@ -387,8 +440,7 @@ fn find_expired_ids(manifest: &Manifest, floor_s: u32, cutoff_s: u32) -> Option<
 /// Returns the IDs whose records the source may have removed, if there are any. A backup without expired IDs may be
 /// from a release that kept no trace of removals, so any permanent ID may be one.
 fn find_removed_ids(manifest: &Manifest) -> Option<RemovedIdSet> {
-    let mut removed_ids = RemovedIdSet::default();
-    manifest.ranges.iter().for_each(|range| removed_ids.insert_set(&range.removed_ids));
+    let (mut removed_ids, _) = collect_listed_ids(manifest);
     if manifest.ranges.iter().any(|range| range.expired_ids.is_none()) {
         let keys = KeyInterval { start: Bytes::new(), end: None };
         removed_ids.insert_set(&RemovedIdSet::from_interval(keys, 0));

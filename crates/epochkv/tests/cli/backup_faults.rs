@@ -129,7 +129,8 @@ async fn restore_fails_after_one_client_write_to_a_key_that_it_has_not_loaded() 
             }
         });
         let admin = target.cluster.create_admin_client().unwrap();
-        let error = restore_backup(&admin, &source.get_path("backup"), &hook).await.unwrap_err();
+        let error =
+            restore_backup(&admin, &source.get_path("backup"), None, &hook).await.unwrap_err();
         assert!(error.to_string().contains("key \"counter\""), "{error}");
     }
 }

@@ -87,6 +87,11 @@ impl TestCluster {
     /// Sets the error of every wall clock, also the command line's.
     pub fn set_all_offsets(&self, offset_s: i64) {
         self.set_node_offsets(&self.nodes, offset_s);
+        self.set_client_offset(offset_s);
+    }
+
+    /// Sets the error of the command line's wall clock.
+    pub fn set_client_offset(&self, offset_s: i64) {
         write_offset(self.directory.path(), "client", offset_s);
     }
 

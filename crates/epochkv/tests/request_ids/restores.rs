@@ -66,6 +66,7 @@ async fn id_that_a_jump_has_expired_stays_expired_after_the_loss_of_a_snapshots_
     wait_until("the record is deleted", async || source.count_request_records() == 0).await;
 
     source.truncate_log().await;
+    source.set_client_offset(0);
     let target = restore_damaged_snapshot(&source, |_| FIRST_CHUNK_OFFSET).await;
     target.set_all_offsets(YEAR_S);
     assert_eq!(target.run_line(&booking).1["status"], "id_expired");

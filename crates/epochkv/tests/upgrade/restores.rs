@@ -1,5 +1,7 @@
 //! Restores in which the backup, the command line and the target are of different releases.
 
+use std::time::{Duration, SystemTime};
+
 use crate::clock_cluster::{self, create_request_id};
 use crate::common::wait_until;
 use crate::releases::Release::{self, Current, First, Previous, Second};
@@ -78,18 +80,87 @@ async fn removed_id_is_expired_after_the_restore_of_a_salvage_into_a_target_that
     assert_ne!(status, 3, "the retry is refused: {output}");
 }
 
-/// Restores a backup without expired IDs while the clocks of the target and of the command line are wrong by these offsets.
-/// Then corrects them, and checks that a removed ID does not execute.
+/// Checks that `line` is refused before any write, with `expected_text` in its message.
+fn assert_line_is_refused(target: &clock_cluster::TestCluster, line: &str, expected_text: &str) {
+    let (status, output) = target.run_line(line);
+    assert!(status == 3 && output.to_string().contains(expected_text), "{status}: {output}");
+    assert_eq!(target.run_line("get seats").1["version"], 0);
+}
+
+/// Returns the line that restores a backup of the second release whose command line had a clock error of `offset_s`, and
+/// the line of a write whose ID was removed.
+async fn create_backup_with_offset(offset_s: i64) -> (clock_cluster::TestCluster, String, String) {
+    let source = clock_cluster::TestCluster::start_binary(&Second.get_binary(), 1, &[]).await;
+    let booking = format!("add seats 1 --request-id {}", create_request_id(-5, 30 * 86_400));
+    source.run_successfully(&booking);
+    source.run_successfully("request-id remove --all --older-than 0s");
+    source.set_client_offset(offset_s);
+    let path = source.local.get_layout().get_directory().join("backup");
+    source.run_successfully(&format!("backup {}", path.display()));
+    (source, format!("restore {}", path.display()), booking)
+}
+
+#[tokio::test]
+async fn backup_by_a_fast_command_line_expires_no_new_id() {
+    let (_source, restore, booking) = create_backup_with_offset(86_400).await;
+    let target = clock_cluster::TestCluster::start(1, &[]).await;
+    for offset_s in [86_400, 0] {
+        target.set_client_offset(offset_s);
+        assert_line_is_refused(&target, &restore, "the clocks disagree");
+    }
+    let create_line = |offset_s| {
+        let time = SystemTime::now() + Duration::from_secs(offset_s);
+        format!("{restore} --expire-ids-before {}", humantime::format_rfc3339_seconds(time))
+    };
+    assert_line_is_refused(&target, &create_line(86_400), "is after the cluster's time");
+    target.run_successfully(&create_line(0));
+    target.run_successfully(&format!("add own 1 --request-id {}", create_request_id(0, 600)));
+    assert_eq!(target.run_line(&booking).1["status"], "id_expired");
+}
+
+#[tokio::test]
+async fn removed_id_does_not_execute_after_a_backup_by_a_slow_command_line() {
+    let (_source, restore, booking) = create_backup_with_offset(-86_400).await;
+    let target = clock_cluster::TestCluster::start(1, &[]).await;
+    target.run_successfully(&restore);
+    assert_eq!(target.run_line(&booking).1["status"], "id_expired");
+}
+
+#[tokio::test]
+async fn restore_of_an_earlier_backup_into_a_target_with_fast_clocks_is_refused() {
+    let (_source, restore, _) = create_backup_with_offset(0).await;
+    let target = clock_cluster::TestCluster::start(1, &[]).await;
+    target.restart_with_offset(86_400).await;
+    target.set_client_offset(0);
+    assert_line_is_refused(&target, &restore, "the clocks disagree");
+}
+
+#[tokio::test]
+async fn restore_of_an_earlier_backup_accepts_deleted_keys_but_no_cancelled_id() {
+    let [used, cancelled] = [(); 2].map(|()| clock_cluster::TestCluster::start(1, &[]));
+    let (used, cancelled) = (used.await, cancelled.await);
+    let request_id = create_request_id(-5, 600);
+    used.run_successfully(&format!("put probe 1 --request-id {request_id}"));
+    used.run_successfully("del probe");
+    assert_eq!(cancelled.run_line(&format!("resolve seats {request_id}")).1["status"], "cancelled");
+    let (_source, restore, booking) = create_backup_with_offset(0).await;
+    used.run_successfully(&restore);
+    assert_eq!(used.run_line(&booking).1["status"], "id_expired");
+    assert_line_is_refused(&cancelled, &restore, &request_id);
+}
+
+/// Checks that a backup without expired IDs is refused while the clocks of the target and of the command line are wrong by
+/// these offsets. Then corrects them, restores it, and checks that a removed ID does not execute.
 async fn restore_under_slow_clocks(node_offset_s: i64, client_offset_s: i64) {
     let (source, booking) = write_and_remove_long_lived_id().await;
     let restore = create_backup(Second, &source).await;
     let target = clock_cluster::TestCluster::start(1, &[]).await;
     target.restart_with_offset(node_offset_s).await;
-    target.set_all_offsets(client_offset_s);
-    target.set_node_offsets(&target.nodes, node_offset_s);
+    target.set_client_offset(client_offset_s);
+    assert_line_is_refused(&target, &restore, "the clocks disagree");
+    target.restart_with_offset(0).await;
     target.run_successfully(&restore);
     target.run_successfully("add generated 1");
-    target.restart_with_offset(0).await;
     let booking = booking.replace("--json", "");
     wait_until("the retry has a result", async || {
         target.run_line(&booking).1["status"].is_string()
@@ -108,9 +179,7 @@ async fn removed_id_does_not_execute_after_a_restore_while_every_clock_is_minute
     restore_under_slow_clocks(-600, -600).await;
 }
 
-/// An expected failure: the restore cannot tell this from a backup that ended under fast clocks.
 #[tokio::test]
-#[should_panic(expected = "the retry applies again")]
 async fn removed_id_does_not_execute_after_a_restore_while_every_clock_is_a_day_behind() {
     restore_under_slow_clocks(-86_400, -86_400).await;
 }
