@@ -159,13 +159,13 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [After an earlier release's restore, a removed ID executed again](bug-restore-by-earlier-release.md) | Partly fixed | `restore_by_an_earlier_command_line_is_refused` | Upgraded nodes refuse an earlier release's `restore` |
 | A |  | [After the salvage of a damaged snapshot, an applied request ID executed again](bug-salvage-lost-request-records.md) | Partly fixed | `id_whose_record_was_in_a_damaged_chunk_is_expired_after_a_salvage` | Unused earlier IDs expire, and the restore needs cluster version 4 |
 | A |  | [A node's exit truncated the errors of a Redis pipeline](bug-redis-exit-truncates-errors.md) | Partly fixed | `slow_client_that_repeats_its_writes_reads_every_error_of_its_pipeline` | The exit waits for Redis clients |
-| A |  | [A removed ID executed again after a restore into a target with slow clocks](bug-restore-cutoff-from-slow-target.md) | Partly fixed | `removed_id_does_not_execute_after_a_restore_into_a_target_with_slow_clocks` | A backup from fast clocks expires right clocks' IDs for up to an hour |
 | A |  | [`salvage` applied a logged retry a second time](bug-salvage-replays-retry.md) | Partly fixed | `logged_retry_is_not_applied_to_a_snapshot_that_has_lost_its_record` | Ambiguous writes are skipped |
 | A |  | [A remnant of an earlier release hid the loss of request records](bug-salvage-earlier-remnant.md) | Partly fixed | `remnant_of_the_previous_release_does_not_hide_lost_request_records` | Unused earlier IDs expire |
 | A |  | [One damaged directory overrode an intact majority](bug-salvage-remnant-outranks-majority.md) | Partly fixed | `intact_majority_outranks_a_remnant_of_an_epoch_without_commits` | None |
 | A |  | [A node whose monotonic clock had stopped executed expired IDs](bug-frozen-node-executes-expired-id.md) | Partly fixed | `node_whose_monotonic_clock_was_stopped_executes_a_live_id_and_no_expired_one` | Such an ID takes a further hop |
 | A |  | [A proposal executed long after its ID's lifetime](bug-proposal-expired-in-partition.md) | Partly fixed | `proposal_that_expired_during_a_partition_does_not_execute` | One switch; after a majority's outage, reads wait 1.2 s and a switch for an absent proposer |
 | A |  | [A confirmed copy and its original were both trusted](bug-moved-directory-confirmed.md) | Partly fixed | `moved_directory_is_confirmed_only_with_the_statement_that_its_original_is_emptied` | A moved directory needs `--originals-emptied` once |
+| A |  | [A wrong clock of the command line set a restore's cutoff](bug-restore-cutoff-from-wrong-command-line.md) | Partly fixed | `backup_by_a_fast_command_line_expires_no_new_id` | Retries of writes after the backup are expired |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -214,12 +214,13 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [Slow disks let expired request IDs execute](bug-clock-reading-waits-for-sync.md) | Fixed | `slow_syncs_execute_a_live_id_and_no_expired_one` | None measured |
 | A |  | [A second CSV header became a record, and an export left a formula unescaped](bug-csv-headers-and-formulas.md) | Fixed | `header_of_a_concatenated_csv_file_is_an_error` | A record that looks like a header needs an `encoding` column |
 | A |  | [`restore` exited with 0 although the target had answered a removed ID](bug-restore-ignored-removed-ids.md) | Fixed | `restore_fails_if_the_target_has_cancelled_an_id_with_a_fingerprint` | A backup with fingerprints is read once more |
-| A |  | [A full node answered *expired* from a fingerprint, and the ID executed later](bug-full-node-expiry-from-fingerprint.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | While the reserve is exhausted, those IDs get no answer |
 | A |  | [The request IDs of missing keys counted as unused](bug-salvage-missing-keys-ids.md) | Fixed | `ids_of_missing_keys_are_expired_after_a_salvage` | Unused earlier IDs expire |
 | A |  | [`salvage` accepted an older copy from before a split](bug-salvage-older-copy-across-split.md) | Fixed | `salvage_detects_an_older_copy_from_before_a_split` | None |
 | A |  | [A write without an ID failed after a step of a starting node's clock](bug-generated-id-after-own-clock-step.md) | Fixed | `generated_id_is_refused_as_unavailable_after_a_step_of_the_own_clock` | 8 bytes per pending request |
 | A |  | [An import that resumed after its request ID had expired wrote records twice](bug-import-late-resume-writes-twice.md) | Fixed | `import_that_resumes_after_its_id_has_expired_writes_each_record_once` | The checkpoint lists the finished records of the expired block |
 | A |  | [An abandoned import of a stream made a later one skip records](bug-import-stream-skips-records.md) | Fixed | `overwriting_import_of_a_stream_does_not_resume_after_another_import` | The retry is refused after any import of other records |
+| A |  | [A full node answered *expired* from a fingerprint, and the ID executed later](bug-full-node-expiry-from-fingerprint.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | On a full node only `resolve` answers those IDs |
+| A |  | [A removed ID executed again after a restore into a target with slow clocks](bug-restore-cutoff-from-slow-target.md) | Fixed | `removed_id_does_not_execute_after_a_restore_into_a_target_with_slow_clocks` | The restore is refused until the clocks agree |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
@@ -296,6 +297,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [A survivor with a new address could not be confirmed](bug-moved-node-blocks-confirmation.md) | Fixed | `disks_of_rebooted_nodes_with_new_addresses_are_confirmed` | While a node is down, a survey can take 3 s longer |
 | B |  | [A switch was taken over while it waited for a slow member of a bare majority](bug-takeover-with-dead-minority.md) | Fixed | `ballot_that_needs_a_slow_member_because_a_minority_is_dead_is_not_taken_over` | Such a switch is taken over 7 s later after a lost message |
 | B |  | [A set-aside log kept the disk full, and the rebuild waited for space](bug-set-aside-log-blocks-rebuild.md) | Fixed | `full_member_with_set_aside_files_rebuilds_its_replica_if_a_checkpoint_keeps_its_space` | Such a node uses space below `min_free_disk_bytes`, down to about 160 MiB |
+| B |  | [Retries of removed IDs exhausted a full node's reserve permanently](bug-retries-exhausted-reserve.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | They are refused as unavailable |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
@@ -329,6 +331,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [A request's timeout started again when a stalled sync ended](bug-timeout-restarts-after-stall.md) | Fixed | `requests_from_a_stall_expire_after_its_end_and_later_ones_do_not` | Such a write is unknown also if the node could have refused it |
 | C |  | [A write that could not connect printed no JSON](bug-json-missing-after-refusal.md) | Fixed | `write_that_cannot_connect_prints_its_refusal_as_json` | None |
 | C |  | [An import failed when its only endpoint stopped](bug-import-reconnects-per-block.md) | Fixed | `import_continues_through_other_nodes_after_its_only_endpoint_stops` | None |
+| C |  | [A deleted key of the target made the restore of an old backup refuse](bug-restore-refused-deleted-keys.md) | Fixed | `restore_of_an_earlier_backup_accepts_deleted_keys_but_no_cancelled_id` | A retry can get the target's result |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |

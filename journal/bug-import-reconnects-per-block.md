@@ -8,6 +8,8 @@ Found by an independent test of other fixes, by a model. It was caused by the im
 
 **Fix.** An import or a restore connects those clients once.
 
-**Test.** `import_continues_through_other_nodes_after_its_only_endpoint_stops`, which fails without the fix.
+An independent test of that fix, by a model, found that a restore's other calls still had only the given endpoints. It now learns every node's address first, as a backup does.
+
+**Tests.** `import_continues_through_other_nodes_after_its_only_endpoint_stops` and `restore_continues_through_other_nodes_after_its_only_endpoint_stops`, which fail without their fixes.
 
 **Cost.** None.

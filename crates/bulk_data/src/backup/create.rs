@@ -36,7 +36,7 @@ pub async fn create_backup(
 }
 
 /// Returns a client that fails over from the endpoints of `admin` to every other node of the cluster `cluster_id`.
-async fn connect_all_nodes(admin: &AdminClient, cluster_id: u64) -> Result<AdminClient> {
+pub(super) async fn connect_all_nodes(admin: &AdminClient, cluster_id: u64) -> Result<AdminClient> {
     let mut options = ClientOptions { cluster_id: Some(cluster_id), ..admin.get_options().clone() };
     for node in admin.get_directory().await?.iter_nodes() {
         if !options.endpoints.contains(&node.info.grpc_address) {

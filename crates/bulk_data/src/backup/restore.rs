@@ -7,6 +7,7 @@ use epochkv_kv::{BackupItem, RestoredRecord, get_request_expiry_s, normalize_req
 use serde::Serialize;
 
 use super::BackupSummary;
+use super::create::connect_all_nodes;
 use super::manifest::{Manifest, RangeEntry};
 use super::range_file::read_items;
 use super::target::Target;
@@ -56,7 +57,12 @@ pub async fn restore_backup(
 ) -> Result<RestoreSummary> {
     let manifest = Manifest::load(directory)?;
     // A damaged backup is reported before a wrong target.
-    let target = Target::open(admin, &manifest, cutoff_ms, progress).await;
+    let connection = async { connect_all_nodes(admin, admin.get_cluster_id().await?).await }.await;
+    let admin = &connection.as_ref().unwrap_or(admin).clone();
+    let target = match connection {
+        Ok(_) => Target::open(admin, &manifest, cutoff_ms, progress).await,
+        Err(error) => Err(error),
+    };
     let horizon_ms = target.as_ref().map_or(0, |target| target.horizon_ms);
     let (mut sample, mut total_count) = (KeySample::default(), 0);
     let (mut fingerprint_item_count, mut has_uppercase_uuids) = (0, false);

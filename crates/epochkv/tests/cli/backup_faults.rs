@@ -183,3 +183,16 @@ async fn backup_finishes_after_its_only_endpoint_has_died() {
     let summary = create_backup(&admin, &runner.get_path("backup"), &hook).await.unwrap();
     assert_eq!(summary.key_count, 1);
 }
+
+/// The first report of progress follows the checks of the target, and precedes the first write.
+#[tokio::test]
+async fn restore_continues_through_other_nodes_after_its_only_endpoint_stops() {
+    let source = Runner::start(1).await;
+    source.run_line("put key value", 0);
+    source.run_line("backup backup", 0);
+    let (target, kill) = (Runner::start(3).await, Once::new());
+    let hook = ProgressHook(|| kill.call_once(|| drop(target.run_line("fault kill 1", 0))));
+    let admin = AdminClient::new(ClientOptions::new([get_address(&target, 1)])).unwrap();
+    restore_backup(&admin, &source.get_path("backup"), None, &hook).await.unwrap();
+    assert_eq!(target.run_line("get key", 0).get_text(), "value");
+}
