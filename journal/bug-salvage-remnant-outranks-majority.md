@@ -6,10 +6,10 @@ Found by an independent test of `salvage`, by a model.
 
 **Cause.** Sources were ranked by epoch number first, although the majority proved that the next epoch had committed nothing.
 
-**Fix.** A complete epoch outranks every incomplete state of its successors. So that this hides no older copy, the commits in every replica's snapshot now count as evidence against the majority.
+**Fix.** A complete epoch outranks an incomplete state of a successor without commands. So that this hides no older copy, the commits in every replica's snapshot now count as evidence against the majority.
 
-**Limit.** A `.salvaged` file does not say which commands were committed. If it has commands of the successor that the log no longer shows, it is still selected, with status 1, since the majority may include an older copy.
+**Limit.** A remnant with any command of the successor is still selected, with status 1, since the majority [may include an older copy](bug-salvage-unmarked-commit.md).
 
-**Test.** `intact_majority_outranks_a_remnant_of_an_epoch_without_commits` fails without the fix.
+**Test.** `intact_majority_outranks_a_remnant_of_an_epoch_without_commands` fails without the fix.
 
 **Cost.** None.

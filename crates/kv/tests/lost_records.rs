@@ -109,6 +109,46 @@ fn only_unconditional_writes_follow_a_skipped_write() {
     }
 }
 
+#[test]
+fn skipped_writes_are_copied_unless_a_later_write_has_replaced_them() {
+    let mut intact = create_store(&[]);
+    let mut remnant = drop_chunk(&intact, 0);
+    for store in [&mut intact, &mut remnant] {
+        for key in ["skipped", "replaced", "deleted"] {
+            for id in ["first", "second"] {
+                execute_at(store, key, id, INCREMENT, NOW_S);
+            }
+        }
+    }
+    execute_at(&mut intact, "uncommitted", "first", INCREMENT, NOW_S);
+    let (id, condition) = (create_id(NOW_S + 10, 60), Condition::Always);
+    execute_at(&mut remnant, "replaced", &id, create_put("later", condition.clone()), NOW_S + 10);
+    execute_at(&mut remnant, "deleted", &id, Operation::Delete { condition }, NOW_S + 10);
+    for mut store in [copy_store(&remnant), remnant] {
+        store.copy_skipped_writes(&intact, |_| true);
+        let values = ["skipped", "replaced", "deleted", "uncommitted"]
+            .map(|key| store.get(key.as_bytes()).value);
+        assert_eq!(values, [Some("2".into()), Some("later".into()), None, None]);
+    }
+}
+
+#[test]
+fn version_condition_is_skipped_if_it_depends_on_a_lost_version_floor() {
+    let mut store = Store::new(100);
+    let filler = create_put(vec![7; 200_000], Condition::Always);
+    execute_at(&mut store, "a", &create_id(NOW_S, 60), filler, NOW_S);
+    let mut remnant = drop_chunk(&store, store.clone().into_chunks(None).count() - 1);
+    execute_at(&mut remnant, "timer", &create_id(NOW_S, 60), INCREMENT, NOW_S);
+    for (time_s, value, condition) in [
+        (NOW_S + 10, "free", Condition::Absent),
+        (NOW_S + 11, "rejected", Condition::VersionEquals(1)),
+    ] {
+        let (id, put) = (create_id(time_s, 60), create_put(value, condition));
+        assert_eq!(execute_at(&mut remnant, "slot", &id, put, time_s), WriteStatus::IdExpired);
+        assert_eq!(remnant.get(b"slot").value.unwrap(), "free");
+    }
+}
+
 /// An expected failure: this retry equals the first attempt of a new ID from a right clock.
 #[test]
 #[should_panic(expected = "the retry is applied")]

@@ -9,3 +9,4 @@ mod outcomes;
 mod removal;
 mod restore_conflicts;
 mod restores;
+mod salvages;

@@ -220,6 +220,7 @@ impl Store {
         if action != ReplayAction::Execute {
             if let (ReplayAction::ExecuteWithoutResult, Some(change)) = (action, change) {
                 self.execute_change(command.key, change, position, horizon_s, handle_change);
+                self.raise_version_over_skipped_writes(command.key, horizon_s);
             }
             let state = self.keys.get_state(self.keys.get_map().find_position(command.key));
             let result = describe_state(WriteStatus::IdExpired, state);

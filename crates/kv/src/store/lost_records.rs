@@ -3,15 +3,17 @@
 //! A duplicate is logged like a first attempt, and only its record tells them apart. So a command whose record may have
 //! been in a lost chunk is skipped, and its ID is stored as expired. Only a remnant has this state, and no chunk holds it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Store;
 use super::retention::STAMP_MARGIN_S;
 use crate::codec::Scratch;
 use crate::packed_map::Entry;
 use crate::payload::{Change, ConditionView};
+use crate::records::KeyRecord;
 use crate::request_id::{EncodedId, NO_EXPIRY, find_case_variants};
 use crate::validation::MAX_REQUEST_ID_LEAD_S;
+use crate::{RestoredRecord, WriteStatus};
 
 /// How much later than the first replayed command a command of the snapshot may have been stamped.
 const SNAPSHOT_TIME_MARGIN_S: u32 = 3;
@@ -30,8 +32,10 @@ pub struct LostRecords {
     may_lack_fingerprints: bool,
     /// A Unix time after the last command of the snapshot. The first replayed command sets it.
     snapshot_time_s: Option<u32>,
-    /// The keys whose state may lack a skipped write.
-    uncertain_keys: BTreeSet<Vec<u8>>,
+    /// The keys whose state may lack a skipped write, each with the count of skipped writes since its last executed one.
+    uncertain_keys: BTreeMap<Vec<u8>, u64>,
+    /// The keys whose version derives from a lost version floor.
+    unversioned_keys: BTreeSet<Vec<u8>>,
     skipped_count: u64,
 }
 
@@ -122,7 +126,7 @@ impl LostRecords {
     ) -> ReplayAction {
         let action = match change {
             _ if self.may_be_used(id, key, change.is_none(), time_s) => ReplayAction::Skip,
-            Some(change) if self.uncertain_keys.contains(key) => match change {
+            Some(change) if self.uncertain_keys.contains_key(key) => match change {
                 Change::Put { condition: ConditionView::Always, .. }
                 | Change::Delete { condition: ConditionView::Always } => {
                     ReplayAction::ExecuteWithoutResult
@@ -130,10 +134,17 @@ impl LostRecords {
                 // A write that has failed could succeed here.
                 _ => ReplayAction::Skip,
             },
+            Some(change) if self.unversioned_keys.contains(key) => match change {
+                Change::Put { condition: ConditionView::VersionEquals(_), .. }
+                | Change::Delete { condition: ConditionView::VersionEquals(_) } => {
+                    ReplayAction::Skip
+                }
+                _ => ReplayAction::ExecuteWithoutResult,
+            },
             _ => ReplayAction::Execute,
         };
         if action == ReplayAction::Skip && change.is_some() {
-            self.uncertain_keys.insert(key.to_vec());
+            *self.uncertain_keys.entry(key.to_vec()).or_default() += 1;
             self.skipped_count += 1;
         }
         action
@@ -159,6 +170,41 @@ impl Store {
         self.lost_records.as_ref().map_or(0, |lost| lost.skipped_count)
     }
 
+    /// Replaces each key with a skipped write by its state in `other`, if `is_held` accepts it and that version is higher.
+    /// The IDs of the skipped writes stay expired.
+    pub fn copy_skipped_writes(&mut self, other: &Store, is_held: impl Fn(&[u8]) -> bool) {
+        let keys: BTreeSet<Vec<u8>> = match &self.lost_records {
+            Some(lost) => lost.uncertain_keys.keys().cloned().collect(),
+            // In a saved remnant, only the request records show the skipped writes.
+            None => (self.iter_backup_items())
+                .filter(|item| {
+                    matches!(&item.record, RestoredRecord::Request { result, .. } if result.status == WriteStatus::IdExpired)
+                })
+                .map(|item| item.key.to_vec())
+                .collect(),
+        };
+        for key in keys.iter().filter(|key| is_held(key)) {
+            let map = other.keys.get_map();
+            let Some((bytes, _)) = map.get_value(map.find_position(key)) else { continue };
+            let record = KeyRecord::decode_stored(bytes);
+            let position = self.keys.get_map().find_position(key);
+            if record.version > self.keys.get_state(position).version {
+                self.keys.put(position, key, record);
+            }
+        }
+    }
+
+    /// Raises the version of `key` over its skipped writes, after a write that has replaced their effect. Otherwise
+    /// [`Self::copy_skipped_writes`] would prefer a state from before that write.
+    #[cold]
+    pub(super) fn raise_version_over_skipped_writes(&mut self, key: &[u8], stamp_s: u32) {
+        let count = self.lost_records.as_mut().and_then(|lost| lost.uncertain_keys.get_mut(key));
+        let Some(skipped_count @ 1..) = count.map(std::mem::take) else { return };
+        let (state, position) = (self.get(key), self.keys.get_map().find_position(key));
+        let version = state.version.saturating_add(skipped_count);
+        self.keys.put(position, key, KeyRecord { stamp_s, version, value: state.value.as_deref() });
+    }
+
     /// Decides on a command with `horizon_s` and the Unix time `time_s`, whose `id` has no record on `key`.
     #[cold]
     pub(super) fn choose_replay_action(
@@ -173,6 +219,10 @@ impl Store {
         let Some(lost) = &mut self.lost_records else { return ReplayAction::Execute };
         let now_s = time_s.unwrap_or(horizon_s.saturating_add(STAMP_MARGIN_S)).max(expiry_time_s);
         lost.snapshot_time_s.get_or_insert(now_s.saturating_add(SNAPSHOT_TIME_MARGIN_S));
+        let map = self.keys.get_map();
+        if !lost.has_store_fields && map.get_value(map.find_position(key)).is_none() {
+            lost.unversioned_keys.insert(key.to_vec());
+        }
         lost.choose_action(id, key, change, time_s)
     }
 }

@@ -14,14 +14,6 @@ struct EpochCommits {
     /// The highest committed index of each lane.
     last_indexes: Frontier,
     is_closed: bool,
-    /// A salvaged file has commands of the epoch, and does not say which of them were committed.
-    may_have_commits: bool,
-}
-
-impl EpochCommits {
-    fn includes_commit(&self) -> bool {
-        self.may_have_commits || self.last_indexes != Frontier::default()
-    }
 }
 
 /// What the records of one directory prove about each epoch.
@@ -61,18 +53,9 @@ impl LoggedCommits {
         self.0.entry((range, number)).or_default().is_closed = true;
     }
 
-    /// Notes that epoch `number` of `range` has a command that may be committed.
-    pub fn add_possible_commit(&mut self, range: RangeId, number: EpochNumber) {
-        self.0.entry((range, number)).or_default().may_have_commits = true;
-    }
-
     /// Adds everything that `other` shows.
     pub fn add_all(&mut self, other: Self) {
-        for ((range, number), EpochCommits { last_indexes, is_closed, may_have_commits }) in other.0
-        {
-            if may_have_commits {
-                self.add_possible_commit(range, number);
-            }
+        for ((range, number), EpochCommits { last_indexes, is_closed }) in other.0 {
             self.add_commits(range, number, last_indexes);
             if is_closed {
                 self.add_closing(range, number);
@@ -96,7 +79,9 @@ impl LoggedCommits {
         let successor_ranges = closing.successors.iter().map(|successor| successor.range);
         let has_later_commit = successor_ranges.chain([epoch.range]).any(|range| {
             let mut epochs = self.0.range((range, epoch.number)..=(range, EpochNumber(u64::MAX)));
-            epochs.any(|(&(_, number), commits)| number > epoch.number && commits.includes_commit())
+            epochs.any(|(&(_, number), commits)| {
+                number > epoch.number && commits.last_indexes != Frontier::default()
+            })
         });
         lacks_commit || has_later_commit || (own.is_closed && closing.successors.is_empty())
     }

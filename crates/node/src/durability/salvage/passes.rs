@@ -3,7 +3,7 @@
 use epochkv_storage::{FileSystem, StorageError};
 
 use super::directory_view::ReadDigest;
-use super::plan::SalvagePlan;
+use super::plan::{PendingRanges, SalvagePlan};
 use super::survey::{DirectoryContent, read_directory};
 use super::{DirectorySurvey, SalvagedRange};
 use crate::durability::OpenError;
@@ -19,7 +19,7 @@ pub enum SalvageStep<'a> {
     Surveyed(usize),
     /// A plan starts. The ranges of all earlier steps are void.
     Planned(&'a [DirectorySurvey], &'a SalvagePlan),
-    /// The ranges that the plan takes from the directory at this index.
+    /// The ranges that the plan takes from the directory at this index. A merged remnant follows all directories.
     Read(usize, Vec<SalvagedRange>),
 }
 
@@ -100,12 +100,13 @@ pub fn run_salvage<F: FileSystem, E>(
     'plan: loop {
         let plan = SalvagePlan::new(&surveys);
         handle_step(SalvageStep::Planned(&surveys, &plan))?;
+        let mut pending = PendingRanges::default();
         for (index, (data, readings)) in directories.iter().zip(&mut readings).enumerate() {
             let mut ranges = Vec::new();
             if !readings.is_abandoned() && (!readings.is_confirmed || plan.has_source_in(index)) {
                 match readings.read_content(data).map_err(|error| convert_error(index, error))? {
                     Some(content) if readings.is_confirmed => {
-                        ranges = plan.read_ranges(index, &content);
+                        ranges = plan.read_ranges(index, &content, &mut pending);
                     }
                     content => {
                         surveys[index] = readings.create_survey(content);
@@ -114,6 +115,9 @@ pub fn run_salvage<F: FileSystem, E>(
                 }
             }
             handle_step(SalvageStep::Read(index, ranges))?;
+        }
+        for (index, range) in pending.merge_fallbacks() {
+            handle_step(SalvageStep::Read(index, vec![range]))?;
         }
         return Ok(());
     }

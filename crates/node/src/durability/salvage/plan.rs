@@ -24,11 +24,43 @@ impl Source {
     }
 }
 
+/// A source with the keys that a salvage takes from it.
+#[derive(Debug)]
+struct Selection {
+    source: Source,
+    /// Whether it is a remnant whose replay may have skipped writes.
+    may_lack_writes: bool,
+    intervals: Vec<KeyInterval>,
+    /// The keys for which it supplies the writes that the selected remnant has skipped.
+    fallback_intervals: Vec<KeyInterval>,
+}
+
+/// The ranges that are retained until every directory is read.
+#[derive(Default)]
+pub(super) struct PendingRanges {
+    /// The selected remnants that may have skipped writes, each with the index of its directory.
+    remnants: Vec<(usize, SalvagedRange)>,
+    fallbacks: Vec<SalvagedRange>,
+}
+
+impl PendingRanges {
+    /// Returns the remnants with the skipped writes that the fallbacks have.
+    pub fn merge_fallbacks(mut self) -> Vec<(usize, SalvagedRange)> {
+        for (_, remnant) in &mut self.remnants {
+            for SalvagedRange { description, store } in &self.fallbacks {
+                let is_held =
+                    |key: &[u8]| description.intervals.iter().any(|keys| keys.contains(key));
+                remnant.store.copy_skipped_writes(store, is_held);
+            }
+        }
+        self.remnants
+    }
+}
+
 /// The source of each key of a salvage.
 #[derive(Debug)]
 pub struct SalvagePlan {
-    /// Each selected source with its keys.
-    sources: Vec<(Source, Vec<KeyInterval>)>,
+    sources: Vec<Selection>,
     missing_keys: Vec<KeyInterval>,
 }
 
@@ -45,15 +77,23 @@ impl SalvagePlan {
     pub(super) fn new(surveys: &[DirectorySurvey]) -> Self {
         let (mut sources, mut selected) = (Vec::new(), IntervalMap::default());
         selected.insert(&KeyInterval::default(), 0, None);
+        let mut fallbacks = IntervalMap::default();
+        let mut add_source = |source, may_lack_writes: bool, rank, intervals: &[KeyInterval]| {
+            for keys in intervals {
+                selected.insert(keys, rank, Some(sources.len()));
+                if !may_lack_writes {
+                    fallbacks.insert(keys, rank, sources.len());
+                }
+            }
+            let (intervals, fallback_intervals) = Default::default();
+            sources.push(Selection { source, may_lack_writes, intervals, fallback_intervals });
+        };
         let mut epochs: BTreeMap<(RangeId, EpochNumber), Vec<_>> = BTreeMap::new();
         for (directory_index, survey) in surveys.iter().enumerate() {
             for (remnant_index, remnant) in survey.remnants.iter().enumerate() {
                 let rank = compute_rank(remnant.epoch_number, remnant.command_count);
-                remnant
-                    .intervals
-                    .iter()
-                    .for_each(|keys| selected.insert(keys, rank, Some(sources.len())));
-                sources.push((Source::Remnant { directory_index, remnant_index }, Vec::new()));
+                let source = Source::Remnant { directory_index, remnant_index };
+                add_source(source, remnant.horizon_s == 0, rank, &remnant.intervals);
             }
             for replica in &survey.replicas {
                 let epoch = replica.log.get_epoch();
@@ -69,15 +109,23 @@ impl SalvagePlan {
                 // The successors have committed nothing, so only a complete state of them is better.
                 (None, Some(successor)) => compute_rank(successor.number, MAX_COMMAND_COUNT - 1),
             };
-            let keys = &closed.log.get_epoch().interval;
-            selected.insert(keys, rank, Some(sources.len()));
-            sources.push((Source::Epoch(Box::new(closed)), Vec::new()));
+            let keys = closed.log.get_epoch().interval.clone();
+            add_source(Source::Epoch(Box::new(closed)), false, rank, &[keys]);
         }
         let mut missing_keys = Vec::new();
         for (keys, index) in selected.iter() {
-            index.map_or(&mut missing_keys, |index| &mut sources[index].1).push(keys.clone());
+            index
+                .map_or(&mut missing_keys, |index| &mut sources[index].intervals)
+                .push(keys.clone());
         }
-        sources.retain(|(_, intervals)| !intervals.is_empty());
+        for (keys, &fallback_index) in fallbacks.iter() {
+            let mut indexes = selected.iter_overlapping(keys).filter_map(|(_, index)| *index);
+            if indexes.any(|index| sources[index].may_lack_writes) {
+                sources[fallback_index].fallback_intervals.push(keys.clone());
+            }
+        }
+        sources
+            .retain(|source| !source.intervals.is_empty() || !source.fallback_intervals.is_empty());
         Self { sources, missing_keys }
     }
 
@@ -88,18 +136,22 @@ impl SalvagePlan {
 
     /// Returns whether any range comes from the directory at `directory_index`.
     pub(super) fn has_source_in(&self, directory_index: usize) -> bool {
-        self.sources.iter().any(|(source, _)| source.get_directory_index() == directory_index)
+        self.sources
+            .iter()
+            .any(|selection| selection.source.get_directory_index() == directory_index)
     }
 
     /// Returns the ranges that come from the directory at `directory_index`. Its survey must be of the same `content`.
+    /// Those that take part in a merge are added to `pending` instead.
     pub(super) fn read_ranges(
         &self,
         directory_index: usize,
         DirectoryContent { replayed, .. }: &DirectoryContent,
+        pending: &mut PendingRanges,
     ) -> Vec<SalvagedRange> {
         let is_selected =
-            |(source, _): &&(Source, _)| source.get_directory_index() == directory_index;
-        let read_range = |(source, intervals): &(Source, Vec<KeyInterval>)| {
+            |selection: &&Selection| selection.source.get_directory_index() == directory_index;
+        let read_range = |source: &Source, intervals: &[KeyInterval]| {
             let mut range = match source {
                 Source::Remnant { remnant_index, .. } => {
                     replayed.remnants.get(*remnant_index).cloned()
@@ -115,10 +167,26 @@ impl SalvagePlan {
                     )
                 }
             }?;
-            range.description.intervals = intervals.clone();
+            range.description.intervals = intervals.to_vec();
             Some(range)
         };
-        let ranges = self.sources.iter().filter(is_selected).map(read_range);
-        ranges.map(|range| range.expect("equal readings have equal ranges")).collect()
+        let has_fallbacks = self.sources.iter().any(|source| !source.fallback_intervals.is_empty());
+        let mut ranges = Vec::new();
+        for selection in self.sources.iter().filter(is_selected) {
+            let read_intervals = |intervals: &[KeyInterval]| {
+                (!intervals.is_empty()).then(|| {
+                    read_range(&selection.source, intervals)
+                        .expect("equal readings have equal ranges")
+                })
+            };
+            pending.fallbacks.extend(read_intervals(&selection.fallback_intervals));
+            match read_intervals(&selection.intervals) {
+                Some(range) if selection.may_lack_writes && has_fallbacks => {
+                    pending.remnants.push((directory_index, range))
+                }
+                range => ranges.extend(range),
+            }
+        }
+        ranges
     }
 }

@@ -83,14 +83,7 @@ pub(super) fn read_directory<F: FileSystem>(
 impl DirectoryContent {
     /// Adds the remnants of the salvaged files, each with whether an earlier release has written it.
     fn add_saved_remnants(&mut self, saved: Vec<(SalvagedRange, bool)>) {
-        let Replayed { remnants, commits, .. } = &mut self.replayed;
-        for (SalvagedRange { description, .. }, _) in &saved {
-            if description.command_count > 0
-                && !remnants.iter().any(|other| other.has_replayed(description))
-            {
-                commits.add_possible_commit(description.range, description.epoch_number);
-            }
-        }
+        let remnants = &mut self.replayed.remnants;
         for (range, is_of_earlier_release) in saved {
             match is_of_earlier_release {
                 true => range.insert_as_fallback(remnants),
@@ -261,8 +254,8 @@ impl DirectorySurvey {
         Some(self.metadata.as_ref()?.node)
     }
 
-    /// Returns whether the directory shows an epoch beyond `closing`, which a salvage has selected for `epoch`. A majority
-    /// accepts a closing before its successors exist, and opens those before they end.
+    /// Returns whether the directory shows an epoch or a command beyond `closing`, which a salvage has selected for `epoch`.
+    /// A majority accepts a closing before its successors exist, and opens those before they end.
     pub(super) fn has_epoch_beyond(&self, epoch: &Epoch, closing: &Closing) -> bool {
         let has_ended = |epoch: &Epoch| {
             let is_member = self.find_node().is_some_and(|node| epoch.find_member(node).is_some());
@@ -273,7 +266,15 @@ impl DirectorySurvey {
             let mut known = self.known_epochs.iter_overlapping(&epoch.interval);
             has_removal || known.any(|(_, &number)| number > epoch.number)
         };
-        closing.successors.iter().any(has_ended)
+        // A remnant does not show which of its commands were acknowledged.
+        let has_commands = |successor: &Epoch| {
+            self.remnants.iter().any(|remnant| {
+                remnant.range == successor.range
+                    && remnant.epoch_number >= successor.number
+                    && remnant.command_count > 0
+            })
+        };
+        closing.successors.iter().any(|successor| has_ended(successor) || has_commands(successor))
             || (closing.successors.is_empty() && has_ended(epoch))
     }
 
@@ -324,7 +325,7 @@ mod tests {
 
     /// Nodes 1 and 2 have accepted a switch. Only node 3 has opened the next epoch, and its snapshot is damaged.
     #[test]
-    fn intact_majority_outranks_a_remnant_of_an_epoch_without_commits() {
+    fn intact_majority_outranks_a_remnant_of_an_epoch_without_commands() {
         let members = [1, 2, 3].map(|node| Member { node: NodeId(node), boot: Some(BootId(1)) });
         let epoch = Epoch::create_initial(
             RangeId(1),
@@ -335,7 +336,7 @@ mod tests {
         let successors = vec![Epoch { number: EpochNumber(2), ..epoch.clone() }];
         let closing = Closing { successors, ..Closing::from_all_instances(&log, &[]) };
         log.apply(Record::Accept(Ballot { round: 1, member: 0, boot: BootId(1) }, closing.into()));
-        for may_have_commit in [false, true] {
+        for command_count in [0, 1] {
             let mut surveys = [1, 2, 3].map(|node| DirectorySurvey {
                 metadata: Some(Metadata {
                     node: NodeId(node),
@@ -353,15 +354,12 @@ mod tests {
             surveys[2].remnants.push(SalvageDescription {
                 range: epoch.range,
                 epoch_number: EpochNumber(2),
-                command_count: 1,
+                command_count,
                 horizon_s: 0,
                 intervals: vec![epoch.interval.clone()],
                 defect: Some("damage".into()),
             });
-            if may_have_commit {
-                surveys[2].commits.add_possible_commit(epoch.range, EpochNumber(2));
-            }
-            assert_eq!(SalvagePlan::new(&surveys).has_source_in(2), may_have_commit);
+            assert_eq!(SalvagePlan::new(&surveys).has_source_in(2), command_count > 0);
         }
     }
 

@@ -1,0 +1,17 @@
+# A salvage dropped skipped writes that an intact directory had
+
+Found by an independent test of the [earlier fix](bug-salvage-replays-retry.md), by a model.
+
+**Symptom.** A directory with a damaged chunk of request records had reached the next epoch. Beside an intact directory that had not, the salvage had 0 of 200 acknowledged puts. The intact one alone gave all.
+
+**Cause.** Each key came from one source. Skipped writes lowered a remnant's rank only within its last epoch.
+
+**Fix.** A key with a skipped write takes its state from the latest source without lost request records, if the version is higher there. An executed write raises the version over the skipped ones, so that an earlier state does not replace it.
+Ranking by the first skipped write was rejected: it would drop every later write that only the remnant has.
+
+**Limit.** Request records are not merged, so the retry of a permanent ID whose record was lost [still executes](bug-salvage-lost-request-records.md).
+Within one epoch, an intact replica that outranks the remnant by its skipped writes gets none of the remnant's later writes.
+
+**Tests.** `skipped_write_is_taken_from_an_intact_directory_of_an_earlier_epoch` and `skipped_writes_are_copied_unless_a_later_write_has_replaced_them` fail without the fix.
+
+**Cost.** A salvage keeps such remnants and their second sources in memory until it has read every directory.
