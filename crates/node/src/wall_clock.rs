@@ -43,6 +43,8 @@ struct PeerReference {
     boot: BootId,
     /// The peer's wall clock minus its monotonic clock, when its reading was last near the trusted time.
     offset_ms: i64,
+    /// How far that reading was ahead of the trusted time, plus the backward steps of the trusted time since then.
+    lead_ms: i64,
 }
 
 /// Every offset is a Unix time minus the monotonic time.
@@ -141,13 +143,21 @@ impl WallClock {
         self.peer_references.retain(|&node, reference| {
             links.find_peer(node).is_some_and(|peer| peer.get_boot() == Some(reference.boot))
         });
+        let backward_step_ms =
+            previous_trusted_ms.map_or(0, |previous_ms| previous_ms.saturating_sub(trusted_ms));
+        for reference in self.peer_references.values_mut() {
+            reference.lead_ms = reference.lead_ms.saturating_add(backward_step_ms.max(0));
+        }
         for (node, peer) in links.iter_clock_peers() {
-            if peer.find_wall_offset_ms(now_us).is_some_and(is_near)
+            if let Some(reading_ms) = peer.find_wall_offset_ms(now_us)
+                && is_near(reading_ms)
                 && let Some((boot, sample)) = peer.get_boot().zip(peer.find_remote_offset())
                 && sample.is_confirmed
             {
+                // A reading that is behind may be delayed, so it must not raise the reference.
+                let lead_ms = (reading_ms - trusted_ms).max(0);
                 self.peer_references
-                    .insert(node, PeerReference { boot, offset_ms: sample.offset_ms });
+                    .insert(node, PeerReference { boot, offset_ms: sample.offset_ms, lead_ms });
                 if self.agreed_offset_ms.is_some_and(is_near) {
                     self.reference_times_us.get_or_insert(now_us..now_us).end = now_us;
                 }
@@ -162,11 +172,13 @@ impl WallClock {
         let (mut peer_offset_ms, mut has_peer_step, mut has_new_peer) = (i64::MIN, false, false);
         for (node, peer) in links.iter_clock_peers() {
             let Some(monotonic_offset_ms) = peer.find_monotonic_offset_ms() else { continue };
-            let Some(&PeerReference { offset_ms, .. }) = self.peer_references.get(&node) else {
+            let Some(&PeerReference { offset_ms, lead_ms, .. }) = self.peer_references.get(&node)
+            else {
                 has_new_peer = true;
                 continue;
             };
-            peer_offset_ms = peer_offset_ms.max(offset_ms.saturating_add(monotonic_offset_ms));
+            let reference_ms = offset_ms.saturating_sub(lead_ms);
+            peer_offset_ms = peer_offset_ms.max(reference_ms.saturating_add(monotonic_offset_ms));
             has_peer_step |= (peer.find_remote_offset()).is_some_and(|sample| {
                 sample.offset_ms > offset_ms.saturating_add(MAX_DRIFT_MS / 2)
             });

@@ -261,3 +261,35 @@ fn id_from_a_right_clock_executes_after_a_wrong_forward_jump_at_the_start() {
         assert!(has_executed_write(LEADER, script.concat()), "time_ms {time_ms}");
     }
 }
+
+fn set_wall_offsets(time_ms: u64, nodes: &[u32], offset_ms: i64) -> Script {
+    let set_offset = |&id| create_script(time_ms, Action::SetWallOffset(NodeId(id), offset_ms));
+    nodes.iter().flat_map(set_offset).collect()
+}
+
+#[test]
+fn short_lived_id_executes_after_a_wrong_forward_jump_of_skewed_clocks() {
+    for skewed_nodes in [&[1, 2][..], &[1, 2, 3, 4, 5]] {
+        let script = [
+            set_wall_offsets(5_000, skewed_nodes, 9_000),
+            set_all_wall_offsets(10_000, 300_000),
+            send_write(20_000, 1, 0, 5),
+        ];
+        assert!(has_executed_write(LEADER, script.concat()), "skewed_nodes {skewed_nodes:?}");
+    }
+}
+
+/// The trusted time steps back by 10 s while node 5 is down, so the reference to its monotonic clock is not renewed.
+#[test]
+fn short_lived_id_executes_after_a_backward_step_and_a_wrong_forward_jump() {
+    let script = [
+        inject_fault(22_000, &[5], NodeFault::Kill, 25_000),
+        set_all_wall_offsets(28_000, -10_000),
+        set_all_wall_offsets(33_000, 300_000),
+        send_write(38_000, 1, -10_000, 5),
+    ];
+    let mut scenario = create_idle_scenario(LEADER, &script);
+    (scenario.duration_us, scenario.settings.clock_settling_ms) = (50_000_000, 20_000);
+    let counters = run_passing_scenario(scenario).load_counters;
+    assert_eq!(counters.get_count("sim_response_write_applied"), 2, "{counters:?}");
+}
