@@ -80,6 +80,9 @@ pub(crate) struct WallClock {
     peer_references: BTreeMap<NodeId, PeerReference>,
     /// The monotonic times of the first and the latest update of `peer_references` for the present trusted time.
     reference_times_us: Option<Range<u64>>,
+    /// The highest offset that a [`PeerReference`] has shown over [`MAX_DRIFT_MS`] ahead of the present trusted offset.
+    /// A later pause of that peer lowers its monotonic clock again.
+    max_peer_offset_ms: Option<i64>,
     /// The offset up to which the trusted time may lag, because the own monotonic clock was stopped.
     resumed_offset_ms: Option<i64>,
     /// The offset of the stamp time after its last jump.
@@ -117,7 +120,8 @@ impl WallClock {
         let previous_trusted_ms = self.trusted_offset_ms;
         self.record_offsets(offsets_ms, min_quorum_size, now_ms, settling_ms.min(max_settling_ms));
         self.update_peer_references(links, previous_trusted_ms, now.monotonic_us);
-        self.resumed_offset_ms = self.find_resumed_offset_ms(links, own_offset_ms);
+        self.max_peer_offset_ms.take_if(|_| self.trusted_offset_ms != previous_trusted_ms);
+        self.resumed_offset_ms = self.detect_own_pause(links, own_offset_ms);
         self.update_cluster_offset(own_offset_ms, now.monotonic_us);
         if self.agreed_offset_ms.is_some() {
             self.max_reading_delay_us = links
@@ -167,7 +171,7 @@ impl WallClock {
 
     /// Returns the offset up to which the trusted time may lag, if a peer's monotonic clock has run on without the own one.
     /// The wall clocks alone look the same as after a forward jump of all of them.
-    fn find_resumed_offset_ms(&self, links: &Links, own_offset_ms: i64) -> Option<i64> {
+    fn detect_own_pause(&mut self, links: &Links, own_offset_ms: i64) -> Option<i64> {
         let (trusted_ms, (agreed_ms, _)) = (self.trusted_offset_ms?, self.last_step?);
         let (mut peer_offset_ms, mut has_peer_step, mut has_new_peer) = (i64::MIN, false, false);
         for (node, peer) in links.iter_clock_peers() {
@@ -182,6 +186,10 @@ impl WallClock {
             has_peer_step |= (peer.find_remote_offset()).is_some_and(|sample| {
                 sample.offset_ms > offset_ms.saturating_add(MAX_DRIFT_MS / 2)
             });
+        }
+        peer_offset_ms = peer_offset_ms.max(self.max_peer_offset_ms.unwrap_or(i64::MIN));
+        if peer_offset_ms > trusted_ms.saturating_add(MAX_DRIFT_MS) {
+            self.max_peer_offset_ms = Some(peer_offset_ms);
         }
         // Heartbeats show a pause before the next readings do, so the own clock counts too.
         let latest_ms = agreed_ms.max(own_offset_ms);

@@ -293,3 +293,35 @@ fn short_lived_id_executes_after_a_backward_step_and_a_wrong_forward_jump() {
     let counters = run_passing_scenario(scenario).load_counters;
     assert_eq!(counters.get_count("sim_response_write_applied"), 2, "{counters:?}");
 }
+
+/// Each node is frozen for 20 s, one after the other, with right wall clocks.
+#[test]
+fn sequential_freezes_execute_a_live_id_and_no_expired_one() {
+    let results = [10_000, 30_000].map(|age_ms| {
+        let freeze_node = |node| {
+            inject_fault(u64::from(node) * 28_000 - 23_000, &[node], NodeFault::Freeze, 20_000)
+        };
+        let script = [
+            (1..=5).flat_map(freeze_node).collect::<Script>(),
+            (1..=5).flat_map(|node| send_write(145_000, node, -age_ms, 20)).collect(),
+        ];
+        has_executed_write_by(155_000, PinnedProtocol::Dependency, script.concat())
+    });
+    assert_eq!(results, [true, false]);
+}
+
+/// An expected failure: the leader takes the write at the end of its freeze, before any heartbeat shows the pause.
+#[test]
+#[should_panic(expected = "the expired ID executes")]
+fn frozen_node_executes_no_expired_id_before_the_first_heartbeat() {
+    let script = [
+        inject_fault(5_000, &[4, 5], NodeFault::Kill, 50_000),
+        inject_fault(10_000, &[1], NodeFault::Freeze, 20_000),
+        cut_links(10_000, &[2, 3], &[1], 20_200),
+        send_write(30_010, 1, -12_000, 2),
+    ];
+    assert!(
+        !has_executed_write_by(60_000, pin_leader_to_node_1(), script.concat()),
+        "the expired ID executes"
+    );
+}
