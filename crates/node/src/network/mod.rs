@@ -88,6 +88,8 @@ pub(crate) struct Links {
     processing_delay_ms: u16,
     gossip: GossipSchedule,
     resumed_at_us: Option<u64>,
+    /// The end of this node's latest pause of at least `failure_timeout_us`.
+    long_pause_end_us: Option<u64>,
     /// A buffer for a message that goes to several peers.
     scratch: Vec<u8>,
 }
@@ -114,6 +116,7 @@ impl Links {
             processing_delay_ms: 0,
             gossip: GossipSchedule::default(),
             resumed_at_us: None,
+            long_pause_end_us: None,
             scratch: Vec::new(),
         }
     }
@@ -432,6 +435,16 @@ impl Links {
             || self.find_peer(node).is_some_and(Peer::may_have_backlog)
     }
 
+    /// Returns whether this node has just resumed from a pause that ended after `since_us`, and has not yet received all
+    /// that `node` sent during it. The pause delays the suspicion of a peer that is cut off.
+    pub fn awaits_backlog_of_own_pause(&self, node: NodeId, since_us: u64, now_us: u64) -> bool {
+        self.long_pause_end_us.is_some_and(|end_us| {
+            since_us < end_us
+                && now_us < end_us + gossip::BACKLOG_DURATION_US
+                && self.find_peer(node).is_some_and(|peer| peer.link_state.echo_us < end_us)
+        })
+    }
+
     /// Runs after the body of a frame for which [`Self::receive_frame`] has returned `is_in_order`.
     pub fn finish_frame(&mut self, sender: NodeId, header: &LinkHeader) {
         self.get_peer_mut(sender).finish_frame(header);
@@ -441,6 +454,9 @@ impl Links {
     pub fn discount_own_pause(&mut self, duration_us: u64, now_us: u64) {
         if duration_us >= self.failure_timeout_us / 2 {
             self.resumed_at_us = Some(now_us);
+        }
+        if duration_us >= self.failure_timeout_us {
+            self.long_pause_end_us = Some(now_us);
         }
         self.peers.values_mut().for_each(|peer| peer.discount_own_pause(duration_us, now_us));
     }

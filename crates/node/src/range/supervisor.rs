@@ -199,14 +199,16 @@ impl Range {
     /// can carry one after its ID has expired, so a read must wait for them or for that closing.
     pub fn awaits_proposer_backlog(&self, context: &NodeContext) -> bool {
         let supervision = &self.data.supervision;
-        supervision.has_suspected_majority && {
-            let connected = self.replica.get_connected_members();
-            let disconnected = supervision.opened_or_reset.subtract(connected);
-            self.get_proposers().iter().any(|member| {
-                let peer = context.links.find_peer(self.data.nodes[usize::from(member)]);
-                disconnected.contains(member) || peer.is_some_and(|peer| peer.may_have_backlog())
-            })
-        }
+        let (links, now_us) = (&context.links, context.get_time_us());
+        let connected = self.replica.get_connected_members();
+        let disconnected = supervision.opened_or_reset.subtract(connected);
+        self.get_proposers().iter().any(|member| {
+            let node = self.data.nodes[usize::from(member)];
+            links.awaits_backlog_of_own_pause(node, supervision.opened_at_us, now_us)
+                || (supervision.has_suspected_majority
+                    && (disconnected.contains(member)
+                        || links.find_peer(node).is_some_and(|peer| peer.may_have_backlog())))
+        })
     }
 
     /// Returns whether a majority, or this node, has just returned, and a named boot outside `selected` may follow.

@@ -325,3 +325,30 @@ fn frozen_node_executes_no_expired_id_before_the_first_heartbeat() {
         "the expired ID executes"
     );
 }
+
+/// Returns whether a read through node 2 at 17.1 s ends before 17.8 s, when the leader returns. The leader has given a slot
+/// to an ID that lives for 2 s, and `outage` keeps the others from switching from 5 s to 17 s.
+fn has_read_before_backlog(outage: Script) -> bool {
+    let script = [
+        outage,
+        partition_nodes(&[2, 3, 4, 5], &[1], 12_800),
+        send_write(5_010, 1, 0, 2),
+        create_script(17_100, Action::Send(NodeId(2), Request::Get(KEY.into()))),
+    ];
+    let scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+    let report = run_passing_scenario(Scenario { duration_us: 25_000_000, ..scenario });
+    report.scripted_requests.last().unwrap().latency_us.expect("the read has a result") < 700_000
+}
+
+#[test]
+fn read_after_a_pause_of_the_voters_waits_for_the_backlog_of_the_leader() {
+    assert!(!has_read_before_backlog(inject_fault(5_000, &[2, 3, 4, 5], NodeFault::Pause, 12_000)));
+}
+
+/// An expected failure: nodes 3 to 5 reach only node 2, which therefore never suspects a majority.
+#[test]
+#[should_panic(expected = "the read precedes the expired write")]
+fn read_after_a_partial_partition_waits_for_the_backlog_of_the_leader() {
+    let outage = [partition_nodes(&[3], &[4, 5], 12_000), partition_nodes(&[4], &[5], 12_000)];
+    assert!(!has_read_before_backlog(outage.concat()), "the read precedes the expired write");
+}
