@@ -1,6 +1,6 @@
 # A proposal executed long after its ID's lifetime, after a partition without a majority
 
-Found by an independent test of the clients, by a model. Fixed for partitions and pauses; open for a delay that raises no suspicion.
+Found by an independent test of the clients, by a model. Fixed for partitions and pauses; open for a delay that raises no suspicion, [a partial partition](bug-read-after-pause-precedes-expired-write.md) and [a stopped clock](bug-slow-leader-orders-expired-backlog.md).
 
 **Symptom.** Five nodes were partitioned 2+2+1 for 12 s, and the single node took a put whose ID lived for 2 s. The other four reconnected and confirmed a later put. The fifth returned a moment later, and its put replaced that one.
 

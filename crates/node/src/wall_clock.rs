@@ -311,7 +311,7 @@ impl WallClock {
     /// correction, its monotonic clock was stopped, or no time has had a majority yet. The result is `None` until enough
     /// clocks have reported once.
     pub fn find_disputed_times(&self, wall_ms: u64, now_us: u64) -> Option<Range<u32>> {
-        let trusted_s = self.convert_to_trusted_s(self.last_step?.0, now_us)?;
+        let trusted_s = self.find_last_trusted_s(now_us)?;
         let end_s = match self.has_reference {
             true => trusted_s,
             false => convert_to_unix_s(now_us / 1000, self.upper_offset_ms?),
@@ -321,8 +321,7 @@ impl WallClock {
         let end_s = end_s.max(resumed_s.unwrap_or(0));
         let own_s = convert_to_unix_s(wall_ms, 0);
         // A reading is dated by its arrival, so its clock looks slow by the link's delay.
-        let undelayed_s =
-            self.convert_to_trusted_s(self.last_step?.0, now_us + self.max_reading_delay_us)?;
+        let undelayed_s = self.find_last_trusted_s(now_us + self.max_reading_delay_us)?;
         Some(own_s.min(trusted_s)..end_s.max(own_s.min(undelayed_s)))
     }
 
@@ -373,6 +372,11 @@ impl WallClock {
     /// Returns the time of a majority of the clocks, without a forward jump that has not settled.
     pub fn get_trusted_s(&self, now_us: u64) -> Option<u32> {
         self.convert_to_trusted_s(self.agreed_offset_ms?, now_us)
+    }
+
+    /// Like [`Self::get_trusted_s`], and has a result also while the peers' readings are outdated.
+    pub fn find_last_trusted_s(&self, now_us: u64) -> Option<u32> {
+        self.convert_to_trusted_s(self.last_step?.0, now_us)
     }
 
     fn convert_to_trusted_s(&self, agreed_ms: i64, now_us: u64) -> Option<u32> {

@@ -31,9 +31,8 @@ fn is_expired_backlog(sender: NodeId, message: &Message, context: &NodeContext) 
     // Without a backlog, only a difference between the clocks could make the ID look expired, and that would last.
     let now_us = context.get_time_us();
     context.links.may_have_backlog(sender, now_us)
-        // Unlike a command's time, this one is known also while the peers' readings are outdated.
-        && (context.get_wall_clock().find_disputed_times(context.get_wall_ms(), now_us))
-            .is_some_and(|times| has_expired_in_transit(proposal, times.start))
+        && (context.get_wall_clock().find_last_trusted_s(now_us))
+            .is_some_and(|trusted_s| has_expired_in_transit(proposal, trusted_s))
 }
 
 impl Node {

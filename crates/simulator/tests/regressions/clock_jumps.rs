@@ -352,3 +352,34 @@ fn read_after_a_partial_partition_waits_for_the_backlog_of_the_leader() {
     let outage = [partition_nodes(&[3], &[4, 5], 12_000), partition_nodes(&[4], &[5], 12_000)];
     assert!(!has_read_before_backlog(outage.concat()), "the read precedes the expired write");
 }
+
+#[test]
+fn leader_with_a_wrong_clock_orders_a_live_backlog_and_no_expired_one() {
+    for offset_ms in [-30_000, 300_000] {
+        let results = [60, 2].map(|lifetime_s| {
+            let script = [
+                set_wall_offsets(2_000, &[1], offset_ms),
+                partition_nodes(&[1, 2], &[3, 4], 12_000),
+                partition_nodes(&[1, 2, 3, 4], &[5], 12_800),
+                send_write(5_010, 5, 0, lifetime_s),
+            ];
+            has_executed_write(pin_leader_to_node_1(), script.concat())
+        });
+        assert_eq!(results, [true, false], "offset_ms {offset_ms}");
+    }
+}
+
+/// An expected failure: the leader's monotonic clock shows no pause, so it does not check the backlog.
+#[test]
+#[should_panic(expected = "the expired ID executes")]
+fn proposal_that_expired_during_a_freeze_of_the_leader_does_not_execute() {
+    let script = [
+        inject_fault(5_000, &[1], NodeFault::Freeze, 20_000),
+        inject_fault(5_000, &[3, 4], NodeFault::Pause, 24_000),
+        send_write(5_010, 5, 0, 2),
+    ];
+    assert!(
+        !has_executed_write(pin_leader_to_node_1(), script.concat()),
+        "the expired ID executes"
+    );
+}
