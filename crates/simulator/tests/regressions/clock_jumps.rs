@@ -383,3 +383,26 @@ fn proposal_that_expired_during_a_freeze_of_the_leader_does_not_execute() {
         "the expired ID executes"
     );
 }
+
+/// Returns whether an ID of `age_ms` that lives for 5 s executes while nodes 4 and 5 are down and the clock of node 2 is
+/// `offset_ms` ahead.
+fn has_executed_beside_stopped_nodes(offset_ms: i64, age_ms: i64) -> bool {
+    let script = [
+        inject_fault(5_000, &[4, 5], NodeFault::Kill, 25_000),
+        set_wall_offsets(12_000, &[2], offset_ms),
+        send_write(16_000, 1, -age_ms, 5),
+    ];
+    has_executed_write(LEADER, script.concat())
+}
+
+/// An expected failure: the slow clock decides the majority's time, because its error is below `MAX_DRIFT_MS`.
+#[test]
+#[should_panic(expected = "the expired ID executes")]
+fn slightly_slow_clock_beside_stopped_nodes_executes_no_expired_id() {
+    assert!(!has_executed_beside_stopped_nodes(-12_000, 10_000), "the expired ID executes");
+}
+
+#[test]
+fn slightly_fast_clock_beside_stopped_nodes_executes_a_short_lived_id() {
+    assert!(has_executed_beside_stopped_nodes(12_000, 0));
+}
