@@ -10,7 +10,7 @@ Found by an independent test of the clock fixes, by a model. Fixed, apart from t
 
 **Test.** `sequential_freezes_execute_a_live_id_and_no_expired_one` in the simulator's regressions. It fails without the fix.
 
-**Cost.** Once every node has been frozen, a write whose ID expired within the pause's length before now times out instead of being answered as expired, until the clocks have settled.
+**Cost.** Once every node has been frozen, a write whose ID expired within the pause's length before can time out instead of being answered as expired, until the clocks have settled.
 
 **Open.** A node that takes a write at the end of its freeze, before the first heartbeat, cannot tell the pause from a jump of its own wall clock. Disputing every such step was rejected by reading, and not built:
 a node without running peers would stall live IDs after a wrong jump. `frozen_node_executes_no_expired_id_before_the_first_heartbeat` is the expected failure.

@@ -246,6 +246,21 @@ mod tests {
     }
 
     #[test]
+    fn only_a_long_and_isolated_pause_starts_a_wait_for_the_backlog() {
+        let mut links = Links::new(NodeId(1), BootId(1), &Default::default());
+        links.monitor_peer(NodeId(2), 0);
+        for (duration_s, now_s, expected) in
+            [(2, 3, false), (3, 7, true), (3, 10, false), (3, 14, false), (3, 20, true)]
+        {
+            let now_us = now_s * 1_000_000;
+            links.discount_own_pause(duration_s * 1_000_000, now_us);
+            let results = [now_us, now_us + BACKLOG_DURATION_US]
+                .map(|time_us| links.awaits_backlog_of_own_pause(NodeId(2), 0, time_us));
+            assert_eq!(results, [expected, false], "now_s {now_s}");
+        }
+    }
+
+    #[test]
     fn reading_that_waited_does_not_count_and_a_clock_that_stays_behind_does() {
         let mut links = Links::new(NodeId(1), BootId(1), &Default::default());
         links.monitor_peer(NodeId(2), 0);

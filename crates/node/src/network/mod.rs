@@ -88,8 +88,9 @@ pub(crate) struct Links {
     processing_delay_ms: u16,
     gossip: GossipSchedule,
     resumed_at_us: Option<u64>,
-    /// The end of this node's latest pause of at least `failure_timeout_us`.
-    long_pause_end_us: Option<u64>,
+    /// The end of this node's latest pause of at least [`gossip::BACKLOG_DURATION_US`], and whether the node had run for
+    /// that long since the previous one.
+    long_pause: Option<(u64, bool)>,
     /// A buffer for a message that goes to several peers.
     scratch: Vec<u8>,
 }
@@ -116,7 +117,7 @@ impl Links {
             processing_delay_ms: 0,
             gossip: GossipSchedule::default(),
             resumed_at_us: None,
-            long_pause_end_us: None,
+            long_pause: None,
             scratch: Vec::new(),
         }
     }
@@ -438,8 +439,9 @@ impl Links {
     /// Returns whether this node has just resumed from a pause that ended after `since_us`, and has not yet received all
     /// that `node` sent during it. The pause delays the suspicion of a peer that is cut off.
     pub fn awaits_backlog_of_own_pause(&self, node: NodeId, since_us: u64, now_us: u64) -> bool {
-        self.long_pause_end_us.is_some_and(|end_us| {
-            since_us < end_us
+        self.long_pause.is_some_and(|(end_us, is_isolated)| {
+            is_isolated
+                && since_us < end_us
                 && now_us < end_us + gossip::BACKLOG_DURATION_US
                 && self.find_peer(node).is_some_and(|peer| peer.link_state.echo_us < end_us)
         })
@@ -455,8 +457,12 @@ impl Links {
         if duration_us >= self.failure_timeout_us / 2 {
             self.resumed_at_us = Some(now_us);
         }
-        if duration_us >= self.failure_timeout_us {
-            self.long_pause_end_us = Some(now_us);
+        if duration_us >= gossip::BACKLOG_DURATION_US {
+            // An overloaded node pauses in every cycle, so no echo would be later than its latest pause.
+            let is_isolated = (self.long_pause).is_none_or(|(end_us, _)| {
+                end_us + gossip::BACKLOG_DURATION_US + duration_us <= now_us
+            });
+            self.long_pause = Some((now_us, is_isolated));
         }
         self.peers.values_mut().for_each(|peer| peer.discount_own_pause(duration_us, now_us));
     }
