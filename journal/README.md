@@ -161,11 +161,12 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A node's exit truncated the errors of a Redis pipeline](bug-redis-exit-truncates-errors.md) | Partly fixed | `slow_client_that_repeats_its_writes_reads_every_error_of_its_pipeline` | The exit waits for Redis clients |
 | A |  | [`salvage` applied a logged retry a second time](bug-salvage-replays-retry.md) | Partly fixed | `logged_retry_is_not_applied_to_a_snapshot_that_has_lost_its_record` | Ambiguous writes are skipped |
 | A |  | [A remnant of an earlier release hid the loss of request records](bug-salvage-earlier-remnant.md) | Partly fixed | `remnant_of_the_previous_release_does_not_hide_lost_request_records` | Unused earlier IDs expire |
-| A |  | [One damaged directory overrode an intact majority](bug-salvage-remnant-outranks-majority.md) | Partly fixed | `intact_majority_outranks_a_remnant_of_an_epoch_without_commits` | None |
+| A |  | [One damaged directory overrode an intact majority](bug-salvage-remnant-outranks-majority.md) | Partly fixed | `intact_majority_outranks_a_remnant_of_an_epoch_without_commands` | None |
 | A |  | [A node whose monotonic clock had stopped executed expired IDs](bug-frozen-node-executes-expired-id.md) | Partly fixed | `node_whose_monotonic_clock_was_stopped_executes_a_live_id_and_no_expired_one` | Such an ID takes a further hop |
 | A |  | [A proposal executed long after its ID's lifetime](bug-proposal-expired-in-partition.md) | Partly fixed | `proposal_that_expired_during_a_partition_does_not_execute` | One switch; after a majority's outage, reads wait 1.2 s and a switch for an absent proposer |
 | A |  | [A confirmed copy and its original were both trusted](bug-moved-directory-confirmed.md) | Partly fixed | `moved_directory_is_confirmed_only_with_the_statement_that_its_original_is_emptied` | A moved directory needs `--originals-emptied` once |
 | A |  | [A wrong clock of the command line set a restore's cutoff](bug-restore-cutoff-from-wrong-command-line.md) | Partly fixed | `backup_by_a_fast_command_line_expires_no_new_id` | Retries of writes after the backup are expired |
+| A |  | [A salvage dropped skipped writes that an intact directory had](bug-salvage-skipped-writes.md) | Partly fixed | `skipped_write_is_taken_from_an_intact_directory_of_an_earlier_epoch` | Both ranges stay in memory |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -221,6 +222,8 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [An abandoned import of a stream made a later one skip records](bug-import-stream-skips-records.md) | Fixed | `overwriting_import_of_a_stream_does_not_resume_after_another_import` | The retry is refused after any import of other records |
 | A |  | [A full node answered *expired* from a fingerprint, and the ID executed later](bug-full-node-expiry-from-fingerprint.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | On a full node only `resolve` answers those IDs |
 | A |  | [A removed ID executed again after a restore into a target with slow clocks](bug-restore-cutoff-from-slow-target.md) | Fixed | `removed_id_does_not_execute_after_a_restore_into_a_target_with_slow_clocks` | The restore is refused until the clocks agree |
+| A |  | [A salvage evaluated version conditions without the version floor](bug-salvage-lost-version-floor.md) | Fixed | `version_condition_is_skipped_if_it_depends_on_a_lost_version_floor` | Those writes are skipped, even if the floor was 0 |
+| A |  | [A salvage could give status 0 beside a remnant with a later write](bug-salvage-unmarked-commit.md) | Fixed | `intact_majority_outranks_a_remnant_of_an_epoch_without_commands` | Status 1 also for an uncommitted command |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
@@ -251,6 +254,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [After a downgrade, a rebuilt log counted as damaged](bug-stale-synced-position.md) | Partly fixed | `stale_synced_position_is_ignored_only_with_a_matching_marker` | Such a start reads the log once more |
 | B |  | [A restore returned before the cutoff of its removed IDs was set](bug-restore-returned-before-cutoff.md) | Partly fixed | `removed_id_is_expired_at_the_first_attempt_after_the_restore_of_a_salvage` | About a second for such a restore |
 | B |  | [A dead member was not replaced beside a reachable spare node](bug-dead-draining-member-not-repaired.md) | Partly fixed | `dead_member_that_is_drained_with_a_running_one_gets_the_only_reachable_spare_node` | One more switch; a substitute may share a region until the successor returns |
+| B |  | [A set-aside log kept the disk full, and the rebuild waited for space](bug-set-aside-log-blocks-rebuild.md) | Partly fixed | `full_member_with_set_aside_files_rebuilds_its_replica_if_a_checkpoint_keeps_its_space` | Such a node uses space below `min_free_disk_bytes`, so heavy deletes can exhaust its disk |
 | B | FB1 | [Splits kept a second copy of all data on disk](bug-splits-exhaust-disk.md) | Fixed | `checkpoint_after_splits_and_a_damaged_log_need_room_for_only_one_range` | A search sorts its files, and each split costs a checkpoint one more small job |
 | B | FB3 | [A member with a full disk fetched its missing replicas until it exited](bug-full-member-fetches-until-exit.md) | Fixed | `full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected` | A range that needs the answer of a member without room for it stalls until the disk has space |
 | B | FB3 | [A node with a full disk accepted moving replicas](bug-moves-fill-full-disk.md) | Fixed | `node_with_a_full_disk_refuses_the_replicas_of_a_failed_node` | A range stays degraded until a node of that region has disk space for it |
@@ -296,7 +300,6 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [A waiting drain blocked the repair that it waited for](bug-waiting-drain-blocks-repair.md) | Fixed | `refused_drain_of_a_bare_majority_replaces_the_unnamed_member_first` | If the only spare node replaces an unreachable member, the drain continues only when that member returns or a further node joins |
 | B |  | [A survivor with a new address could not be confirmed](bug-moved-node-blocks-confirmation.md) | Fixed | `disks_of_rebooted_nodes_with_new_addresses_are_confirmed` | While a node is down, a survey can take 3 s longer |
 | B |  | [A switch was taken over while it waited for a slow member of a bare majority](bug-takeover-with-dead-minority.md) | Fixed | `ballot_that_needs_a_slow_member_because_a_minority_is_dead_is_not_taken_over` | Such a switch is taken over 7 s later after a lost message |
-| B |  | [A set-aside log kept the disk full, and the rebuild waited for space](bug-set-aside-log-blocks-rebuild.md) | Fixed | `full_member_with_set_aside_files_rebuilds_its_replica_if_a_checkpoint_keeps_its_space` | Such a node uses space below `min_free_disk_bytes`, down to about 160 MiB |
 | B |  | [Retries of removed IDs exhausted a full node's reserve permanently](bug-retries-exhausted-reserve.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | They are refused as unavailable |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |

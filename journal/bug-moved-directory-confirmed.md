@@ -29,5 +29,5 @@ outlasts restarts until that statement. Both IDs are in the names of empty files
 
 **Cost.** A moved volume, or a container that has lost its state directory, needs one more option when a range waits for its confirmation. A start syncs up to three more directories.
 
-**Test.** `moved_directory_is_confirmed_only_with_the_statement_that_its_original_is_emptied`, which fails without the fix. It also checks that an ordinary reboot needs no option. The finder's script now stops at the
+**Test.** `moved_directory_is_confirmed_only_with_the_statement_that_its_original_is_emptied`, which fails without the fix. It also checks that an ordinary reboot needs no option, nor a further statement for the same boot, which an independent test of the fix, by a model, found to be refused. The finder's script now stops at the
 confirmation, which leaves node 3 unverified, so no write is acknowledged.

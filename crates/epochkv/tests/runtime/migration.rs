@@ -122,5 +122,10 @@ async fn moved_directory_is_confirmed_only_with_the_statement_that_its_original_
         assert_eq!(code, Some(0), "{options}: {output}");
         machines.wait_for_success("get key").await;
         assert_eq!(machines.run_command("get key").1, "acknowledged\n");
+        // A further statement for the same boot does not need the option again.
+        let options = super::node::create_client_options(machines.ports.get_base_port() + 4);
+        let endpoint =
+            epochkv_client::AdminClient::new(options).unwrap().get_endpoints()[0].clone();
+        endpoint.confirm_disk(endpoint.get_status().await.unwrap().boot, false).await.unwrap();
     }
 }

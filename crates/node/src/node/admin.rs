@@ -143,9 +143,15 @@ impl Node {
         self.context.count_event("directory_moved");
     }
 
-    /// Returns whether [`Self::report_moved_directory`] was called.
+    /// Notes the operator's statement that the original of a moved directory is emptied.
+    pub fn report_emptied_original(&mut self) {
+        self.context.count_event("original_emptied");
+    }
+
+    /// Returns whether [`Self::report_moved_directory`] was called, and [`Self::report_emptied_original`] was not.
     pub fn has_moved_directory(&self) -> bool {
-        self.context.get_counters().contains_key("directory_moved")
+        let counters = self.context.get_counters();
+        counters.contains_key("directory_moved") && !counters.contains_key("original_emptied")
     }
 
     fn check_boot(&self, boot: BootId) -> Result<(), String> {

@@ -98,7 +98,7 @@ pub(super) async fn run_confirm_disks(
 }
 
 fn has_moved_directory(node: &NodeStatus) -> bool {
-    node.counters.contains_key("directory_moved")
+    node.counters.contains_key("directory_moved") && !node.counters.contains_key("original_emptied")
 }
 
 /// Returns a line for each of `nodes` that a statement confirms only with `--originals-emptied`.

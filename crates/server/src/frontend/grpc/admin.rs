@@ -257,7 +257,11 @@ impl Admin for AdminService {
             if accepts_dropped_frame {
                 node.accept_dropped_frame(BootId(boot))?;
             }
-            node.confirm_directory(BootId(boot), is_restored)
+            node.confirm_directory(BootId(boot), is_restored)?;
+            if is_original_emptied {
+                node.report_emptied_original();
+            }
+            Ok(())
         });
         result.await.map_err(Refusal::invalid)?;
         if is_original_emptied {
