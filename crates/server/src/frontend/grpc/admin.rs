@@ -252,7 +252,7 @@ impl Admin for AdminService {
         } = self.admit_call(request, Role::Admin).await?;
         let result = self.get_node().call(move |node| {
             if node.has_moved_directory() && !is_restored && !is_original_emptied {
-                return Err("the data directory has run on another machine, and is_original_emptied is not set".into());
+                return Err("the data directory has run on another machine, and is_original_emptied is not set".to_owned());
             }
             if accepts_dropped_frame {
                 node.accept_dropped_frame(BootId(boot))?;
