@@ -12,4 +12,4 @@ The panic is a deliberate stop. The assertion in `Closing::sort_remaining` finds
 
 **What remains.** The code is unchanged, and so is the stall: to serve, the nodes would have to ignore the evidence that protects a cluster from a single rollback. `cluster status` does not name this cause.
 
-**Test.** None, because only the manual has changed.
+**Test.** `tests/known_issues/tools/return_to_staggered_copies.py` shows the stall, as an expected failure. It does not cover the panic.

@@ -13,5 +13,6 @@ Ranking by the first skipped write was rejected: it would drop every later write
 Within one epoch, an intact replica that outranks the remnant by its skipped writes gets none of the remnant's later writes.
 
 **Tests.** `skipped_write_is_taken_from_an_intact_directory_of_an_earlier_epoch` and `skipped_writes_are_copied_unless_a_later_write_has_replaced_them` fail without the fix.
+`lost_request_record_is_taken_from_an_intact_directory_of_an_earlier_epoch` (`crates/epochkv/tests/request_ids/salvages.rs`) is the expected failure for the unmerged request records.
 
 **Cost.** A salvage keeps such remnants and their second sources in memory until it has read every directory.

@@ -5,8 +5,9 @@ use std::process::Command;
 use crate::cluster::{TestCluster, find_booking_record};
 use crate::common::wait_until_ready;
 
-#[tokio::test]
-async fn skipped_write_is_taken_from_an_intact_directory_of_an_earlier_epoch() {
+/// Salvages a directory that has lost the record of `permanent-booking`, together with an intact copy of an earlier
+/// epoch. Returns the cluster into which it has restored the result.
+async fn restore_salvage_with_intact_directory() -> TestCluster {
     let source = TestCluster::start(1, &["max_log_bytes=262144"]).await;
     source.run_successfully("add counter 1 --request-id permanent-booking");
     source.truncate_log().await;
@@ -32,5 +33,21 @@ async fn skipped_write_is_taken_from_an_intact_directory_of_an_earlier_epoch() {
     assert_eq!(status, 1, "{report}");
     let target = TestCluster::start(1, &[]).await;
     target.run_successfully(&format!("restore {backup}"));
+    target
+}
+
+#[tokio::test]
+async fn skipped_write_is_taken_from_an_intact_directory_of_an_earlier_epoch() {
+    let target = restore_salvage_with_intact_directory().await;
     assert_eq!(target.run_successfully("get booking")["value"], "confirmed");
+}
+
+/// An expected failure: the salvage does not merge the request records of its sources.
+#[tokio::test]
+#[should_panic(expected = "the retry applies again")]
+async fn lost_request_record_is_taken_from_an_intact_directory_of_an_earlier_epoch() {
+    let target = restore_salvage_with_intact_directory().await;
+    assert_eq!(target.run_successfully("get counter")["value"], "1");
+    target.run_successfully("add counter 1 --request-id permanent-booking");
+    assert_eq!(target.run_successfully("get counter")["value"], "1", "the retry applies again");
 }

@@ -126,6 +126,22 @@ async fn removed_id_does_not_execute_after_a_backup_by_a_slow_command_line() {
     assert_eq!(target.run_line(&booking).1["status"], "id_expired");
 }
 
+/// An expected failure: the three clocks agree, so the restore accepts a cutoff that is a day before the removed ID's time.
+#[tokio::test]
+#[should_panic(expected = "the retry applies again")]
+async fn removed_id_does_not_execute_after_a_backup_and_a_restore_under_equally_slow_clocks() {
+    let (_source, restore, booking) = create_backup_with_offset(-86_400).await;
+    let target = clock_cluster::TestCluster::start(1, &[]).await;
+    target.restart_with_offset(-86_400).await;
+    target.run_successfully(&restore);
+    target.restart_with_offset(0).await;
+    wait_until("the retry has a result", async || {
+        target.run_line(&booking).1["status"].is_string()
+    })
+    .await;
+    assert_eq!(target.run_successfully("get seats")["value"], "1", "the retry applies again");
+}
+
 #[tokio::test]
 async fn restore_of_an_earlier_backup_into_a_target_with_fast_clocks_is_refused() {
     let (_source, restore, _) = create_backup_with_offset(0).await;
