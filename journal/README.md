@@ -132,11 +132,12 @@ The classes are model-labelled: A is lost data, a wrong answer, double execution
 the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
 The cost in speed has been measured only [for the fixes together](../docs/performance.md#cost-of-the-fixes-in-030).
 
-Remaining cases without an expected failure: a memory image, 190,000 ranges, an exit on a frozen file system, and a bare majority at 20% packet loss.
+Remaining cases without an expected failure: a memory image, 190,000 ranges, an exit on a frozen file system, an unreachable successor, a restore's cutoff from one machine's clock, and a bare majority at 20% packet loss.
 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|
 | A | FA31 | [`salvage` exits with 0 on an older copy of a directory](bug-salvage-older-copy.md) | **Open** | `tools/salvage_older_copy.py` |  |
+| A |  | [With a node down, one clock that is under 15 s behind makes expired IDs execute](bug-small-clock-step-beside-stopped-node.md) | **Open** | `slightly_slow_clock_beside_stopped_nodes_executes_no_expired_id` |  |
 | A | FA3 | [After a reboot, a damaged last frame counted as torn](bug-damaged-last-frame.md) | Partly fixed | `only_replica_of_an_earlier_release_serves_once_its_dropped_frame_is_accepted` | After a torn write without that file, a range with only three running members needs a fourth, `declare-lost` or the option |
 | A | FA3 | [Below cluster version 4, a restart forgot a dropped frame](bug-dropped-frame-forgotten.md) | Partly fixed | `restart_keeps_a_dropped_frame_below_cluster_version_4` | Below version 4, a restart withdraws `--accept-dropped-frames` for the replicas that have not switched since |
 | A | FA3 | [A replica with a dropped frame counted among four usable answers](bug-dropped-frame-in-quorum.md) | Partly fixed | `two_replicas_with_dropped_frames_wait_for_the_fifth_at_cluster_version_3` | With such a log, four rebooted members wait for the fifth, for `declare-lost`, or for `confirm-disks`, and conflicting commands can make all five wait |
@@ -167,6 +168,9 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A confirmed copy and its original were both trusted](bug-moved-directory-confirmed.md) | Partly fixed | `moved_directory_is_confirmed_only_with_the_statement_that_its_original_is_emptied` | A moved directory needs `--originals-emptied` once |
 | A |  | [A wrong clock of the command line set a restore's cutoff](bug-restore-cutoff-from-wrong-command-line.md) | Partly fixed | `backup_by_a_fast_command_line_expires_no_new_id` | Retries of writes after the backup are expired |
 | A |  | [A salvage dropped skipped writes that an intact directory had](bug-salvage-skipped-writes.md) | Partly fixed | `skipped_write_is_taken_from_an_intact_directory_of_an_earlier_epoch` | Both ranges stay in memory |
+| A |  | [After a pause of the voters, an expired write executed after a read that missed it](bug-read-after-pause-precedes-expired-write.md) | Partly fixed | `read_after_a_pause_of_the_voters_waits_for_the_backlog_of_the_leader` | After such a pause, reads wait for a round trip or a switch |
+| A |  | [After freezes of all nodes, one after the other, every node executed expired IDs](bug-sequential-freezes-execute-expired-id.md) | Partly fixed | `sequential_freezes_execute_a_live_id_and_no_expired_one` | An expired ID can then time out |
+| A |  | [A leader with a slow clock ordered a proposal that had expired in a partition](bug-slow-leader-orders-expired-backlog.md) | Partly fixed | `leader_with_a_wrong_clock_orders_a_live_backlog_and_no_expired_one` | None |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -228,7 +232,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
 | B |  | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](bug-empty-deltas-on-full-disk.md) | **Open** | `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` |  |
-| B |  | [A whole cluster that returns to copies from different moments stalls](bug-return-to-staggered-copies.md) | **Open**, outside the fault model | None |  |
+| B |  | [A whole cluster that returns to copies from different moments stalls](bug-return-to-staggered-copies.md) | **Open**, outside the fault model | `tools/return_to_staggered_copies.py` |  |
 | B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` | A start with a damaged log syncs the directory more often |
 | B | FB6 | [A short forward jump of the clocks filled a node permanently](bug-future-records-filled-node.md) | Partly fixed | `records_from_a_forward_jump_do_not_keep_a_node_full` | In a range that was full, other IDs that expire within 30 s of those records are answered as expired |
 | B | FB6 | [Records of fast clocks with many or long lifetimes, or from a start, kept a cluster full](bug-future-records-other-lifetimes.md) | Partly fixed | `records_from_a_forward_jump_are_freed_when_their_lifetime_has_elapsed` | Each search reads up to 20,000 further records |
@@ -301,6 +305,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [A survivor with a new address could not be confirmed](bug-moved-node-blocks-confirmation.md) | Fixed | `disks_of_rebooted_nodes_with_new_addresses_are_confirmed` | While a node is down, a survey can take 3 s longer |
 | B |  | [A switch was taken over while it waited for a slow member of a bare majority](bug-takeover-with-dead-minority.md) | Fixed | `ballot_that_needs_a_slow_member_because_a_minority_is_dead_is_not_taken_over` | Such a switch is taken over 7 s later after a lost message |
 | B |  | [Retries of removed IDs exhausted a full node's reserve permanently](bug-retries-exhausted-reserve.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | They are refused as unavailable |
+| B |  | [After a forward jump of skewed clocks, no node executed IDs with short lifetimes](bug-skewed-clocks-look-like-a-pause.md) | Fixed | `short_lived_id_executes_after_a_wrong_forward_jump_of_skewed_clocks` | Short pauses no longer add up before the clocks settle |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |

@@ -14,7 +14,10 @@ the retry of a removed ID applied again.
 
 **Cost.** With such a backup, the retry of a write from after it is expired instead of executed, unless the option gives the true end. A backup that ends up to 30 s ahead expires new IDs for that long.
 
-**Limit.** If the clocks of the backup, the target and the command line are all behind and agree, or the option is too early, an ID can execute again. If the last two are equally far ahead, IDs from right clocks are expired until that time.
+An independent test of this fix, by a model, found that a starting endpoint reported no time, so the command line compared its clock with itself. The restore now waits for that time, and
+`restore_through_a_starting_node_waits_for_the_time_of_the_cluster` fails without the wait.
+
+**Limit.** With one of three nodes down, the endpoint's wrong clock can pass for the cluster's, so one machine can supply both times. No fix was attempted for that. If the clocks of the backup, the target and the command line are all behind and agree, or the option is too early, an ID can execute again. If the last two are equally far ahead, IDs from right clocks are expired until that time.
 
 **Tests.** In `crates/epochkv/tests/upgrade/restores.rs`: `backup_by_a_fast_command_line_expires_no_new_id`, `removed_id_does_not_execute_after_a_backup_by_a_slow_command_line` and
 `restore_of_an_earlier_backup_into_a_target_with_fast_clocks_is_refused`.

@@ -123,6 +123,18 @@ impl AdminClient {
         Ok(self.get_directory_delta(u64::MAX).await?.unix_ms.unwrap_or_else(crate::get_unix_ms))
     }
 
+    /// Like [`Self::get_cluster_time_ms`], but waits for a node that knows the time, and is refused after the timeout.
+    pub async fn wait_for_cluster_time_ms(&self) -> Result<u64, Error> {
+        self.read(|node| async move {
+            node.get_directory_delta(u64::MAX).await?.unix_ms.ok_or_else(|| {
+                let message =
+                    format!("{} does not know the cluster's time yet", node.get_address());
+                Refusal::new(crate::RefusalReason::Unavailable, message).into()
+            })
+        })
+        .await
+    }
+
     pub(crate) async fn get_directory_delta(
         &self,
         since_version: u64,

@@ -94,7 +94,12 @@ impl<'a> Target<'a> {
                 "the backup is of this cluster, {cluster_id}"
             )));
         }
-        let now_ms = admin.get_cluster_time_ms().await?;
+        let cluster_version = get_cluster_version(admin).await?;
+        // An earlier version adopts no cutoff, and its nodes may report no time.
+        let now_ms = match cluster_version >= ClusterVersion::V4 {
+            true => admin.wait_for_cluster_time_ms().await?,
+            false => admin.get_cluster_time_ms().await?,
+        };
         let cutoff_ms = choose_cutoff_ms(manifest, cutoff_ms, now_ms, get_unix_ms())?;
         let horizon_ms = manifest.finished_at_ms.min(now_ms);
         let expired_ids = find_expired_ids(
@@ -103,7 +108,6 @@ impl<'a> Target<'a> {
             convert_to_floor_s(cutoff_ms),
         );
         let removed_ids = find_removed_ids(manifest);
-        let cluster_version = get_cluster_version(admin).await?;
         check_cluster_version(
             cluster_version,
             compute_min_version(expired_ids.as_ref(), removed_ids.as_ref()),

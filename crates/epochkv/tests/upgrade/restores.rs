@@ -142,6 +142,25 @@ async fn removed_id_does_not_execute_after_a_backup_and_a_restore_under_equally_
     assert_eq!(target.run_successfully("get seats")["value"], "1", "the retry applies again");
 }
 
+/// A starting node has no time until it hears its peers, and the command line's own clock cannot stand in for that.
+#[tokio::test]
+async fn restore_through_a_starting_node_waits_for_the_time_of_the_cluster() {
+    let (_source, restore, _) = create_backup_with_offset(-86_400).await;
+    let target = clock_cluster::TestCluster::start(3, &[]).await;
+    let nodes = [1, 2, 3].map(epochkv_consensus::NodeId);
+    target.local.kill_nodes(&nodes).await.unwrap();
+    target.local.start_nodes(&nodes[..1]).await.unwrap();
+    target.set_client_offset(-86_400);
+    let (target, line) = (std::sync::Arc::new(target), format!("{restore} --timeout 1m"));
+    let client = target.clone();
+    let restore = tokio::task::spawn_blocking(move || client.run_line(&line));
+    // The result is the same if the restore starts later, but the test then misses the case.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    target.local.start_nodes(&nodes[1..]).await.unwrap();
+    let (status, output) = restore.await.unwrap();
+    assert!(status == 3 && output.to_string().contains("clocks disagree"), "{status}: {output}");
+}
+
 #[tokio::test]
 async fn restore_of_an_earlier_backup_into_a_target_with_fast_clocks_is_refused() {
     let (_source, restore, _) = create_backup_with_offset(0).await;
