@@ -124,11 +124,32 @@ fn skipped_writes_are_copied_unless_a_later_write_has_replaced_them() {
     let (id, condition) = (create_id(NOW_S + 10, 60), Condition::Always);
     execute_at(&mut remnant, "replaced", &id, create_put("later", condition.clone()), NOW_S + 10);
     execute_at(&mut remnant, "deleted", &id, Operation::Delete { condition }, NOW_S + 10);
-    for mut store in [copy_store(&remnant), remnant] {
+    // A saved remnant does not show which of its expired IDs were skipped writes.
+    for (mut store, expected) in [(copy_store(&remnant), None), (remnant, Some("2".into()))] {
         store.copy_skipped_writes(&intact, |_| true);
         let values = ["skipped", "replaced", "deleted", "uncommitted"]
             .map(|key| store.get(key.as_bytes()).value);
-        assert_eq!(values, [Some("2".into()), Some("later".into()), None, None]);
+        assert_eq!(values, [expected, Some("later".into()), None, None]);
+    }
+}
+
+#[test]
+fn higher_version_that_is_not_the_result_of_a_skipped_write_is_not_copied() {
+    let mut intact = create_store(&[]);
+    let mut remnant = drop_chunk(&intact, 0);
+    let put_value = |store: &mut Store, key, id: &str, value: &'static str| {
+        execute_at(store, key, id, create_put(value, Condition::Always), NOW_S + 10)
+    };
+    execute_at(&mut remnant, "timer", &create_id(NOW_S, 60), INCREMENT, NOW_S);
+    put_value(&mut intact, "overwritten", "skipped", "skipped");
+    for key in ["unseen", "overwritten"] {
+        put_value(&mut remnant, key, &create_id(NOW_S + 10, 60), "confirmed");
+        assert_eq!(put_value(&mut remnant, key, "skipped", "skipped"), WriteStatus::IdExpired);
+        for id in ["first", "second", "third"] {
+            put_value(&mut intact, key, id, "uncommitted");
+        }
+        remnant.copy_skipped_writes(&intact, |_| true);
+        assert_eq!(remnant.get(key.as_bytes()).value.unwrap(), "confirmed", "{key}");
     }
 }
 

@@ -170,6 +170,14 @@ impl Store {
         Some(answer_duplicate(&record?, fingerprint, state))
     }
 
+    /// Returns the version that the write with `id` has given `key`, if its record says that it was applied.
+    pub(super) fn find_applied_version(&self, id: EncodedId, key: &[u8]) -> Option<u64> {
+        let record = self.requests.get_record(&self.requests.find_slot_in_any_case(id, key))?;
+        let state = self.keys.get_state(self.keys.get_map().find_position(key));
+        let result = answer_duplicate(&record, None, state);
+        (result.status == WriteStatus::Applied).then_some(result.version)
+    }
+
     /// Returns whether the ID of `command` is expired only by state that can be deleted: a fingerprint, or a horizon that
     /// is about to be reopened. Only the command's execution at the Unix time `time_s` makes that answer final.
     pub fn has_provisional_expiry(&self, command: &Command, time_s: u32) -> bool {

@@ -7,13 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Store;
 use super::retention::STAMP_MARGIN_S;
-use crate::codec::Scratch;
+use crate::codec::{Reader, Scratch};
 use crate::packed_map::Entry;
 use crate::payload::{Change, ConditionView};
 use crate::records::KeyRecord;
 use crate::request_id::{EncodedId, NO_EXPIRY, find_case_variants};
 use crate::validation::MAX_REQUEST_ID_LEAD_S;
-use crate::{RestoredRecord, WriteStatus};
 
 /// How much later than the first replayed command a command of the snapshot may have been stamped.
 const SNAPSHOT_TIME_MARGIN_S: u32 = 3;
@@ -32,8 +31,8 @@ pub struct LostRecords {
     may_lack_fingerprints: bool,
     /// A Unix time after the last command of the snapshot. The first replayed command sets it.
     snapshot_time_s: Option<u32>,
-    /// The keys whose state may lack a skipped write, each with the count of skipped writes since its last executed one.
-    uncertain_keys: BTreeMap<Vec<u8>, u64>,
+    /// The keys whose state may lack a skipped write, each with the encoded IDs of those since its last executed one.
+    uncertain_keys: BTreeMap<Vec<u8>, Vec<Vec<u8>>>,
     /// The keys whose version derives from a lost version floor.
     unversioned_keys: BTreeSet<Vec<u8>>,
     skipped_count: u64,
@@ -144,7 +143,7 @@ impl LostRecords {
             _ => ReplayAction::Execute,
         };
         if action == ReplayAction::Skip && change.is_some() {
-            *self.uncertain_keys.entry(key.to_vec()).or_default() += 1;
+            self.uncertain_keys.entry(key.to_vec()).or_default().push(id.bytes.to_vec());
             self.skipped_count += 1;
         }
         action
@@ -170,36 +169,35 @@ impl Store {
         self.lost_records.as_ref().map_or(0, |lost| lost.skipped_count)
     }
 
-    /// Replaces each key with a skipped write by its state in `other`, if `is_held` accepts it and that version is higher.
+    /// Replaces each key that `is_held` accepts by its state in `other`, if that is the result of a write that was skipped
+    /// after the key's last executed one. Any other state may be older, or from a command that was never committed.
     /// The IDs of the skipped writes stay expired.
     pub fn copy_skipped_writes(&mut self, other: &Store, is_held: impl Fn(&[u8]) -> bool) {
-        let keys: BTreeSet<Vec<u8>> = match &self.lost_records {
-            Some(lost) => lost.uncertain_keys.keys().cloned().collect(),
-            // In a saved remnant, only the request records show the skipped writes.
-            None => (self.iter_backup_items())
-                .filter(|item| {
-                    matches!(&item.record, RestoredRecord::Request { result, .. } if result.status == WriteStatus::IdExpired)
-                })
-                .map(|item| item.key.to_vec())
-                .collect(),
-        };
-        for key in keys.iter().filter(|key| is_held(key)) {
+        let Some(lost) = &self.lost_records else { return };
+        for (key, skipped_ids) in lost.uncertain_keys.iter().filter(|(key, _)| is_held(key)) {
             let map = other.keys.get_map();
             let Some((bytes, _)) = map.get_value(map.find_position(key)) else { continue };
             let record = KeyRecord::decode_stored(bytes);
+            let has_produced_record = |id: &Vec<u8>| {
+                let id = EncodedId::read(&mut Reader(id)).expect("the replay has read this ID");
+                other.find_applied_version(id, key) == Some(record.version)
+            };
             let position = self.keys.get_map().find_position(key);
-            if record.version > self.keys.get_state(position).version {
+            // A skipped retry has the version of its first attempt.
+            if record.version > self.keys.get_state(position).version
+                && skipped_ids.iter().any(has_produced_record)
+            {
                 self.keys.put(position, key, record);
             }
         }
     }
 
-    /// Raises the version of `key` over its skipped writes, after a write that has replaced their effect. Otherwise
-    /// [`Self::copy_skipped_writes`] would prefer a state from before that write.
+    /// Raises the version of `key` over its skipped writes, and forgets them, after a write that has replaced their effect.
     #[cold]
     pub(super) fn raise_version_over_skipped_writes(&mut self, key: &[u8], stamp_s: u32) {
-        let count = self.lost_records.as_mut().and_then(|lost| lost.uncertain_keys.get_mut(key));
-        let Some(skipped_count @ 1..) = count.map(std::mem::take) else { return };
+        let ids = self.lost_records.as_mut().and_then(|lost| lost.uncertain_keys.get_mut(key));
+        let count = ids.map(|ids| std::mem::take(ids).len() as u64);
+        let Some(skipped_count @ 1..) = count else { return };
         let (state, position) = (self.get(key), self.keys.get_map().find_position(key));
         let version = state.version.saturating_add(skipped_count);
         self.keys.put(position, key, KeyRecord { stamp_s, version, value: state.value.as_deref() });
