@@ -325,6 +325,17 @@ impl WallClock {
         Some(own_s.min(trusted_s)..end_s.max(own_s.min(undelayed_s)))
     }
 
+    /// Returns the Unix milliseconds from the time by which this node validates a command to the time that a majority of the
+    /// clocks has not passed. The result is `None` if a majority has confirmed the node's time since its start, and since
+    /// the last step of its `wall_ms`.
+    pub fn find_unconfirmed_times_ms(&self, wall_ms: u64, now_us: u64) -> Option<Range<u64>> {
+        if self.has_reference && self.has_time_since_us.is_some() {
+            return None;
+        }
+        let start_ms = wall_ms.max(self.get_request_id_time_ms(now_us).unwrap_or(0));
+        Some(start_ms..(now_us / 1000).saturating_add_signed(self.upper_offset_ms?))
+    }
+
     /// Takes the offsets of the clocks that have reported. Fewer than `min_quorum_size` decide nothing.
     fn record_offsets(
         &mut self,

@@ -255,6 +255,13 @@ pub(super) fn find_carried_result(
 pub(super) fn has_command_time(request: &Request, context: &NodeContext) -> bool {
     let Request::Write(command) = request else { return true };
     let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
+    // Only a confirmed time may refuse a command as being in the future, because clients do not retry that refusal.
+    if let Some(times_ms) = clock.find_unconfirmed_times_ms(context.get_wall_ms(), now_us)
+        && command.validate_times(times_ms.start).is_err()
+        && command.validate_times(times_ms.end).is_ok()
+    {
+        return false;
+    }
     let disputed_times = clock.find_disputed_times(context.get_wall_ms(), now_us);
     disputed_times.is_some_and(|times| {
         get_request_expiry_s(&command.request_id).is_none_or(|expiry_s| !times.contains(&expiry_s))

@@ -406,3 +406,65 @@ fn slightly_slow_clock_beside_stopped_nodes_executes_no_expired_id() {
 fn slightly_fast_clock_beside_stopped_nodes_executes_a_short_lived_id() {
     assert!(has_executed_beside_stopped_nodes(12_000, 0));
 }
+
+const TWO_HOURS_MS: i64 = 7_200_000;
+
+/// Returns the counts of applied, cancelled and refused `requests`. Nodes 4 and 5 are paused from 5 s to 25 s, and node 1
+/// restarts at 6 s with a clock that is `offset_ms` ahead, so no time has a majority there.
+fn count_responses_after_start_with_wrong_clock(offset_ms: i64, requests: Script) -> [u64; 3] {
+    let script = [
+        inject_fault(5_000, &[4, 5], NodeFault::Pause, 20_000),
+        set_wall_offsets(6_000, &[1], offset_ms),
+        inject_fault(6_000, &[1], NodeFault::Kill, 100),
+        requests,
+    ];
+    let scenario = Scenario { duration_us: 30_000_000, ..create_idle_scenario(LEADER, &script) };
+    let counters = run_passing_scenario(scenario).load_counters;
+    [
+        // Every scenario applies one write of its own.
+        counters.get_count("sim_response_write_applied") - 1,
+        counters.get_count("sim_response_write_cancelled"),
+        counters.get_count("sim_response_refused"),
+    ]
+}
+
+#[test]
+fn node_that_starts_with_a_slow_clock_refuses_no_live_id() {
+    let request_id = format_request_id_with_lifetime(START_WALL_MS + 15_000, 1, 60);
+    let resolve = Command { key: KEY.into(), request_id, operation: Operation::Resolve };
+    let requests = [
+        send_write(15_000, 1, 0, 60),
+        create_script(15_000, Action::SendOnce(NodeId(1), Request::Write(resolve))),
+    ];
+    let counts = count_responses_after_start_with_wrong_clock(-TWO_HOURS_MS, requests.concat());
+    assert_eq!(counts, [1, 1, 0]);
+}
+
+/// Node 2 has a confirmed time, which the fast clock of node 1 does not change.
+#[test]
+fn future_id_is_refused_beside_a_wrong_clock_and_paused_nodes() {
+    for (offset_ms, node) in [(-TWO_HOURS_MS, 1), (-TWO_HOURS_MS, 2), (TWO_HOURS_MS, 2)] {
+        let write = send_write(15_000, node, TWO_HOURS_MS, 60);
+        let counts = count_responses_after_start_with_wrong_clock(offset_ms, write);
+        assert_eq!(counts, [0, 0, 1], "offset_ms {offset_ms}, node {node}");
+    }
+}
+
+/// The clock of node 1 steps back during its pause, so it takes the writes without a recent reading from any peer.
+#[test]
+fn node_whose_clock_steps_back_during_its_pause_refuses_no_live_id() {
+    for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency] {
+        let script = [
+            inject_fault(5_000, &[1, 2, 3, 4, 5], NodeFault::Pause, 15_000),
+            set_wall_offsets(10_000, &[1], -TWO_HOURS_MS),
+            (20_001..20_101)
+                .step_by(10)
+                .flat_map(|time_ms| send_write(time_ms, 1, 0, 60))
+                .collect(),
+        ];
+        let scenario =
+            Scenario { duration_us: 30_000_000, ..create_idle_scenario(protocol, &script) };
+        let counters = run_passing_scenario(scenario).load_counters;
+        assert_eq!(counters.get_count("sim_response_write_applied"), 11, "{counters:?}");
+    }
+}
