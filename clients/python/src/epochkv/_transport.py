@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import random
 import threading
 import time
@@ -205,6 +206,7 @@ class Transport:
         self._probe_lock = threading.Lock()
         self._next_probe_at = 0.0
         self._operation = threading.local()
+        self._process_id: int | None = None
         self._identity = ClusterIdentity(cluster_id, endpoints, self._read_directory)
 
     def _read_directory(self, index: int, timeout_s: float) -> bytes:
@@ -216,13 +218,29 @@ class Transport:
             raise RefusedError(RefusalReason.UNAVAILABLE, message) from None
 
     def close(self) -> None:
-        """Closes every channel."""
+        """Closes every channel, unless its connections belong to another process."""
+        if self._is_inherited():
+            return
         for endpoint in self._endpoints:
             endpoint.close()
+
+    def _is_inherited(self) -> bool:
+        return self._process_id not in (None, os.getpid())
+
+    def _claim_connections(self) -> None:
+        # Two processes on one connection use the same stream IDs, and get each other's responses.
+        if self._is_inherited():
+            message = (
+                f"process {self._process_id} used this client before fork(); "
+                "use clients only after the fork, or start processes with 'spawn'"
+            )
+            raise RefusedError(RefusalReason.INVALID, message)
+        self._process_id = os.getpid()
 
     @contextlib.contextmanager
     def share_deadline(self) -> Iterator[None]:
         """Makes this thread's calls in the block end within one `timeout_s` together."""
+        self._claim_connections()
         outer_deadline = getattr(self._operation, "deadline", None)
         self._operation.deadline = self._get_deadline()
         try:
@@ -235,6 +253,7 @@ class Transport:
 
     def try_call(self, method: str, request: bytes) -> bytes | None:
         """Makes one attempt at a call without effect, and returns `None` if it fails."""
+        self._claim_connections()
         return self._try_endpoint(self._preferred_index, method, request)
 
     def iterate_answers(self, method: str, request: bytes) -> Iterator[bytes]:
@@ -317,6 +336,7 @@ class Transport:
 
     def call(self, method: str, request: bytes, request_id: bytes | None = None) -> bytes:
         """Repeats a call until it has a result. `request_id` is `None` for a read."""
+        self._claim_connections()
         deadline = self._get_deadline()
         index = self._preferred_index
         if index > 0:

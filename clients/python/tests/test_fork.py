@@ -1,0 +1,39 @@
+"""A client that a child process inherits."""
+
+import subprocess
+import sys
+
+import pytest
+from conftest import TIMEOUT_S, Cluster
+
+APPLICATION = """
+import os, sys
+from epochkv import Client, RefusedError
+
+key, delta_before_fork, timeout_s, *endpoints = sys.argv[1:]
+client = Client(endpoints, timeout_s=float(timeout_s))
+if int(delta_before_fork):
+    client.add(key, int(delta_before_fork))
+if os.fork() == 0:
+    try:
+        print(client.add(key, 10).counter, flush=True)
+    except RefusedError as error:
+        print(error.reason.name, "fork()" in error.message, flush=True)
+    client.close()
+    os._exit(0)
+os.wait()
+print(client.add(key, 100).counter)
+client.close()
+"""
+
+
+@pytest.mark.parametrize(
+    ("delta_before_fork", "expected"), [("1", ["INVALID True", "101"]), ("0", ["10", "110"])]
+)
+def test_child_may_use_only_a_client_that_its_parent_has_not_used(
+    cluster: Cluster, prefix: str, delta_before_fork: str, expected: list[str]
+) -> None:
+    arguments = [prefix, delta_before_fork, str(TIMEOUT_S), cluster.list_endpoints()[0]]
+    command = [sys.executable, "-c", APPLICATION, *arguments]
+    output = subprocess.check_output(command, text=True, timeout=3 * TIMEOUT_S)
+    assert output.splitlines() == expected
