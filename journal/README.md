@@ -228,10 +228,12 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A removed ID executed again after a restore into a target with slow clocks](bug-restore-cutoff-from-slow-target.md) | Fixed | `removed_id_does_not_execute_after_a_restore_into_a_target_with_slow_clocks` | The restore is refused until the clocks agree |
 | A |  | [A salvage evaluated version conditions without the version floor](bug-salvage-lost-version-floor.md) | Fixed | `version_condition_is_skipped_if_it_depends_on_a_lost_version_floor` | Those writes are skipped, even if the floor was 0 |
 | A |  | [A salvage could give status 0 beside a remnant with a later write](bug-salvage-unmarked-commit.md) | Fixed | `intact_majority_outranks_a_remnant_of_an_epoch_without_commands` | Status 1 also for an uncommitted command |
+| A |  | [After `fork()`, the Python client returned another process's response](bug-python-fork-swaps-responses.md) | Fixed | `test_child_may_use_only_a_client_that_its_parent_has_not_used` | A child cannot use a client that its parent has used |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
 | B |  | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](bug-empty-deltas-on-full-disk.md) | **Open** | `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` |  |
+| B |  | [After freezes of all nodes and a forward jump, IDs with short lifetimes time out](bug-jump-after-freezes-stalls-live-ids.md) | **Open** | `forward_jump_after_sequential_freezes_executes_a_short_lived_id_and_no_expired_one` |  |
 | B |  | [A whole cluster that returns to copies from different moments stalls](bug-return-to-staggered-copies.md) | **Open**, outside the fault model | `tools/return_to_staggered_copies.py` |  |
 | B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` | A start with a damaged log syncs the directory more often |
 | B | FB6 | [A short forward jump of the clocks filled a node permanently](bug-future-records-filled-node.md) | Partly fixed | `records_from_a_forward_jump_do_not_keep_a_node_full` | In a range that was full, other IDs that expire within 30 s of those records are answered as expired |
@@ -306,6 +308,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [A switch was taken over while it waited for a slow member of a bare majority](bug-takeover-with-dead-minority.md) | Fixed | `ballot_that_needs_a_slow_member_because_a_minority_is_dead_is_not_taken_over` | Such a switch is taken over 7 s later after a lost message |
 | B |  | [Retries of removed IDs exhausted a full node's reserve permanently](bug-retries-exhausted-reserve.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | They are refused as unavailable |
 | B |  | [After a forward jump of skewed clocks, no node executed IDs with short lifetimes](bug-skewed-clocks-look-like-a-pause.md) | Fixed | `short_lived_id_executes_after_a_wrong_forward_jump_of_skewed_clocks` | Short pauses no longer add up before the clocks settle |
+| B |  | [A node without a confirmed time refused live IDs as being in the future](bug-unconfirmed-time-refuses-live-id.md) | Fixed | `node_that_starts_with_a_slow_clock_refuses_no_live_id` | A further hop, or a timeout while no replica has a confirmed time |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |

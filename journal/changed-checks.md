@@ -58,6 +58,7 @@ A model that had not written the change read each one. It also ran the test unle
 | `f0a3c94` | The audit counts a refused attempt under `ONCE` as refused again. | Stricter (read only) | Kept |
 | `601eac0` | `remnant_of_the_previous_release_does_not_hide_lost_request_records`, which `713c028` had added, reverts every file except the remnant. | Weaker (read only). Its assertion after a real start of 0.2.0 became [an expected failure](bug-salvage-earlier-remnant.md). | Kept |
 | `c1986c4`, `bd21cf4` | Tests of a full node's retry and of restores under slow clocks expect the new refusals. | As strict or stricter (read only). `id_that_a_jump_has_expired_stays_expired_after_the_loss_of_a_snapshots_epoch` is slightly weaker: its salvage now has a right clock. | Kept |
+| `06640ad` | The salvage's test of an intact majority beside a later epoch without commands | Stricter | Kept |
 
 ## Verdicts by file
 

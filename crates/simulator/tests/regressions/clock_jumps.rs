@@ -468,3 +468,36 @@ fn node_whose_clock_steps_back_during_its_pause_refuses_no_live_id() {
         assert_eq!(counters.get_count("sim_response_write_applied"), 11, "{counters:?}");
     }
 }
+
+/// Returns whether an ID of `age_ms` that lives for 5 s executes through node 1 at 175 s. Each node was frozen for 20 s,
+/// one after the other until 137 s, and `later_faults` follow.
+fn has_executed_after_sequential_freezes(later_faults: Script, age_ms: i64) -> bool {
+    let freeze_node =
+        |node| inject_fault(u64::from(node) * 28_000 - 23_000, &[node], NodeFault::Freeze, 20_000);
+    let script =
+        [(1..=5).flat_map(freeze_node).collect(), later_faults, send_write(175_000, 1, -age_ms, 5)];
+    has_executed_write_by(185_000, PinnedProtocol::Dependency, script.concat())
+}
+
+#[test]
+#[should_panic(expected = "the live ID does not execute")]
+fn forward_jump_after_sequential_freezes_executes_a_short_lived_id_and_no_expired_one() {
+    let [has_executed_live_id, has_executed_expired_id] = [0, 7_000].map(|age_ms| {
+        has_executed_after_sequential_freezes(set_all_wall_offsets(145_000, 300_000), age_ms)
+    });
+    assert!(!has_executed_expired_id, "the expired ID executes");
+    assert!(has_executed_live_id, "the live ID does not execute");
+}
+
+/// The second freeze of node 1 raises the offsets of all wall clocks, as a forward jump does.
+#[test]
+fn second_freeze_is_not_treated_as_a_forward_jump() {
+    for (offset_ms, duration_ms, age_ms) in [(0, 20_000, 13_000), (300_000, 10_000, 7_000)] {
+        let faults = [
+            set_all_wall_offsets(145_000, offset_ms),
+            inject_fault(150_000, &[1], NodeFault::Freeze, duration_ms),
+        ];
+        let has_executed = has_executed_after_sequential_freezes(faults.concat(), age_ms);
+        assert!(!has_executed, "offset_ms {offset_ms}");
+    }
+}
