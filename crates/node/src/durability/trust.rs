@@ -319,7 +319,10 @@ impl<'a> TrustAssessor<'a> {
     pub fn distrust_marker(&mut self) {
         // The trust levels of the boots never worsen along the list, whose last one is the running boot.
         if let [.., (_, DiskTrust::Trusted), _] = self.context.get_metadata().boots[..] {
-            tracing::warn!("this node has run on other data than its data directory holds");
+            tracing::warn!(
+                "this node has run on other data than its data directory holds, either before the directory was emptied or \
+                 replaced, or because it was restored from an older copy"
+            );
             self.context.count_event("marker_distrusted");
             self.lower_trust(DiskTrust::Unverified, |_| {});
         }

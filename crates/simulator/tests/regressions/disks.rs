@@ -335,6 +335,35 @@ fn late_report_of_an_emptied_disk_does_not_reject_the_rebuilt_log() {
     assert_eq!(assert_passes(scenario).get_count("rollback_detected_by_peer"), 0);
 }
 
+/// An expected failure: node 1 cannot tell whether the boot that node 5 reports preceded its log or continued it.
+#[test]
+#[should_panic(expected = "Liveness at 24000000 us: no result")]
+fn late_report_of_an_emptied_disk_leaves_a_bare_majority_available() {
+    check_bare_majority_after_late_report(NodeFault::Wipe);
+}
+
+#[test]
+fn late_report_of_an_intact_disk_leaves_a_bare_majority_available() {
+    check_bare_majority_after_late_report(NodeFault::Kill);
+}
+
+/// Node 5 is partitioned from before the `fault` of node 1 until that node has recovered and restarted again. Nodes 1, 4
+/// and 5 are then the only majority.
+fn check_bare_majority_after_late_report(fault: NodeFault) {
+    let writes = (3_000..6_000).step_by(10).flat_map(|time_ms| send_puts(time_ms, &[1], 1));
+    let script = [
+        writes.collect(),
+        cut_links(7_000, &[5], &[1, 2, 3, 4], 8_000),
+        cut_links(7_000, &[1, 2, 3, 4], &[5], 8_000),
+        inject_fault(7_100, &[1], fault, 100),
+        inject_fault(14_000, &[1], NodeFault::Kill, 100),
+        inject_fault(14_000, &[2, 3], NodeFault::Kill, 20_000),
+        send_reads(24_000..24_020, 1),
+    ];
+    let scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+    assert_eq!(assert_last_request_is_answered(scenario).get_count("marker_distrusted"), 0);
+}
+
 /// Writes 12 MB. A small image would arrive before a full member monitors the voters, which the postponement requires.
 fn send_large_puts() -> Script {
     let keys = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];

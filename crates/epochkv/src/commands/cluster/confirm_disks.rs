@@ -221,7 +221,12 @@ fn format_listing_id(statuses: &[&NodeStatus]) -> String {
 fn format_question(stall: &Problem, statuses: &[&NodeStatus]) -> String {
     let suspects = statuses.iter().filter(|node| node.counters.contains_key("marker_distrusted"));
     let suspects = suspects.map(|node| {
-        format!("\nNode {} has run on other data than its directory holds.", node.info.id)
+        format!(
+            "\nNode {} has run on other data than its directory holds. That follows a restore from an \
+             older copy, but can also follow a rebuild from an empty directory, which alone is no \
+             reason for --restored.",
+            node.info.id
+        )
     });
     let conditions = format_dropped_frames(statuses).chain(format_moved_directories(statuses));
     let conditions = conditions.map(|line| format!("\n{line}"));
