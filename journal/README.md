@@ -234,6 +234,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
 | B |  | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](bug-empty-deltas-on-full-disk.md) | **Open** | `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` |  |
 | B |  | [After freezes of all nodes and a forward jump, IDs with short lifetimes time out](bug-jump-after-freezes-stalls-live-ids.md) | **Open** | `forward_jump_after_sequential_freezes_executes_a_short_lived_id_and_no_expired_one` |  |
+| B |  | [A late report about a replaced disk stalls an intact majority](bug-late-report-of-replaced-disk.md) | **Open** | `late_report_of_an_emptied_disk_leaves_a_bare_majority_available` |  |
 | B |  | [A whole cluster that returns to copies from different moments stalls](bug-return-to-staggered-copies.md) | **Open**, outside the fault model | `tools/return_to_staggered_copies.py` |  |
 | B | FB2, FB4 | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](bug-snapshots-without-disk-space.md) | Partly fixed | `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` | A start with a damaged log syncs the directory more often |
 | B | FB6 | [A short forward jump of the clocks filled a node permanently](bug-future-records-filled-node.md) | Partly fixed | `records_from_a_forward_jump_do_not_keep_a_node_full` | In a range that was full, other IDs that expire within 30 s of those records are answered as expired |

@@ -108,9 +108,19 @@ And the undamaged members' directories, without the one with the bad sector, are
 
 - One of 189 rounds of a test of `salvage` lacked a few dozen acknowledged writes. Its node was down on a port that other tests also allocate, so a node of another cluster probably took them. That is not proved; it did not recur on a private address.
 - A restore to a new path and a new address escapes the marker.
+- A resumed memory image of a boot that started empty ignores its peers' reports of earlier boots. `can-stop` may briefly count a target that has dropped its copy. `declare-lost` accepts a running, rebooted member of a stalled range without `--force`.
+- With one replica per range, a fast clock on the endpoint's machine passed a restore's check of the clocks once. A `restore` that is suspended for 65 s fails. `import` does not fail over from its only endpoint before its load starts.
+- SIGINT during a write may lose its generated ID. go-redis may resend a pipeline whose first reply is `TRYAGAIN`, and a refused `CLIENT REPLY OFF` may misalign a library's replies.
 - A node that misses `cluster init --force` keeps its old record, and may never join. Two duplicate processes that cannot reach each other may keep replacing each other.
 - A node that restarts on a stalled disk answers no health check, and a SIGTERM during a stall took 15.04 s.
 - A rebuild near `min_free_disk_bytes` might restart repeatedly. An unread reflection stream holds undercharged memory.
+
+## The sweep of file faults
+
+At `91598ef`, the customer's sweep injected 4,598 faults into its ten operations, and found no wrong outcome. It ran from a copy with three changes:
+
+- It inverts the last byte of a file that is shorter than its fixed offset.
+- The reference salvage of an earlier release's only replica may have status 1, which is [a known cost](bug-truncation-before-upgrade-record.md).
 - A node now opens, renames and removes its files through its directory's descriptor with raw system calls. A fault shim in `LD_PRELOAD` sees those only in a build with
   `--features rustix/use-libc`, and must intercept the `*at` calls.
 
