@@ -24,6 +24,8 @@ pub(crate) struct CoordinatorState {
     pub horizon: HorizonState,
     pub planned: Option<PlannedChange>,
     pub(super) latest_change: LatestChange,
+    /// The moves that have timed out since the last one that was ready.
+    pub(super) move_timeout_count: u32,
     pub(super) next_reminder_us: u64,
     next_split_us: u64,
     next_compaction_us: Option<u64>,

@@ -75,6 +75,19 @@ pub(super) fn keeps_majority(
     named_count > nodes.len() / 2 + usize::from(removes_intact_member && nodes.len() > 1)
 }
 
+/// Returns whether a move of `epoch` may be a drain or a repair: a member is not active, or is unnamed and has not answered
+/// this node for `replacement_timeout_ms`.
+pub(crate) fn may_need_replacement(epoch: &Epoch, context: &NodeContext) -> bool {
+    let timeout_us = context.get_settings().replacement_timeout_ms * 1000;
+    let is_silent = |node| {
+        let peer = context.links.find_peer(node);
+        peer.is_none_or(|peer| peer.get_silence_us(context.get_time_us()) > timeout_us)
+    };
+    epoch.members.iter().any(|&Member { node, boot }| {
+        !has_state(node, NodeState::Active, context) || (boot.is_none() && is_silent(node))
+    })
+}
+
 /// The members that each member of an epoch suspects, according to its gossip.
 struct Suspicions([MemberSet; MAX_MEMBERS]);
 

@@ -13,6 +13,8 @@ use crate::format::PeerMessage;
 
 /// How long a move waits in a range with too few named members. The plan of a drain can precede the directory that shows it.
 const DEGRADED_TIMEOUT_US: u64 = 3_000_000;
+/// The lower bound on a move's timeout, for a `replacement_timeout_ms` that is shorter than a copy.
+const MIN_MOVE_TIMEOUT_US: u64 = 60_000_000;
 
 /// The planned change with the highest ID that a replica has received.
 #[derive(Debug, Default)]
@@ -21,6 +23,8 @@ pub(super) struct LatestChange {
     is_abandoned: bool,
     /// Since when the range has had too few named members for this move.
     degraded_since_us: Option<u64>,
+    /// When this move first waited for a learner.
+    waiting_since_us: Option<u64>,
 }
 
 /// Whether a planned change can start.
@@ -28,6 +32,11 @@ enum Readiness {
     Ready,
     Waiting,
     Impossible,
+    /// The learners have not caught up within the move's timeout. `repair_target` is one of them that would replace an
+    /// unnamed member.
+    TimedOut {
+        repair_target: Option<NodeId>,
+    },
 }
 
 impl RangeTable {
@@ -58,7 +67,7 @@ impl CoordinatorState {
     }
 
     /// Tells the configuration log that `planned` will not run. A repetition of the plan only repeats that command.
-    /// `refusing_node` is the target that has no room, if that is the cause.
+    /// `refusing_node` is the target that the planner should avoid, if any.
     fn abandon_change(
         &mut self,
         planned: &PlannedChange,
@@ -111,11 +120,16 @@ impl Range {
             Readiness::Ready => return Some(Intent::from_planned(planned)),
             Readiness::Waiting => coordination.planned = Some(planned),
             Readiness::Impossible => coordination.abandon_change(&planned, None, context),
+            Readiness::TimedOut { repair_target } => {
+                context.count_event("move_timed_out");
+                coordination.move_timeout_count += 1;
+                coordination.abandon_change(&planned, repair_target, context);
+            }
         }
         None
     }
 
-    /// Abandons the waiting move to `learner`, which has no room, so that the range's other changes can run.
+    /// Abandons the waiting move to `learner`, which has refused it, so that the range's other changes can run.
     pub fn abandon_move_to(&mut self, learner: NodeId, context: &mut NodeContext) {
         let is_refused = |planned: &mut PlannedChange| matches!(&planned.change, Change::Move { nodes } if nodes.contains(&learner));
         if let Some(planned) = self.data.volatile.coordination.planned.take_if(is_refused) {
@@ -190,10 +204,29 @@ impl Range {
                 context.links.send_message(node, &message);
             }
         }
-        match self.data.has_ready_learners(nodes, context) {
-            true => Readiness::Ready,
-            false => Readiness::Waiting,
+        if !self.data.has_ready_learners(nodes, context) {
+            return self.check_move_timeout(nodes, context);
         }
+        self.data.volatile.coordination.move_timeout_count = 0;
+        Readiness::Ready
+    }
+
+    /// Limits the wait for the learners in `nodes`, which blocks the range's other changes. Each expiry doubles the
+    /// timeout, so that a copy of any duration can end.
+    fn check_move_timeout(&mut self, nodes: &[NodeId], context: &NodeContext) -> Readiness {
+        let (now_us, coordination) = (context.get_time_us(), &mut self.data.volatile.coordination);
+        let timeout_us = (context.get_settings().replacement_timeout_ms * 1000)
+            .max(MIN_MOVE_TIMEOUT_US)
+            .saturating_mul(2u64.saturating_pow(coordination.move_timeout_count));
+        let since_us = *coordination.latest_change.waiting_since_us.get_or_insert(now_us);
+        if now_us < since_us.saturating_add(timeout_us) {
+            return Readiness::Waiting;
+        }
+        // A learner takes the index of the member that it replaces.
+        let repair_target = nodes.iter().zip(&self.get_epoch().members).find(|&(&node, member)| {
+            member.boot.is_none() && !self.data.has_ready_learners(&[node], context)
+        });
+        Readiness::TimedOut { repair_target: repair_target.map(|(&node, _)| node) }
     }
 }
 

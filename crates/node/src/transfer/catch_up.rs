@@ -89,9 +89,15 @@ impl CatchUp {
         // still limits each image.
         let awaits_space = lacks_space && !has_set_aside_files;
         // A slow node spends its time on forwarding its clients' requests.
+        let is_slow_and_optional = context.is_slow() && !self.is_awaited_by_move(context);
         let is_postponed =
-            (context.is_slow() || awaits_space) && has_majority_of_peers(epoch, context);
+            (is_slow_and_optional || awaits_space) && has_majority_of_peers(epoch, context);
         is_required && is_possible && !context.is_leaving() && !is_postponed
+    }
+
+    /// Returns whether a move waits for this catch-up, because the node has accepted the replica as a learner.
+    fn is_awaited_by_move(&self, context: &NodeContext) -> bool {
+        self.epoch.find_member(context.get_own_id()).is_none()
     }
 
     /// Returns whether the stream's donor has failed, or has left the replica `range` behind.

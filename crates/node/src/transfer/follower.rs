@@ -11,7 +11,7 @@ use super::move_budget::MoveBudget;
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::StreamItem;
-use crate::range::RangeTable;
+use crate::range::{RangeTable, may_need_replacement};
 
 /// The most snapshots that are requested and not installed, besides those of urgent ranges.
 const MAX_SNAPSHOT_COUNT: usize = 1_024;
@@ -79,7 +79,9 @@ impl CatchUps {
         self.get_or_insert(epoch, may_close_itself, now_us).record_epoch(epoch, holder);
     }
 
-    /// Returns whether there is room for the range of `epoch`. The caller must then start it as a learner.
+    /// Returns whether the node accepts the range of `epoch`. The caller must then start it as a learner.
+    ///
+    /// A slow node would not vote in the successor, so it refuses balancing, which would cost the range a voter.
     pub fn admit_replica(
         &mut self,
         epoch: &Epoch,
@@ -87,6 +89,10 @@ impl CatchUps {
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> bool {
+        if context.is_slow() && !may_need_replacement(epoch, context) {
+            context.count_event("move_refused_by_slow_node");
+            return false;
+        }
         let is_catching_up = |id| self.by_range.contains_key(&id);
         self.move_budget.admit_replica(epoch, range_bytes, is_catching_up, ranges, context)
     }

@@ -20,6 +20,7 @@ mod request_ids;
 mod restores;
 mod salvage;
 mod scripts;
+mod slow_nodes_in_moves;
 mod splits;
 mod switches;
 mod transfers;

@@ -1,0 +1,116 @@
+//! Moves with a slow target, a slow member, or a target whose copy does not end.
+
+use epochkv_consensus::{Cause, NodeId};
+use epochkv_control::ConfigCommand;
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
+
+use crate::scripts::*;
+
+/// Stops `node` for 250 of every 500 ms, under writes through that node.
+fn throttle_node(times_ms: std::ops::Range<u64>, node: u32) -> Script {
+    let stop_node = |time_ms| create_script(time_ms, Action::Stop(NodeId(node), 250_000));
+    let steps = times_ms.step_by(500);
+    steps
+        .flat_map(|time_ms| [stop_node(time_ms), send_puts(time_ms + 300, &[node], 1)].concat())
+        .collect()
+}
+
+/// Returns a scenario with three replicas and three initial nodes, which records the epoch at `end_ms`.
+fn create_scenario(regions: &[usize], end_ms: u64, script: &[Script]) -> Scenario {
+    let script = [script.concat(), create_script(end_ms, Action::RecordEpoch)];
+    let mut scenario = Scenario {
+        replica_count: 3,
+        machine_regions: regions.to_vec(),
+        initial_node_count: 3,
+        duration_us: (end_ms + 100) * 1000,
+        ..create_idle_scenario(LEADER, &script)
+    };
+    scenario.settings.replacement_timeout_ms = 5_000;
+    scenario
+}
+
+fn list_members(report: &RunReport) -> Vec<u32> {
+    let epoch = report.recorded_epochs.last().expect("the script records an epoch");
+    epoch.members.iter().map(|member| member.node.0).collect()
+}
+
+/// Returns a scenario with five replicas. Node 6 shares the region of node 1, and node 7 that of node 2.
+fn create_seven_node_scenario(end_ms: u64, script: &[Script]) -> Scenario {
+    Scenario {
+        replica_count: 5,
+        initial_node_count: 7,
+        key_count: 8,
+        initial_split_count: 3,
+        ..create_scenario(&[0, 1, 2, 3, 4, 0, 1], end_ms, script)
+    }
+}
+
+/// The split assigns parts to node 1. The run ends before any move times out.
+#[test]
+fn balancing_move_to_a_slow_node_blocks_no_repair() {
+    let keys = (0..16).map(|index| format!("key-00-{index:02}").into()).collect();
+    let script = [
+        throttle_node(4_000..55_000, 1),
+        send_command(14_000, 3, ConfigCommand::Split { keys, reason: "test".into() }),
+        inject_fault(18_000, &[2], NodeFault::Kill, 40_000),
+        send_command(45_000, 3, ConfigCommand::Verify),
+    ];
+    let report = run_passing_scenario(create_seven_node_scenario(55_000, &script));
+    assert_ne!(report.load_counters.get_count("node_slow"), 0);
+    assert_eq!(report.load_counters.get_count("sim_unreachable_replica_replaced"), 7);
+    // The configuration log and 20 key ranges.
+    assert_eq!(report.load_counters.get_count("sim_cause_verification"), 21);
+    assert_ne!(report.load_counters.get_count("move_refused_by_slow_node"), 0);
+}
+
+#[test]
+fn slow_spare_node_replaces_an_unreachable_member() {
+    let script =
+        [throttle_node(4_000..40_000, 6), inject_fault(14_000, &[1], NodeFault::Kill, 30_000)];
+    let report = run_passing_scenario(create_seven_node_scenario(40_000, &script));
+    assert_ne!(report.load_counters.get_count("node_slow"), 0);
+    assert_eq!(report.load_counters.get_count("sim_unreachable_replica_replaced"), 3);
+}
+
+/// Runs `script` after node 4 has joined the region of node 2. A copy of the key range takes about 100 s.
+fn run_with_long_copy(script: &[Script]) -> RunReport {
+    let end_ms = 200_000;
+    let write_keys = |start_ms, value_size| {
+        let keys = ["key-00", "key-01", "key-02", "key-03"].into_iter();
+        let writes = keys.zip((start_ms..).step_by(200));
+        writes.flat_map(|(key, time_ms)| send_put(time_ms, 1, key, value_size)).collect()
+    };
+    // The final checks move the range again, which needs small values.
+    let script = [
+        write_keys(1_000, 400_000),
+        create_script(START_MS, Action::AddNode),
+        script.concat(),
+        write_keys(end_ms - 1_000, 1),
+    ];
+    let mut scenario =
+        Scenario { key_count: 4, ..create_scenario(&[0, 1, 2, 1, 1], end_ms, &script) };
+    scenario.settings.transfer_bytes_per_s = 16_000;
+    run_passing_scenario(scenario)
+}
+
+#[test]
+fn move_with_a_long_copy_times_out_for_a_waiting_change_and_ends_later() {
+    let script = [
+        drain_node(3_000, 2),
+        send_command(10_000, 1, ConfigCommand::Verify),
+        create_script(68_000, Action::RecordEpoch),
+    ];
+    let report = run_with_long_copy(&script);
+    assert_eq!(report.recorded_epochs[0].cause, Cause::Verification);
+    assert!(!list_members(&report).contains(&2));
+}
+
+#[test]
+fn repair_takes_another_target_after_its_timeout() {
+    let script = [
+        inject_fault(3_000, &[2], NodeFault::Kill, 200_000),
+        create_script(30_000, Action::AddNode),
+    ];
+    let report = run_with_long_copy(&script);
+    assert_eq!(report.recorded_epochs[0].reason, "replicas move from node 2 (unreachable) to 5");
+}
