@@ -75,6 +75,13 @@ pub(super) fn keeps_majority(
     named_count > nodes.len() / 2 + usize::from(removes_intact_member && nodes.len() > 1)
 }
 
+/// Returns whether `epoch` names a bare majority with a draining member. [`keeps_majority`] then needs an unnamed holder.
+pub(crate) fn is_bare_majority_draining(epoch: &Epoch, context: &NodeContext) -> bool {
+    let named = epoch.get_named_members();
+    let is_draining = |index| has_state(epoch.get_member(index).node, NodeState::Draining, context);
+    named.len() <= epoch.get_quorum_size() && named.iter().any(is_draining)
+}
+
 /// Returns whether a move of `epoch` may be a drain or a repair: a member is not active, or is unnamed and has not answered
 /// this node for `replacement_timeout_ms`.
 pub(crate) fn may_need_replacement(epoch: &Epoch, context: &NodeContext) -> bool {

@@ -45,7 +45,9 @@ use self::coordinator::CoordinatorState;
 pub(crate) use self::followers::{OutgoingStream, send_item};
 pub(crate) use self::host::RangeHost;
 pub(crate) use self::later_epochs::{EpochCheck, PeerBoots, agrees_with_later_epochs};
-pub(crate) use self::membership::{has_majority_of_peers, may_need_replacement};
+pub(crate) use self::membership::{
+    has_majority_of_peers, is_bare_majority_draining, may_need_replacement,
+};
 pub(crate) use self::role::Role;
 pub(crate) use self::snapshot::*;
 use self::table::TableMarks;

@@ -5,7 +5,7 @@ use epochkv_consensus::{Epoch, EpochNumber, NodeId};
 use super::incoming_stream::{IncomingStream, has_image_space};
 use crate::context::NodeContext;
 use crate::format::{HeldState, PeerMessage};
-use crate::range::{Range, RangeTable, has_majority_of_peers};
+use crate::range::{Range, RangeTable, has_majority_of_peers, is_bare_majority_draining};
 
 /// The wait before asking for a snapshot of a later epoch, in which the closing usually arrives by itself.
 const CLOSING_WAIT_US: u64 = 600_000;
@@ -95,9 +95,11 @@ impl CatchUp {
         is_required && is_possible && !context.is_leaving() && !is_postponed
     }
 
-    /// Returns whether a move waits for this catch-up, because the node has accepted the replica as a learner.
+    /// Returns whether a move waits for this catch-up, because the node has accepted the replica as a learner, or a drain
+    /// needs it as a holder.
     fn is_awaited_by_move(&self, context: &NodeContext) -> bool {
         self.epoch.find_member(context.get_own_id()).is_none()
+            || is_bare_majority_draining(&self.epoch, context)
     }
 
     /// Returns whether the stream's donor has failed, or has left the replica `range` behind.

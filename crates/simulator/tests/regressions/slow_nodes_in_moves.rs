@@ -114,3 +114,16 @@ fn repair_takes_another_target_after_its_timeout() {
     let report = run_with_long_copy(&script);
     assert_eq!(report.recorded_epochs[0].reason, "replicas move from node 2 (unreachable) to 5");
 }
+
+/// Node 3 is unnamed and has postponed its catch-up when the drain starts.
+#[test]
+fn slow_member_catches_up_for_a_drain() {
+    let script = [
+        throttle_node(START_MS..40_000, 3),
+        create_script(15_000, Action::AddNode),
+        drain_node(15_500, 2),
+    ];
+    let report = run_passing_scenario(create_scenario(&[0, 1, 2, 1], 40_000, &script));
+    assert_ne!(report.load_counters.get_count("node_slow"), 0);
+    assert_eq!(list_members(&report), [1, 4, 3]);
+}
