@@ -3,7 +3,7 @@
 #[expect(dead_code, reason = "the other test targets use the remaining functions")]
 mod timed_commands;
 
-use epochkv_kv::{Condition, LostRecords, Operation, Store, WriteStatus};
+use epochkv_kv::{CommandPosition, Condition, LostRecords, Operation, Store, WriteStatus};
 use timed_commands::*;
 
 const ID_COUNT: u32 = 20_000;
@@ -124,12 +124,11 @@ fn skipped_writes_are_copied_unless_a_later_write_has_replaced_them() {
     let (id, condition) = (create_id(NOW_S + 10, 60), Condition::Always);
     execute_at(&mut remnant, "replaced", &id, create_put("later", condition.clone()), NOW_S + 10);
     execute_at(&mut remnant, "deleted", &id, Operation::Delete { condition }, NOW_S + 10);
-    // A saved remnant does not show which of its expired IDs were skipped writes.
-    for (mut store, expected) in [(copy_store(&remnant), None), (remnant, Some("2".into()))] {
+    for mut store in [copy_store(&remnant), remnant] {
         store.copy_skipped_writes(&intact, |_| true);
         let values = ["skipped", "replaced", "deleted", "uncommitted"]
             .map(|key| store.get(key.as_bytes()).value);
-        assert_eq!(values, [expected, Some("later".into()), None, None]);
+        assert_eq!(values, [Some("2".into()), Some("later".into()), None, None]);
     }
 }
 
@@ -151,6 +150,58 @@ fn higher_version_that_is_not_the_result_of_a_skipped_write_is_not_copied() {
         remnant.copy_skipped_writes(&intact, |_| true);
         assert_eq!(remnant.get(key.as_bytes()).value.unwrap(), "confirmed", "{key}");
     }
+}
+
+/// Executes a put of `value` on `key` as the command at `index` of the log.
+fn replay_put(store: &mut Store, index: u32, key: &str, id: &str, value: &'static str) {
+    store.set_replay_position(CommandPosition { epoch_number: 1, lane: 0, index });
+    execute_at(store, key, id, create_put(value, Condition::Always), NOW_S + 10);
+}
+
+#[test]
+fn prefix_is_copied_only_if_it_has_the_last_executed_write_despite_a_lost_version_floor() {
+    let mut intact = Store::new(100);
+    let filler = create_put(vec![7; 200_000], Condition::Always);
+    execute_at(&mut intact, "a", &create_id(NOW_S, 60), filler, NOW_S);
+    let mut remnant = drop_chunk(&intact, intact.clone().into_chunks(None).count() - 1);
+    execute_at(&mut remnant, "timer", &create_id(NOW_S, 60), INCREMENT, NOW_S);
+    let writes = [
+        (1, create_id(NOW_S, 60), "replaced", "executed"),
+        (2, create_id(NOW_S + 10, 60), "executed", "executed"),
+        (3, create_id(NOW_S + 1, 60), "skipped", "skipped"),
+        (4, create_id(NOW_S + 2, 60), "last", "last"),
+    ];
+    for (index, id, value, _) in &writes {
+        replay_put(&mut remnant, *index, "slot", id, value);
+    }
+    assert_eq!(remnant.get_skipped_write_count(), 3);
+    for (index, id, value, expected) in writes {
+        replay_put(&mut intact, index, "slot", &id, value);
+        let mut store = remnant.clone();
+        store.copy_skipped_writes_by_position(
+            &intact,
+            |_| true,
+            |position| position.index <= index,
+        );
+        assert_eq!(store.get(b"slot").value.unwrap(), expected, "index {index}");
+        let mut saved = copy_store(&remnant);
+        saved.copy_skipped_writes(&intact, |_| true);
+        assert_ne!(saved.get(b"slot").value.unwrap(), "replaced", "index {index}");
+    }
+}
+
+#[test]
+fn key_from_a_later_image_is_not_replaced_by_a_skipped_write() {
+    let mut intact = create_store(&[]);
+    let mut remnant = drop_chunk(&intact, 0);
+    for store in [&mut intact, &mut remnant] {
+        replay_put(store, 1, "slot", "first", "skipped");
+    }
+    let mut donor = intact.clone();
+    replay_put(&mut donor, 2, "slot", "second", "later");
+    donor.into_chunks(None).for_each(|chunk| remnant.load_chunk(&chunk).unwrap());
+    remnant.copy_skipped_writes_by_position(&intact, |_| true, |_| true);
+    assert_eq!(remnant.get(b"slot").value.unwrap(), "later");
 }
 
 #[test]

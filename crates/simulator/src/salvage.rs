@@ -94,7 +94,7 @@ impl Simulation {
         is_exempt: impl Fn(RangeId) -> bool,
     ) -> Result<(), String> {
         let mut intervals = Vec::new();
-        for SalvagedRange { description, store } in ranges {
+        for SalvagedRange { description, store, .. } in ranges {
             match &description.defect {
                 Some(defect) if is_whole => return Err(format!("it is incomplete: {defect}")),
                 Some(_) => {}

@@ -172,7 +172,7 @@ fn add_lost_requests(entry: &mut RangeEntry, keys: &KeyInterval) {
 }
 
 fn write_range_file(
-    SalvagedRange { description, store }: &SalvagedRange,
+    SalvagedRange { description, store, .. }: &SalvagedRange,
     keys: &KeyInterval,
     directory: &Path,
     file_number: u64,

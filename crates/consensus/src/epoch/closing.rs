@@ -131,7 +131,7 @@ impl Closing {
     }
 
     /// Returns the carried instances that `log` has not executed, in execution order.
-    pub(crate) fn sort_remaining(&self, log: &EpochLog) -> Vec<InstanceId> {
+    pub fn sort_remaining(&self, log: &EpochLog) -> Vec<InstanceId> {
         for (id, entry) in log.iter_entries() {
             assert!(
                 !entry.is_executed || self.contains(id),

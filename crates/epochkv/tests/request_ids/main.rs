@@ -10,3 +10,4 @@ mod removal;
 mod restore_conflicts;
 mod restores;
 mod salvages;
+mod skipped_writes;

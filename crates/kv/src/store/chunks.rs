@@ -97,6 +97,11 @@ impl Store {
                     read_entries(&mut reader, is_valid_key_entry, &mut entries)
                         .ok_or(DecodeError::Malformed("key records"))?;
                     self.keys.load_entries(&entries);
+                    if let Some(lost) = &mut self.lost_records {
+                        for entry in &entries {
+                            lost.forget_skipped_writes(&entry.copy_key());
+                        }
+                    }
                 }
                 REQUESTS_KIND => {
                     read_entries(&mut reader, is_valid_request_entry, &mut entries)

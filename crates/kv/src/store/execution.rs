@@ -323,6 +323,9 @@ impl Store {
         }
         let result = describe_state(WriteStatus::Applied, self.keys.get_state(position));
         self.keys.put(position, key, record);
+        if let Some(lost) = &mut self.lost_records {
+            lost.forget_skipped_writes(key);
+        }
         handle_change(KeyChange { key, value: record.value, version: record.version });
         WriteResult { version: record.version, ..result }
     }

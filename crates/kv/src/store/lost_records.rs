@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Store;
+use super::request_table::split_request_key;
 use super::retention::STAMP_MARGIN_S;
-use crate::codec::{Reader, Scratch};
+use crate::WriteStatus;
+use crate::codec::Scratch;
 use crate::packed_map::Entry;
 use crate::payload::{Change, ConditionView};
-use crate::records::KeyRecord;
+use crate::records::{KeyRecord, RequestRecord};
 use crate::request_id::{EncodedId, NO_EXPIRY, find_case_variants};
 use crate::validation::MAX_REQUEST_ID_LEAD_S;
 
@@ -18,6 +20,24 @@ use crate::validation::MAX_REQUEST_ID_LEAD_S;
 const SNAPSHOT_TIME_MARGIN_S: u32 = 3;
 /// The command's time minus the embedded time, for a new ID from a right clock.
 const NEW_ID_AGES_S: std::ops::RangeInclusive<i64> = -1..=2;
+
+/// Identifies a logged command among those of its key. Two attempts of one request have different positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommandPosition {
+    /// The number of the instance's epoch.
+    pub epoch_number: u64,
+    /// The lane of the instance.
+    pub lane: u8,
+    /// The index of the instance in `lane`.
+    pub index: u32,
+}
+
+/// The writes of one key that were skipped since its record was last replaced.
+#[derive(Clone, Copy, Debug, Default)]
+struct SkippedWrites {
+    count: u64,
+    first_position: Option<CommandPosition>,
+}
 
 /// The request records that the lost chunks of a full export may have held.
 #[derive(Clone, Debug, Default)]
@@ -31,8 +51,10 @@ pub struct LostRecords {
     may_lack_fingerprints: bool,
     /// A Unix time after the last command of the snapshot. The first replayed command sets it.
     snapshot_time_s: Option<u32>,
-    /// The keys whose state may lack a skipped write, each with the encoded IDs of those since its last executed one.
-    uncertain_keys: BTreeMap<Vec<u8>, Vec<Vec<u8>>>,
+    /// The position of the command that is being replayed.
+    position: Option<CommandPosition>,
+    /// The keys whose state may lack a skipped write.
+    uncertain_keys: BTreeMap<Vec<u8>, SkippedWrites>,
     /// The keys whose version derives from a lost version floor.
     unversioned_keys: BTreeSet<Vec<u8>>,
     skipped_count: u64,
@@ -143,10 +165,17 @@ impl LostRecords {
             _ => ReplayAction::Execute,
         };
         if action == ReplayAction::Skip && change.is_some() {
-            self.uncertain_keys.entry(key.to_vec()).or_default().push(id.bytes.to_vec());
+            let skipped = self.uncertain_keys.entry(key.to_vec()).or_default();
+            skipped.count += 1;
+            skipped.first_position = skipped.first_position.or(self.position);
             self.skipped_count += 1;
         }
         action
+    }
+
+    /// Notes that a later record of `key` replaces the effect of its skipped writes, and returns their count.
+    pub(super) fn forget_skipped_writes(&mut self, key: &[u8]) -> u64 {
+        self.uncertain_keys.get_mut(key).map_or(0, |skipped| std::mem::take(skipped).count)
     }
 }
 
@@ -169,23 +198,63 @@ impl Store {
         self.lost_records.as_ref().map_or(0, |lost| lost.skipped_count)
     }
 
-    /// Replaces each key that `is_held` accepts by its state in `other`, if that is the result of a write that was skipped
-    /// after the key's last executed one. Any other state may be older, or from a command that was never committed.
-    /// The IDs of the skipped writes stay expired.
-    pub fn copy_skipped_writes(&mut self, other: &Store, is_held: impl Fn(&[u8]) -> bool) {
+    /// Sets the `position` of the next command, for [`Self::copy_skipped_writes_by_position`].
+    pub fn set_replay_position(&mut self, position: CommandPosition) {
+        if let Some(lost) = &mut self.lost_records {
+            lost.position = Some(position);
+        }
+    }
+
+    /// Replaces each key that `is_held` accepts by its state in `other`, if `other` has executed the first write that was
+    /// skipped after the key's last executed one. The commands of a key have one order, so that state is the later one.
+    ///
+    /// `other` must have executed only committed commands: those that `is_executed` accepts. The IDs of the skipped
+    /// writes stay expired.
+    pub fn copy_skipped_writes_by_position(
+        &mut self,
+        other: &Store,
+        is_held: impl Fn(&[u8]) -> bool,
+        is_executed: impl Fn(CommandPosition) -> bool,
+    ) {
         let Some(lost) = &self.lost_records else { return };
-        for (key, skipped_ids) in lost.uncertain_keys.iter().filter(|(key, _)| is_held(key)) {
-            let map = other.keys.get_map();
-            let Some((bytes, _)) = map.get_value(map.find_position(key)) else { continue };
-            let record = KeyRecord::decode_stored(bytes);
-            let has_produced_record = |id: &Vec<u8>| {
-                let id = EncodedId::read(&mut Reader(id)).expect("the replay has read this ID");
-                other.find_applied_version(id, key) == Some(record.version)
-            };
-            let position = self.keys.get_map().find_position(key);
+        for (key, skipped) in &lost.uncertain_keys {
+            if !is_held(key) || !skipped.first_position.is_some_and(&is_executed) {
+                continue;
+            }
+            let [position, other_position] =
+                [&self.keys, &other.keys].map(|keys| keys.get_map().find_position(key));
+            // `other` has no record if it has purged the tombstone of a skipped deletion.
+            if self.keys.get_record(position).or(other.keys.get_record(other_position)).is_some() {
+                self.keys.put(position, key, other.keys.get_state(other_position));
+            }
+        }
+    }
+
+    /// Like [`Self::copy_skipped_writes_by_position`], for a saved remnant, in which only the expired request records
+    /// show the skipped writes. A key is replaced only if its state in `other` is the result of one of them.
+    ///
+    /// `other` must have executed only committed commands.
+    pub fn copy_skipped_writes(&mut self, other: &Store, is_held: impl Fn(&[u8]) -> bool) {
+        for entry in self.requests.get_map().iter_entries_from(&[]) {
+            let request = RequestRecord::decode_stored(entry.value);
+            let request_key = entry.copy_key();
+            let (id, key) = split_request_key(&request_key).expect("a stored request key is valid");
+            if request.status != WriteStatus::IdExpired || !is_held(key) {
+                continue;
+            }
+            let [position, other_position] =
+                [&self.keys, &other.keys].map(|keys| keys.get_map().find_position(key));
+            let Some(record) = other.keys.get_record(other_position) else { continue };
+            let own = self.keys.get_state(position);
+            // An executed write changes the version. Without the version floor, it can be below that of an older state.
+            let may_be_older = self.keys.get_record(position).is_some()
+                && (own.version != request.to_result().version
+                    || own.stamp_s > record.stamp_s
+                    || self.get_version_floor() < other.get_version_floor());
             // A skipped retry has the version of its first attempt.
-            if record.version > self.keys.get_state(position).version
-                && skipped_ids.iter().any(has_produced_record)
+            if !may_be_older
+                && record.version > own.version
+                && other.find_applied_version(id, key) == Some(record.version)
             {
                 self.keys.put(position, key, record);
             }
@@ -195,8 +264,7 @@ impl Store {
     /// Raises the version of `key` over its skipped writes, and forgets them, after a write that has replaced their effect.
     #[cold]
     pub(super) fn raise_version_over_skipped_writes(&mut self, key: &[u8], stamp_s: u32) {
-        let ids = self.lost_records.as_mut().and_then(|lost| lost.uncertain_keys.get_mut(key));
-        let count = ids.map(|ids| std::mem::take(ids).len() as u64);
+        let count = self.lost_records.as_mut().map(|lost| lost.forget_skipped_writes(key));
         let Some(skipped_count @ 1..) = count else { return };
         let (state, position) = (self.get(key), self.keys.get_map().find_position(key));
         let version = state.version.saturating_add(skipped_count);

@@ -26,7 +26,7 @@ use fingerprint_table::{FingerprintTable, copy_block_command_key, get_block_fing
 pub use fingerprint_table::{IdFingerprint, compute_id_fingerprint};
 pub use id_removal::is_id_in_sets;
 use key_table::KeyTable;
-pub use lost_records::LostRecords;
+pub use lost_records::{CommandPosition, LostRecords};
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
 pub use request_table::PermanentRequestStats;
 use request_table::{RequestTable, split_request_key};

@@ -2,8 +2,10 @@
 //! determine. It changes no file.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use epochkv_consensus::{BootId, Closing, DiskTrust, LogPosition, RangeId};
+use epochkv_consensus::{BootId, Closing, DiskTrust, LogPosition, RangeId, Record};
+use epochkv_kv::Store;
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots};
 use rustc_hash::FxHashMap;
 
@@ -12,7 +14,7 @@ use super::checkpoint::Checkpointer;
 use super::deferred_records::DeferredRecords;
 use super::log_summary::LogSummary;
 use super::parallel::{LogWindows, map_in_parallel};
-use super::salvage::{Defect, LoggedCommits, SalvagedRange};
+use super::salvage::{ClosedLog, Defect, LoggedCommits, SalvagedRange};
 use super::set_aside::SetAsideFiles;
 use super::snapshot_reader::{LoadedFile, SnapshotContent, load_file};
 use crate::context::NodeContext;
@@ -64,6 +66,8 @@ struct Replay {
     rejected_files: BTreeMap<RangeId, String>,
     remnants: Vec<SalvagedRange>,
     commits: LoggedCommits,
+    /// The epochs that replicas with lost request records have closed.
+    closed_logs: Vec<Arc<ClosedLog>>,
     /// The position up to which each loaded file, also a damaged one, holds the records of its range.
     covered_positions: FxHashMap<RangeId, LogPosition>,
     /// The ranges whose state at the current position is unknown. A replica of one is replayed only for its remnant.
@@ -107,6 +111,7 @@ pub(super) fn replay_directory<F: FileSystem>(
         rejected_files: BTreeMap::new(),
         remnants: Vec::new(),
         commits: LoggedCommits::default(),
+        closed_logs: Vec::new(),
         covered_positions: FxHashMap::default(),
         defects: BTreeMap::new(),
         halted: BTreeSet::new(),
@@ -261,7 +266,9 @@ impl Replay {
     fn discard_replica(&mut self, id: RangeId, defect: &Defect) {
         let defect = self.defects.get(&id).unwrap_or(defect);
         if let Some(range) = self.node.ranges.find(id) {
-            self.remnants.extend(SalvagedRange::from_replica(range, Some(defect)));
+            let remnant = SalvagedRange::from_replica(range, Some(defect));
+            self.remnants
+                .extend(remnant.map(|remnant| remnant.add_earlier_logs(&self.closed_logs)));
             self.commits.add_log(range.replica.get_log());
         }
         self.node.ranges.forget_replica(id);
@@ -350,6 +357,7 @@ impl Replay {
                 });
                 if is_held {
                     self.inherit_defect(id, &closing, position);
+                    self.execute_closing_with_lost_records(id, &closing);
                     let RecoveredNode { ranges, context, closings, .. } = &mut self.node;
                     let log = ranges.replay_closing(id, &closing, trust, context);
                     closings.push_closing(log, closing.clone());
@@ -377,6 +385,20 @@ impl Replay {
             _ => self.reject_record(id, position),
         }
         Ok(())
+    }
+
+    /// If the replica of `id` has lost request records, executes the rest of `closing` with the position of each command,
+    /// and retains the epoch's log for the remnant.
+    fn execute_closing_with_lost_records(&mut self, id: RangeId, closing: &Closing) {
+        let Some(range) = self.node.ranges.find_mut(id) else { return };
+        if !range.data.durable.state.find_store().is_some_and(Store::has_lost_records) {
+            return;
+        }
+        let log = range.replica.get_log().clone();
+        for instance_id in closing.sort_remaining(&log) {
+            range.replay_record(Record::Execute(instance_id));
+        }
+        self.closed_logs.push(Arc::new(ClosedLog { log, closing: closing.clone() }));
     }
 
     /// Returns whether `record` is replayed although the file of range `id` covers it: that file is damaged, and the

@@ -256,6 +256,9 @@ impl Range {
 
     /// Applies a record from the write-ahead log or from a donor.
     pub fn replay_record(&mut self, record: Record) {
+        if let Record::Execute(id) = record {
+            self.data.durable.state.set_replay_position(self.data.epoch_number, id);
+        }
         if let Some(instance) = self.replica.replay_record(record) {
             self.data.durable.state.apply(self.data.id, instance, &mut None);
         }

@@ -17,6 +17,7 @@ mod logged_commits;
 mod passes;
 mod plan;
 mod remnant;
+mod skipped_writes;
 mod survey;
 
 use epochkv_storage::FileSystem;
@@ -26,6 +27,7 @@ pub use self::passes::{SalvageStep, run_salvage};
 pub use self::plan::SalvagePlan;
 pub(super) use self::remnant::{Defect, find_key_bounds};
 pub use self::remnant::{SalvageDescription, SalvagedRange};
+pub(super) use self::skipped_writes::ClosedLog;
 pub use self::survey::DirectorySurvey;
 pub(super) use self::survey::find_snapshot_writer;
 use super::OpenError;

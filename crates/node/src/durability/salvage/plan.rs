@@ -47,11 +47,7 @@ impl PendingRanges {
     /// Returns the remnants with the skipped writes that the fallbacks have.
     pub fn merge_fallbacks(mut self) -> Vec<(usize, SalvagedRange)> {
         for (_, remnant) in &mut self.remnants {
-            for SalvagedRange { description, store } in &self.fallbacks {
-                let is_held =
-                    |key: &[u8]| description.intervals.iter().any(|keys| keys.contains(key));
-                remnant.store.copy_skipped_writes(store, is_held);
-            }
+            self.fallbacks.iter().for_each(|fallback| remnant.copy_skipped_writes(fallback));
         }
         self.remnants
     }

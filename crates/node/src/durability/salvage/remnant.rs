@@ -3,6 +3,8 @@
 //! A node that discards a damaged replica keeps its sound part, the remnant, in the same form, because the log's records
 //! of it are truncated later.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use epochkv_consensus::{Closing, EpochLog, EpochNumber, KeyInterval, RangeId};
 use epochkv_control::IntervalMap;
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::closing::count_instances;
+use super::skipped_writes::{ClosedLog, ReplayHistory, execute_closing};
 use crate::ClusterVersion;
 use crate::durability::OpenError;
 use crate::encoding::encode_value;
@@ -69,6 +72,8 @@ pub struct SalvagedRange {
     pub description: SalvageDescription,
     /// Its records. Those outside the description's intervals are meaningless.
     pub store: Store,
+    /// `None` unless the state comes from the replay of a log.
+    pub(super) history: Option<ReplayHistory>,
 }
 
 /// Returns the first and the last key that has a record in `store`.
@@ -99,7 +104,12 @@ impl SalvagedRange {
     ) -> Option<Self> {
         let mut state = state.find_store().map(|_| state.clone())?;
         let range = log.get_epoch().range;
-        log.execute_closing(closing, |instance| state.apply(range, instance, &mut None));
+        let history = ReplayHistory {
+            committed_state: state.clone(),
+            last_log: ClosedLog { log: log.clone(), closing: closing.clone() },
+            earlier_logs: Vec::new(),
+        };
+        execute_closing(&mut state, &mut log, closing);
         let (store, command_count) = (state.find_store()?.clone(), count_instances(closing.end));
         // Only an epoch without commands has the count 0.
         let skipped_count = store.get_skipped_write_count().min(command_count.saturating_sub(1));
@@ -111,7 +121,15 @@ impl SalvagedRange {
             intervals: vec![log.get_epoch().interval.clone()],
             defect,
         };
-        Some(Self { description, store })
+        Some(Self { description, store, history: Some(history) })
+    }
+
+    /// Adds the `logs` of the epochs that the replay has closed before this remnant's last one.
+    pub(in crate::durability) fn add_earlier_logs(mut self, logs: &[Arc<ClosedLog>]) -> Self {
+        if let Some(history) = &mut self.history {
+            history.earlier_logs.extend_from_slice(logs);
+        }
+        self
     }
 
     /// Returns the remnant of a key range after all of its logged commands.
@@ -158,7 +176,7 @@ impl SalvagedRange {
             intervals: subtract_missing_keys(&interval, Some(defect)),
             defect: Some(defect.reason.clone()),
         };
-        Some(Self { description, store })
+        Some(Self { description, store, history: None })
     }
 
     /// Writes the range's salvaged file: the description, and then the store's chunks.
@@ -166,7 +184,7 @@ impl SalvagedRange {
     /// An earlier remnant of the range may be the better one, so it stays. The file's ID is then a hash of the
     /// content, with which a start that is repeated after a crash adds no further file.
     pub(crate) fn write_file<F: FileSystem>(self, data: &F) -> Result<(), StorageError> {
-        let Self { description, store } = self;
+        let Self { description, store, .. } = self;
         let iter_chunks =
             || std::iter::once(encode_value(&description)).chain(store.clone().into_chunks(None));
         let mut files = Snapshots::for_salvaged(data.clone());
@@ -216,7 +234,7 @@ impl SalvagedRange {
         for chunk in chunks {
             store.load_chunk(&chunk?).map_err(SnapshotError::from)?;
         }
-        Ok((Self { description, store }, header.cluster_version < FILE_VERSION.0))
+        Ok((Self { description, store, history: None }, header.cluster_version < FILE_VERSION.0))
     }
 
     /// Returns whether this remnant has executed or skipped all commands of `other`.
@@ -224,6 +242,21 @@ impl SalvagedRange {
         let own = &self.description;
         (own.range, own.epoch_number) == (other.range, other.epoch_number)
             && own.command_count + self.store.get_skipped_write_count() >= other.command_count
+    }
+
+    /// Returns whether this remnant and `other` have the same state after the same commands.
+    pub(super) fn has_equal_state(&self, other: &Self) -> bool {
+        let get_progress = |Self { description, .. }: &Self| {
+            (
+                description.range,
+                description.epoch_number,
+                description.command_count,
+                description.horizon_s,
+            )
+        };
+        get_progress(self) == get_progress(other)
+            && self.description.intervals == other.description.intervals
+            && self.store.compute_digest() == other.store.compute_digest()
     }
 
     /// Adds this remnant of an earlier release to `remnants`. That release has neither recorded a loss of request

@@ -87,7 +87,18 @@ impl DirectoryContent {
         for (range, is_of_earlier_release) in saved {
             match is_of_earlier_release {
                 true => range.insert_as_fallback(remnants),
-                false => remnants.push(range),
+                false => {
+                    // A file shows neither which commands were skipped nor which were committed. An equal replay does.
+                    let replay = remnants
+                        .iter()
+                        .find(|other| other.history.is_some() && other.has_equal_state(&range));
+                    remnants.push(match replay {
+                        Some(replay) => {
+                            SalvagedRange { description: range.description, ..replay.clone() }
+                        }
+                        None => range,
+                    });
+                }
             }
         }
     }
