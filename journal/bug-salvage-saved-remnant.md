@@ -10,6 +10,7 @@ Found by an independent test of the [fix](bug-salvage-skipped-writes.md), by a m
 
 **Limit.** Without the replay, a skipped write stays lost if its record has expired, if the second source has not logged its execution, or if versions and stamps do not prove it to be the later one.
 A full fix needs the positions and closings in the file, which is a new format, and was not tried.
+The expected failure is `skipped_write_is_copied_into_a_saved_remnant_after_a_skipped_write_that_had_failed`.
 
 **Test.** `skipped_write_is_copied_into_a_saved_remnant` (`crates/epochkv/tests/request_ids/skipped_writes.rs`) fails without the fix.
 `skipped_writes_are_copied_unless_a_later_write_has_replaced_them` again expects the write in a saved remnant.

@@ -231,3 +231,19 @@ fn id_of_a_fast_clock_is_skipped_if_its_first_retry_arrives_at_its_embedded_time
     let status = execute_at(&mut remnant, &ids[1], &ids[1], INCREMENT, NOW_S + 600);
     assert_eq!(status, WriteStatus::IdExpired, "the retry is applied");
 }
+
+/// An expected failure: a saved remnant has no command positions, and its version counts the failed write.
+#[test]
+#[should_panic(expected = "the skipped write is lost")]
+fn skipped_write_is_copied_into_a_saved_remnant_after_a_skipped_write_that_had_failed() {
+    let mut intact = create_store(&[]);
+    let mut remnant = drop_chunk(&intact, 0);
+    for store in [&mut intact, &mut remnant] {
+        execute_at(store, "slot", "first", create_put("failed", Condition::Present), NOW_S);
+        replay_put(store, 2, "slot", &create_id(NOW_S + 10, 60), "executed");
+        replay_put(store, 3, "slot", "second", "skipped");
+    }
+    let mut saved = copy_store(&remnant);
+    saved.copy_skipped_writes(&intact, |_| true);
+    assert_eq!(saved.get(b"slot").value.unwrap(), "skipped", "the skipped write is lost");
+}
