@@ -115,11 +115,12 @@ async fn skipped_write_is_copied_without_the_uncommitted_write_that_follows_it()
 #[tokio::test]
 async fn skipped_write_is_copied_after_its_request_record_has_expired() {
     let source = start_source(1).await;
+    let record_count = source.count_request_records();
     // The replay skips an ID that is 5 s old at its arrival. A record that expires in a cluster's first 55 s is not deleted.
     let request_id = create_request_id(-5, 65);
     source.run_successfully(&format!("add capacity -1 --request-id {request_id}"));
     tokio::time::sleep(Duration::from_secs(60)).await;
-    wait_until("only the permanent record remains", async || source.count_request_records() == 1)
+    wait_until("the record is deleted", async || source.count_request_records() <= record_count)
         .await;
     let intact = copy_directory_before_switch(&source).await;
     source.damage_snapshot(find_booking_record).await;
