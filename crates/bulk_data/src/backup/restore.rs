@@ -67,11 +67,11 @@ pub async fn restore_backup(
     let (mut sample, mut total_count) = (KeySample::default(), 0);
     let (mut fingerprint_item_count, mut has_uppercase_uuids) = (0, false);
     visit_items(directory, &manifest, progress, |item| {
-        total_count += u64::from(!is_expired(item, horizon_ms));
+        if !is_expired(item, horizon_ms) {
+            total_count += 1;
+            sample.add_backup_item(item);
+        }
         match &item.record {
-            RestoredRecord::Key { value: Some(value), .. } => {
-                sample.add_record(&item.key, value.len())
-            }
             RestoredRecord::Request { request_id, .. } => {
                 has_uppercase_uuids |= normalize_request_id(request_id) != request_id
             }

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use epochkv_client::{Command, Condition, Operation, Request};
+
+use crate::common;
 use crate::runner::{Runner, create_counter_csv};
 
 #[tokio::test]
@@ -83,4 +86,30 @@ async fn damaged_or_unfinished_backup_is_rejected() {
         runner.run_line("restore backup", 2).assert_error_contains(name);
         runner.write_file(name, original);
     }
+}
+
+#[tokio::test]
+async fn restore_splits_a_prefix_with_large_request_records() {
+    let source = Runner::start(1).await;
+    source.write_file("capacity.csv", create_counter_csv(20_000));
+    source.run_line("import capacity.csv", 0);
+    let client = common::connect_client(&source.cluster, None).await;
+    for index in 0..100 {
+        // The second put leaves the large value only in its permanent request record.
+        for (request_id, value_size) in [("first", 64 << 10), ("second", 1)] {
+            let (value, condition) = (vec![0; value_size].into(), Condition::Always);
+            let command = Command {
+                key: format!("document/{index:03}").into(),
+                request_id: request_id.into(),
+                operation: Operation::Put { value, condition, returns_previous: true },
+            };
+            client.execute(Request::Write(command)).await.unwrap();
+        }
+    }
+    source.run_line("backup backup", 0);
+
+    let target = Runner::start(1).await;
+    target.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+    let ranges = target.run_json("range list --prefix document/", 0);
+    assert!(ranges.as_array().unwrap().len() >= 2, "expected at least 2 ranges: {ranges}");
 }

@@ -496,3 +496,20 @@ async fn import_continues_through_other_nodes_after_its_only_endpoint_stops() {
     assert!(import.wait().unwrap().success());
     assert_eq!(runner.run_line("scan", 0).get_text().lines().count(), 1_050);
 }
+
+#[tokio::test]
+async fn import_and_restore_split_a_prefix_with_few_large_values() {
+    let source = Runner::start(1).await;
+    let value = "x".repeat(64 << 10);
+    let rows: String = (0..100).map(|index| format!("document/{index:03},{value},\n")).collect();
+    source.write_file("a.csv", create_counter_csv(20_000) + &rows);
+    source.run_line("import a.csv", 0);
+    source.run_line("backup backup", 0);
+    let target = Runner::start(1).await;
+    target.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+
+    let range_counts = [source, target].map(|runner| {
+        runner.run_json("range list --prefix document/", 0).as_array().unwrap().len()
+    });
+    assert!(range_counts.iter().all(|&count| count >= 2), "range_counts {range_counts:?}");
+}
