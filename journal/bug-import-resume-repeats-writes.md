@@ -26,4 +26,4 @@ directory, under a name from the cluster, the records' hash and the mode. An imp
 
 **Limits.** A rerun without the checkpoint, as on another machine, or after the first run has finished, is a new import: it is the same input as a deliberate second import.
 So the test's script also shows the symptom if SIGINT is ignored, as in a background job of a shell script, because the first run then finishes. A checkpoint of
-an earlier release has no ID. The checkpoint's file has mode 0600.
+an earlier release has no ID, so the import [reads the keys](bug-import-resumes-old-checkpoint.md). The checkpoint's file has mode 0600.

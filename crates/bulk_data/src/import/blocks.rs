@@ -115,6 +115,30 @@ impl BlockWriter<'_> {
         }
     }
 
+    /// Adds to `position` those of `records`, which follow its `finished_count`, that need no put according to their
+    /// keys' states. It writes nothing.
+    pub async fn add_finished_indexes(
+        &mut self,
+        records: impl Iterator<Item = Result<Record>>,
+        position: &mut ImportPosition,
+    ) -> Result<()> {
+        let mut records =
+            (position.finished_count..).zip(records).map(|(index, record)| Ok((index, record?)));
+        loop {
+            let block = read_block(&mut records, FIRST_BLOCK_RECORD_COUNT)?;
+            let Some(&(last_index, _)) = block.last() else { return Ok(()) };
+            position.finished_indexes.extend(block.iter().map(|(index, _)| index));
+            for (index, _) in self.select_unwritten_records(block).await? {
+                position.finished_indexes.remove(&index);
+            }
+            self.progress.report_progress(
+                "reading keys",
+                last_index + 1,
+                self.summary.record_count,
+            );
+        }
+    }
+
     /// Saves the checkpoint, and returns the request ID of `block`, which is not empty.
     fn start_block(
         &mut self,
@@ -188,8 +212,9 @@ impl BlockWriter<'_> {
         match (self.options.uncertain_record_action, uncertain_records.first()) {
             (None, Some((_, first))) => {
                 return Err(Error::Precondition(format!(
-                    "the interrupted run's request ID has expired, and {} of its records may have \
-                     been written and then changed by a client; the first is key {:?} on line {}; \
+                    "the interrupted run's request ID has expired or is unknown, and at least {} of \
+                     its records may have been written and then changed by a client; \
+                     the first is key {:?} on line {}; \
                      pass --uncertain-records write or --uncertain-records skip",
                     uncertain_records.len(),
                     String::from_utf8_lossy(&first.key),

@@ -171,7 +171,7 @@ pub async fn import_records(
     let mut checkpoint = Checkpoint::open(&source.path, options, identity)?;
     let position = checkpoint.load_position()?;
     let is_resumed = position.is_some();
-    let position = position.unwrap_or_default();
+    let mut position = position.unwrap_or_default();
     let record_count = record_hashes.len() as u64;
     let resumed_count = position.finished_count + position.finished_indexes.len() as u64;
     if let Some(path) = checkpoint.find_path().filter(|_| is_resumed) {
@@ -181,11 +181,17 @@ pub async fn import_records(
         ));
     }
     split_ranges(admin, sample, progress).await;
-    let mut records = source.read_checked_records(record_hashes)?;
-    records
-        .by_ref()
-        .take(position.finished_count as usize)
-        .try_for_each(|record| record.map(drop))?;
+    let finished_count = position.finished_count as usize;
+    let read_unfinished_records = |record_hashes| {
+        let mut records = source.read_checked_records(record_hashes)?;
+        records.by_ref().take(finished_count).try_for_each(|record| record.map(drop))?;
+        Ok::<_, Error>(records)
+    };
+    // Release 0.2.0 recorded no request ID and no end of its writes, so it may have written any unfinished record.
+    let unrecorded_puts = (is_resumed && position.started_block.is_none())
+        .then(|| read_unfinished_records(record_hashes.clone()))
+        .transpose()?;
+    let records = read_unfinished_records(record_hashes)?;
     let mut writer = BlockWriter {
         load_clients: connect_load_clients(admin).await?,
         client: connect_bulk_client(admin).await?,
@@ -197,6 +203,10 @@ pub async fn import_records(
     };
     if is_resumed {
         writer.checkpoint.remove_superseded_files();
+    }
+    if let Some(records) = unrecorded_puts {
+        let result = writer.add_finished_indexes(records, &mut position).await;
+        result.map_err(|error| Error::Incomplete(Box::new(error)))?;
     }
     let started_at = Instant::now();
     let outcome = match writer.write_blocks(records, position).await {

@@ -513,3 +513,31 @@ async fn import_and_restore_split_a_prefix_with_few_large_values() {
     });
     assert!(range_counts.iter().all(|&count| count >= 2), "range_counts {range_counts:?}");
 }
+
+#[tokio::test]
+async fn import_that_resumes_an_earlier_release_stops_at_an_uncertain_record() {
+    for (mode, action, key_count) in [("", "skip", 19_998), ("--overwrite", "write", 19_999)] {
+        let runner = Runner::start(1).await;
+        runner.write_file("a.csv", create_counter_csv(20_000));
+        let mut import = start_import(&runner, &format!("--max-rate 10 {mode}")).await;
+        import.kill().unwrap();
+        import.wait().unwrap();
+        // The format of release 0.2.0, whose writes can be several blocks ahead of `finished_count`.
+        let checkpoint =
+            json!({"identity": read_checkpoint(&runner)["identity"], "finished_count": 1});
+        runner.write_file("a.csv.progress", checkpoint.to_string());
+        for line in ["put cap/018000 500", "put cap/019000 500", "del cap/019000", "del cap/000000"]
+        {
+            runner.run_line(line, 0);
+        }
+
+        let line = format!("import a.csv {mode}");
+        runner.run_line(&line, 4).assert_error_contains("key \"cap/019000\" on line 19002");
+        runner.run_line("get cap/019000", 1);
+        let summary = runner.run_json(format!("{line} --uncertain-records {action}"), 0);
+        assert_eq!(scan_keys(&runner).len(), key_count);
+        assert_eq!(runner.run_json("get cap/018000", 0)["version"], 1);
+        let counts = ["written_count", "existing_count", "resumed_count"];
+        assert_eq!(counts.map(|name| summary[name].as_u64().unwrap()).iter().sum::<u64>(), 20_000);
+    }
+}
