@@ -389,7 +389,7 @@ impl<'a> Connection<'a> {
             self.listener_state.context.limits.max_requests_per_connection.max(1);
         let has_capacity = |reserved_size: usize| {
             !self.pipeline.has_scan()
-                && self.pipeline.get_command_count() < max_command_count
+                && self.pipeline.get_incomplete_count() < max_command_count
                 && size + reserved_size < MAX_CONNECTION_SIZE
                 && ((size < READ_SIZE && reserved_size == 0) || reserved_size < room_bytes)
                 && (size < CONNECTION_ALLOWANCE || self.session.is_authenticated())

@@ -29,6 +29,8 @@ const MIN_VALUE_ESTIMATE: usize = 8 << 10;
 /// The longest resolution of an unknown write after which the waiting commands still run. Their own request timeout
 /// follows it, and together they must stay below the 5 s without a reply after which redis-py sends a pipeline again.
 const MAX_RESOLUTION_MS: u64 = 800;
+/// The most unused capacity of [`Pipeline::entries`], which [`Pipeline::get_size`] does not count.
+const MAX_SPARE_ENTRY_COUNT: usize = 32_768;
 const BEHIND_FAILURE: &str = "TRYAGAIN not executed: an earlier command on this key has no result";
 const DRAIN_TIMED_OUT: &str =
     "TRYAGAIN not executed: an earlier command of this connection has no result";
@@ -72,6 +74,8 @@ pub struct Pipeline {
     scan: Option<(u64, bool)>,
     /// The memory that `entries` holds.
     size: usize,
+    /// The count of `entries` with a reply that is not retryable.
+    completed_count: usize,
     /// The count of unanswered commands whose response can carry a value.
     expected_value_count: usize,
     /// A decaying maximum of the recent replies' sizes.
@@ -91,6 +95,10 @@ pub struct Pipeline {
 }
 
 impl State {
+    fn is_completed(&self) -> bool {
+        matches!(self, Self::Answered(reply) if !reply.is_retryable())
+    }
+
     fn get_size(&self) -> usize {
         size_of::<Entry>()
             + match self {
@@ -317,8 +325,12 @@ impl Pipeline {
         {
             reply.encode(*version, output);
             self.size -= state.get_size();
+            self.completed_count -= usize::from(state.is_completed());
             self.entries.pop_front();
             self.first_sequence += 1;
+        }
+        if self.entries.capacity() - self.entries.len() > MAX_SPARE_ENTRY_COUNT {
+            self.entries.shrink_to(self.entries.len() + MAX_SPARE_ENTRY_COUNT / 2);
         }
         if self.entries.is_empty() {
             self.entries.shrink_to(CONNECTION_ALLOWANCE / size_of::<Entry>());
@@ -330,6 +342,14 @@ impl Pipeline {
     /// Returns the count of commands whose replies have not been encoded.
     pub fn get_command_count(&self) -> usize {
         self.entries.len()
+    }
+
+    /// Returns the count of commands that are unanswered, or whose retryable error has not been encoded.
+    ///
+    /// Other replies are limited only by [`Self::get_size`]. Behind a slow key, their count would stop the input until a client
+    /// such as redis-py times out and sends its pipeline again. Errors count, because [`FailedKeys`] holds a limited number of keys.
+    pub fn get_incomplete_count(&self) -> usize {
+        self.entries.len() - self.completed_count
     }
 
     /// Returns the memory that the commands and replies hold.
@@ -387,6 +407,10 @@ impl Pipeline {
 
     fn push_entry(&mut self, entry: Entry) {
         self.size += entry.state.get_size();
+        self.completed_count += usize::from(entry.state.is_completed());
+        if self.entries.len() == self.entries.capacity() {
+            self.entries.reserve_exact(self.entries.len().min(MAX_SPARE_ENTRY_COUNT / 2));
+        }
         self.entries.push_back(entry);
     }
 
@@ -436,6 +460,7 @@ impl Pipeline {
         self.size -= state.get_size();
         *state = State::Answered(reply);
         self.size += state.get_size();
+        self.completed_count += usize::from(state.is_completed());
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use epochkv_consensus::NodeId;
 use epochkv_control::NodeInfo;
+use epochkv_kv::{WriteResult, WriteStatus};
 use epochkv_node::{Refusal, Request};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -20,6 +21,13 @@ use crate::security::{CertificateAuthority, Tls};
 use crate::{FrontendContext, Interface, ResponseSink};
 
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(30);
+const APPLIED: Response = Response::Write(WriteResult {
+    status: WriteStatus::Applied,
+    version: 1,
+    was_present: false,
+    counter: None,
+    previous_value: None,
+});
 
 struct TestConnection {
     node: NodeHandle,
@@ -501,4 +509,65 @@ async fn pipeline_of_over_a_second_runs_no_write_behind_a_failed_one() {
         let requests = connection.submit_commands(&format!("SET a {index}\r\n")).await;
         assert!(requests.is_empty(), "the later write runs before the resend: index {index}");
     }
+}
+
+/// Buffers `SET hot 1`, `separator`, `write_count` writes of distinct keys and `DEL hot`, and answers every request but the first.
+/// Asserts that the connection consumes all input within its limits, and that `DEL` and the replies wait for the first request.
+fn assert_input_is_consumed_behind_unanswered_write(separator: &str, write_count: usize) {
+    let state = create_listener_state(NodeHandle::create_without_core());
+    let memory = state.context.node.get_memory_budget().create_account();
+    let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
+    let writes: String = (0..write_count).map(|index| format!("SET {index} 1\r\n")).collect();
+    let commands = format!("SET hot 1\r\n{separator}{writes}DEL hot\r\n");
+    connection.input.extend_from_slice(commands.as_bytes());
+    let (now, last_tag) = (Instant::now(), commands.lines().count() as u64 - 1);
+    let take_tags = |connection: &mut Connection| -> Vec<u64> {
+        connection.process_commands(now);
+        connection.pipeline.take_requests(0).into_iter().map(|(tag, _)| tag).collect()
+    };
+    let max_request_count = state.context.limits.max_requests_per_connection;
+    // A reply can count for more than the command that it replaces.
+    let max_size = MAX_CONNECTION_SIZE + max_request_count * size_of::<Reply>();
+    loop {
+        let tags = take_tags(&mut connection);
+        assert!(tags.len() <= max_request_count);
+        assert!(connection.pipeline.get_size() < max_size);
+        assert!(!tags.contains(&last_tag), "DEL is submitted before the response to SET");
+        if tags.is_empty() {
+            break;
+        }
+        let responses = tags.into_iter().filter(|&tag| tag != 0).map(|tag| (tag, APPLIED));
+        connection.handle_responses(responses.collect());
+    }
+    assert!(connection.input.is_empty(), "input is not consumed: {} bytes", connection.input.len());
+    assert_eq!(connection.output.get_size(), 0);
+    connection.handle_responses(vec![(0, APPLIED)]);
+    assert_eq!(take_tags(&mut connection), [last_tag]);
+    connection.handle_responses(vec![(last_tag, APPLIED)]);
+    assert!(take_tags(&mut connection).is_empty());
+    let mut replies = Vec::new();
+    while connection.output.get_size() > 0 {
+        connection.output.write_part(&mut replies).now_or_never().unwrap().unwrap();
+    }
+    assert!(replies == ("+OK\r\n".repeat(write_count + 1) + ":1\r\n").as_bytes());
+}
+
+/// redis-py sends its whole pipeline again if a write to its socket blocks for 5 s.
+#[tokio::test]
+async fn replies_behind_an_unanswered_write_do_not_count_as_requests() {
+    assert_input_is_consumed_behind_unanswered_write("", 100_000);
+}
+
+/// An expected failure: the waiting replies reach `MAX_CONNECTION_SIZE`.
+#[tokio::test]
+#[should_panic(expected = "input is not consumed")]
+async fn input_above_the_size_limit_is_consumed_behind_an_unanswered_write() {
+    assert_input_is_consumed_behind_unanswered_write("", 300_000);
+}
+
+/// An expected failure: no command is admitted behind an unanswered scan.
+#[tokio::test]
+#[should_panic(expected = "input is not consumed")]
+async fn input_after_a_scan_is_consumed_behind_an_unanswered_write() {
+    assert_input_is_consumed_behind_unanswered_write("SCAN 0\r\n", 100_000);
 }

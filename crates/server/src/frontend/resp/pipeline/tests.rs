@@ -247,3 +247,34 @@ fn many_unknown_writes_stop_no_later_one() {
     push_write(&mut pipeline, "a");
     assert_eq!(take_tags(&mut pipeline), [40_000]);
 }
+
+#[test]
+fn unused_capacity_stays_bounded_while_replies_accumulate_and_leave() {
+    let mut pipeline = Pipeline::default();
+    let assert_capacity = |pipeline: &Pipeline| {
+        let spare_count = pipeline.entries.capacity() - pipeline.entries.len();
+        assert!(spare_count <= MAX_SPARE_ENTRY_COUNT, "spare_count {spare_count}");
+    };
+    for _ in 0..5 * MAX_SPARE_ENTRY_COUNT {
+        pipeline.push_reply(Reply::OK, Version::Resp2);
+        assert_capacity(&pipeline);
+    }
+    while pipeline.get_command_count() > 0 {
+        pipeline.encode_replies(&mut BytesMut::new(), 1_000);
+        assert_capacity(&pipeline);
+    }
+}
+
+#[test]
+fn incomplete_count_includes_only_unanswered_commands_and_retryable_errors() {
+    let mut pipeline = create_pipeline("set:a set:b set:c set:c");
+    pipeline.push_reply(Reply::OK, Version::Resp2);
+    assert_eq!(take_tags(&mut pipeline), [0, 1, 2]);
+    assert_eq!(pipeline.get_incomplete_count(), 4);
+    for (tag, response, expected_count) in
+        [(1, APPLIED, 3), (2, Response::Unknown, 3), (0, APPLIED, 0)]
+    {
+        deliver_response(&mut pipeline, tag, response);
+        assert_eq!(pipeline.get_incomplete_count(), expected_count, "tag {tag}");
+    }
+}
