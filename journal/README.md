@@ -171,6 +171,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [After a pause of the voters, an expired write executed after a read that missed it](bug-read-after-pause-precedes-expired-write.md) | Partly fixed | `read_after_a_pause_of_the_voters_waits_for_the_backlog_of_the_leader` | After such a pause, reads wait for a round trip or a switch |
 | A |  | [After freezes of all nodes, one after the other, every node executed expired IDs](bug-sequential-freezes-execute-expired-id.md) | Partly fixed | `sequential_freezes_execute_a_live_id_and_no_expired_one` | An expired ID can then time out |
 | A |  | [A leader with a slow clock ordered a proposal that had expired in a partition](bug-slow-leader-orders-expired-backlog.md) | Partly fixed | `leader_with_a_wrong_clock_orders_a_live_backlog_and_no_expired_one` | None |
+| A |  | [One start dropped all skipped writes](bug-salvage-saved-remnant.md) | Partly fixed | `skipped_write_is_copied_into_a_saved_remnant` | Two digests per saved remnant |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -229,6 +230,10 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A salvage evaluated version conditions without the version floor](bug-salvage-lost-version-floor.md) | Fixed | `version_condition_is_skipped_if_it_depends_on_a_lost_version_floor` | Those writes are skipped, even if the floor was 0 |
 | A |  | [A salvage could give status 0 beside a remnant with a later write](bug-salvage-unmarked-commit.md) | Fixed | `intact_majority_outranks_a_remnant_of_an_epoch_without_commands` | Status 1 also for an uncommitted command |
 | A |  | [After `fork()`, the Python client returned another process's response](bug-python-fork-swaps-responses.md) | Fixed | `test_child_may_use_only_a_client_that_its_parent_has_not_used` | A child cannot use a client that its parent has used |
+| A |  | [A salvage replaced an acknowledged write by uncommitted attempts](bug-salvage-uncommitted-attempt.md) | Fixed | `uncommitted_attempt_of_a_skipped_write_is_not_copied` | Closed logs stay in memory |
+| A |  | [One uncommitted command dropped a key's skipped writes](bug-salvage-uncommitted-tail.md) | Fixed | `skipped_write_is_copied_without_the_uncommitted_write_that_follows_it` |  |
+| A |  | [A salvage dropped skipped writes with expired records](bug-salvage-expired-record.md) | Fixed | `skipped_write_is_copied_after_its_request_record_has_expired` |  |
+| A |  | [A failed skipped write dropped a later one](bug-salvage-inflated-version.md) | Fixed | `skipped_write_is_copied_after_a_skipped_write_that_had_failed` |  |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
@@ -310,6 +315,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [Retries of removed IDs exhausted a full node's reserve permanently](bug-retries-exhausted-reserve.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | They are refused as unavailable |
 | B |  | [After a forward jump of skewed clocks, no node executed IDs with short lifetimes](bug-skewed-clocks-look-like-a-pause.md) | Fixed | `short_lived_id_executes_after_a_wrong_forward_jump_of_skewed_clocks` | Short pauses no longer add up before the clocks settle |
 | B |  | [A node without a confirmed time refused live IDs as being in the future](bug-unconfirmed-time-refuses-live-id.md) | Fixed | `node_that_starts_with_a_slow_clock_refuses_no_live_id` | A further hop, or a timeout while no replica has a confirmed time |
+| B |  | [A move to a slow node never ended, and blocked its range's repair](bug-slow-target-blocks-repair.md) | Fixed | `balancing_move_to_a_slow_node_blocks_no_repair` | Balancing to a slow node is retried every 10 s; a repair whose copy outlasts the timeout restarts on another spare |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
@@ -344,6 +350,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [A write that could not connect printed no JSON](bug-json-missing-after-refusal.md) | Fixed | `write_that_cannot_connect_prints_its_refusal_as_json` | None |
 | C |  | [An import failed when its only endpoint stopped](bug-import-reconnects-per-block.md) | Fixed | `import_continues_through_other_nodes_after_its_only_endpoint_stops` | None |
 | C |  | [A deleted key of the target made the restore of an old backup refuse](bug-restore-refused-deleted-keys.md) | Fixed | `restore_of_an_earlier_backup_accepts_deleted_keys_but_no_cancelled_id` | A retry can get the target's result |
+| C |  | [A drain waited indefinitely for a slow member](bug-drain-waits-for-slow-member.md) | Fixed | `slow_member_catches_up_for_a_drain` | A slow node copies those ranges during the drain |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
