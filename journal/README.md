@@ -172,6 +172,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [After freezes of all nodes, one after the other, every node executed expired IDs](bug-sequential-freezes-execute-expired-id.md) | Partly fixed | `sequential_freezes_execute_a_live_id_and_no_expired_one` | An expired ID can then time out |
 | A |  | [A leader with a slow clock ordered a proposal that had expired in a partition](bug-slow-leader-orders-expired-backlog.md) | Partly fixed | `leader_with_a_wrong_clock_orders_a_live_backlog_and_no_expired_one` | None |
 | A |  | [One start dropped all skipped writes](bug-salvage-saved-remnant.md) | Partly fixed | `skipped_write_is_copied_into_a_saved_remnant` | Two digests per saved remnant |
+| A |  | [A healthy node made redis-py send a pipeline 11 times](bug-redis-backpressure-resend.md) | Partly fixed | `replies_behind_an_unanswered_write_do_not_count_as_requests` | Small commands can fill a connection's 32 MiB |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
