@@ -1,7 +1,7 @@
 //! Calls to the cluster as a whole.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicUsize, Ordering},
 };
 
@@ -24,6 +24,7 @@ pub struct AdminClient {
     endpoints: Arc<[NodeClient]>,
     /// The endpoint that answered last.
     preferred_index: Arc<AtomicUsize>,
+    pinned_options: Arc<OnceLock<ClientOptions>>,
 }
 
 impl AdminClient {
@@ -35,12 +36,26 @@ impl AdminClient {
     pub(crate) fn from_connector(connector: Connector) -> Self {
         let create = |address: &String| NodeClient::from_connector(address, connector.clone());
         let endpoints = connector.options.endpoints.iter().map(create).collect();
-        Self { connector, endpoints, preferred_index: Arc::default() }
+        Self {
+            connector,
+            endpoints,
+            preferred_index: Arc::default(),
+            pinned_options: Arc::default(),
+        }
     }
 
-    /// Returns the options of this client.
+    /// Returns the options of this client. They include its cluster once a call has pinned that, so a client that is
+    /// created from them uses the same cluster through any endpoints.
     pub fn get_options(&self) -> &ClientOptions {
-        &self.connector.options
+        let identity = self.connector.get_identity();
+        if !identity.is_pinned() {
+            return &self.connector.options;
+        }
+        self.pinned_options.get_or_init(|| ClientOptions {
+            cluster_id: identity.get_cluster_id(),
+            cluster_name: identity.get_cluster_name().map(Into::into),
+            ..ClientOptions::clone(&self.connector.options)
+        })
     }
 
     /// Returns a client for each of [`ClientOptions::endpoints`].

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterFile {
     /// Every node, running or not.
     pub nodes: Vec<ClusterNode>,
-    /// The nodes' cluster, if it is known. It saves a client the round trip that asks them.
+    /// The nodes' cluster, if it is known. Another cluster may have reused their ports.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster_id: Option<u64>,
     /// The certificate authority, if the nodes use TLS.

@@ -1,8 +1,10 @@
 //! The one cluster that a client talks to.
 //!
-//! Every call carries the pinned ID, and the nodes of other clusters refuse it. Unless the options
-//! name the ID, the endpoints decide it before the first call: the first one to answer may have
+//! Every call carries the pinned ID and name, and the nodes of other clusters refuse it. Unless the options
+//! have both, the endpoints decide them before the first call: the first one to answer may have
 //! been emptied and initialized again, and would report every key as absent.
+//!
+//! A copy of a cluster's data directories has the original's ID and lists its addresses. Only `cluster_name` differs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -23,17 +25,37 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy)]
 pub(crate) struct AnyCluster;
 
-/// The pinned cluster ID, which never changes once it is set. Clones share it.
+/// A `cluster_id` and a `cluster_name`. The name is empty if the nodes run a release that does not report it.
+type ClusterKey = (u64, String);
+
+/// The pinned cluster, which never changes once it is set. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct ClusterIdentity(Arc<OnceLock<u64>>);
+pub(crate) struct ClusterIdentity {
+    configured_id: Option<u64>,
+    configured_name: Option<Arc<str>>,
+    pinned_key: Arc<OnceLock<ClusterKey>>,
+}
 
 impl ClusterIdentity {
-    pub(crate) fn new(cluster_id: Option<u64>) -> Self {
-        Self(Arc::new(cluster_id.map(OnceLock::from).unwrap_or_default()))
+    pub(crate) fn new(options: &ClientOptions) -> Self {
+        let key = options.cluster_id.zip(options.cluster_name.clone());
+        Self {
+            configured_id: options.cluster_id,
+            configured_name: options.cluster_name.as_deref().map(Arc::from),
+            pinned_key: Arc::new(key.map(OnceLock::from).unwrap_or_default()),
+        }
+    }
+
+    pub(crate) fn is_pinned(&self) -> bool {
+        self.pinned_key.get().is_some()
     }
 
     pub(crate) fn get_cluster_id(&self) -> Option<u64> {
-        self.0.get().copied()
+        self.configured_id.or_else(|| Some(self.pinned_key.get()?.0))
+    }
+
+    pub(crate) fn get_cluster_name(&self) -> Option<&str> {
+        self.configured_name.as_deref().or_else(|| Some(&self.pinned_key.get()?.1))
     }
 
     /// Refuses the answer of a node that is in another cluster than the pinned one.
@@ -57,11 +79,11 @@ impl ClusterIdentity {
     ) -> Result<Option<usize>, Refusal> {
         let started_at = Instant::now();
         let max_wait = options.hedge_delay.min(options.timeout / 4);
-        while self.get_cluster_id().is_none() && !endpoints.is_empty() {
+        while !self.is_pinned() && !endpoints.is_empty() {
             match ask_endpoints(endpoints, max_wait, deadline).await {
                 Ok(None) => break,
-                Ok(Some((cluster_id, index))) => {
-                    let is_pinned = *self.0.get_or_init(|| cluster_id) == cluster_id;
+                Ok(Some((key, index))) => {
+                    let is_pinned = *self.pinned_key.get_or_init(|| key.clone()) == key;
                     return Ok((is_pinned && started_at.elapsed() >= max_wait).then_some(index));
                 }
                 Err(error) if error.is_retryable() && Instant::now() + RETRY_DELAY < deadline => {
@@ -80,7 +102,7 @@ async fn ask_endpoints(
     endpoints: &[NodeClient],
     max_wait: Duration,
     mut deadline: Instant,
-) -> Result<Option<(u64, usize)>, Error> {
+) -> Result<Option<(ClusterKey, usize)>, Error> {
     let permits = &Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
     let ask_endpoint = |index: usize| async move {
         let _permit = timeout(max_wait, permits.acquire()).await;
@@ -95,18 +117,18 @@ async fn ask_endpoints(
     };
     let mut answers: FuturesUnordered<_> = (0..endpoints.len()).map(ask_endpoint).collect();
     let vote_count = MAX_VOTE_COUNT.min(endpoints.len() / 2 + 1);
-    let mut clusters = BTreeMap::<u64, BTreeSet<usize>>::new();
+    let mut clusters = BTreeMap::new();
     let mut outcome = Err(Refusal::new(RefusalReason::Unavailable, "no endpoint answered").into());
     while let Ok(Some((answer, index))) = timeout_at(deadline, answers.next()).await {
         if !answer.as_ref().is_err_and(Error::is_retryable) {
             deadline = deadline.min(Instant::now() + max_wait);
         }
-        match answer.map(|answer| answer.cluster_id) {
-            Ok(Some(cluster_id)) => {
-                let indexes = clusters.entry(cluster_id).or_default();
-                indexes.insert(index);
-                if indexes.len() >= vote_count {
-                    return Ok(indexes.first().map(|&index| (cluster_id, index)));
+        match answer.map(|answer| Some((answer.cluster_id?, answer.cluster_name))) {
+            Ok(Some(key)) => {
+                record_vote(&mut clusters, key, index);
+                let majority = clusters.iter().find(|(_, indexes)| indexes.len() >= vote_count);
+                if let Some((key, indexes)) = majority {
+                    return Ok(indexes.first().map(|&index| (key.clone(), index)));
                 }
             }
             answer if answer.is_ok() || outcome.as_ref().is_err_and(Error::is_retryable) => {
@@ -116,10 +138,12 @@ async fn ask_endpoints(
         }
     }
     if clusters.len() > 1 {
-        let names = clusters.iter().map(|(id, indexes)| {
+        let names = clusters.iter().map(|((id, name), indexes)| {
             let addresses =
                 Vec::from_iter(indexes.iter().map(|&index| endpoints[index].get_address()));
-            format!("{id} at {}", addresses.join(", "))
+            let suffix =
+                if name.is_empty() { String::new() } else { format!(" (cluster_name {name:?})") };
+            format!("{id} at {}{suffix}", addresses.join(", "))
         });
         return Err(Error::from(Refusal::invalid(format!(
             "the endpoints belong to different clusters: {}; correct them, or set the cluster ID",
@@ -128,5 +152,37 @@ async fn ask_endpoints(
     }
     clusters
         .pop_first()
-        .map_or(outcome, |(id, indexes)| Ok(indexes.first().map(|&index| (id, index))))
+        .map_or(outcome, |(key, indexes)| Ok(indexes.first().map(|&index| (key, index))))
+}
+
+/// Adds the endpoint `index` to the cluster `key`. An empty name matches any, so a cluster of mixed releases is one entry.
+fn record_vote(
+    clusters: &mut BTreeMap<ClusterKey, BTreeSet<usize>>,
+    (id, name): ClusterKey,
+    index: usize,
+) {
+    let mut indexes = clusters.remove(&(id, String::new())).unwrap_or_default();
+    indexes.insert(index);
+    let named_key = clusters.keys().find(|key| name.is_empty() && key.0 == id).cloned();
+    clusters.entry(named_key.unwrap_or((id, name))).or_default().extend(indexes);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn vote_without_a_name_counts_for_one_cluster_with_its_id() {
+        let mut clusters = BTreeMap::new();
+        let votes = [(7, ""), (7, "a"), (7, "b"), (7, ""), (8, ""), (8, "")];
+        for (index, (id, name)) in votes.into_iter().enumerate() {
+            record_vote(&mut clusters, (id, name.into()), index);
+        }
+        let expected = BTreeMap::from([
+            ((7, "a".into()), [0, 1, 3].into()),
+            ((7, "b".into()), [2].into()),
+            ((8, String::new()), [4, 5].into()),
+        ]);
+        assert_eq!(clusters, expected);
+    }
 }

@@ -11,6 +11,9 @@ pub struct ClientOptions {
     /// The cluster to use. The nodes of any other are skipped. With `None`, the client takes that of a
     /// majority of the endpoints, or else the one on which all reachable endpoints agree.
     pub cluster_id: Option<u64>,
+    /// The nodes' `cluster_name`, which distinguishes a cluster from its copies. With `None`, the endpoints decide it
+    /// like `cluster_id`. An empty name matches every node.
+    pub cluster_name: Option<String>,
     /// The region whose nodes take the requests; `None` for that of the first endpoint, or, if no node
     /// advertises that address, of the first endpoint to answer.
     pub region: Option<String>,
@@ -44,6 +47,7 @@ impl Default for ClientOptions {
         Self {
             endpoints: Vec::new(),
             cluster_id: None,
+            cluster_name: None,
             region: None,
             tls: None,
             token: None,

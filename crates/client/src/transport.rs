@@ -53,6 +53,10 @@ impl Interceptor for Credentials {
         {
             request.metadata_mut().insert(proto::CLUSTER_ID_METADATA_KEY, cluster_id.into());
         }
+        if let Some(name) = self.identity.get_cluster_name().filter(|name| !name.is_empty()) {
+            let name = MetadataValue::from_bytes(name.as_bytes());
+            request.metadata_mut().insert_bin(proto::CLUSTER_NAME_METADATA_KEY, name);
+        }
         Ok(request)
     }
 }
@@ -71,7 +75,7 @@ impl Connector {
         for duration in [&mut options.timeout, &mut options.hedge_delay, &mut options.linger] {
             *duration = MAX_DURATION.min(*duration);
         }
-        let identity = ClusterIdentity::new(options.cluster_id);
+        let identity = ClusterIdentity::new(&options);
         let mut credentials = Credentials { identity, ..Credentials::default() };
         if let Some(token) = &options.token {
             let mut value = MetadataValue::try_from(format!("Bearer {}", token.0))

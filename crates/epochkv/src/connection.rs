@@ -85,15 +85,20 @@ impl ConnectionOptions {
     /// Returns the endpoints and credentials.
     pub fn get_client_options(&self) -> Result<ClientOptions> {
         // The credentials that a `cluster.json` names are only for its own nodes.
-        let (endpoints, ca_file, token_file) = if self.endpoints.is_empty() {
+        let (endpoints, cluster_id, ca_file, token_file) = if self.endpoints.is_empty() {
             let file = self.load_cluster_file()?;
-            (file.list_endpoints(self.region.as_deref()), file.ca_file, file.token_file)
+            (
+                file.list_endpoints(self.region.as_deref()),
+                file.cluster_id,
+                file.ca_file,
+                file.token_file,
+            )
         } else {
-            (self.endpoints.clone(), None, None)
+            (self.endpoints.clone(), None, None, None)
         };
         let ca_file = self.ca_file.clone().or(ca_file);
         Ok(ClientOptions {
-            cluster_id: self.cluster_id,
+            cluster_id: self.cluster_id.or(cluster_id),
             region: self.region.clone(),
             tls: ca_file.map(|ca_file| TlsOptions { ca_file, server_name: None }),
             token: self.read_token(token_file)?,
@@ -104,10 +109,7 @@ impl ConnectionOptions {
 
     /// Connects a data client.
     pub async fn connect_client(&self) -> Result<Client> {
-        let mut options = self.get_client_options()?;
-        if options.cluster_id.is_none() && self.endpoints.is_empty() {
-            options.cluster_id = self.load_cluster_file()?.cluster_id;
-        }
+        let options = self.get_client_options()?;
         let endpoints = options.endpoints.clone();
         tokio::select! {
             client = Client::connect(options) => client.map_err(convert_option_error),

@@ -64,6 +64,8 @@ pub struct FrontendContext {
     pub node: NodeHandle,
     /// The threads that serve the connections.
     pub threads: FrontendThreads,
+    /// The configured `cluster_name`.
+    pub cluster_name: Arc<str>,
     /// The node's location and addresses.
     pub info: Arc<NodeInfo>,
     /// The path of the data directory.

@@ -146,6 +146,7 @@ fn start_server(
 
     let (node, failure) = start_runtime(config, peer, tls.clone())?;
     let context = FrontendContext {
+        cluster_name: config.cluster_name.as_str().into(),
         data_directory: config.data_directory.as_path().into(),
         node,
         threads: frontend::FrontendThreads::new(machine::get_core_count()),

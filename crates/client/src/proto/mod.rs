@@ -33,3 +33,5 @@ pub const TICKET_METADATA_KEY: &str = "epochkv-command-ticket";
 pub const VERIFIED_REMOVAL_METADATA_KEY: &str = "epochkv-verified-removal";
 /// The header with the decimal ID of the cluster that the caller expects.
 pub const CLUSTER_ID_METADATA_KEY: &str = "epochkv-cluster-id";
+/// The header with the `cluster_name` that the caller expects, in UTF-8.
+pub const CLUSTER_NAME_METADATA_KEY: &str = "epochkv-cluster-name-bin";

@@ -2,8 +2,11 @@
 
 use std::io::{self, Write};
 use std::net::TcpStream;
+use std::process::Command;
 
-use crate::runner::Runner;
+use epochkv_client::{AdminClient, ClientOptions, NodeClient};
+
+use crate::runner::{Runner, run_command};
 
 fn list_addresses(runner: &Runner) -> Vec<String> {
     runner.cluster.load_cluster_file().unwrap().list_endpoints(None)
@@ -75,4 +78,60 @@ async fn init_of_nodes_that_started_without_their_volumes_needs_force() {
     let init = format!("cluster init --timeout 1m --endpoints {}", list_addresses(&runner)[0]);
     runner.run_line(&init, 3).assert_error_contains("volume is mounted");
     runner.run_line(format!("{init} --force"), 0);
+}
+
+#[tokio::test]
+async fn commands_for_a_copy_do_not_execute_on_the_original() {
+    let (original, copy) = (Runner::start(3).await, Runner::start(3).await);
+    original.run_line("put a 1", 0);
+    original.run_line("fault stop 1 2 3", 0);
+    copy.run_line("fault wipe 1 2 3", 0);
+    copy.cluster.remove_markers().await.unwrap();
+    let [source, target] = [&original, &copy]
+        .map(|runner| runner.cluster.load_cluster_file().unwrap().nodes.remove(0));
+    run_command(Command::new("cp").arg("-rT").args([&source.data_dir, &target.data_dir]), 0);
+    original.run_line("fault start 1 2 3", 0);
+    let cluster_id = &original.run_json("cluster status --wait 1m", 0)["cluster_id"];
+    // Without a majority, the copy's directory keeps the original's addresses.
+    copy.run_line("fault start 1", 0);
+
+    for id_option in [String::new(), format!("--cluster-id {cluster_id}")] {
+        let options = format!("--endpoints {} --timeout 2s {id_option}", target.grpc);
+        for line in ["put a 2", "get a", "backup backup", "cluster declare-lost 3 --force"] {
+            let output = copy.create_command(format!("{line} {options}")).output().unwrap();
+            assert!(matches!(output.status.code(), Some(3 | 4)), "{line} {options}: {output:?}");
+        }
+    }
+    let output = copy.create_command("cluster status").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("cluster_name is"), "{output:?}");
+
+    // The bulk commands and the benchmark create their clients from the options of an admin client.
+    let admin = AdminClient::new(ClientOptions::new([&target.grpc])).unwrap();
+    admin.get_cluster_id().await.unwrap();
+    let node = NodeClient::new(&source.grpc, admin.get_options().clone()).unwrap();
+    let error = node.get_directory().await.map(drop).unwrap_err();
+    assert!(error.to_string().contains("cluster_name is"), "{error}");
+
+    let mut stream = TcpStream::connect(&target.http).unwrap();
+    write!(stream, "GET /api/cluster HTTP/1.0\r\nHost: {}\r\n\r\n", target.http).unwrap();
+    let view = io::read_to_string(stream).unwrap();
+    assert!(view.contains("cluster_name is"), "{view}");
+
+    assert_eq!(original.run_line("get a", 0).get_text(), "1");
+    original.run_line("cluster status --wait 1m", 0);
+    let tie = format!("get a --endpoints {},{} --timeout 1m", source.grpc, target.grpc);
+    copy.run_line(tie, 2).assert_error_contains("belong to different clusters");
+}
+
+#[tokio::test]
+async fn admin_commands_use_the_cluster_id_of_the_cluster_file() {
+    let runner = Runner::start(1).await;
+    // The file of a stopped cluster, whose ports the running cluster has reused.
+    let mut file = runner.cluster.load_cluster_file().unwrap();
+    file.cluster_id = Some(file.cluster_id.unwrap() + 1);
+    runner.write_file("stale.json", serde_json::to_vec(&file).unwrap());
+    runner.write_file("input.csv", "key,value\na,1\n");
+    let output = runner.run_line("import input.csv --cluster stale.json", 3);
+    output.assert_error_contains("cluster_id is");
+    runner.run_line("get a", 1);
 }

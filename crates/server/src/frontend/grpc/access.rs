@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochkv_client::proto::CLUSTER_ID_METADATA_KEY;
+use epochkv_client::proto::{CLUSTER_ID_METADATA_KEY, CLUSTER_NAME_METADATA_KEY};
 use epochkv_client::{Refusal, RefusalReason};
 use tonic::metadata::MetadataMap;
 
@@ -34,6 +34,24 @@ impl Gate {
                 let message = match role {
                     Ok(_) => format!("the node's cluster_id is {actual}, not {expected:?}"),
                     Err(_) => format!("the node's cluster_id is not {expected:?}"),
+                };
+                return Err(Refusal::new(RefusalReason::Uninitialized, message));
+            }
+        }
+        // A copy of a cluster has the original's ID, and its directory lists the original's addresses.
+        if let Some(expected) = metadata.get_bin(CLUSTER_NAME_METADATA_KEY) {
+            let (expected, actual) =
+                (expected.to_bytes().unwrap_or_default(), &self.context.cluster_name);
+            if expected != actual.as_bytes() {
+                let expected = String::from_utf8_lossy(&expected);
+                let message = match (&role, self.context.node.get_cluster_id().await) {
+                    (Ok(_), Some(id)) => format!(
+                        "the node's cluster_name is {actual:?}, not {expected:?}; its cluster_id is {id}"
+                    ),
+                    (Ok(_), None) => {
+                        format!("the node's cluster_name is {actual:?}, not {expected:?}")
+                    }
+                    (Err(_), _) => format!("the node's cluster_name is not {expected:?}"),
                 };
                 return Err(Refusal::new(RefusalReason::Uninitialized, message));
             }

@@ -45,7 +45,7 @@ impl AdminService {
         Ok(request.into_inner())
     }
 
-    /// Like [`Self::admit_call`], for a call about the node itself, which an empty node answers for any cluster.
+    /// Like [`Self::admit_call`], for a call about the node itself, which an empty node answers for any cluster ID.
     async fn admit_node_call<T>(
         &self,
         mut request: Request<T>,
@@ -128,6 +128,7 @@ impl Admin for AdminService {
             node_id: self.gate.context.info.id.0,
             region: self.gate.context.info.region.clone(),
             cluster_id,
+            cluster_name: self.gate.context.cluster_name.to_string(),
             delta,
             unix_ms,
             request_id_time_ms: self.get_node().find_request_id_time_ms(),

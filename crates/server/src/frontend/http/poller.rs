@@ -151,6 +151,7 @@ impl ClusterPoller {
             return Ok(admin.clone());
         }
         let admin = AdminClient::new(ClientOptions {
+            cluster_name: Some(self.context.cluster_name.to_string()),
             token: token.0.map(Into::into),
             tls: self.context.tls.as_ref().map(|tls| TlsOptions {
                 ca_file: tls.get_ca_file().to_owned(),

@@ -40,6 +40,7 @@ struct TestConnection {
 
 fn create_listener_state(node: NodeHandle) -> ListenerState {
     let context = FrontendContext {
+        cluster_name: "test".into(),
         data_directory: std::path::Path::new("data").into(),
         node,
         threads: FrontendThreads::new(1),
