@@ -173,6 +173,8 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A leader with a slow clock ordered a proposal that had expired in a partition](bug-slow-leader-orders-expired-backlog.md) | Partly fixed | `leader_with_a_wrong_clock_orders_a_live_backlog_and_no_expired_one` | None |
 | A |  | [One start dropped all skipped writes](bug-salvage-saved-remnant.md) | Partly fixed | `skipped_write_is_copied_into_a_saved_remnant` | Two digests per saved remnant |
 | A |  | [A healthy node made redis-py send a pipeline 11 times](bug-redis-backpressure-resend.md) | Partly fixed | `replies_behind_an_unanswered_write_do_not_count_as_requests` | Small commands can fill a connection's 32 MiB |
+| A |  | [Commands for a copy of a cluster executed on the original](bug-copy-commands-reach-original.md) | Partly fixed | `commands_for_a_copy_do_not_execute_on_the_original` | One header per call, and a round trip for a client that has only `cluster_id` |
+| A |  | [An import that resumed from a checkpoint of 0.2.0 undid deletes](bug-import-resumes-old-checkpoint.md) | Partly fixed | `import_that_resumes_an_earlier_release_stops_at_an_uncertain_record` | One read per unfinished record after such a checkpoint |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -268,6 +270,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [A restore returned before the cutoff of its removed IDs was set](bug-restore-returned-before-cutoff.md) | Partly fixed | `removed_id_is_expired_at_the_first_attempt_after_the_restore_of_a_salvage` | About a second for such a restore |
 | B |  | [A dead member was not replaced beside a reachable spare node](bug-dead-draining-member-not-repaired.md) | Partly fixed | `dead_member_that_is_drained_with_a_running_one_gets_the_only_reachable_spare_node` | One more switch; a substitute may share a region until the successor returns |
 | B |  | [A set-aside log kept the disk full, and the rebuild waited for space](bug-set-aside-log-blocks-rebuild.md) | Partly fixed | `full_member_with_set_aside_files_rebuilds_its_replica_if_a_checkpoint_keeps_its_space` | Such a node uses space below `min_free_disk_bytes`, so heavy deletes can exhaust its disk |
+| B |  | [A restore filled one copyset of a cluster that had room](bug-restore-fills-one-copyset.md) | Partly fixed | `import_and_restore_split_a_prefix_with_few_large_values` | Small records beside large ones start in fewer ranges |
 | B | FB1 | [Splits kept a second copy of all data on disk](bug-splits-exhaust-disk.md) | Fixed | `checkpoint_after_splits_and_a_damaged_log_need_room_for_only_one_range` | A search sorts its files, and each split costs a checkpoint one more small job |
 | B | FB3 | [A member with a full disk fetched its missing replicas until it exited](bug-full-member-fetches-until-exit.md) | Fixed | `full_member_fetches_nothing_while_a_majority_of_the_voters_is_connected` | A range that needs the answer of a member without room for it stalls until the disk has space |
 | B | FB3 | [A node with a full disk accepted moving replicas](bug-moves-fill-full-disk.md) | Fixed | `node_with_a_full_disk_refuses_the_replicas_of_a_failed_node` | A range stays degraded until a node of that region has disk space for it |
