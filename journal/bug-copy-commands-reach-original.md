@@ -12,6 +12,7 @@ refuses. `AdminClient::get_options` includes both, so the clients of the bulk co
 name. Every command that reads its endpoints from `cluster.json` uses the ID there.
 
 **Failed attempts.** None. Nodes and clients of 0.2.0 lack the name, so the bug remains where one takes part.
+`previous_command_line_of_a_copy_does_not_write_to_the_original` is its expected failure.
 
 **Cost.** One header per call. A client with `cluster_id` and without `cluster_name` now asks its endpoints too: one round trip, or up to 1 s if a majority
 of them is silent. If all nodes get a new `cluster_name`, running Rust clients need a restart.

@@ -15,5 +15,6 @@ until `--uncertain-records` is given. The first new checkpoint lists the records
 **Cost.** Only after such a checkpoint: one read per unfinished record, a third pass over the file, and 8 bytes of memory per record. With `--overwrite`, every key that has another value is uncertain.
 
 **Limit.** An import by 0.2.0 that was interrupted before its first checkpoint leaves nothing to resume, so its rerun is a new import.
+`rerun_of_a_previous_import_without_a_checkpoint_undoes_no_delete` is its expected failure.
 
 **Test.** `import_that_resumes_an_earlier_release_stops_at_an_uncertain_record` in `crates/epochkv/tests/cli/import_export.rs`, which fails without the fix.

@@ -7,6 +7,7 @@ mod common;
 #[path = "../scenario/mod.rs"]
 mod scenario;
 
+mod earlier_commands;
 #[cfg(target_arch = "x86_64")]
 mod future_horizon;
 mod releases;
