@@ -320,9 +320,12 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [After a forward jump of skewed clocks, no node executed IDs with short lifetimes](bug-skewed-clocks-look-like-a-pause.md) | Fixed | `short_lived_id_executes_after_a_wrong_forward_jump_of_skewed_clocks` | Short pauses no longer add up before the clocks settle |
 | B |  | [A node without a confirmed time refused live IDs as being in the future](bug-unconfirmed-time-refuses-live-id.md) | Fixed | `node_that_starts_with_a_slow_clock_refuses_no_live_id` | A further hop, or a timeout while no replica has a confirmed time |
 | B |  | [A move to a slow node never ended, and blocked its range's repair](bug-slow-target-blocks-repair.md) | Fixed | `balancing_move_to_a_slow_node_blocks_no_repair` | Balancing to a slow node is retried every 10 s; a repair whose copy outlasts the timeout restarts on another spare |
+| B |  | [A child's new Python client crashed its parent, and an inherited scan hung](bug-python-fork-crashes-parent.md) | Fixed | `test_inherited_scan_is_refused` | grpcio 1.80 or later |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
+| C |  | [A node that has just started leaves a future ID to a peer with a fast clock](bug-future-id-forwarded-to-fast-clock.md) | **Open** | `future_id_is_refused_after_a_start_beside_a_fast_clock` |  |
+| C |  | [Python's `load_endpoints` omits the file's `cluster_id`](bug-python-stale-cluster-file.md) | **Open** | `test_endpoints_of_a_stale_cluster_file_are_refused` |  |
 | C |  | [A blocked drain named no cause](bug-blocked-drain-without-cause.md) | Fixed | `drain_of_a_bare_majority_names_an_absent_member_that_is_draining_too` | The message also appears during the move |
 | C |  | [A refusal wrongly blamed a missing majority](bug-unavailable-message.md) | Fixed | `unavailable_error_names_both_possible_causes` | None |
 | C |  | [Invalid arguments gave a success or a misleading error](bug-arguments-without-effect.md) | Fixed | `value_that_starts_like_the_help_option_is_a_usage_error` | None |

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 from conftest import TIMEOUT_S, Cluster, start_cluster
@@ -36,3 +37,18 @@ def test_client_does_not_fail_over_to_another_cluster(cluster: Cluster, prefix: 
             first.inject_fault("kill", 1)
             with pytest.raises(RefusedError):
                 client.get(prefix)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="cluster_id is not loaded")
+def test_endpoints_of_a_stale_cluster_file_are_refused(
+    cluster: Cluster, prefix: str, tmp_path: Path
+) -> None:
+    stale_file = json.loads(cluster.path.read_text())
+    stale_file["cluster_id"] += 1
+    stale_path = tmp_path / "cluster.json"
+    stale_path.write_text(json.dumps(stale_file))
+    with (
+        Client(Client.load_endpoints(stale_path), timeout_s=TIMEOUT_S) as client,
+        pytest.raises(RefusedError),
+    ):
+        client.put(prefix, "1")

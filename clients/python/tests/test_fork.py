@@ -2,9 +2,13 @@
 
 import subprocess
 import sys
+from collections.abc import Callable
+from concurrent.futures import Future
 
 import pytest
 from conftest import TIMEOUT_S, Cluster
+
+from epochkv import Client, RefusedError
 
 APPLICATION = """
 import os, sys
@@ -37,3 +41,25 @@ def test_child_may_use_only_a_client_that_its_parent_has_not_used(
     command = [sys.executable, "-c", APPLICATION, *arguments]
     output = subprocess.check_output(command, text=True, timeout=3 * TIMEOUT_S)
     assert output.splitlines() == expected
+
+
+def test_inherited_scan_is_refused(
+    client: Client, prefix: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for index in range(3):
+        client.put(f"{prefix}{index}", "1")
+
+    def run_in_caller(_name: str, function: Callable[[], bytes | None]) -> Future[bytes | None]:
+        future: Future[bytes | None] = Future()
+        future.set_result(function())
+        return future
+
+    # The last page is then read before the process ID changes, so only the wait for it can refuse.
+    monkeypatch.setattr("epochkv._scan.start_task", run_in_caller)
+    entries = client.scan(prefix=prefix, page_size=1)
+    next(entries)
+    next(entries)
+    with monkeypatch.context() as child:
+        child.setattr("os.getpid", lambda: 0)
+        with pytest.raises(RefusedError, match="fork"):
+            next(entries)

@@ -9,6 +9,9 @@ from epochkv.v1 import epochkv_pb2 as proto
 class SlowLinkTransport:
     """Three ranges of one key each, on a link that is too slow for simultaneous pages."""
 
+    def claim_connections(self) -> None:
+        """Accepts every process."""
+
     def try_call(self, method: str, request: bytes) -> bytes | None:
         """Lists the range starts, and lets every other call time out."""
         is_listing = method.endswith("ListRangeStarts")

@@ -40,6 +40,7 @@ def iterate_pages(transport: Transport, request: proto.ScanRequest) -> Iterator[
     parts = deque(map(request_part, _divide_request(transport, request)))
     while parts:
         part, future = parts.popleft()
+        transport.claim_connections()
         answer = future.result()
         page = (
             _read_page(transport, part) if answer is None else proto.ScanResponse.FromString(answer)

@@ -227,7 +227,8 @@ class Transport:
     def _is_inherited(self) -> bool:
         return self._process_id not in (None, os.getpid())
 
-    def _claim_connections(self) -> None:
+    def claim_connections(self) -> None:
+        """Makes this process their owner, or raises `RefusedError` if another one is."""
         # Two processes on one connection use the same stream IDs, and get each other's responses.
         if self._is_inherited():
             message = (
@@ -240,7 +241,7 @@ class Transport:
     @contextlib.contextmanager
     def share_deadline(self) -> Iterator[None]:
         """Makes this thread's calls in the block end within one `timeout_s` together."""
-        self._claim_connections()
+        self.claim_connections()
         outer_deadline = getattr(self._operation, "deadline", None)
         self._operation.deadline = self._get_deadline()
         try:
@@ -253,7 +254,7 @@ class Transport:
 
     def try_call(self, method: str, request: bytes) -> bytes | None:
         """Makes one attempt at a call without effect, and returns `None` if it fails."""
-        self._claim_connections()
+        self.claim_connections()
         return self._try_endpoint(self._preferred_index, method, request)
 
     def iterate_answers(self, method: str, request: bytes) -> Iterator[bytes]:
@@ -336,7 +337,7 @@ class Transport:
 
     def call(self, method: str, request: bytes, request_id: bytes | None = None) -> bytes:
         """Repeats a call until it has a result. `request_id` is `None` for a read."""
-        self._claim_connections()
+        self.claim_connections()
         deadline = self._get_deadline()
         index = self._preferred_index
         if index > 0:

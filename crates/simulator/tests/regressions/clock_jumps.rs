@@ -501,3 +501,13 @@ fn second_freeze_is_not_treated_as_a_forward_jump() {
         assert!(!has_executed, "offset_ms {offset_ms}");
     }
 }
+
+/// Node 1 has the same inputs as with a slow clock, so it leaves the ID to node 2.
+#[test]
+#[should_panic(expected = "the future ID is not refused")]
+fn future_id_is_refused_after_a_start_beside_a_fast_clock() {
+    let script =
+        [set_wall_offsets(3_000, &[2], TWO_HOURS_MS), send_write(15_000, 1, TWO_HOURS_MS, 60)];
+    let counts = count_responses_after_start_with_wrong_clock(0, script.concat());
+    assert_eq!(counts, [0, 0, 1], "the future ID is not refused");
+}
