@@ -190,6 +190,32 @@ fn prefix_is_copied_only_if_it_has_the_last_executed_write_despite_a_lost_versio
     }
 }
 
+/// Executes a delete of `key` as the command at `index` of the log.
+fn replay_delete(store: &mut Store, index: u32, key: &str, id: &str) {
+    store.set_replay_position(CommandPosition { epoch_number: 1, lane: 0, index });
+    execute_at(store, key, id, Operation::Delete { condition: Condition::Always }, NOW_S + 10);
+}
+
+#[test]
+fn skipped_delete_is_copied_and_a_later_executed_delete_is_not_undone() {
+    let mut intact = create_store(&["present".into(), "skipped".into()]);
+    let mut remnant = drop_chunk(&intact, 0);
+    for store in [&mut intact, &mut remnant] {
+        execute_at(store, "timer", &create_id(NOW_S, 60), INCREMENT, NOW_S);
+        replay_put(store, 1, "present", "first", "skipped");
+        replay_put(store, 2, "absent", "first", "skipped");
+        replay_delete(store, 3, "skipped", "first");
+    }
+    replay_delete(&mut remnant, 4, "present", &create_id(NOW_S + 10, 60));
+    // This delete finds no value, so it writes no tombstone.
+    replay_delete(&mut remnant, 5, "absent", &create_id(NOW_S + 10, 60));
+    assert_eq!(remnant.get(b"skipped").value.unwrap(), "1");
+    remnant.copy_skipped_writes_by_position(&intact, |_| true, |position| position.index <= 3);
+    for key in ["present", "absent", "skipped"] {
+        assert_eq!(remnant.get(key.as_bytes()).value, None, "key {key}");
+    }
+}
+
 #[test]
 fn key_from_a_later_image_is_not_replaced_by_a_skipped_write() {
     let mut intact = create_store(&[]);

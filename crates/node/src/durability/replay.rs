@@ -267,8 +267,8 @@ impl Replay {
         let defect = self.defects.get(&id).unwrap_or(defect);
         if let Some(range) = self.node.ranges.find(id) {
             let remnant = SalvagedRange::from_replica(range, Some(defect));
-            self.remnants
-                .extend(remnant.map(|remnant| remnant.add_earlier_logs(&self.closed_logs)));
+            let log_count = self.closed_logs.len();
+            self.remnants.extend(remnant.map(|remnant| remnant.set_earlier_log_count(log_count)));
             self.commits.add_log(range.replica.get_log());
         }
         self.node.ranges.forget_replica(id);
@@ -515,7 +515,8 @@ impl Replay {
             }
             lost.insert(id, defect.reason);
         }
-        let Self { mut node, files, rejected_files, remnants, commits, .. } = self;
+        let Self { mut node, files, rejected_files, mut remnants, commits, closed_logs, .. } = self;
+        SalvagedRange::share_closed_logs(&mut remnants, closed_logs);
         // Without these, a node that has lost its log would join any cluster, and its epochs would supersede that
         // cluster's.
         let mut metadata = node.context.get_metadata().clone();
@@ -539,5 +540,68 @@ impl Replay {
             )
         }));
         Replayed { node, files, rejected_files, lost, remnants, commits, log_damage }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::{Epoch, EpochLog, Member, ProtocolKind};
+    use epochkv_control::NodeInfo;
+
+    use super::*;
+    use crate::durability::trust::tests::create_metadata;
+    use crate::range::{DurableState, Range, VolatileState};
+    use crate::state_machine::{Contents, StateMachine};
+
+    fn create_replay() -> Replay {
+        let metadata = create_metadata();
+        let (region, host, peer_address, grpc_address) = Default::default();
+        let config = NodeConfig {
+            cluster_name: String::new(),
+            info: NodeInfo { id: metadata.node, region, host, peer_address, grpc_address },
+            seeds: Vec::new(),
+            settings: Default::default(),
+            supported_version: ClusterVersion::LATEST,
+        };
+        let context =
+            NodeContext::new(config, BootId(1), Time::default(), metadata, LogBuffer::new(4096));
+        Replay {
+            node: RecoveredNode::new(context),
+            files: BTreeMap::new(),
+            rejected_files: BTreeMap::new(),
+            remnants: Vec::new(),
+            commits: LoggedCommits::default(),
+            closed_logs: Vec::new(),
+            covered_positions: FxHashMap::default(),
+            defects: BTreeMap::new(),
+            halted: BTreeSet::new(),
+            snapshots: BTreeMap::new(),
+            deferred: DeferredRecords::default(),
+            thread_count: 1,
+        }
+    }
+
+    #[test]
+    fn remnants_share_one_reference_to_each_closed_log() {
+        const RANGE_COUNT: usize = 100;
+        let mut replay = create_replay();
+        let member = Member { node: replay.node.context.get_own_id(), boot: Some(BootId(1)) };
+        for id in (1..=RANGE_COUNT as u64).map(RangeId) {
+            let protocol = ProtocolKind::MultiPaxos { leader: 0 };
+            let log = EpochLog::new(Epoch::create_initial(id, [member].into(), protocol), 0);
+            let closing = Closing::from_all_instances(&log, &[]);
+            replay.closed_logs.push(Arc::new(ClosedLog { log: log.clone(), closing }));
+            let state = StateMachine { contents: Contents::Keys(Store::new(0)), horizon_s: 0 };
+            let (unrecorded, is_copy, named_boots) = Default::default();
+            let durable = DurableState { state: state.into(), unrecorded, is_copy, named_boots };
+            let RecoveredNode { ranges, context, .. } = &mut replay.node;
+            let volatile = VolatileState::new(0);
+            ranges.insert(Range::new(log, durable, DiskTrust::Trusted, volatile, context));
+            replay.defects.insert(id, Defect::new("the snapshot has lost request records"));
+        }
+        let logs = Vec::from_iter(replay.closed_logs.iter().map(Arc::downgrade));
+        let replayed = replay.finish_replay(&LogSummary::default());
+        assert_eq!(replayed.remnants.len(), RANGE_COUNT);
+        assert_eq!(logs.iter().map(|log| log.strong_count()).sum::<usize>(), RANGE_COUNT);
     }
 }

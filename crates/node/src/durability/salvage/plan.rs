@@ -1,6 +1,6 @@
 //! Selects the source of each key, and reads the selected states.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_consensus::{EpochNumber, KeyInterval, RangeId};
 use epochkv_control::IntervalMap;
@@ -46,8 +46,19 @@ pub(super) struct PendingRanges {
 impl PendingRanges {
     /// Returns the remnants with the skipped writes that the fallbacks have.
     pub fn merge_fallbacks(mut self) -> Vec<(usize, SalvagedRange)> {
+        // The plan selects at most one fallback for each key, so no insertion replaces another.
+        let mut fallback_indexes = IntervalMap::default();
+        for (index, fallback) in self.fallbacks.iter().enumerate() {
+            for keys in &fallback.description.intervals {
+                fallback_indexes.insert(keys, 0, index);
+            }
+        }
         for (_, remnant) in &mut self.remnants {
-            self.fallbacks.iter().for_each(|fallback| remnant.copy_skipped_writes(fallback));
+            let intervals = remnant.description.intervals.iter();
+            let overlaps = intervals.flat_map(|keys| fallback_indexes.iter_overlapping(keys));
+            for index in BTreeSet::from_iter(overlaps.map(|(_, &index)| index)) {
+                remnant.copy_skipped_writes(&self.fallbacks[index]);
+            }
         }
         self.remnants
     }
@@ -184,5 +195,59 @@ impl SalvagePlan {
             }
         }
         ranges
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::{Closing, Epoch, EpochLog, Member, NodeId, ProtocolKind};
+    use epochkv_kv::{
+        Command, CommandPosition, Condition, LostRecords, Operation, Store, encode_command,
+    };
+
+    use super::*;
+    use crate::state_machine::{Contents, StateMachine};
+
+    const KEYS: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+    /// Returns a range of epoch 2 with `intervals`, whose `store` has replayed a put of each of `KEYS` in epoch 1.
+    fn create_range(mut store: Store, intervals: &[(&'static str, &'static str)]) -> SalvagedRange {
+        for (index, key) in (1..).zip(KEYS) {
+            let (value, condition) = ("1".into(), Condition::Always);
+            let operation = Operation::Put { value, condition, returns_previous: false };
+            let command = Command { key: key.into(), request_id: "id".into(), operation };
+            let mut payload = Vec::new();
+            encode_command(&command, &mut payload);
+            store.set_replay_position(CommandPosition { epoch_number: 1, lane: 0, index });
+            store.apply_at(&payload, 0, None).unwrap();
+        }
+        let members = [Member { node: NodeId(1), boot: None }].into();
+        let mut epoch =
+            Epoch::create_initial(RangeId(1), members, ProtocolKind::MultiPaxos { leader: 0 });
+        epoch.number = EpochNumber(2);
+        let log = EpochLog::new(epoch, 0);
+        let closing = Closing::from_all_instances(&log, &[]);
+        let state = StateMachine { contents: Contents::Keys(store), horizon_s: 0 };
+        let mut range = SalvagedRange::from_closing(&state, log, &closing, None).unwrap();
+        range.description.intervals = (intervals.iter())
+            .map(|&(start, end)| KeyInterval { start: start.into(), end: Some(end.into()) })
+            .collect();
+        range
+    }
+
+    /// The key `c` is outside the remnant's intervals, so only a merge with the disjoint fallback copies it.
+    #[test]
+    fn remnant_is_merged_only_with_overlapping_fallbacks() {
+        let (mut store, mut lost) = (Store::new(0), LostRecords::default());
+        lost.add_lost_chunk();
+        store.set_lost_records(lost);
+        let remnant = create_range(store, &[("a", "c"), ("d", "f")]);
+        assert_eq!(remnant.store.get_skipped_write_count(), 5);
+        let intervals: [&[_]; 4] =
+            [&[("d", "e")], &[("", "b"), ("e", "z")], &[("b", "c")], &[("c", "d")]];
+        let fallbacks = intervals.map(|intervals| create_range(Store::new(0), intervals)).into();
+        let merged = PendingRanges { remnants: vec![(0, remnant)], fallbacks }.merge_fallbacks();
+        let is_copied = KEYS.map(|key| merged[0].1.store.get(key.as_bytes()).value.is_some());
+        assert_eq!(is_copied, [true, true, false, true, true]);
     }
 }

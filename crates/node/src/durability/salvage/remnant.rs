@@ -107,7 +107,8 @@ impl SalvagedRange {
         let history = ReplayHistory {
             committed_state: state.clone(),
             last_log: ClosedLog { log: log.clone(), closing: closing.clone() },
-            earlier_logs: Vec::new(),
+            closed_logs: Arc::default(),
+            earlier_log_count: 0,
         };
         execute_closing(&mut state, &mut log, closing);
         let (store, command_count) = (state.find_store()?.clone(), count_instances(closing.end));
@@ -124,12 +125,27 @@ impl SalvagedRange {
         Some(Self { description, store, history: Some(history) })
     }
 
-    /// Adds the `logs` of the epochs that the replay has closed before this remnant's last one.
-    pub(in crate::durability) fn add_earlier_logs(mut self, logs: &[Arc<ClosedLog>]) -> Self {
+    /// Sets the `count` of the epochs that the replay has closed before this remnant's last one.
+    pub(in crate::durability) fn set_earlier_log_count(mut self, count: usize) -> Self {
         if let Some(history) = &mut self.history {
-            history.earlier_logs.extend_from_slice(logs);
+            history.earlier_log_count = count;
         }
         self
+    }
+
+    /// Gives all `remnants` of a replay one shared index of its `logs`, which are in closing order.
+    pub(in crate::durability) fn share_closed_logs(
+        remnants: &mut [Self],
+        logs: Vec<Arc<ClosedLog>>,
+    ) {
+        let entries = logs.into_iter().enumerate().map(|(index, closed)| {
+            let epoch = closed.log.get_epoch();
+            ((epoch.range, epoch.number, index), closed)
+        });
+        let closed_logs = Arc::new(entries.collect());
+        for history in remnants.iter_mut().filter_map(|remnant| remnant.history.as_mut()) {
+            history.closed_logs = Arc::clone(&closed_logs);
+        }
     }
 
     /// Returns the remnant of a key range after all of its logged commands.

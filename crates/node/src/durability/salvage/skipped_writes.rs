@@ -3,9 +3,12 @@
 //! The fallback's salvaged state includes its log's tail, which the epoch's closing may have dropped. So its state is
 //! computed again, as a prefix of the commands that the remnant has replayed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochkv_consensus::{Closing, EpochLog, InstanceId, ProtocolKind, Record};
+use epochkv_consensus::{
+    Closing, EpochLog, EpochNumber, InstanceId, ProtocolKind, RangeId, Record,
+};
 use epochkv_kv::{CommandPosition, Store};
 
 use super::closing::count_instances;
@@ -26,8 +29,11 @@ pub(super) struct ReplayHistory {
     /// The state after the executed entries of `last_log`, all of which are committed.
     pub committed_state: StateMachine,
     pub last_log: ClosedLog,
-    /// The epochs that were closed after a loss of request records, also those of other ranges.
-    pub earlier_logs: Vec<Arc<ClosedLog>>,
+    /// The epochs that were closed after a loss of request records, also those of other ranges, by range, epoch number
+    /// and index in closing order. All remnants of a replay share the map.
+    pub closed_logs: Arc<BTreeMap<(RangeId, EpochNumber, usize), Arc<ClosedLog>>>,
+    /// The count of `closed_logs` that were closed before the replica was discarded. Later ones do not apply to it.
+    pub earlier_log_count: usize,
 }
 
 /// Executes the rest of `closing`, which `log` must hold, on `state`, with the position of each command.
@@ -75,7 +81,10 @@ impl SalvagedRange {
     /// Returns this remnant's log of the last epoch of `source`.
     fn find_closed_log(&self, source: &SalvageDescription) -> Option<&ClosedLog> {
         let history = self.history.as_ref()?;
-        let mut logs = history.earlier_logs.iter().map(Arc::as_ref).chain([&history.last_log]);
+        let [start, end] =
+            [0, history.earlier_log_count].map(|index| (source.range, source.epoch_number, index));
+        let earlier_logs = history.closed_logs.range(start..end).map(|(_, log)| log.as_ref());
+        let mut logs = earlier_logs.chain([&history.last_log]);
         logs.rfind(|ClosedLog { log, .. }| {
             (log.get_epoch().range, log.get_epoch().number) == (source.range, source.epoch_number)
         })
