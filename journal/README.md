@@ -358,6 +358,8 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [An import failed when its only endpoint stopped](bug-import-reconnects-per-block.md) | Fixed | `import_continues_through_other_nodes_after_its_only_endpoint_stops` | None |
 | C |  | [A deleted key of the target made the restore of an old backup refuse](bug-restore-refused-deleted-keys.md) | Fixed | `restore_of_an_earlier_backup_accepts_deleted_keys_but_no_cancelled_id` | A retry can get the target's result |
 | C |  | [A drain waited indefinitely for a slow member](bug-drain-waits-for-slow-member.md) | Fixed | `slow_member_catches_up_for_a_drain` | A slow node copies those ranges during the drain |
+| C |  | [A damaged snapshot made a start need memory quadratic in a split's parts](bug-salvage-start-quadratic-memory.md) | Fixed | `remnants_share_one_reference_to_each_closed_log` | One map entry per closed log |
+| C |  | [A salvage needed CPU time quadratic in a split's parts](bug-salvage-merge-cpu-time.md) | Fixed | `remnant_is_merged_only_with_overlapping_fallbacks` |  |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |

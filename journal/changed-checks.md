@@ -59,6 +59,7 @@ A model that had not written the change read each one. It also ran the test unle
 | `601eac0` | `remnant_of_the_previous_release_does_not_hide_lost_request_records`, which `713c028` had added, reverts every file except the remnant. | Weaker (read only). Its assertion after a real start of 0.2.0 became [an expected failure](bug-salvage-earlier-remnant.md). | Kept |
 | `c1986c4`, `bd21cf4` | Tests of a full node's retry and of restores under slow clocks expect the new refusals. | As strict or stricter (read only). `id_that_a_jump_has_expired_stays_expired_after_the_loss_of_a_snapshots_epoch` is slightly weaker: its salvage now has a right clock. | Kept |
 | `06640ad` | The salvage's test of an intact majority beside a later epoch without commands | Stricter | Kept |
+| `91598ef` | `skipped_writes_are_copied_unless_a_later_write_has_replaced_them` expected a saved remnant to get no write back. | Weaker. The restored test is identical to the old one, but covers only saved remnants; `skipped_writes.rs` and a new test of deletes cover replayed ones. By reading, two tests in that file can pass without their trigger. | Restored |
 
 ## Verdicts by file
 
@@ -111,6 +112,8 @@ And the undamaged members' directories, without the one with the bad sector, are
 - A resumed memory image of a boot that started empty ignores its peers' reports of earlier boots. `can-stop` may briefly count a target that has dropped its copy. `declare-lost` accepts a running, rebooted member of a stalled range without `--force`.
 - With one replica per range, a fast clock on the endpoint's machine passed a restore's check of the clocks once. A `restore` that is suspended for 65 s fails. `import` does not fail over from its only endpoint before its load starts.
 - SIGINT during a write may lose its generated ID. go-redis may resend a pipeline whose first reply is `TRYAGAIN`, and a refused `CLIENT REPLY OFF` may misalign a library's replies.
+- `salvage` may mix directories of a cluster and its copy, ignore a young second source with damaged keys, or bring back a purged key into a saved remnant without its version floor.
+- Once, a node that had just started generated an expired ID 35 ms after its clock was corrected. The reads of an import that resumes a checkpoint of 0.2.0 ignore `--max-rate`.
 - A node that misses `cluster init --force` keeps its old record, and may never join. Two duplicate processes that cannot reach each other may keep replacing each other.
 - A node that restarts on a stalled disk answers no health check, and a SIGTERM during a stall took 15.04 s.
 - A rebuild near `min_free_disk_bytes` might restart repeatedly. An unread reflection stream holds undercharged memory.
