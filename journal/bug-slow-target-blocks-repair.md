@@ -14,7 +14,7 @@ The slow node accepted the replica, and then postponed its copy. The coordinator
 
 - A learner no longer postpones its copy because it is slow. So a slow spare node completes a repair or a drain.
 - A slow node refuses an offer unless it may be a repair or a drain (`may_need_replacement`). Balancing would replace a voter by a node that does not vote.
-- A move times out if its learners do not catch up, whatever the cause (`check_move_timeout`). A repair then tries another target. Each expiry doubles the range's timeout, so a long copy still ends.
+- A move times out if its learners do not catch up, whatever the cause (`check_move_timeout`). A [repair is exempt](bug-move-timeout-discards-repair.md). Each expiry doubles the range's timeout, so a long copy still ends.
 
 Rejected by reasoning: refusing every offer, which never repairs onto a slow only spare; and abandoning each move of a range that needs a repair, which repeats forever if that repair has no spare.
 
@@ -25,7 +25,6 @@ These scripts of `slow_nodes_in_moves.rs` fail without the fix:
 - `balancing_move_to_a_slow_node_blocks_no_repair`
 - `slow_spare_node_replaces_an_unreachable_member`
 - `move_with_a_long_copy_times_out_for_a_waiting_change_and_ends_later`
-- `repair_takes_another_target_after_its_timeout`
 
 On real processes, the ranges are now repaired 8 s after the kill, with `replacement_timeout_ms = 5000`.
 
@@ -34,4 +33,3 @@ On real processes, the ranges are now repaired 8 s after the kill, with `replace
 - Balancing to a slow node is offered and refused every 10 s, and counts as unfinished until the node recovers.
 - An offer does not say which member it replaces. So a slow node accepts balancing of a range with a lost or unreachable member that has no spare.
 - A slow node does not count its own stalls as a member's silence, so it accepts a repair later than a healthy node.
-- A repair whose copy outlasts the timeout starts again on another spare node, if there is one.

@@ -1,6 +1,6 @@
 //! How the coordinator starts, delays or abandons the change that the configuration log has approved.
 
-use epochkv_consensus::{NodeId, RangeId};
+use epochkv_consensus::{Member, NodeId, RangeId};
 use epochkv_control::{Change, ClusterVersion, ConfigCommand, NodeState, PlannedChange};
 
 use super::Range;
@@ -32,11 +32,8 @@ enum Readiness {
     Ready,
     Waiting,
     Impossible,
-    /// The learners have not caught up within the move's timeout. `repair_target` is one of them that would replace an
-    /// unnamed member.
-    TimedOut {
-        repair_target: Option<NodeId>,
-    },
+    /// The learners have not caught up within the move's timeout.
+    TimedOut,
 }
 
 impl RangeTable {
@@ -120,10 +117,10 @@ impl Range {
             Readiness::Ready => return Some(Intent::from_planned(planned)),
             Readiness::Waiting => coordination.planned = Some(planned),
             Readiness::Impossible => coordination.abandon_change(&planned, None, context),
-            Readiness::TimedOut { repair_target } => {
+            Readiness::TimedOut => {
                 context.count_event("move_timed_out");
                 coordination.move_timeout_count += 1;
-                coordination.abandon_change(&planned, repair_target, context);
+                coordination.abandon_change(&planned, None, context);
             }
         }
         None
@@ -213,20 +210,29 @@ impl Range {
 
     /// Limits the wait for the learners in `nodes`, which blocks the range's other changes. Each expiry doubles the
     /// timeout, so that a copy of any duration can end.
+    ///
+    /// A repair has no timeout, because the next plan could have another target, which would discard the copy.
     fn check_move_timeout(&mut self, nodes: &[NodeId], context: &NodeContext) -> Readiness {
         let (now_us, coordination) = (context.get_time_us(), &mut self.data.volatile.coordination);
         let timeout_us = (context.get_settings().replacement_timeout_ms * 1000)
             .max(MIN_MOVE_TIMEOUT_US)
             .saturating_mul(2u64.saturating_pow(coordination.move_timeout_count));
         let since_us = *coordination.latest_change.waiting_since_us.get_or_insert(now_us);
-        if now_us < since_us.saturating_add(timeout_us) {
+        if now_us < since_us.saturating_add(timeout_us) || self.is_repair(nodes, context) {
             return Readiness::Waiting;
         }
-        // A learner takes the index of the member that it replaces.
-        let repair_target = nodes.iter().zip(&self.get_epoch().members).find(|&(&node, member)| {
-            member.boot.is_none() && !self.data.has_ready_learners(&[node], context)
-        });
-        Readiness::TimedOut { repair_target: repair_target.map(|(&node, _)| node) }
+        Readiness::TimedOut
+    }
+
+    /// Returns whether `nodes` omits a member that is lost, or is unnamed and has not answered for
+    /// `replacement_timeout_ms`.
+    fn is_repair(&self, nodes: &[NodeId], context: &NodeContext) -> bool {
+        let timeout_us = context.get_settings().replacement_timeout_ms * 1000;
+        self.get_epoch().members.iter().any(|&Member { node, boot }| {
+            let is_silent = (context.links.find_peer(node))
+                .is_none_or(|peer| peer.get_silence_us(context.get_time_us()) > timeout_us);
+            !nodes.contains(&node) && (context.is_lost(node) || (boot.is_none() && is_silent))
+        })
     }
 }
 

@@ -74,6 +74,10 @@ fn slow_spare_node_replaces_an_unreachable_member() {
 
 /// Runs `script` after node 4 has joined the region of node 2. A copy of the key range takes about 100 s.
 fn run_with_long_copy(script: &[Script]) -> RunReport {
+    run_with_long_copy_in_regions(&[0, 1, 2, 1, 1], script)
+}
+
+fn run_with_long_copy_in_regions(regions: &[usize], script: &[Script]) -> RunReport {
     let end_ms = 200_000;
     let write_keys = |start_ms, value_size| {
         let keys = ["key-00", "key-01", "key-02", "key-03"].into_iter();
@@ -87,8 +91,7 @@ fn run_with_long_copy(script: &[Script]) -> RunReport {
         script.concat(),
         write_keys(end_ms - 1_000, 1),
     ];
-    let mut scenario =
-        Scenario { key_count: 4, ..create_scenario(&[0, 1, 2, 1, 1], end_ms, &script) };
+    let mut scenario = Scenario { key_count: 4, ..create_scenario(regions, end_ms, &script) };
     scenario.settings.transfer_bytes_per_s = 16_000;
     run_passing_scenario(scenario)
 }
@@ -106,13 +109,26 @@ fn move_with_a_long_copy_times_out_for_a_waiting_change_and_ends_later() {
 }
 
 #[test]
-fn repair_takes_another_target_after_its_timeout() {
+fn repair_with_a_long_copy_keeps_its_target_when_a_spare_joins() {
     let script = [
         inject_fault(3_000, &[2], NodeFault::Kill, 200_000),
         create_script(30_000, Action::AddNode),
     ];
     let report = run_with_long_copy(&script);
-    assert_eq!(report.recorded_epochs[0].reason, "replicas move from node 2 (unreachable) to 5");
+    assert_eq!(report.recorded_epochs[0].reason, "replicas move from node 2 to 4");
+}
+
+/// The move to node 4 becomes a repair when node 2 fails. Node 5 is a spare node in a fourth region. The epoch is
+/// recorded before a restarted copy could end, and before balancing moves another replica to node 5.
+#[test]
+fn repair_with_a_long_copy_stays_in_its_region() {
+    let script = [
+        create_script(2_500, Action::AddNode),
+        inject_fault(3_000, &[2], NodeFault::Kill, 200_000),
+        create_script(125_000, Action::RecordEpoch),
+    ];
+    let report = run_with_long_copy_in_regions(&[0, 1, 2, 1, 3], &script);
+    assert_eq!(report.recorded_epochs[0].reason, "replicas move from node 2 to 4");
 }
 
 /// Node 3 is unnamed and has postponed its catch-up when the drain starts.

@@ -1,0 +1,28 @@
+# The move timeout discarded a nearly complete repair
+
+It was found by an independent test of the fix, by a model. It is a regression of [that fix](bug-slow-target-blocks-repair.md).
+
+## How it showed
+
+A member was killed. The copy to its region's spare node needed 66 s, and the move's timeout was 60 s. The copy was discarded, and the range was repaired after 142 s instead of 71 s, in another region.
+
+## Cause
+
+`check_move_timeout` ignored the copy's progress, and reported the target as refusing. After a refusal, the planner takes a spare node of any region.
+
+## Fix
+
+A move that replaces a lost or unreachable member has no timeout (`is_repair`). The timeout of any other move no longer counts as a refusal.
+
+A timer that restarts on progress needs a new message: the coordinator need not be the donor, and a learner cannot distinguish a stalled copy from one in the donor's queue.
+
+## Cost
+
+A repair whose target stays reachable, does not refuse and never completes its copy blocks the range's other changes, as it did before moves had a timeout. A slow target still completes its copy.
+
+## Tests
+
+In `slow_nodes_in_moves.rs`:
+
+- `repair_with_a_long_copy_stays_in_its_region` fails without the fix.
+- `repair_with_a_long_copy_keeps_its_target_when_a_spare_joins` replaces a test with the same schedule, which required that a progressing copy be discarded.
