@@ -180,9 +180,18 @@ impl AdminClient {
         let deadline = tokio::time::Instant::now() + options.timeout;
         let first_index = (identity.pin_cluster(&self.endpoints, options, deadline).await?)
             .unwrap_or_else(|| self.preferred_index.load(Ordering::Relaxed));
+        let call = &call;
         let call = |index: usize| {
             let node = &self.endpoints[index];
-            call(node).inspect_err(move |error| node.release_failed_connection(error))
+            let attempt = async move {
+                identity.pin_if_initialized(node, &self.endpoints, options, deadline).await?;
+                let result = call(node).await?;
+                // An empty node may have been initialized since the first check, and then the call may have had an effect.
+                let outcome =
+                    identity.pin_if_initialized(node, &self.endpoints, options, deadline).await;
+                outcome.map(|()| result).map_err(|error| error.into_unknown(Bytes::new()))
+            };
+            attempt.inspect_err(move |error| node.release_failed_connection(error))
         };
         let (index, result) = call_with_failover(options, first_index, deadline, call).await?;
         self.preferred_index.store(index, Ordering::Relaxed);

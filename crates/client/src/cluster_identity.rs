@@ -94,6 +94,27 @@ impl ClusterIdentity {
         }
         Ok(None)
     }
+
+    /// Ensures that a cluster is pinned if `node`, one of `endpoints`, is initialized. Only empty nodes may have voted so far,
+    /// and the addresses that `node` lists may belong to another cluster. The endpoints vote again, and if that pins
+    /// no cluster either, `node` decides.
+    pub(crate) async fn pin_if_initialized(
+        &self,
+        node: &NodeClient,
+        endpoints: &[NodeClient],
+        options: &ClientOptions,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        if self.is_pinned() {
+            return Ok(());
+        }
+        let answer = node.get_directory_delta(u64::MAX).await?;
+        if let Some(cluster_id) = answer.cluster_id {
+            self.pin_cluster(endpoints, options, deadline).await?;
+            self.pinned_key.get_or_init(|| (cluster_id, answer.cluster_name));
+        }
+        Ok(())
+    }
 }
 
 /// Returns the cluster of a majority of `endpoints`, and the lowest index of those that named it. Without a majority, all

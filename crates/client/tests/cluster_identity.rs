@@ -1,0 +1,75 @@
+//! A client pins a cluster before it returns an initialized node's answer, even if only empty nodes have voted.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochkv_client::{AdminClient, ClientOptions, proto::GetDirectoryResponse};
+use http_body_util::{BodyExt, Full};
+use hyper::{HeaderMap, Response, server::conn::http2, service::service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use prost::Message;
+use tokio::net::TcpListener;
+use tonic::Status;
+
+/// Starts a mock node and returns its address. `get_answer` takes the call's index, and returns `None` for no answer.
+async fn start_node(
+    get_answer: impl Fn(usize) -> Option<GetDirectoryResponse> + Copy + Send + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let service = service_fn(move |_| {
+        let answer = get_answer(call_count.fetch_add(1, Ordering::Relaxed));
+        async move {
+            let Some(answer) = answer else { return std::future::pending().await };
+            let mut message = [&[0][..], &(answer.encoded_len() as u32).to_be_bytes()].concat();
+            answer.encode(&mut message).unwrap();
+            let mut trailers = HeaderMap::new();
+            Status::ok("").add_header(&mut trailers).unwrap();
+            let body = Full::new(Bytes::from(message)).with_trailers(async { Some(Ok(trailers)) });
+            Ok::<_, Infallible>(Response::new(body))
+        }
+    });
+    tokio::spawn(async move {
+        loop {
+            let socket = TokioIo::new(listener.accept().await.unwrap().0);
+            let builder = http2::Builder::new(TokioExecutor::new());
+            tokio::spawn(builder.serve_connection(socket, service.clone()));
+        }
+    });
+    address
+}
+
+fn create_answer(cluster_id: Option<u64>) -> GetDirectoryResponse {
+    GetDirectoryResponse { cluster_id, cluster_name: "copy".into(), ..Default::default() }
+}
+
+/// Checks that the cluster is pinned when a call first returns its ID.
+async fn check_pinned_cluster(endpoints: Vec<String>) {
+    let timeout = Duration::from_secs(20);
+    let options = ClientOptions { timeout, hedge_delay: timeout, ..ClientOptions::new(endpoints) };
+    let admin = AdminClient::new(options).unwrap();
+    let first_answer = async { while admin.get_cluster_id().await != Ok(7) {} };
+    tokio::time::timeout(3 * timeout, first_answer).await.unwrap();
+    let options = admin.get_options();
+    assert_eq!((options.cluster_id, options.cluster_name.as_deref()), (Some(7), Some("copy")));
+}
+
+#[tokio::test]
+async fn client_pins_an_endpoint_that_missed_the_vote() {
+    let late_node = start_node(|index| (index > 0).then(|| create_answer(Some(7)))).await;
+    let empty_node = start_node(|_| Some(create_answer(None))).await;
+    check_pinned_cluster(vec![late_node, empty_node]).await;
+}
+
+#[tokio::test]
+async fn client_pins_an_endpoint_that_is_initialized_after_the_vote() {
+    for empty_answer_count in 1..=4 {
+        let get_answer =
+            move |index| Some(create_answer((index >= empty_answer_count).then_some(7)));
+        check_pinned_cluster(vec![start_node(get_answer).await]).await;
+    }
+}
