@@ -54,6 +54,9 @@ struct Content {
     path_hash: Option<u64>,
     /// The result of [`hash_directory_entry`] for that path.
     entry_hash: Option<u64>,
+    /// Distinguishes a cluster from its copies, which have its ID. Absent if the command or its endpoints ran an earlier release.
+    /// `checksum` excludes it, so that earlier releases can read the file and the user can remove it after renaming the cluster.
+    cluster_name: Option<String>,
 }
 
 impl Content {
@@ -71,6 +74,8 @@ pub(super) struct Checkpoint {
     /// The possible path in the state directory.
     state_path: Option<PathBuf>,
     identity: ImportIdentity,
+    /// `None` if the endpoints reported none.
+    cluster_name: Option<String>,
     path_hash: Option<u64>,
     entry_hash: Option<u64>,
     /// The checkpoints of interrupted imports of the input's earlier content, whose finished records this one may overwrite.
@@ -85,6 +90,7 @@ impl Checkpoint {
         input_path: &Path,
         options: &ImportOptions,
         identity: ImportIdentity,
+        cluster_name: Option<String>,
     ) -> Result<Self> {
         let ImportIdentity { cluster_id, content_hash, overwrites } = &identity;
         let mode = if *overwrites { "overwrite" } else { "keep" };
@@ -94,8 +100,16 @@ impl Checkpoint {
         let entry_hash = entry.as_deref().and_then(hash_directory_entry);
         let path_hash = entry.map(|path| xxh3_64(path.as_os_str().as_encoded_bytes()));
         let (paths, superseded, locks) = Default::default();
-        let mut checkpoint =
-            Self { paths, state_path, identity, path_hash, entry_hash, superseded, locks };
+        let mut checkpoint = Self {
+            paths,
+            state_path,
+            identity,
+            cluster_name,
+            path_hash,
+            entry_hash,
+            superseded,
+            locks,
+        };
         if let Some(path) = options.checkpoint_path.as_ref().filter(|_| path_hash.is_some()) {
             // A rename gives `input_path` to another file, whose lock is free.
             let locks = ImportLock::create_file(path.with_extension("progress.lock"))
@@ -132,8 +146,10 @@ impl Checkpoint {
         Ok(checkpoint)
     }
 
-    fn supersedes(&self, Content { identity, .. }: &Content) -> bool {
+    fn supersedes(&self, Content { identity, cluster_name, .. }: &Content) -> bool {
+        let names = cluster_name.as_ref().zip(self.cluster_name.as_ref());
         identity.cluster_id == self.identity.cluster_id
+            && names.is_none_or(|(saved_name, current_name)| saved_name == current_name)
             && identity.content_hash != self.identity.content_hash
     }
 
@@ -191,10 +207,16 @@ impl Checkpoint {
         self.paths.first().map(PathBuf::as_path)
     }
 
-    /// Returns the position in the first file that has this import's identity. Fails if it has a conflict.
+    /// Returns the position in the first file that has this import's identity. Fails if it has a conflict or another `cluster_name`.
     pub fn load_position(&mut self) -> Result<Option<ImportPosition>> {
         for path in self.paths.clone() {
             if let Some(content) = read_content(&path)?.filter(|c| c.identity == self.identity) {
+                // Resuming would omit records in a copy, and starting again would repeat writes in a renamed cluster.
+                if let Some(saved_name) = &content.cluster_name
+                    && content.cluster_name != self.cluster_name
+                {
+                    return Err(create_name_error(&path, saved_name, self.cluster_name.as_deref()));
+                }
                 if let Some(conflict_path) = self.find_conflict_path(&path)
                     && conflict_path.try_exists()?
                 {
@@ -239,7 +261,9 @@ impl Checkpoint {
     pub fn save(&self, position: ImportPosition) -> Result<()> {
         let (identity, path_hash, entry_hash) =
             (self.identity.clone(), self.path_hash, self.entry_hash);
-        let mut content = Content { identity, position, checksum: None, path_hash, entry_hash };
+        let cluster_name = self.cluster_name.clone();
+        let mut content =
+            Content { identity, position, checksum: None, path_hash, entry_hash, cluster_name };
         content.checksum = content.compute_checksum();
         write_content(&self.paths[0], &content)
     }
@@ -295,6 +319,17 @@ fn create_conflict_error(path: &Path, conflict_path: &Path) -> Error {
          after the written records",
         path.display(),
         conflict_path.display()
+    ))
+}
+
+fn create_name_error(path: &Path, saved_name: &str, current_name: Option<&str>) -> Error {
+    let current_name = current_name.map_or("no name".into(), |name| format!("{name:?}"));
+    Error::Precondition(format!(
+        "{} belongs to an interrupted import into the cluster with cluster_name {saved_name:?}, and \
+         the endpoints report the same ID with {current_name}; if one cluster is a copy of the \
+         other, finish that import or delete the file to import every record; if they are the same \
+         cluster, remove the field cluster_name from the file to resume",
+        path.display()
     ))
 }
 

@@ -168,7 +168,9 @@ pub async fn import_records(
         content_hash: format!("{content_hash:032x}"),
         overwrites: options.overwrites,
     };
-    let mut checkpoint = Checkpoint::open(&source.path, options, identity)?;
+    // `get_cluster_id` has pinned the name.
+    let cluster_name = admin.get_options().cluster_name.clone().filter(|name| !name.is_empty());
+    let mut checkpoint = Checkpoint::open(&source.path, options, identity, cluster_name)?;
     let position = checkpoint.load_position()?;
     let is_resumed = position.is_some();
     let mut position = position.unwrap_or_default();

@@ -126,6 +126,36 @@ async fn interrupt_import_in(runner: Runner, options: &str) -> Runner {
     runner
 }
 
+#[tokio::test]
+async fn import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster_name() {
+    let (original, copy) = (Runner::start(1).await, Runner::start(1).await);
+    original.run_line("fault stop 1", 0);
+    copy.run_line("fault wipe 1", 0);
+    copy.cluster.remove_markers().await.unwrap();
+    let [source, target] = [&original, &copy]
+        .map(|runner| runner.cluster.load_cluster_file().unwrap().nodes.remove(0));
+    run_command(Command::new("cp").arg("-rT").args([&source.data_dir, &target.data_dir]), 0);
+    for runner in [&original, &copy] {
+        runner.run_line("fault start 1", 0);
+        runner.run_line("cluster status --wait 1m", 0);
+    }
+    copy.run_line("put ready 1 --timeout 1m", 0);
+    let original = interrupt_import_in(original, "").await;
+    let mut checkpoint = read_checkpoint(&original);
+
+    let import_line = format!("import a.csv --endpoints {}", target.grpc);
+    original.run_line(&import_line, 3).assert_error_contains("cluster_name");
+    original.write_file("a.csv", "key,value\nother,1\n");
+    original.run_line(&import_line, 0);
+    assert_eq!(read_checkpoint(&original), checkpoint);
+
+    // The earlier format has no `cluster_name`.
+    checkpoint.as_object_mut().unwrap().remove("cluster_name").unwrap();
+    original.write_file("a.csv.progress", checkpoint.to_string());
+    original.write_file("a.csv", create_counter_csv(1_000));
+    original.run_line("import a.csv", 0).assert_error_contains("resuming after");
+}
+
 /// The long name leaves no room for the extension `.progress`, so that file cannot be created, even by root.
 #[tokio::test]
 async fn import_without_a_checkpoint_beside_its_input_resumes_from_the_state_directory() {
