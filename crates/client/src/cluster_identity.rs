@@ -166,8 +166,16 @@ async fn ask_endpoints(
                 if name.is_empty() { String::new() } else { format!(" (cluster_name {name:?})") };
             format!("{id} at {}{suffix}", addresses.join(", "))
         });
+        let cluster_ids = BTreeSet::from_iter(clusters.keys().map(|key| key.0));
+        let remedy = if cluster_ids.len() == clusters.len() {
+            "correct them, or set the cluster ID"
+        } else {
+            "a node with the same ID and another cluster_name is a copy or is misconfigured, so list \
+             only the endpoints with the intended cluster_name, or correct that node's cluster_name \
+             and restart it"
+        };
         return Err(Error::from(Refusal::invalid(format!(
-            "the endpoints belong to different clusters: {}; correct them, or set the cluster ID",
+            "the endpoints belong to different clusters: {}; {remedy}",
             names.collect::<Vec<_>>().join("; ")
         ))));
     }

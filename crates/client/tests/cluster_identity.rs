@@ -73,3 +73,24 @@ async fn client_pins_an_endpoint_that_is_initialized_after_the_vote() {
         check_pinned_cluster(vec![start_node(get_answer).await]).await;
     }
 }
+
+#[tokio::test]
+async fn refusal_of_a_misnamed_endpoint_names_a_remedy_that_works() {
+    let healthy_node = start_node(|_| Some(create_answer(Some(7)))).await;
+    let misnamed_node = start_node(|_| {
+        Some(GetDirectoryResponse { cluster_name: "typo".into(), ..create_answer(Some(7)) })
+    })
+    .await;
+    let timeout = Duration::from_secs(120);
+    let options = ClientOptions {
+        cluster_id: Some(7),
+        timeout,
+        hedge_delay: timeout,
+        ..ClientOptions::new([&healthy_node, &misnamed_node])
+    };
+    let error = AdminClient::new(options).unwrap().get_cluster_id().await.unwrap_err().to_string();
+    assert!(error.contains(&format!("{misnamed_node} (cluster_name \"typo\")")), "{error}");
+    assert!(!error.contains("set the cluster ID"), "{error}");
+    assert!(error.contains("list only the endpoints with the intended cluster_name"), "{error}");
+    check_pinned_cluster(vec![healthy_node]).await;
+}
