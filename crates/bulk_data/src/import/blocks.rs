@@ -52,6 +52,16 @@ impl FromStr for UncertainRecordAction {
 /// A record with its index in the file.
 type IndexedRecord = (u64, Record);
 
+/// The extent of the records that an interrupted run may have written before a client changed their keys.
+#[derive(Default)]
+struct UncertainRecords {
+    record_count: u64,
+    /// The part of `record_count` whose keys have no value.
+    absent_count: u64,
+    first_record: Option<Record>,
+    last_line_number: u64,
+}
+
 pub(super) struct BlockWriter<'a> {
     pub load_clients: Vec<Client>,
     pub client: Client,
@@ -124,11 +134,14 @@ impl BlockWriter<'_> {
     ) -> Result<()> {
         let mut records =
             (position.finished_count..).zip(records).map(|(index, record)| Ok((index, record?)));
+        let mut uncertain = UncertainRecords::default();
         loop {
             let block = read_block(&mut records, FIRST_BLOCK_RECORD_COUNT)?;
-            let Some(&(last_index, _)) = block.last() else { return Ok(()) };
+            let Some(&(last_index, _)) = block.last() else {
+                return self.report_uncertain_records(uncertain);
+            };
             position.finished_indexes.extend(block.iter().map(|(index, _)| index));
-            for (index, _) in self.select_unwritten_records(block).await? {
+            for (index, _) in self.classify_records(block, &mut uncertain).await? {
                 position.finished_indexes.remove(&index);
             }
             self.progress.report_progress(
@@ -196,46 +209,72 @@ impl BlockWriter<'_> {
         &mut self,
         block: Vec<IndexedRecord>,
     ) -> Result<Vec<IndexedRecord>> {
+        let mut uncertain = UncertainRecords::default();
+        let unwritten_records = self.classify_records(block, &mut uncertain).await?;
+        self.report_uncertain_records(uncertain)?;
+        Ok(unwritten_records)
+    }
+
+    /// Like [`Self::select_unwritten_records`], but adds the uncertain records to `uncertain`, which the caller must
+    /// pass to [`Self::report_uncertain_records`] before its next put or checkpoint.
+    async fn classify_records(
+        &mut self,
+        block: Vec<IndexedRecord>,
+        uncertain: &mut UncertainRecords,
+    ) -> Result<Vec<IndexedRecord>> {
         let reads = stream::iter(block).map(async |(index, record)| {
             self.client.get(record.key.clone()).await.map(|state| (index, record, state))
         });
         let mut states = reads.buffered(MAX_CONCURRENT_READ_COUNT);
-        let (mut unwritten_records, mut uncertain_records) = (Vec::new(), Vec::new());
+        let mut unwritten_records = Vec::new();
         while let Some((index, record, state)) = states.try_next().await? {
             match state.value {
                 Some(value) if value == record.value => self.summary.resumed_count += 1,
                 Some(_) if !self.options.overwrites => self.summary.existing_count += 1,
                 None if state.version == 0 => unwritten_records.push((index, record)),
-                _ => uncertain_records.push((index, record)),
-            }
-        }
-        match (self.options.uncertain_record_action, uncertain_records.first()) {
-            (None, Some((_, first))) => {
-                return Err(Error::Precondition(format!(
-                    "the interrupted run's request ID has expired or is unknown, and at least {} of \
-                     its records may have been written and then changed by a client; \
-                     the first is key {:?} on line {}; \
-                     pass --uncertain-records write or --uncertain-records skip",
-                    uncertain_records.len(),
-                    String::from_utf8_lossy(&first.key),
-                    first.line_number
-                )));
-            }
-            (Some(UncertainRecordAction::Write), _) => {
-                unwritten_records.extend(uncertain_records);
-                unwritten_records.sort_by_key(|&(index, _)| index);
-            }
-            (_, None) => {}
-            (Some(UncertainRecordAction::Skip), Some((_, first))) => {
-                self.progress.report_notice(&format!(
-                    "skipped {} uncertain records; the first is on line {}",
-                    uncertain_records.len(),
-                    first.line_number
-                ));
-                self.summary.resumed_count += uncertain_records.len() as u64;
+                value => {
+                    uncertain.record_count += 1;
+                    uncertain.absent_count += u64::from(value.is_none());
+                    uncertain.first_record.get_or_insert_with(|| record.clone());
+                    uncertain.last_line_number = record.line_number;
+                    if self.options.uncertain_record_action == Some(UncertainRecordAction::Write) {
+                        unwritten_records.push((index, record));
+                    }
+                }
             }
         }
         Ok(unwritten_records)
+    }
+
+    /// Fails if `uncertain` has a record and `uncertain_record_action` is `None`. Reports and counts skipped records.
+    fn report_uncertain_records(&mut self, uncertain: UncertainRecords) -> Result<()> {
+        let Some(first) = uncertain.first_record else { return Ok(()) };
+        let extent = format!(
+            "{} uncertain records of the file's {}, of which {} have an absent key; \
+             the first is key {:?} on line {}, and the last is on line {}",
+            uncertain.record_count,
+            self.summary.record_count,
+            uncertain.absent_count,
+            String::from_utf8_lossy(&first.key),
+            first.line_number,
+            uncertain.last_line_number
+        );
+        match self.options.uncertain_record_action {
+            None => {
+                return Err(Error::Precondition(format!(
+                    "the interrupted run's request ID has expired or is unknown, which leaves {extent}; \
+                     each was either never written, or written and then changed by a client; \
+                     pass --uncertain-records write, which undoes such changes, \
+                     or --uncertain-records skip, which imports none of these records"
+                )));
+            }
+            Some(UncertainRecordAction::Write) => {}
+            Some(UncertainRecordAction::Skip) => {
+                self.progress.report_notice(&format!("skipped {extent}"));
+                self.summary.resumed_count += uncertain.record_count;
+            }
+        }
+        Ok(())
     }
 
     fn get_condition(&self) -> Condition {

@@ -571,3 +571,29 @@ async fn import_that_resumes_an_earlier_release_stops_at_an_uncertain_record() {
         assert_eq!(counts.map(|name| summary[name].as_u64().unwrap()).iter().sum::<u64>(), 20_000);
     }
 }
+
+#[tokio::test]
+async fn import_that_resumes_an_earlier_release_counts_the_uncertain_records_of_all_blocks() {
+    let source = Runner::start(1).await;
+    source.run_line("put a 1", 0);
+    source.run_line("backup backup", 0);
+    // The restore raises the version of every absent key above 0.
+    let runner = Runner::start(1).await;
+    runner.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+    runner.write_file("a.csv", create_counter_csv(20_000));
+    let mut import = start_import(&runner, "--max-rate 10").await;
+    import.kill().unwrap();
+    import.wait().unwrap();
+    // `finished_count` is beyond the records that the interrupted run can have written.
+    let checkpoint =
+        json!({"identity": read_checkpoint(&runner)["identity"], "finished_count": 2_000});
+    runner.write_file("a.csv.progress", checkpoint.to_string());
+    runner.run_line("put cap/019000 500", 0);
+
+    let extent = "17999 uncertain records of the file's 20000, of which 17999 have an absent key; \
+                  the first is key \"cap/002000\" on line 2002, and the last is on line 20001";
+    runner.run_line("import a.csv", 4).assert_error_contains(extent);
+    let output = runner.run_line("import a.csv --uncertain-records skip", 0);
+    assert!(output.stderr.contains(&format!("skipped {extent}")), "{}", output.stderr);
+    runner.run_line("get cap/019999", 1);
+}
