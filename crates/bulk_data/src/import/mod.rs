@@ -120,7 +120,7 @@ impl ImportSource {
             let key_hash = xxh3_128(&key);
             hasher.update(&key_hash.to_le_bytes());
             hasher.update(&value);
-            sample.add_record(&key, value.len());
+            sample.add_imported_record(&key, value.len());
             key_hashes.push(key_hash);
             record_hashes.push(hash_record(&key, &value));
             if key_hashes.len() % PROGRESS_INTERVAL == 0 {

@@ -47,6 +47,14 @@ impl KeySample {
         self.sample_key(key, value_size as u64 + RECORD_OVERHEAD_BYTES, 0);
     }
 
+    /// Like [`Self::add_record`], but the quantiles also count the request record of the import's put.
+    pub(crate) fn add_imported_record(&mut self, key: &[u8], value_size: usize) {
+        let request_bytes = key.len() as u64 + REQUEST_OVERHEAD_BYTES;
+        self.add_record(key, value_size + request_bytes as usize);
+        // The request record expires and ranges never merge, so it must not raise the part count.
+        self.byte_count -= request_bytes;
+    }
+
     pub(crate) fn add_backup_item(&mut self, BackupItem { key, record }: &BackupItem) {
         let payload_bytes = match record {
             RestoredRecord::Key { value: Some(value), .. } => {

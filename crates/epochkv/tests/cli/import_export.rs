@@ -597,3 +597,15 @@ async fn import_that_resumes_an_earlier_release_counts_the_uncertain_records_of_
     assert!(output.stderr.contains(&format!("skipped {extent}")), "{}", output.stderr);
     runner.run_line("get cap/019999", 1);
 }
+
+#[tokio::test]
+async fn import_splits_counters_by_their_size_with_request_records() {
+    let runner = Runner::start(1).await;
+    // The counters are 0.9 of 4 parts without their request records, and 1.7 with them.
+    let value = "x".repeat(64 << 10);
+    let rows: String = (0..64).map(|index| format!("document/{index:03},{value},\n")).collect();
+    runner.write_file("a.csv", create_counter_csv(40_000) + &rows);
+    runner.run_line("import a.csv", 0);
+    let ranges = runner.run_json("range list --prefix cap/", 0);
+    assert!(ranges.as_array().unwrap().len() >= 2, "expected at least 2 ranges: {ranges}");
+}
