@@ -175,6 +175,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A healthy node made redis-py send a pipeline 11 times](bug-redis-backpressure-resend.md) | Partly fixed | `replies_behind_an_unanswered_write_do_not_count_as_requests` | Small commands can fill a connection's 32 MiB |
 | A |  | [Commands for a copy of a cluster executed on the original](bug-copy-commands-reach-original.md) | Partly fixed | `commands_for_a_copy_do_not_execute_on_the_original` | One header per call, and a round trip for a client that has only `cluster_id` |
 | A |  | [An import that resumed from a checkpoint of 0.2.0 undid deletes](bug-import-resumes-old-checkpoint.md) | Partly fixed | `import_that_resumes_an_earlier_release_stops_at_an_uncertain_record` | One read per unfinished record after such a checkpoint |
+| A |  | [An import into the original resumed the checkpoint of its copy](bug-copy-import-resumes-other-cluster.md) | Partly fixed | `import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster_name` | After a rename, resuming needs the removal of the checkpoint's name |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -237,6 +238,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [One uncommitted command dropped a key's skipped writes](bug-salvage-uncommitted-tail.md) | Fixed | `skipped_write_is_copied_without_the_uncommitted_write_that_follows_it` |  |
 | A |  | [A salvage dropped skipped writes with expired records](bug-salvage-expired-record.md) | Fixed | `skipped_write_is_copied_after_its_request_record_has_expired` |  |
 | A |  | [A failed skipped write dropped a later one](bug-salvage-inflated-version.md) | Fixed | `skipped_write_is_copied_after_a_skipped_write_that_had_failed` |  |
+| A |  | [A client that had pinned no cluster executed a copy's commands on the original](bug-copy-unpinned-client-reaches-original.md) | Fixed | `client_pins_an_endpoint_that_missed_the_vote` | Two more round trips per admin call until a cluster is pinned |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
@@ -360,6 +362,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [A drain waited indefinitely for a slow member](bug-drain-waits-for-slow-member.md) | Fixed | `slow_member_catches_up_for_a_drain` | A slow node copies those ranges during the drain |
 | C |  | [A damaged snapshot made a start need memory quadratic in a split's parts](bug-salvage-start-quadratic-memory.md) | Fixed | `remnants_share_one_reference_to_each_closed_log` | One map entry per closed log |
 | C |  | [A salvage needed CPU time quadratic in a split's parts](bug-salvage-merge-cpu-time.md) | Fixed | `remnant_is_merged_only_with_overlapping_fallbacks` |  |
+| C |  | [The error for a node with a wrong `cluster_name` named a remedy that does not work](bug-copy-misnamed-node-blocks-client.md) | Fixed | `refusal_of_a_misnamed_endpoint_names_a_remedy_that_works` | Commands fail unless most endpoints have the right name |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
