@@ -29,6 +29,7 @@ redis-py then resends as before, unless it has `socket_timeout=None`. The expect
 ## Cost
 
 A pipeline of small commands behind a slow key can hold the connection's whole 32 MiB, instead of about 7 MB.
+Several such connections [exhausted the client buffers](bug-redis-waiting-replies-exhaust-buffers.md), so the exemption now ends when a quarter of those is in use.
 
 ## Tests
 

@@ -387,9 +387,16 @@ impl<'a> Connection<'a> {
         let room_bytes = self.memory.get_room_bytes().min(self.memory.get_budget_bytes() / 8);
         let max_command_count =
             self.listener_state.context.limits.max_requests_per_connection.max(1);
+        // Completed replies behind a slow key cannot be evicted, so they are exempt from `max_command_count` only while less
+        // than a quarter of the budget is in use. `get_free_bytes` excludes a further eighth.
+        let exempts_replies = self.memory.get_free_bytes() > self.memory.get_budget_bytes() / 8 * 5;
+        let command_count = match exempts_replies {
+            true => self.pipeline.get_incomplete_count(),
+            false => self.pipeline.get_command_count(),
+        };
         let has_capacity = |reserved_size: usize| {
             !self.pipeline.has_scan()
-                && self.pipeline.get_incomplete_count() < max_command_count
+                && command_count < max_command_count
                 && size + reserved_size < MAX_CONNECTION_SIZE
                 && ((size < READ_SIZE && reserved_size == 0) || reserved_size < room_bytes)
                 && (size < CONNECTION_ALLOWANCE || self.session.is_authenticated())

@@ -346,7 +346,7 @@ impl Pipeline {
 
     /// Returns the count of commands that are unanswered, or whose retryable error has not been encoded.
     ///
-    /// Other replies are limited only by [`Self::get_size`]. Behind a slow key, their count would stop the input until a client
+    /// Other replies are excluded. Behind a slow key, their count would stop the input until a client
     /// such as redis-py times out and sends its pipeline again. Errors count, because [`FailedKeys`] holds a limited number of keys.
     pub fn get_incomplete_count(&self) -> usize {
         self.entries.len() - self.completed_count

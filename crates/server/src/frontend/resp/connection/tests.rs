@@ -17,6 +17,7 @@ use super::super::reply::Version;
 use super::*;
 use crate::frontend::connection_table::ConnectionTable;
 use crate::frontend::{FrontendThreads, TlsSocket};
+use crate::runtime::MemoryBudget;
 use crate::security::{CertificateAuthority, Tls};
 use crate::{FrontendContext, Interface, ResponseSink};
 
@@ -571,4 +572,55 @@ async fn input_above_the_size_limit_is_consumed_behind_an_unanswered_write() {
 #[should_panic(expected = "input is not consumed")]
 async fn input_after_a_scan_is_consumed_behind_an_unanswered_write() {
     assert_input_is_consumed_behind_unanswered_write("SCAN 0\r\n", 100_000);
+}
+
+/// Buffers `SET hot 1` and `write_count` writes of distinct keys, and answers every request but the first until none is submitted.
+fn run_writes_behind_unanswered_write(connection: &mut Connection, write_count: usize) {
+    let writes: String = (0..write_count).map(|index| format!("SET {index} 1\r\n")).collect();
+    connection.input.extend_from_slice(format!("SET hot 1\r\n{writes}").as_bytes());
+    let now = Instant::now();
+    loop {
+        connection.process_commands(now);
+        let requests = connection.pipeline.take_requests(0);
+        if requests.is_empty() {
+            return;
+        }
+        let tags = requests.into_iter().map(|(tag, _)| tag).filter(|&tag| tag != 0);
+        connection.handle_responses(tags.map(|tag| (tag, APPLIED)).collect());
+    }
+}
+
+/// The budgets are those of `max_data_bytes` 512 MiB and of the default settings.
+#[tokio::test]
+async fn waiting_replies_leave_shared_memory_for_another_pipeline() {
+    let state = create_listener_state(NodeHandle::create_without_core());
+    for (budget_bytes, loader_count) in [(64 << 20, 5), (256 << 20, 14)] {
+        let budget = MemoryBudget::new(budget_bytes);
+        let accounts: Vec<_> = (0..=loader_count).map(|_| budget.create_account()).collect();
+        let create_connection =
+            |memory| Connection::new(&state, create_activity(), Some(1), memory);
+        let mut connections: Vec<_> = accounts.iter().map(create_connection).collect();
+        let (connection, loaders) = connections.split_last_mut().unwrap();
+        for loader in loaders {
+            run_writes_behind_unanswered_write(loader, 150_000);
+        }
+        run_writes_behind_unanswered_write(connection, 30_000);
+        assert!(
+            connection.input.is_empty(),
+            "input is not consumed: {} bytes, with {} of {budget_bytes} shared bytes in use",
+            connection.input.len(),
+            budget.get_used_bytes()
+        );
+    }
+}
+
+/// An expected failure: the waiting replies reach a quarter of the budget, and then count as requests.
+#[tokio::test]
+#[should_panic(expected = "input is not consumed")]
+async fn input_above_a_quarter_of_the_budget_is_consumed_behind_an_unanswered_write() {
+    let state = create_listener_state(NodeHandle::create_without_core());
+    let memory = MemoryBudget::new(64 << 20).create_account();
+    let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
+    run_writes_behind_unanswered_write(&mut connection, 100_000);
+    assert!(connection.input.is_empty(), "input is not consumed: {} bytes", connection.input.len());
 }
