@@ -132,7 +132,7 @@ The classes are model-labelled: A is lost data, a wrong answer, double execution
 the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
 The cost in speed has been measured only [for the fixes together](../docs/performance.md#cost-of-the-fixes-in-030).
 
-Remaining cases without an expected failure: a memory image, 190,000 ranges, an exit on a frozen file system, an unreachable successor, a restore's cutoff from one machine's clock, and a bare majority at 20% packet loss.
+Remaining cases without an expected failure: a memory image, 190,000 ranges, an exit on a frozen file system, an unreachable successor, a restore's cutoff from one machine's clock, a bare majority at 20% packet loss, a repair whose copy never ends, a load whose split fails, and an import's checkpoint without a cluster name.
 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|
@@ -239,6 +239,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A salvage dropped skipped writes with expired records](bug-salvage-expired-record.md) | Fixed | `skipped_write_is_copied_after_its_request_record_has_expired` |  |
 | A |  | [A failed skipped write dropped a later one](bug-salvage-inflated-version.md) | Fixed | `skipped_write_is_copied_after_a_skipped_write_that_had_failed` |  |
 | A |  | [A client that had pinned no cluster executed a copy's commands on the original](bug-copy-unpinned-client-reaches-original.md) | Fixed | `client_pins_an_endpoint_that_missed_the_vote` | Two more round trips per admin call until a cluster is pinned |
+| A |  | [Other connections' waiting replies made redis-py resend a small pipeline](bug-redis-waiting-replies-exhaust-buffers.md) | Fixed | `waiting_replies_leave_shared_memory_for_another_pipeline` | With a quarter of the client buffers in use, pipelines above 32,768 commands can be resent |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
@@ -321,8 +322,10 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [Retries of removed IDs exhausted a full node's reserve permanently](bug-retries-exhausted-reserve.md) | Fixed | `id_that_a_full_node_answered_as_expired_never_executes_without_its_fingerprint` | They are refused as unavailable |
 | B |  | [After a forward jump of skewed clocks, no node executed IDs with short lifetimes](bug-skewed-clocks-look-like-a-pause.md) | Fixed | `short_lived_id_executes_after_a_wrong_forward_jump_of_skewed_clocks` | Short pauses no longer add up before the clocks settle |
 | B |  | [A node without a confirmed time refused live IDs as being in the future](bug-unconfirmed-time-refuses-live-id.md) | Fixed | `node_that_starts_with_a_slow_clock_refuses_no_live_id` | A further hop, or a timeout while no replica has a confirmed time |
-| B |  | [A move to a slow node never ended, and blocked its range's repair](bug-slow-target-blocks-repair.md) | Fixed | `balancing_move_to_a_slow_node_blocks_no_repair` | Balancing to a slow node is retried every 10 s; a repair whose copy outlasts the timeout restarts on another spare |
+| B |  | [A move to a slow node never ended, and blocked its range's repair](bug-slow-target-blocks-repair.md) | Fixed | `balancing_move_to_a_slow_node_blocks_no_repair` | Balancing to a slow node is retried every 10 s |
 | B |  | [A child's new Python client crashed its parent, and an inherited scan hung](bug-python-fork-crashes-parent.md) | Fixed | `test_inherited_scan_is_refused` | grpcio 1.80 or later |
+| B |  | [The move timeout discarded a nearly complete repair](bug-move-timeout-discards-repair.md) | Fixed | `repair_with_a_long_copy_stays_in_its_region` | A repair has no timeout, so the range's other changes wait for it |
+| B |  | [An import filled one node, because its split ignored its request records](bug-import-split-ignores-request-records.md) | Fixed | `import_splits_counters_by_their_size_with_request_records` |  |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
@@ -333,6 +336,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [Invalid arguments gave a success or a misleading error](bug-arguments-without-effect.md) | Fixed | `value_that_starts_like_the_help_option_is_a_usage_error` | None |
 | C | FC9 | [A removal missed old IDs after `cluster init` under fast clocks](bug-removal-after-future-init.md) | Partly fixed | `removal_by_age_selects_ids_of_a_cluster_that_was_initialized_a_year_ahead` | 4 bytes per permanent or long-lived ID, only in a range whose horizon is ahead |
 | C |  | [A generated ID was answered as expired just after slow clocks were corrected](bug-generated-id-expired-at-correction.md) | Partly fixed | `id_that_was_generated_during_a_correction_of_slow_clocks_is_not_answered_as_expired` | None measured |
+| C |  | [An import that resumed a checkpoint of 0.2.0 understated its uncertain records](bug-old-checkpoint-understates-uncertain-records.md) | Partly fixed | `import_that_resumes_an_earlier_release_counts_the_uncertain_records_of_all_blocks` |  |
 | C | FC1, FD1 | [`cluster status` called a switching cluster stalled](bug-false-stall-in-switch.md) | Fixed | `member_in_a_switch_counts_as_a_voter_only_if_it_is_ready_and_named` | A switch that is blocked although its members answer is reported after 3 s instead of at once |
 | C | FC2 | [Nodes did not report `unverified-disks`](bug-unverified-disks-not-reported.md) | Fixed | `each_rebooted_node_of_a_stalled_range_reports_its_unverified_disk` | None |
 | C | FC3 | [An isolated empty node stayed ready, and a changed region was silent](bug-unreported-node-problems.md) | Fixed | `isolated_node_without_replicas_is_not_ready` | A node that ran with a changed `region` no longer starts until that is corrected |
@@ -363,6 +367,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [A damaged snapshot made a start need memory quadratic in a split's parts](bug-salvage-start-quadratic-memory.md) | Fixed | `remnants_share_one_reference_to_each_closed_log` | One map entry per closed log |
 | C |  | [A salvage needed CPU time quadratic in a split's parts](bug-salvage-merge-cpu-time.md) | Fixed | `remnant_is_merged_only_with_overlapping_fallbacks` |  |
 | C |  | [The error for a node with a wrong `cluster_name` named a remedy that does not work](bug-copy-misnamed-node-blocks-client.md) | Fixed | `refusal_of_a_misnamed_endpoint_names_a_remedy_that_works` | Commands fail unless most endpoints have the right name |
+| C |  | [Repeated imports of the same keys added nearly empty ranges](bug-repeated-import-adds-ranges.md) | Fixed | `repeated_load_splits_only_ranges_that_far_exceed_a_part` | A load splits only ranges above 1.5 parts |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
