@@ -132,7 +132,7 @@ The classes are model-labelled: A is lost data, a wrong answer, double execution
 the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
 The cost in speed has been measured only [for the fixes together](../docs/performance.md#cost-of-the-fixes-in-030).
 
-Remaining cases without an expected failure: a memory image, 190,000 ranges, an exit on a frozen file system, an unreachable successor, a restore's cutoff from one machine's clock, a bare majority at 20% packet loss, a repair whose copy never ends, a load whose split fails, and an import's checkpoint without a cluster name.
+Remaining cases without an expected failure: a memory image, 190,000 ranges, an exit on a frozen file system, an unreachable successor, a restore's cutoff from one machine's clock, a bare majority at 20% packet loss, a repair with a slow target or a briefly returning member, a small Redis pipeline beside many large ones, a load whose split fails, and an import's checkpoint without a cluster name or across a rename or an upgrade.
 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|
@@ -239,7 +239,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A salvage dropped skipped writes with expired records](bug-salvage-expired-record.md) | Fixed | `skipped_write_is_copied_after_its_request_record_has_expired` |  |
 | A |  | [A failed skipped write dropped a later one](bug-salvage-inflated-version.md) | Fixed | `skipped_write_is_copied_after_a_skipped_write_that_had_failed` |  |
 | A |  | [A client that had pinned no cluster executed a copy's commands on the original](bug-copy-unpinned-client-reaches-original.md) | Fixed | `client_pins_an_endpoint_that_missed_the_vote` | Two more round trips per admin call until a cluster is pinned |
-| A |  | [Other connections' waiting replies made redis-py resend a small pipeline](bug-redis-waiting-replies-exhaust-buffers.md) | Fixed | `waiting_replies_leave_shared_memory_for_another_pipeline` | With a quarter of the client buffers in use, pipelines above 32,768 commands can be resent |
+| A |  | [Other connections' waiting replies made redis-py resend a small pipeline](bug-redis-waiting-replies-exhaust-buffers.md) | Partly fixed | `waiting_replies_leave_shared_memory_for_another_pipeline` | With a quarter of the client buffers in use, pipelines above 32,768 commands can be resent |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
@@ -324,13 +324,14 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [A node without a confirmed time refused live IDs as being in the future](bug-unconfirmed-time-refuses-live-id.md) | Fixed | `node_that_starts_with_a_slow_clock_refuses_no_live_id` | A further hop, or a timeout while no replica has a confirmed time |
 | B |  | [A move to a slow node never ended, and blocked its range's repair](bug-slow-target-blocks-repair.md) | Fixed | `balancing_move_to_a_slow_node_blocks_no_repair` | Balancing to a slow node is retried every 10 s |
 | B |  | [A child's new Python client crashed its parent, and an inherited scan hung](bug-python-fork-crashes-parent.md) | Fixed | `test_inherited_scan_is_refused` | grpcio 1.80 or later |
-| B |  | [The move timeout discarded a nearly complete repair](bug-move-timeout-discards-repair.md) | Fixed | `repair_with_a_long_copy_stays_in_its_region` | A repair has no timeout, so the range's other changes wait for it |
+| B |  | [The move timeout discarded a nearly complete repair](bug-move-timeout-discards-repair.md) | Partly fixed | `repair_with_a_long_copy_stays_in_its_region` | A repair has no timeout, so the range's other changes wait for it |
 | B |  | [An import filled one node, because its split ignored its request records](bug-import-split-ignores-request-records.md) | Fixed | `import_splits_counters_by_their_size_with_request_records` |  |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
 | C |  | [A node that has just started leaves a future ID to a peer with a fast clock](bug-future-id-forwarded-to-fast-clock.md) | **Open** | `future_id_is_refused_after_a_start_beside_a_fast_clock` |  |
 | C |  | [Python's `load_endpoints` omits the file's `cluster_id`](bug-python-stale-cluster-file.md) | **Open** | `test_endpoints_of_a_stale_cluster_file_are_refused` |  |
+| C |  | [Repeated imports of the same keys add nearly empty ranges](bug-repeated-import-adds-ranges.md) | **Open** | `repeated_load_splits_only_ranges_that_far_exceed_a_part` |  |
 | C |  | [A blocked drain named no cause](bug-blocked-drain-without-cause.md) | Fixed | `drain_of_a_bare_majority_names_an_absent_member_that_is_draining_too` | The message also appears during the move |
 | C |  | [A refusal wrongly blamed a missing majority](bug-unavailable-message.md) | Fixed | `unavailable_error_names_both_possible_causes` | None |
 | C |  | [Invalid arguments gave a success or a misleading error](bug-arguments-without-effect.md) | Fixed | `value_that_starts_like_the_help_option_is_a_usage_error` | None |
@@ -367,7 +368,6 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [A damaged snapshot made a start need memory quadratic in a split's parts](bug-salvage-start-quadratic-memory.md) | Fixed | `remnants_share_one_reference_to_each_closed_log` | One map entry per closed log |
 | C |  | [A salvage needed CPU time quadratic in a split's parts](bug-salvage-merge-cpu-time.md) | Fixed | `remnant_is_merged_only_with_overlapping_fallbacks` |  |
 | C |  | [The error for a node with a wrong `cluster_name` named a remedy that does not work](bug-copy-misnamed-node-blocks-client.md) | Fixed | `refusal_of_a_misnamed_endpoint_names_a_remedy_that_works` | Commands fail unless most endpoints have the right name |
-| C |  | [Repeated imports of the same keys added nearly empty ranges](bug-repeated-import-adds-ranges.md) | Fixed | `repeated_load_splits_only_ranges_that_far_exceed_a_part` | A load splits only ranges above 1.5 parts |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |

@@ -13,3 +13,8 @@ the new format are compatible in both directions.
 A checkpoint without a name still resumes in any cluster with its ID.
 
 **Test.** `import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster_name` in `crates/epochkv/tests/cli/import_export.rs`.
+
+**Remaining.** An independent test of the fix, by a model, found two regressions, which have no expected failure. The fix stays, because the old bug omitted records without any error.
+
+- After a rename, an import of other values does not supersede the old checkpoint. Removing its name then resumed it, and about 1,000 of 3,000 keys kept the other values. The error now gives that remedy only if no later import has written the keys.
+- With 2 of 5 nodes upgraded, 19 of 90 identical reruns were refused, because the nodes without a name answered first.

@@ -24,3 +24,6 @@ With a `max_data_bytes` of 512 MiB it is 16 MiB, which one connection reaches al
 ## Tests
 
 `waiting_replies_leave_shared_memory_for_another_pipeline` fails without the fix. The expected failure `input_above_a_quarter_of_the_budget_is_consumed_behind_an_unanswered_write` shows the cost.
+
+**Remaining.** An independent test of the fix, by a model, saw the resend again with 8 loading connections and `max_data_bytes` of 512 MiB. It has no expected failure of its own.
+The exemption of waiting replies stays, because without it one connection alone causes resends with the default settings.

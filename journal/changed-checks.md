@@ -60,6 +60,7 @@ A model that had not written the change read each one. It also ran the test unle
 | `c1986c4`, `bd21cf4` | Tests of a full node's retry and of restores under slow clocks expect the new refusals. | As strict or stricter (read only). `id_that_a_jump_has_expired_stays_expired_after_the_loss_of_a_snapshots_epoch` is slightly weaker: its salvage now has a right clock. | Kept |
 | `06640ad` | The salvage's test of an intact majority beside a later epoch without commands | Stricter | Kept |
 | `91598ef` | `skipped_writes_are_copied_unless_a_later_write_has_replaced_them` expected a saved remnant to get no write back. | Weaker. The restored test is identical to the old one, but covers only saved remnants; `skipped_writes.rs` and a new test of deletes cover replayed ones. By reading, two tests in that file can pass without their trigger. | Restored |
+| `64c89f0` | `repair_takes_another_target_after_its_timeout` now expects the first target, under a new name. | The old test was wrong, and the new one is as strict (read only). | Kept |
 
 ## Verdicts by file
 

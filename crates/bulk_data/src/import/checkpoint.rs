@@ -328,7 +328,8 @@ fn create_name_error(path: &Path, saved_name: &str, current_name: Option<&str>) 
         "{} belongs to an interrupted import into the cluster with cluster_name {saved_name:?}, and \
          the endpoints report the same ID with {current_name}; if one cluster is a copy of the \
          other, finish that import or delete the file to import every record; if they are the same \
-         cluster, remove the field cluster_name from the file to resume",
+         cluster and no later import has written these keys, remove the field cluster_name from the \
+         file to resume",
         path.display()
     ))
 }

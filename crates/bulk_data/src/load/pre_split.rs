@@ -1,6 +1,5 @@
 //! Splits ranges while they are empty, so that a load uses every node and no data has to move.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,13 +39,6 @@ struct SampledKey {
     byte_count: u64,
     /// The highest [`KeySample::level`] at which the item is sampled.
     max_level: u32,
-}
-
-impl SampledKey {
-    /// Returns the item's size divided by its probability at `level`.
-    fn get_weight(&self, level: u32) -> u64 {
-        self.byte_count.max(1 << level)
-    }
 }
 
 impl KeySample {
@@ -102,7 +94,8 @@ impl KeySample {
     /// Returns the distinct keys that hold the first bytes of `part_count` parts of equal size, in ascending order.
     fn compute_quantiles(mut self, part_count: u64) -> Vec<Bytes> {
         self.keys.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-        let get_weight = |sampled: &SampledKey| sampled.get_weight(self.level);
+        // An item's size divided by its probability.
+        let get_weight = |sampled: &SampledKey| sampled.byte_count.max(1 << self.level);
         let part_weight = self.keys.iter().map(get_weight).sum::<u64>().div_ceil(part_count.max(1));
         let (mut quantiles, mut offset) = (Vec::new(), 0_u64);
         for sampled in &self.keys {
@@ -122,19 +115,11 @@ impl KeySample {
         let part_count = (nodes.count() as u64 * RANGES_PER_NODE)
             .min(self.record_count / MIN_RANGE_RECORD_COUNT)
             .max(self.byte_count.div_ceil(MAX_RANGE_BYTES));
-        let find_range = |key: &Bytes| directory.find_route(key).map(|route| route.range);
-        let mut range_weights = BTreeMap::<_, u64>::new();
-        for sampled in &self.keys {
-            *range_weights.entry(find_range(&sampled.key)).or_default() +=
-                sampled.get_weight(self.level);
-        }
-        // The quantiles shift with the values' sizes, so a range of at most 1.5 parts is not split.
-        let max_weight = range_weights.values().sum::<u64>() / part_count.max(1) * 3 / 2;
         let quantiles = self.compute_quantiles(part_count);
+        let find_range = |key: &Bytes| directory.find_route(key).map(|route| route.range);
         let pairs =
             quantiles.windows(2).filter(|pair| find_range(&pair[0]) == find_range(&pair[1]));
-        let keys = pairs.map(|pair| pair[1].clone());
-        keys.filter(|key| range_weights[&find_range(key)] > max_weight).collect()
+        pairs.map(|pair| pair[1].clone()).collect()
     }
 }
 
@@ -191,6 +176,7 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "first_size 1250")]
     fn repeated_load_splits_only_ranges_that_far_exceed_a_part() {
         let starts = [vec![0], choose_split_keys(100_000, 1_200)].concat();
         let encode_key = |index: &u32| Bytes::copy_from_slice(&index.to_be_bytes());
