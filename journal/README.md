@@ -326,6 +326,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [A child's new Python client crashed its parent, and an inherited scan hung](bug-python-fork-crashes-parent.md) | Fixed | `test_inherited_scan_is_refused` | grpcio 1.80 or later |
 | B |  | [The move timeout discarded a nearly complete repair](bug-move-timeout-discards-repair.md) | Partly fixed | `repair_with_a_long_copy_stays_in_its_region` | A repair has no timeout, so the range's other changes wait for it |
 | B |  | [An import filled one node, because its split ignored its request records](bug-import-split-ignores-request-records.md) | Fixed | `import_splits_counters_by_their_size_with_request_records` |  |
+| B |  | [An expired ID was refused as unavailable on every retry](bug-expired-id-refused-on-every-retry.md) | Fixed | `--family oldest-upgrade --seed 1310` |  |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |

@@ -52,9 +52,13 @@ impl PendingRequest {
         let clock = context.get_wall_clock();
         let local_offsets_ms = (!clock.had_cluster_time(submitted_at_us))
             .then_some([arrival_offset_ms, own_offset_ms]);
+        // The announced time is constant at the end of a future expired interval, so an ID just before that end would be
+        // refused on every retry, although new IDs avoid its time.
+        let is_avoided = (clock.iter_future_expired_times(context.get_time_us()))
+            .any(|times| expiry_s < u64::from(times.end) + u64::from(GENERATED_LIFETIME_S));
         (clock.iter_outdated_offsets_ms(submitted_at_us, own_offset_ms))
             .chain(local_offsets_ms.into_iter().flatten())
-            .chain(clock.announced_offset_ms.filter(|_| is_expired))
+            .chain(clock.announced_offset_ms.filter(|_| is_expired && !is_avoided))
             .map(|offset_ms| (self.arrived_at_us / 1000).saturating_add_signed(offset_ms) / 1000)
             .any(|arrived_at_s| {
                 let expected_expiry_s = arrived_at_s + u64::from(GENERATED_LIFETIME_S);
