@@ -79,6 +79,10 @@ impl PendingTable {
         while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
             self.base += 1;
         }
+    }
+
+    /// Returns the memory of a past burst to the allocator.
+    pub fn shrink_capacity(&mut self) {
         if self.slots.capacity() > 8 * self.slots.len() + 1024 {
             self.slots.shrink_to(2 * self.slots.len());
         }

@@ -26,6 +26,7 @@ impl RequestRouter {
         self.expire_requests(tick_us, context);
         self.refuse_old_requests(ranges, context);
         self.pending.release_slots();
+        self.pending.shrink_capacity();
         self.queued.retain(|&request_number| self.pending.find(request_number).is_some());
         self.retry_requests(tick_us, ranges, context);
     }

@@ -124,6 +124,8 @@ impl RequestRouter {
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) {
+        // The slots of answered requests would count as load.
+        self.pending.release_slots();
         let (now_us, admission) =
             (context.get_time_us(), self.check_admission(&request, caller, context));
         let pending = PendingRequest {

@@ -35,6 +35,24 @@ fn nodes_that_are_full_of_forwards_to_each_other_serve_them() {
     }
 }
 
+/// Each read ends before the next one arrives, and one tick has many more reads than the node may hold.
+#[test]
+fn answered_requests_do_not_count_as_load() {
+    let read = Action::Send(NodeId(1), Request::Get("a".into()));
+    let times_us = (20_000_000..20_200_000).step_by(500);
+    let script = [times_us.map(|time_us| (time_us, read.clone())).collect()];
+    let mut scenario = Scenario {
+        replica_count: 1,
+        machine_regions: vec![0],
+        initial_node_count: 1,
+        ..create_idle_scenario(LEADER, &script)
+    };
+    scenario.settings.max_pending_requests = 4;
+    let requests = run_passing_scenario(scenario).scripted_requests;
+    let result_count = requests.iter().filter(|request| request.latency_us.is_some()).count();
+    assert_eq!(result_count, 400);
+}
+
 /// Node 1 is the only node that has node 7 as a neighbor. The other neighbors of node 7 must answer over its own links.
 #[test]
 fn node_whose_only_relay_is_down_gets_the_directory_after_a_restart() {
