@@ -13,7 +13,8 @@ An independent test of [an earlier fix](bug-waiting-drain-blocks-repair.md), by 
 All three apply only from cluster version 4, and change no encoding.
 
 **Unchanged.** The log knows that a node is dead only after `replacement_timeout_ms`. A spare of a third region that no move targets replaces nobody, because the outage of the successor's region
-moves nothing. Declaring the successor lost gives the range another one.
+moves nothing. Declaring the successor lost gives the range another one. The expected failure is
+`spare_node_of_a_third_region_replaces_a_lost_member_whose_successor_is_unreachable` (`crates/control/tests/state/moves.rs`).
 
 **Tests.** `dead_member_that_is_drained_with_a_running_one_gets_the_only_reachable_spare_node` is a simulator script. `only_reachable_spare_node_replaces_a_dead_member_whose_successor_is_unreachable`
 (`crates/control/tests/state/moves.rs`) tries 243 layouts with six pairs of states. Both fail without the fix. The case was not repeated on real processes.

@@ -323,3 +323,27 @@ fn only_reachable_spare_node_replaces_a_dead_member_whose_successor_is_unreachab
     }
     assert!(failures.is_empty(), "node 3 is still a member in {failures:?}");
 }
+
+/// An expected failure: a substitute comes only from the region of the member or of its successor.
+///
+/// The lost node 3 was the last of its region. The spare nodes 4 and 5 are in the other two regions.
+#[test]
+#[should_panic(expected = "the lost node 3 is still a member")]
+fn spare_node_of_a_third_region_replaces_a_lost_member_whose_successor_is_unreachable() {
+    let count_unrepaired_ranges = |is_successor_lost| {
+        let mut cluster = Cluster::from_genesis(&make_genesis(&[1; 3], 3), 4);
+        cluster.execute_command(ConfigCommand::AddNode(make_node(4, 0))).unwrap();
+        cluster.execute_command(ConfigCommand::AddNode(make_node(5, 1))).unwrap();
+        cluster.set_node_state(3, NodeState::Lost).unwrap();
+        let report = ConfigCommand::ReportUnreachable { range: RangeId(1), node: NodeId(5) };
+        cluster.execute_command(report).unwrap();
+        if is_successor_lost {
+            cluster.set_node_state(5, NodeState::Lost).unwrap();
+        }
+        abandon_changes(&mut cluster);
+        run_moves_of_bare_majorities(&mut cluster, NodeId(3));
+        count_memberships(&cluster, NodeId(3))
+    };
+    assert_eq!(count_unrepaired_ranges(true), 0, "declaring node 5 lost must repair every range");
+    assert_eq!(count_unrepaired_ranges(false), 0, "the lost node 3 is still a member");
+}
