@@ -25,5 +25,6 @@ With a `max_data_bytes` of 512 MiB it is 16 MiB, which one connection reaches al
 
 `waiting_replies_leave_shared_memory_for_another_pipeline` fails without the fix. The expected failure `input_above_a_quarter_of_the_budget_is_consumed_behind_an_unanswered_write` shows the cost.
 
-**Remaining.** An independent test of the fix, by a model, saw the resend again with 8 loading connections and `max_data_bytes` of 512 MiB. It has no expected failure of its own.
+**Remaining.** An independent test of the fix, by a model, saw the resend again with 8 loading connections and `max_data_bytes` of 512 MiB.
+The expected failure `small_pipeline_is_consumed_beside_many_large_ones` shows the unread input with 10 such connections.
 The exemption of waiting replies stays, because without it one connection alone causes resends with the default settings.

@@ -624,3 +624,26 @@ async fn input_above_a_quarter_of_the_budget_is_consumed_behind_an_unanswered_wr
     run_writes_behind_unanswered_write(&mut connection, 100_000);
     assert!(connection.input.is_empty(), "input is not consumed: {} bytes", connection.input.len());
 }
+
+/// An expected failure: the waiting replies that count as requests fill the budget of `max_data_bytes` 512 MiB.
+#[tokio::test]
+#[should_panic(expected = "the small pipeline is not consumed")]
+async fn small_pipeline_is_consumed_beside_many_large_ones() {
+    const LOADER_COUNT: usize = 10;
+    let state = create_listener_state(NodeHandle::create_without_core());
+    let budget = MemoryBudget::new(64 << 20);
+    let accounts: Vec<_> = (0..=LOADER_COUNT).map(|_| budget.create_account()).collect();
+    let create_connection = |memory| Connection::new(&state, create_activity(), Some(1), memory);
+    let mut connections: Vec<_> = accounts.iter().map(create_connection).collect();
+    let (connection, loaders) = connections.split_last_mut().unwrap();
+    for loader in loaders {
+        run_writes_behind_unanswered_write(loader, 150_000);
+    }
+    run_writes_behind_unanswered_write(connection, 30_000);
+    assert!(
+        connection.input.is_empty(),
+        "the small pipeline is not consumed: {} bytes, with {} shared bytes in use",
+        connection.input.len(),
+        budget.get_used_bytes()
+    );
+}
