@@ -13,6 +13,7 @@ echo, at which the process exits (cluster version 4). The peer keeps the later p
 **Test.** `process_resumed_with_a_corrected_clock_is_stopped_by_a_peer_that_knows_a_later_position` in `crates/node/tests/malformed_frames.rs`. No test resumes a real virtual machine.
 
 **Limit.** The image is exposed only if a peer that knows a later position hears it before its log has grown to that position again. Until then it can vote among the other peers.
+The expected failure `process_resumed_beside_a_peer_without_a_later_position_loses_no_write`, in the same file, loses an acknowledged increment that way.
 
 **Cost.** One comparison per frame.
 

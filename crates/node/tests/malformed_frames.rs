@@ -222,3 +222,42 @@ fn process_resumed_with_a_corrected_clock_is_stopped_by_a_peer_that_knows_a_late
     });
     assert!(matches!(error, Some(epochkv_node::FrameError::ResumedImage { .. })), "{error:?}");
 }
+
+/// Repeats the increment with `number` while the node at `isolated_index` receives no frame. Returns its counter value.
+fn finish_increment_without_node(cluster: &mut Cluster, number: u64, isolated_index: usize) -> i64 {
+    let counter = (0..3_000).find_map(|step| {
+        if step % 250 == 0 {
+            cluster.submit_increment(number);
+        }
+        cluster.frames.retain(|(index, _)| *index != isolated_index);
+        cluster.run_step();
+        cluster.responses.drain(..).find_map(|(call_id, response)| match response {
+            Response::Write(result) if call_id == number => result.counter,
+            _ => None,
+        })
+    });
+    counter.unwrap_or_else(|| panic!("increment {number} has no result"))
+}
+
+/// An expected failure: only node 3 knows a later position of node 1, and it stops before the image resumes.
+#[test]
+#[should_panic(expected = "the acknowledged increment is lost")]
+fn process_resumed_beside_a_peer_without_a_later_position_loses_no_write() {
+    let run_increments = |resumes_image| {
+        let [mut image, mut cluster] = [(); 2].map(|()| {
+            let mut cluster = Cluster::start();
+            cluster.check_increments(3);
+            cluster
+        });
+        assert_eq!(finish_increment_without_node(&mut cluster, 3, 1), 4);
+        cluster.nodes.truncate(2);
+        cluster.frames.clear();
+        if resumes_image {
+            std::mem::swap(&mut cluster.nodes[0], &mut image.nodes[0]);
+            std::mem::swap(&mut cluster.storages[0], &mut image.storages[0]);
+        }
+        finish_increment_without_node(&mut cluster, 6, 2)
+    };
+    assert_eq!(run_increments(false), 5);
+    assert_eq!(run_increments(true), 5, "the acknowledged increment is lost");
+}
