@@ -58,6 +58,9 @@ counted only loss on TCP alone as independent, took at most 14.0 and 12.3 s in 1
 **Left open.** So the stalls are shorter, but some still exceed 25 s. In the one such round whose logs were read, links still fell back for congestion; the final code was not traced.
 `packet_loss_fails_nodes.py` remains.
 
+The expected failure `large_values_with_jitter_do_not_wait_for_tcp_under_persistent_loss` simulates one link with 1 MB/s of large values and 100 ms of jitter. After 20 s of 20% loss, frames still wait
+for TCP's whole stall, which is 1 s in that model. They do not without the jitter or without the loss. No test runs a cluster with a bare majority under that loss, or shows the stall of 25 s.
+
 **Tests.** `link_within_a_region_uses_datagrams_only_while_tcp_has_heavy_loss`, `datagrams_repeat_a_backlog_that_lossy_tcp_took_before_a_probe_was_answered`,
 `backlog_from_before_the_loss_was_detected_ends_the_connection` and `loss_with_a_queue_causes_no_further_fallback_after_it_has_persisted_on_tcp` fail if no loss counts as persistent.
 `state_transfer_moves_to_datagrams_under_persistent_loss` and `queue_that_begins_during_persistent_loss_causes_no_fallback` were added later, and not run without the fix.

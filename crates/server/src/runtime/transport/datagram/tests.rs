@@ -703,3 +703,30 @@ fn arbitrary_authentic_datagrams_cause_no_panic() {
         assert!(receiver.get_pending_bytes() <= 2 * MAX_UNACKNOWLEDGED_BYTES);
     }
 }
+
+/// An expected failure: a bare majority waits for each of its links, and this one still waits for TCP's retransmissions
+/// after 20 s of 20% loss. It carries 1 MB/s of large values, and its jitter models a node that lacks CPU time.
+#[test]
+#[should_panic(expected = "frames wait for lossy TCP")]
+fn large_values_with_jitter_do_not_wait_for_tcp_under_persistent_loss() {
+    let send_large_values = |simulation: &mut Simulation, duration_us| {
+        simulation.extra_delays_us.clear();
+        for _ in 0..duration_us / 300_000 {
+            simulation.send_frame(300_000);
+            simulation.send_frames(100, 300_000);
+        }
+    };
+    let measure_max_delay_us = |jitter_us| {
+        let mut simulation = Simulation::new(25);
+        simulation.faults.jitter_us = jitter_us;
+        send_large_values(&mut simulation, 10 * SECOND_US);
+        assert!(simulation.compute_delay_quantile_us(1.0) < 200_000, "delay without loss");
+        (simulation.faults.loss_rate, simulation.faults.stream_stall_rate) = (0.2, 0.2);
+        send_large_values(&mut simulation, 20 * SECOND_US);
+        send_large_values(&mut simulation, 10 * SECOND_US);
+        simulation.compute_delay_quantile_us(1.0)
+    };
+    assert!(measure_max_delay_us(0) < 800_000, "delay without jitter");
+    let delay_us = measure_max_delay_us(100_000);
+    assert!(delay_us < 800_000, "frames wait for lossy TCP: delay_us {delay_us}");
+}
