@@ -27,7 +27,8 @@ In `slow_nodes_in_moves.rs`:
 - `repair_with_a_long_copy_stays_in_its_region` fails without the fix.
 - `repair_with_a_long_copy_keeps_its_target_when_a_spare_joins` replaces a test with the same schedule, which required that a progressing copy be discarded.
 
-**Remaining.** An independent test of the fix, by a model, found two cases. No fix was tried, and they have no expected failure. The fix stays, because the old bug needed only one failure and a long copy.
+**Remaining.** An independent test of the fix, by a model, found two cases. The fix stays, because the old bug needed only one failure and a long copy.
 
 - A target limited to 1 Mbit/s blocked the repair of a second failed member for the test's 110 s. With the timeout, that member was replaced in 64 s.
+  The expected failure is `repair_with_a_stalled_target_blocks_no_second_repair`.
 - A failed member that returned for 2 s made the expired timeout apply. The copy restarted, and the repair took at least 175 s instead of about 86 s.

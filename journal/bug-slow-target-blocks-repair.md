@@ -26,6 +26,8 @@ These scripts of `slow_nodes_in_moves.rs` fail without the fix:
 - `slow_spare_node_replaces_an_unreachable_member`
 - `move_with_a_long_copy_times_out_for_a_waiting_change_and_ends_later`
 
+The expected failure `repair_with_a_stalled_target_blocks_no_second_repair` shows that a repair, which is exempt, can still block another.
+
 On real processes, the ranges are now repaired 8 s after the kill, with `replacement_timeout_ms = 5000`.
 
 ## Cost

@@ -131,6 +131,27 @@ fn repair_with_a_long_copy_stays_in_its_region() {
     assert_eq!(report.recorded_epochs[0].reason, "replicas move from node 2 to 4");
 }
 
+/// An expected failure: a range has one planned change, and the repair from node 1 to node 6 has no timeout.
+#[test]
+#[should_panic(expected = "the second failed member is not replaced")]
+fn repair_with_a_stalled_target_blocks_no_second_repair() {
+    let list_final_members = |stall_us| {
+        let script = [
+            inject_fault(3_000, &[1], NodeFault::Kill, 200_000),
+            create_script(10_000, Action::AddNode),
+            create_script(10_000, Action::StallBulkChannel(NodeId(6), stall_us)),
+            inject_fault(20_000, &[2], NodeFault::Kill, 183_000),
+            create_script(30_000, Action::AddNode),
+        ];
+        let scenario = create_scenario(&[0, 1, 2, 3, 4, 0, 1], 200_000, &script);
+        let scenario = Scenario { replica_count: 5, initial_node_count: 5, ..scenario };
+        list_members(&run_passing_scenario(scenario))
+    };
+    assert_eq!(list_final_members(0), [6, 7, 3, 4, 5]);
+    let members = list_final_members(191_000_000);
+    assert!(!members.contains(&2), "the second failed member is not replaced: {members:?}");
+}
+
 /// Node 3 is unnamed and has postponed its catch-up when the drain starts.
 #[test]
 fn slow_member_catches_up_for_a_drain() {
