@@ -27,8 +27,22 @@ In `slow_nodes_in_moves.rs`:
 - `repair_with_a_long_copy_stays_in_its_region` fails without the fix.
 - `repair_with_a_long_copy_keeps_its_target_when_a_spare_joins` replaces a test with the same schedule, which required that a progressing copy be discarded.
 
-**Remaining.** An independent test of the fix, by a model, found two cases. The fix stays, because the old bug needed only one failure and a long copy.
+## A member that returns briefly
 
-- A target limited to 1 Mbit/s blocked the repair of a second failed member for the test's 110 s. With the timeout, that member was replaced in 64 s.
-  The expected failure is `repair_with_a_stalled_target_blocks_no_second_repair`.
-- A failed member that returned for 2 s made the expired timeout apply. The copy restarted, and the repair took at least 175 s instead of about 86 s.
+An independent test of the fix, by a model, found this case. A failed member returned for 2 s. The copy restarted, and the repair took at least 175 s instead of about 86 s.
+
+**Cause.** The move's timer ran during the repair. One answer of the member made `is_repair` false, so the expired timeout applied at once.
+
+**Fix.** The timeout starts `replacement_timeout_ms` after the move last counted as a repair. So a member can return for up to the move's timeout, which is at least 60 s.
+
+**Failed attempt.** Starting the timeout at the member's return still let it expire with a `replacement_timeout_ms` of 60 s. From that value on both timeouts are equal, and the member's new silence starts later.
+
+**Cost.** If the member returns permanently and the copy does not end, the range's other changes wait for `replacement_timeout_ms` plus the move's timeout after the return: 10 minutes by default.
+
+**Tests.** `repair_keeps_its_copy_when_the_failed_member_returns_briefly` fails without the fix. `repair_times_out_for_a_waiting_change_if_the_failed_member_returns_permanently` checks that the wait ends.
+The case was not repeated on real processes.
+
+## Remaining
+
+In the same independent test, a target limited to 1 Mbit/s blocked the repair of a second failed member for the test's 110 s. With the timeout, that member was replaced in 64 s.
+No fix was tried. The exemption of repairs stays, because the old bug needed only one failure and a long copy. The expected failure is `repair_with_a_stalled_target_blocks_no_second_repair`.

@@ -23,7 +23,7 @@ pub(super) struct LatestChange {
     is_abandoned: bool,
     /// Since when the range has had too few named members for this move.
     degraded_since_us: Option<u64>,
-    /// When this move first waited for a learner.
+    /// When this move first waited for a learner. For a repair it is a future time, at which the timeout would start.
     waiting_since_us: Option<u64>,
 }
 
@@ -211,14 +211,23 @@ impl Range {
     /// Limits the wait for the learners in `nodes`, which blocks the range's other changes. Each expiry doubles the
     /// timeout, so that a copy of any duration can end.
     ///
-    /// A repair has no timeout, because the next plan could have another target, which would discard the copy.
+    /// A repair has no timeout, because the next plan could have another target, which would discard the copy. If its
+    /// member returns, the timeout starts `replacement_timeout_ms` later: after another failure of that member, the move
+    /// needs that long to count as a repair again.
     fn check_move_timeout(&mut self, nodes: &[NodeId], context: &NodeContext) -> Readiness {
+        let is_repair = self.is_repair(nodes, context);
         let (now_us, coordination) = (context.get_time_us(), &mut self.data.volatile.coordination);
-        let timeout_us = (context.get_settings().replacement_timeout_ms * 1000)
+        let replacement_timeout_us = context.get_settings().replacement_timeout_ms * 1000;
+        if is_repair {
+            coordination.latest_change.waiting_since_us =
+                Some(now_us.saturating_add(replacement_timeout_us));
+            return Readiness::Waiting;
+        }
+        let timeout_us = replacement_timeout_us
             .max(MIN_MOVE_TIMEOUT_US)
             .saturating_mul(2u64.saturating_pow(coordination.move_timeout_count));
         let since_us = *coordination.latest_change.waiting_since_us.get_or_insert(now_us);
-        if now_us < since_us.saturating_add(timeout_us) || self.is_repair(nodes, context) {
+        if now_us < since_us.saturating_add(timeout_us) {
             return Readiness::Waiting;
         }
         Readiness::TimedOut

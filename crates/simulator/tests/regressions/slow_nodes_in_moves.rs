@@ -131,6 +131,61 @@ fn repair_with_a_long_copy_stays_in_its_region() {
     assert_eq!(report.recorded_epochs[0].reason, "replicas move from node 2 to 4");
 }
 
+/// Node 4 fails, and its repair's copy to node 2 takes over 120 s. Node 4 returns at `replacement_timeout_ms` + 70 s, when
+/// that move is older than its timeout of 60 s. The last epoch is recorded 130 s later, before a restarted copy could end.
+fn run_repair_with_returning_member(replacement_timeout_ms: u64, script: &[Script]) -> RunReport {
+    let return_ms = replacement_timeout_ms + 70_000;
+    let end_ms = return_ms + 130_000;
+    let write_keys = |start_ms, value_size| {
+        let keys = ["key-00", "key-01", "key-02", "key-03"].into_iter();
+        let writes = keys.zip((start_ms..).step_by(200));
+        writes.flat_map(|(key, time_ms)| send_put(time_ms, 1, key, value_size)).collect()
+    };
+    let script = [
+        write_keys(1_000, 400_000),
+        create_script(START_MS, Action::RecordEpoch),
+        inject_fault(3_000, &[4], NodeFault::Kill, return_ms - 3_000),
+        script.concat(),
+        write_keys(end_ms - 1_000, 1),
+    ];
+    let scenario = create_scenario(&[0, 1, 2, 1], end_ms, &script);
+    let mut scenario = Scenario { key_count: 4, initial_node_count: 4, ..scenario };
+    // The running copies of the large values must end before the final checks.
+    scenario.duration_us += 330_000_000;
+    scenario.settings.transfer_bytes_per_s = 10_000;
+    scenario.settings.replacement_timeout_ms = replacement_timeout_ms;
+    let report = run_passing_scenario(scenario);
+    assert!(report.recorded_epochs[0].find_member(NodeId(4)).is_some(), "node 4 must be a member");
+    report
+}
+
+#[test]
+fn repair_keeps_its_copy_when_the_failed_member_returns_briefly() {
+    for replacement_timeout_ms in [20_000, 60_000] {
+        let script =
+            [inject_fault(replacement_timeout_ms + 72_000, &[4], NodeFault::Kill, 129_000)];
+        let report = run_repair_with_returning_member(replacement_timeout_ms, &script);
+        assert_eq!(
+            (list_members(&report), report.load_counters.get_count("move_timed_out")),
+            (vec![1, 2, 3], 0),
+            "the repair times out with replacement_timeout_ms {replacement_timeout_ms}"
+        );
+    }
+}
+
+/// Node 4 returns at 90 s, so the move with its stalled copy times out at about 170 s.
+#[test]
+fn repair_times_out_for_a_waiting_change_if_the_failed_member_returns_permanently() {
+    let script = [
+        create_script(80_000, Action::StallBulkChannel(NodeId(2), 100_000_000)),
+        send_command(100_000, 1, ConfigCommand::Verify),
+        create_script(175_000, Action::RecordEpoch),
+    ];
+    let report = run_repair_with_returning_member(20_000, &script);
+    assert_eq!(report.recorded_epochs[1].cause, Cause::Verification);
+    assert!(report.recorded_epochs[1].find_member(NodeId(4)).is_some());
+}
+
 /// An expected failure: a range has one planned change, and the repair from node 1 to node 6 has no timeout.
 #[test]
 #[should_panic(expected = "the second failed member is not replaced")]
