@@ -2,6 +2,7 @@
 
 import json
 import os
+import pickle
 import subprocess
 from pathlib import Path
 
@@ -39,7 +40,6 @@ def test_client_does_not_fail_over_to_another_cluster(cluster: Cluster, prefix: 
                 client.get(prefix)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="cluster_id is not loaded")
 def test_endpoints_of_a_stale_cluster_file_are_refused(
     cluster: Cluster, prefix: str, tmp_path: Path
 ) -> None:
@@ -52,3 +52,28 @@ def test_endpoints_of_a_stale_cluster_file_are_refused(
         pytest.raises(RefusedError),
     ):
         client.put(prefix, "1")
+
+
+def test_loaded_endpoints_are_strings_that_keep_the_cluster_id(
+    cluster: Cluster, prefix: str, tmp_path: Path
+) -> None:
+    content = json.loads(cluster.path.read_text())
+    cluster_id = content.pop("cluster_id")
+    path = tmp_path / "cluster.json"
+    path.write_text(json.dumps({**content, "cluster_id": cluster_id + 1}))
+    endpoints = Client.load_endpoints(path)
+    addresses = [node["grpc"] for node in content["nodes"]]
+    assert endpoints == json.loads(json.dumps(endpoints)) == addresses
+    for derived_endpoints in (endpoints[:1], pickle.loads(pickle.dumps(endpoints))):
+        with (
+            Client(derived_endpoints, timeout_s=TIMEOUT_S) as client,
+            pytest.raises(RefusedError, match=f"is {cluster_id}, not {cluster_id + 1}"),
+        ):
+            client.put(prefix, "1")
+    with Client(endpoints, timeout_s=TIMEOUT_S, cluster_id=cluster_id) as client:
+        assert client.get(prefix).value is None
+
+    # The file of release 0.2.0 has no `cluster_id`.
+    path.write_text(json.dumps(content))
+    with Client(Client.load_endpoints(path), timeout_s=TIMEOUT_S) as client:
+        assert client.get(prefix).value is None

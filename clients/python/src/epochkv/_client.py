@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from types import TracebackType
 
-from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST
+from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST, ClusterFileAddress
 from epochkv._conditions import Condition, encode_bytes, encode_condition
 from epochkv._outcomes import (
     IdExpiredError,
@@ -72,12 +72,21 @@ class Client:
     def load_endpoints(
         cluster_file: Path | str = ".epochkv/cluster.json", region: str | None = None
     ) -> list[str]:
-        """Returns the endpoints in a local cluster's `cluster.json`, those of `region` first."""
-        nodes = json.loads(Path(cluster_file).read_bytes())["nodes"]
+        """Returns the endpoints in a local cluster's `cluster.json`, those of `region` first.
+
+        Each also carries the file's `cluster_id`, and cannot select another cluster for a client.
+        """
+        content = json.loads(Path(cluster_file).read_bytes())
+        nodes = content["nodes"]
         regions = sorted({node["region"] for node in nodes})
         if region is not None and region not in regions:
             raise ValueError(f"region {region!r} is not one of {', '.join(regions)}")
-        return [node["grpc"] for node in sorted(nodes, key=lambda node: node["region"] != region)]
+        endpoints: list[str] = []
+        for node in sorted(nodes, key=lambda node: node["region"] != region):
+            address = ClusterFileAddress(node["grpc"])
+            address.cluster_id = content.get("cluster_id")
+            endpoints.append(address)
+        return endpoints
 
     def close(self) -> None:
         """Closes the connections."""

@@ -24,6 +24,13 @@ _MAX_VOTE_COUNT = 5
 _MAX_WAIT_S = 1.0
 
 
+class ClusterFileAddress(str):
+    """A `host:port` from a `cluster.json`. Another cluster may have reused the port."""
+
+    # The file's `cluster_id`, if it has one.
+    cluster_id: int | None = None
+
+
 class ClusterIdentity:
     """The pinned cluster ID, which never changes once it is set."""
 
@@ -32,7 +39,7 @@ class ClusterIdentity:
     ) -> None:
         """`ask(index, timeout_s)` calls `DIRECTORY_METHOD` at `addresses[index]`."""
         self._cluster_id = cluster_id
-        self._addresses = addresses
+        self._addresses = tuple(addresses)
         self._ask = ask
         self._lock = threading.Lock()
 
@@ -104,4 +111,12 @@ class ClusterIdentity:
         if not answer.HasField("cluster_id"):
             message = f"{self._addresses[index]} is not part of an initialized cluster"
             raise RefusedError(RefusalReason.UNINITIALIZED, message)
+        address = self._addresses[index]
+        expected_id = address.cluster_id if isinstance(address, ClusterFileAddress) else None
+        if expected_id not in (None, answer.cluster_id):
+            message = (
+                f"the cluster_id of {address} is {answer.cluster_id}, not {expected_id} as in the "
+                "cluster file; load the endpoints from the running cluster's file"
+            )
+            raise RefusedError(RefusalReason.INVALID, message)
         return answer.cluster_id
