@@ -118,7 +118,8 @@ impl ClusterIdentity {
 }
 
 /// Returns the cluster of a majority of `endpoints`, and the lowest index of those that named it. Without a majority, all
-/// that answer within `max_wait` of the first must agree.
+/// that answer within `max_wait` of the first must agree. If the majority reports no name, another endpoint with its ID
+/// can report one within that time.
 async fn ask_endpoints(
     endpoints: &[NodeClient],
     max_wait: Duration,
@@ -149,7 +150,15 @@ async fn ask_endpoints(
                 record_vote(&mut clusters, key, index);
                 let majority = clusters.iter().find(|(_, indexes)| indexes.len() >= vote_count);
                 if let Some((key, indexes)) = majority {
-                    return Ok(indexes.first().map(|&index| (key.clone(), index)));
+                    let (id, mut name) = key.clone();
+                    // The name of a partly upgraded cluster must not depend on the order of the answers.
+                    while name.is_empty()
+                        && let Ok(Some((answer, _))) = timeout_at(deadline, answers.next()).await
+                    {
+                        let answer = answer.ok().filter(|answer| answer.cluster_id == Some(id));
+                        name = answer.map(|answer| answer.cluster_name).unwrap_or_default();
+                    }
+                    return Ok(indexes.first().map(|&index| ((id, name), index)));
                 }
             }
             answer if answer.is_ok() || outcome.as_ref().is_err_and(Error::is_retryable) => {

@@ -94,3 +94,34 @@ async fn refusal_of_a_misnamed_endpoint_names_a_remedy_that_works() {
     assert!(error.contains("list only the endpoints with the intended cluster_name"), "{error}");
     check_pinned_cluster(vec![healthy_node]).await;
 }
+
+/// The client makes 9 concurrent calls, so it asks the last of 15 endpoints only after 6 have answered, of which 5 are a majority.
+#[tokio::test]
+async fn client_learns_the_name_after_a_majority_without_one() {
+    let mut endpoints = Vec::new();
+    for index in 0..15 {
+        let (cluster_id, name) = match index {
+            13 => (8, "other"),
+            14 => (7, "copy"),
+            _ => (7, ""),
+        };
+        let get_answer = move |_| {
+            let cluster_name = name.into();
+            Some(GetDirectoryResponse { cluster_name, ..create_answer(Some(cluster_id)) })
+        };
+        endpoints.push(start_node(get_answer).await);
+    }
+    check_pinned_cluster(endpoints).await;
+}
+
+#[tokio::test]
+async fn majority_without_a_name_is_pinned_despite_a_silent_endpoint() {
+    let get_answer = |_| Some(GetDirectoryResponse { cluster_id: Some(7), ..Default::default() });
+    let endpoints =
+        [start_node(|_| None).await, start_node(get_answer).await, start_node(get_answer).await];
+    let timeout = Duration::from_secs(120);
+    let admin =
+        AdminClient::new(ClientOptions { timeout, ..ClientOptions::new(endpoints) }).unwrap();
+    assert_eq!(admin.get_cluster_id().await, Ok(7));
+    assert_eq!(admin.get_options().cluster_name.as_deref(), Some(""));
+}

@@ -60,6 +60,12 @@ struct Content {
 }
 
 impl Content {
+    /// Returns `cluster_name` if `current_name` is known and differs from it.
+    fn find_other_name(&self, current_name: Option<&str>) -> Option<&str> {
+        let saved_name = self.cluster_name.as_deref()?;
+        (saved_name != current_name?).then_some(saved_name)
+    }
+
     /// Returns `None` for the earlier format, which has no checksum.
     fn compute_checksum(&self) -> Option<u64> {
         let fields = serde_json::to_vec(&(&self.identity, &self.position));
@@ -146,10 +152,13 @@ impl Checkpoint {
         Ok(checkpoint)
     }
 
-    fn supersedes(&self, Content { identity, cluster_name, .. }: &Content) -> bool {
-        let names = cluster_name.as_ref().zip(self.cluster_name.as_ref());
+    /// Another `cluster_name` may be this cluster's earlier one, so it does not exclude a checkpoint that overwrites.
+    /// [`Self::load_position`] prevents the removal of such a file.
+    fn supersedes(&self, content: &Content) -> bool {
+        let identity = &content.identity;
         identity.cluster_id == self.identity.cluster_id
-            && names.is_none_or(|(saved_name, current_name)| saved_name == current_name)
+            && (identity.overwrites
+                || content.find_other_name(self.cluster_name.as_deref()).is_none())
             && identity.content_hash != self.identity.content_hash
     }
 
@@ -208,6 +217,7 @@ impl Checkpoint {
     }
 
     /// Returns the position in the first file that has this import's identity. Fails if it has a conflict or another `cluster_name`.
+    /// Without such a file, it fails if this import would supersede a checkpoint with another `cluster_name`.
     pub fn load_position(&mut self) -> Result<Option<ImportPosition>> {
         for path in self.paths.clone() {
             if let Some(content) = read_content(&path)?.filter(|c| c.identity == self.identity) {
@@ -223,7 +233,15 @@ impl Checkpoint {
                     return Err(create_conflict_error(&path, &conflict_path));
                 }
                 self.paths = vec![path];
+                let name = self.cluster_name.as_deref();
+                self.superseded.retain(|(_, other)| other.find_other_name(name).is_none());
                 return Ok(Some(content.position));
+            }
+        }
+        // Removing the file would repeat writes in a copy, and keeping it would skip replaced records in a renamed cluster.
+        for (path, content) in &self.superseded {
+            if let Some(saved_name) = content.find_other_name(self.cluster_name.as_deref()) {
+                return Err(create_superseded_name_error(path, saved_name));
             }
         }
         Ok(None)
@@ -323,13 +341,25 @@ fn create_conflict_error(path: &Path, conflict_path: &Path) -> Error {
 }
 
 fn create_name_error(path: &Path, saved_name: &str, current_name: Option<&str>) -> Error {
-    let current_name = current_name.map_or("no name".into(), |name| format!("{name:?}"));
+    let missing_name = "no name, as nodes of release 0.2.0 or earlier do, so first retry with an \
+                        upgraded node in --endpoints";
+    let current_name = current_name.map_or(missing_name.into(), |name| format!("{name:?}"));
     Error::Precondition(format!(
         "{} belongs to an interrupted import into the cluster with cluster_name {saved_name:?}, and \
          the endpoints report the same ID with {current_name}; if one cluster is a copy of the \
-         other, finish that import or delete the file to import every record; if they are the same \
-         cluster and no later import has written these keys, remove the field cluster_name from the \
-         file to resume",
+         other, finish that import first; if they are the same cluster and no later import has \
+         written these keys, remove the field cluster_name from the file to resume; otherwise delete \
+         the file to import every record, which can undo later writes and deletes of these keys",
+        path.display()
+    ))
+}
+
+fn create_superseded_name_error(path: &Path, saved_name: &str) -> Error {
+    Error::Precondition(format!(
+        "{} belongs to an interrupted import with --overwrite of other records from this path, into \
+         the cluster with cluster_name {saved_name:?}, and the endpoints report the same ID with \
+         another name; if one cluster is a copy of the other, import these records from another \
+         path; if they are the same cluster, delete that checkpoint to abandon its import",
         path.display()
     ))
 }

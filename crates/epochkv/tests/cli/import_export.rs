@@ -5,6 +5,8 @@ use std::os::unix::fs::symlink;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
+use epochkv_bulk_data::format::Format;
+use epochkv_bulk_data::{ImportOptions, ImportSource, ProgressReporter, import_records};
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -126,8 +128,8 @@ async fn interrupt_import_in(runner: Runner, options: &str) -> Runner {
     runner
 }
 
-#[tokio::test]
-async fn import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster_name() {
+/// Starts two clusters with one `cluster_id` and different names.
+async fn start_original_and_copy() -> (Runner, Runner) {
     let (original, copy) = (Runner::start(1).await, Runner::start(1).await);
     original.run_line("fault stop 1", 0);
     copy.run_line("fault wipe 1", 0);
@@ -140,6 +142,13 @@ async fn import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster
         runner.run_line("cluster status --wait 1m", 0);
     }
     copy.run_line("put ready 1 --timeout 1m", 0);
+    (original, copy)
+}
+
+#[tokio::test]
+async fn import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster_name() {
+    let (original, copy) = start_original_and_copy().await;
+    let target = copy.cluster.load_cluster_file().unwrap().nodes.remove(0);
     let original = interrupt_import_in(original, "").await;
     let mut checkpoint = read_checkpoint(&original);
 
@@ -154,6 +163,149 @@ async fn import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster
     original.write_file("a.csv.progress", checkpoint.to_string());
     original.write_file("a.csv", create_counter_csv(1_000));
     original.run_line("import a.csv", 0).assert_error_contains("resuming after");
+}
+
+/// Restarts the only node with `cluster_name`.
+fn rename_cluster(runner: &Runner, cluster_name: &str) {
+    runner.run_line("fault stop 1", 0);
+    let path = runner.cluster.get_layout().get_directory().join("state.json");
+    let mut state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    state["cluster_name"] = cluster_name.into();
+    epochkv_storage::replace_file(&path, state.to_string().as_bytes()).unwrap();
+    runner.run_line("fault start 1", 0);
+    runner.run_line("cluster status --wait 1m", 0);
+    runner.run_line("get cap/000000 --timeout 1m", 0);
+}
+
+fn remove_checkpoint_name(runner: &Runner) {
+    let mut checkpoint = read_checkpoint(runner);
+    checkpoint.as_object_mut().unwrap().remove("cluster_name").unwrap();
+    runner.write_file("a.csv.progress", checkpoint.to_string());
+}
+
+#[tokio::test]
+async fn refusal_of_a_resume_in_a_renamed_cluster_names_remedies_that_work() {
+    for has_later_import in [false, true] {
+        let runner = interrupt_import("--overwrite").await;
+        rename_cluster(&runner, "renamed");
+        let output = runner.run_line("import a.csv --overwrite", 3);
+        if has_later_import {
+            runner.write_file("b.csv", "key,value\ncap/000000,edited\n");
+            runner.run_line("import b.csv --overwrite", 0);
+            output.assert_error_contains("otherwise delete the file to import every record");
+            fs::remove_file(runner.get_path("a.csv.progress")).unwrap();
+        } else {
+            runner.run_line("del cap/000000", 0);
+            output.assert_error_contains(
+                "no later import has written these keys, remove the field cluster_name",
+            );
+            remove_checkpoint_name(&runner);
+        }
+        runner.run_line("import a.csv --overwrite", 0);
+        let deleted_row = if has_later_import { "" } else { "cap/000000,500,\n" };
+        let expected = create_counter_csv(1_000).replace(deleted_row, "");
+        assert!(runner.run_line("export", 0).stdout == expected.as_bytes());
+    }
+}
+
+#[tokio::test]
+async fn import_of_the_edited_file_in_a_renamed_cluster_leaves_no_overwriting_checkpoint() {
+    for name in ["a.csv.progress", "state/epochkv/import-other.progress"] {
+        let runner = interrupt_import("--overwrite").await;
+        fs::rename(runner.get_path("a.csv.progress"), runner.get_path(name)).unwrap();
+        rename_cluster(&runner, "renamed");
+        runner.write_file("a.csv", "key,value\ncap/000000,edited\n");
+        let output = runner.run_line("import a.csv --overwrite", 3);
+        output.assert_error_contains(name);
+        output.assert_error_contains("the same cluster, delete that checkpoint");
+        assert_eq!(runner.run_line("get cap/000000", 0).get_text(), "500");
+        fs::remove_file(runner.get_path(name)).unwrap();
+        runner.run_line("import a.csv --overwrite", 0);
+        assert_eq!(runner.run_line("get cap/000000", 0).get_text(), "edited");
+    }
+}
+
+#[tokio::test]
+async fn import_of_the_edited_file_into_a_copy_keeps_the_overwriting_checkpoint_of_the_original() {
+    let (original, copy) = start_original_and_copy().await;
+    let original = interrupt_import_in(original, "--overwrite").await;
+    original.run_line("del cap/000000", 0);
+    let endpoint = copy.cluster.load_cluster_file().unwrap().nodes.remove(0).grpc;
+    for name in ["a.csv", "b.csv"] {
+        original.write_file(name, "key,value\nother,1\n");
+    }
+    let output = original.run_line(format!("import a.csv --endpoints {endpoint}"), 3);
+    output.assert_error_contains("import these records from another path");
+    original.run_line(format!("import b.csv --endpoints {endpoint}"), 0);
+    original.write_file("a.csv", create_counter_csv(1_000));
+    original.run_line("import a.csv --overwrite", 0);
+    original.run_line("get cap/000000", 1);
+}
+
+#[tokio::test]
+async fn import_in_a_renamed_cluster_marks_the_conflict_of_an_overwriting_stream() {
+    let runner = Runner::start(1).await;
+    runner.run_line("put cap/000000 500", 0);
+    rename_cluster(&runner, "first");
+    runner.write_file("a.csv", create_counter_csv(1_000));
+    let create_command = |options: &str| {
+        let mut command = runner.create_command(format!("import - --overwrite {options}"));
+        command.stdin(File::open(runner.get_path("a.csv")).unwrap());
+        command
+    };
+    let key = kill_after_new_keys(&runner, &mut create_command("--max-rate 10")).await;
+    rename_cluster(&runner, "second");
+    runner.write_file("b.csv", format!("key,value\n{key},other\n"));
+    runner.run_line("import b.csv --overwrite", 0);
+    rename_cluster(&runner, "first");
+    run_command(&mut create_command(""), 3).assert_error_contains(".conflict to resume");
+}
+
+/// An expected failure: an import cannot distinguish a renamed cluster from a copy.
+#[tokio::test]
+#[should_panic(expected = "the endpoints report the same ID with \"renamed\"")]
+async fn import_resumes_in_a_renamed_cluster() {
+    let runner = interrupt_import("").await;
+    rename_cluster(&runner, "renamed");
+    runner.run_line("import a.csv", 0);
+}
+
+/// An expected failure: a checkpoint without `cluster_name` applies to every cluster with its ID.
+#[tokio::test]
+#[should_panic(expected = "the copy resumes the original's checkpoint")]
+async fn import_into_a_copy_does_not_resume_a_checkpoint_without_a_cluster_name() {
+    let (original, copy) = start_original_and_copy().await;
+    let original = interrupt_import_in(original, "").await;
+    remove_checkpoint_name(&original);
+    let output = copy.create_command("import").arg(original.get_path("a.csv")).output().unwrap();
+    assert!(
+        !String::from_utf8_lossy(&output.stderr).contains("resuming after"),
+        "the copy resumes the original's checkpoint"
+    );
+}
+
+/// An expected failure: endpoints that report no `cluster_name` may belong to a copy.
+#[tokio::test]
+#[should_panic(expected = "first retry with an upgraded node in --endpoints")]
+async fn import_resumes_through_endpoints_without_a_cluster_name() {
+    struct NoProgress;
+
+    impl ProgressReporter for NoProgress {
+        fn report_progress(&self, _: &'static str, _: u64, _: u64) {}
+        fn report_notice(&self, _: &str) {}
+    }
+
+    let runner = interrupt_import("").await;
+    let mut client_options = runner.cluster.get_client_options(None).unwrap();
+    client_options.timeout = common::TIMEOUT;
+    // The name that a client pins if only nodes of release 0.2.0 answer.
+    client_options.cluster_name = Some(String::new());
+    let admin = epochkv_client::AdminClient::new(client_options).unwrap();
+    let path = runner.get_path("a.csv");
+    let source = ImportSource { path, format: Format::Csv, charset: None, checksum: None };
+    let checkpoint_path = Some(runner.get_path("a.csv.progress"));
+    let options = ImportOptions { checkpoint_path, ..Default::default() };
+    import_records(&admin, &source, &options, &NoProgress).await.unwrap();
 }
 
 /// The long name leaves no room for the extension `.progress`, so that file cannot be created, even by root.
