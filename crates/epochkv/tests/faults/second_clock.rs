@@ -24,7 +24,11 @@ fn create_lease_options() -> ClusterOptions {
 async fn start_cluster(options: ClusterOptions) -> TestCluster {
     let mut topology = Topology::create_without_delay();
     for region in &REGIONS[2..] {
-        topology.set_rtt_ms(REGIONS[0], region, MAJORITY_ROUND_TRIP.as_secs_f64() * 1e3).unwrap();
+        // Node 1 forwards its reads after a stall, so node 2 must be as far from a majority.
+        for near_region in &REGIONS[..2] {
+            let rtt_ms = MAJORITY_ROUND_TRIP.as_secs_f64() * 1e3;
+            topology.set_rtt_ms(near_region, region, rtt_ms).unwrap();
+        }
     }
     let cluster = TestCluster::start(ClusterOptions { topology: Some(topology), ..options }).await;
     cluster.pin_protocol(Protocol::MultiPaxos).await;
