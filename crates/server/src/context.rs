@@ -90,3 +90,32 @@ pub struct FrontendContext {
     /// report "not ready", finish the requests in flight and tell its clients to use another node.
     pub shutdown: CancellationToken,
 }
+
+#[cfg(test)]
+impl FrontendContext {
+    /// Returns a context with default limits, whose node answers no request.
+    pub(crate) fn create_without_core() -> Self {
+        Self {
+            cluster_name: "test".into(),
+            data_directory: std::path::Path::new("data").into(),
+            node: NodeHandle::create_without_core(),
+            threads: FrontendThreads::new(1),
+            info: Arc::new(NodeInfo {
+                id: epochkv_consensus::NodeId(1),
+                region: String::new(),
+                host: String::new(),
+                peer_address: String::new(),
+                grpc_address: String::new(),
+            }),
+            authenticator: Default::default(),
+            tls: None,
+            reloads: Arc::default(),
+            health: Arc::default(),
+            http_port: 0,
+            limits: Default::default(),
+            allows_counters_without_id: false,
+            max_data_bytes: 0,
+            shutdown: Default::default(),
+        }
+    }
+}

@@ -20,3 +20,23 @@ pub fn charge_frame(frame: Frame<Bytes>, client: &ClientMemory) -> Frame<Bytes> 
         client.create_charge(size, Awaited::Client).attach_to(data)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::runtime::MemoryBudget;
+
+    /// A known issue: a status or a directory is charged without a check for room.
+    #[tokio::test]
+    #[should_panic(expected = "the listing's connection was evicted")]
+    async fn large_listings_beside_full_buffers_cause_no_eviction() {
+        let budget = MemoryBudget::new(16 << 20);
+        let _charge = budget.create_account().create_charge(14 << 20, Awaited::Node);
+        let clients = [(); 3].map(|()| budget.create_account());
+        let _frames = clients
+            .each_ref()
+            .map(|client| charge_frame(Frame::data(vec![0; 1 << 20].into()), client));
+        let output = clients[2].run_until_evicted(async {}).await;
+        assert!(output.is_some(), "the listing's connection was evicted");
+    }
+}

@@ -20,7 +20,7 @@ pub const CONNECTION_ALLOWANCE: usize = 64 << 10;
 pub const REQUEST_OVERHEAD: usize = epochkv_node::SMALL_PAYLOAD_BYTES;
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A connection has stalled if it has not transferred what it held this many checks ago.
+/// A connection has stalled if it has not transferred what it held this many checks ago, or [`CONNECTION_ALLOWANCE`] of it.
 const STALL_CHECK_COUNT: u32 = 3;
 
 #[derive(Debug)]
@@ -28,6 +28,8 @@ struct Pool {
     limit_bytes: usize,
     /// The total of all connections above their allowances.
     used_bytes: AtomicUsize,
+    /// The total of all [`ReadReservation`]s.
+    reserved_bytes: AtomicUsize,
     /// How often a client that held little was refused.
     starvation_count: AtomicUsize,
     eviction_count: AtomicUsize,
@@ -52,6 +54,7 @@ impl MemoryBudget {
         Self(Arc::new(Pool {
             limit_bytes,
             used_bytes,
+            reserved_bytes: AtomicUsize::new(0),
             starvation_count,
             eviction_count,
             last_client_id,
@@ -161,11 +164,28 @@ impl ClientMemory {
         }
     }
 
+    /// Counts `size` as transferred in the check for a stall, without releasing a charge.
+    pub fn record_progress(&self, size: usize) {
+        self.0.transferred_bytes.fetch_add(size, Relaxed);
+    }
+
     /// Charges `size`, whether or not there is room.
     pub fn create_charge(&self, size: usize, awaited: Awaited) -> Charge {
         let mut charge = Charge { client: self.clone(), size: 0, awaited };
         charge.increase(size);
         charge
+    }
+
+    /// Returns an empty reservation.
+    pub fn create_read_reservation(&self) -> ReadReservation {
+        ReadReservation { pool: self.0.pool.clone(), size: 0 }
+    }
+
+    /// Returns what all [`ReadReservation`]s leave of half the free memory, and at least [`CONNECTION_ALLOWANCE`].
+    /// The other half keeps [`Self::get_room_bytes`] above 0 while the responses arrive.
+    pub fn get_unreserved_bytes(&self) -> usize {
+        let reserved_bytes = self.0.pool.reserved_bytes.load(Relaxed);
+        (self.get_free_bytes() / 2).saturating_sub(reserved_bytes).max(CONNECTION_ALLOWANCE)
     }
 
     /// Runs the future that serves the connection. Returns `None`, and drops that future, at an eviction.
@@ -185,7 +205,8 @@ impl ClientMemory {
     async fn wait_for_stall(&self) {
         let Account { pool, transferred_bytes, .. } = &*self.0;
         loop {
-            let target_bytes = transferred_bytes.load(Relaxed) + self.get_transfer_bytes();
+            let target_bytes = transferred_bytes.load(Relaxed)
+                + self.get_transfer_bytes().min(CONNECTION_ALLOWANCE);
             let starvation_count = pool.starvation_count.load(Relaxed);
             for check_count in 1.. {
                 tokio::time::sleep(STALL_CHECK_INTERVAL).await;
@@ -199,6 +220,30 @@ impl ClientMemory {
                 }
             }
         }
+    }
+}
+
+/// The expected size of one connection's unanswered reads. It delays further reads on all connections, and unlike a
+/// [`Charge`] causes no refusal or eviction.
+#[derive(Debug)]
+pub struct ReadReservation {
+    pool: Arc<Pool>,
+    size: usize,
+}
+
+impl ReadReservation {
+    /// Increases or decreases the reservation to `size`.
+    pub fn set_size(&mut self, size: usize) {
+        if size != self.size {
+            self.pool.reserved_bytes.fetch_add(size.wrapping_sub(self.size), Relaxed);
+            self.size = size;
+        }
+    }
+}
+
+impl Drop for ReadReservation {
+    fn drop(&mut self) {
+        self.set_size(0);
     }
 }
 
@@ -238,6 +283,29 @@ impl Charge {
                 account.eviction.cancel();
             }
         }
+    }
+
+    /// Adds as much of `max_size` as leaves a sixteenth of the budget free, and returns that size. It never evicts.
+    pub fn increase_within_budget(&mut self, max_size: usize) -> usize {
+        debug_assert_eq!(self.awaited, Awaited::Node);
+        let Account { pool, held_bytes, .. } = &*self.client.0;
+        let max_used_bytes = (pool.limit_bytes - pool.limit_bytes / 16).cast_signed();
+        let max_shared_size = compute_shared_size(held_bytes.load(Relaxed), max_size);
+        let mut shared_size = 0;
+        // The check and the update are atomic, so that two threads cannot take the same free memory.
+        let _ = pool.used_bytes.fetch_update(Relaxed, Relaxed, |used_bytes| {
+            let free_bytes = (max_used_bytes - used_bytes.cast_signed()).max(0).cast_unsigned();
+            shared_size = max_shared_size.min(free_bytes);
+            (shared_size > 0).then(|| used_bytes.wrapping_add(shared_size))
+        });
+        let size = max_size - max_shared_size + shared_size;
+        // The core thread may have changed `held_bytes` since the load.
+        let final_shared_size = compute_shared_size(held_bytes.fetch_add(size, Relaxed), size);
+        if final_shared_size != shared_size {
+            pool.used_bytes.fetch_add(final_shared_size.wrapping_sub(shared_size), Relaxed);
+        }
+        self.size += size;
+        size
     }
 
     /// Releases `size`.
@@ -344,6 +412,21 @@ mod tests {
         assert!(!budget.create_account().request_room(8 * MIB));
         tokio::time::sleep(100 * STALL_CHECK_INTERVAL).await;
         assert_eq!((stalled.is_finished(), waiting.is_finished()), (true, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn client_that_reads_a_large_backlog_is_not_evicted() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let client = budget.create_account();
+        let mut charge = client.create_charge(16 * MIB, Awaited::Client);
+        let read_backlog = async {
+            while charge.get_size() > 0 {
+                budget.create_account().record_refusal();
+                tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+                charge.decrease(MIB);
+            }
+        };
+        assert_eq!(client.run_until_evicted(read_backlog).await, Some(()));
     }
 
     #[tokio::test]

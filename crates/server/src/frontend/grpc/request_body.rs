@@ -88,6 +88,7 @@ impl<B: Body<Data = Bytes, Error: Into<tonic::codegen::StdError>> + Unpin> Messa
                 self.accept_prefix()?;
                 continue;
             }
+            self.memory.record_progress(part_size);
             // An empty slice would keep the connection's read buffer.
             self.input = Bytes::new();
             match ready!(Pin::new(&mut self.body).poll_frame(context)) {
@@ -154,6 +155,7 @@ impl Body for MeteredBody {
 mod tests {
     use std::future::poll_fn;
 
+    use futures::StreamExt;
     use http_body_util::StreamBody;
     use tonic::body::Body as BoxedBody;
 
@@ -208,6 +210,22 @@ mod tests {
         assert!(matches!(read_bytes(&mut reader).await, Err(ReadError::NoRoom(_))));
         drop(charge);
         assert!(read_bytes(&mut reader).await.unwrap() == Some(message));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn message_that_arrives_slowly_is_no_stall() {
+        let memory = MemoryBudget::new(64 * MAX_MESSAGE_SIZE).create_account();
+        let message = encode_message(MAX_MESSAGE_SIZE);
+        let frames = futures::stream::iter(message.chunks(100_000)).then(async |chunk| {
+            memory.record_refusal();
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            Ok::<_, Status>(Frame::data(Bytes::copy_from_slice(chunk)))
+        });
+        let mut reader =
+            MessageReader::new(StreamBody::new(Box::pin(frames)), memory.clone(), MAX_MESSAGE_SIZE);
+        let result =
+            memory.run_until_evicted(poll_fn(|context| reader.poll_message(context))).await;
+        assert!(matches!(result, Some(Ok(Some(_)))));
     }
 
     #[tokio::test]

@@ -223,9 +223,18 @@ impl Session {
                 format!("request_count {request_count} exceeds max_batch_requests {limit}");
             return Err(Refusal::invalid(message));
         }
-        self.requests.increase(request_count);
         let (memory, size) = (&self.budget.memory, request_count * REQUEST_OVERHEAD);
         let room_bytes = if memory.request_room(size) { size } else { memory.get_room_bytes() };
+        // Refusals above the budget would evict the connection, with the requests that it has in flight.
+        let refusal_size =
+            request_count.saturating_sub(room_bytes / REQUEST_OVERHEAD) * RESPONSE_OVERHEAD;
+        if refusal_size > 0
+            && self.unanswered_charge.increase_within_budget(refusal_size) < refusal_size
+        {
+            self.update_charges();
+            return Err(create_memory_refusal(size));
+        }
+        self.requests.increase(request_count);
         let (serving, unix_ms) =
             (self.gate.check_serving(), self.gate.context.node.get_request_id_time_ms());
         let mut submissions = Vec::with_capacity(request_count);
@@ -315,5 +324,49 @@ impl Session {
     fn update_charges(&mut self) {
         self.unanswered_charge.set_size(self.unanswered_count * REQUEST_OVERHEAD);
         self.unsent_charge.set_size(self.unsent_bytes + self.unsent.len() * RESPONSE_OVERHEAD);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FrontendContext;
+    use crate::runtime::{ClientMemory, MemoryBudget};
+
+    fn create_session(memory: ClientMemory) -> Session {
+        let (context, budget) =
+            (FrontendContext::create_without_core(), ConnectionBudget::new(memory.clone()));
+        Session {
+            scans: ScanQueue::new(context.node.clone(), memory.clone()),
+            gate: Gate::new(context),
+            metadata: MetadataMap::new(),
+            sink: NodeHandle::create_response_channel(&memory).0,
+            callers: Slab::new(),
+            unanswered_count: 0,
+            unsent: VecDeque::new(),
+            unsent_bytes: 0,
+            blocked_size: 0,
+            _stream: budget.streams.reserve(1),
+            requests: budget.requests.reserve(0),
+            unanswered_charge: memory.create_charge(0, Awaited::Node),
+            unsent_charge: memory.create_charge(0, Awaited::Client),
+            window_charge: memory.create_charge(0, Awaited::Node),
+            budget,
+        }
+    }
+
+    #[tokio::test]
+    async fn refusals_of_concurrent_batches_cause_no_eviction() {
+        let budget = MemoryBudget::new(8 << 20);
+        let _charge = budget.create_account().create_charge(7 << 20, Awaited::Node);
+        let mut sessions = [(); 32].map(|()| create_session(budget.create_account()));
+        for session in &mut sessions {
+            let batch =
+                RequestBatch { requests: vec![Default::default(); 1_000], skipped_count: 0 };
+            let expected_count = if session.handle_batch(batch).is_ok() { 1_000 } else { 0 };
+            assert_eq!([session.unsent.len(), session.requests.get_amount()], [expected_count; 2]);
+            assert_eq!(session.budget.memory.run_until_evicted(async {}).await, Some(()));
+        }
+        assert!(!sessions[0].unsent.is_empty());
     }
 }

@@ -16,13 +16,16 @@ use super::ListenerState;
 use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
 use super::error_release::{ErrorRelease, InputState, Outcome};
 use super::output::Output;
-use super::pipeline::Pipeline;
+use super::pipeline::{MIN_VALUE_ESTIMATE, PRECHARGED_REPLY_SIZE, Pipeline};
 use super::refused_commands::{RefusedCommands, is_under_once};
 use super::reply::Reply;
 use super::session::{Action, Session};
 use crate::frontend::ConnectionActivity;
 use crate::frontend::read_ahead::extend_sparse_page;
-use crate::runtime::{Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, Submitter};
+use crate::runtime::{
+    Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, REQUEST_OVERHEAD, ReadReservation,
+    Submitter,
+};
 use crate::{ClientConnection, NodeHandle};
 
 /// The size of a connection's commands and unsent replies at which it stops reading.
@@ -58,6 +61,9 @@ struct Connection<'a> {
     pipeline_charge: Charge,
     /// The partly received command and the output.
     transfer_charge: Charge,
+    read_reservation: ReadReservation,
+    /// Set while the node does not read. A partly received command then awaits the node, and is no stall of the client.
+    is_input_blocked: bool,
     /// Set when no further command is admitted. The admitted ones still get their replies.
     is_closing: bool,
     /// Set from the node's shutdown; see [`Self::has_ended_admission`].
@@ -91,6 +97,8 @@ pub async fn serve_connection(
         connection.record_shutdown();
     }
     let mut needs_flush = false;
+    // The time since which the socket has taken none of the output.
+    let mut unsent_since = None;
     loop {
         let now = tokio::time::Instant::now().into_std();
         let mut input_state = connection.process_commands(now);
@@ -119,6 +127,11 @@ pub async fn serve_connection(
         let has_stall_timeout = !needs_response && connection.has_stall_timeout();
         let may_deadlock = !(needs_input || needs_response || connection.has_ended_admission())
             && connection.session.is_authenticated();
+        unsent_since = needs_write.then(|| unsent_since.unwrap_or(now));
+        // Without shared memory, a few reads per round trip would restart the timeout of `may_deadlock` until redis-py resends.
+        let refusal_deadline = unsent_since
+            .filter(|_| connection.awaits_shared_memory())
+            .map(|since| since + DEADLOCK_TIMEOUT);
         let missing_size =
             connection.decoder.get_announced_size().saturating_sub(connection.input.len());
         let mut input = (&mut connection.input).limit(missing_size + MAX_READ_AHEAD_SIZE);
@@ -126,6 +139,7 @@ pub async fn serve_connection(
             biased;
             result = connection.output.write_part(&mut writer), if needs_write => {
                 (needs_flush, connection.is_refusing) = (result?, false);
+                unsent_since = None;
             }
             mut responses = receiver.receive(), if needs_response => {
                 // A scan is the connection's only unanswered command.
@@ -136,14 +150,14 @@ pub async fn serve_connection(
                 }
                 connection.handle_responses(responses);
             }
-            result = reader.read_buf(&mut input), if needs_input => {
-                connection.is_closing = result? == 0;
-                connection.error_release.record_input();
-            }
+            result = reader.read_buf(&mut input), if needs_input => connection.record_input(result?),
             () = async { sleep_until(deadline.unwrap_or(now).into()).await }, if deadline.is_some() => {}
             () = &mut shutdown, if !connection.is_stopping => connection.record_shutdown(),
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
+            () = async { sleep_until(refusal_deadline.unwrap_or(now).into()).await }, if refusal_deadline.is_some() => {
+                connection.is_refusing = true;
+            }
             () = async { sleep(STALL_TIMEOUT).await }, if has_stall_timeout => {
                 // An idle client only holds unresolved IDs, which the next passes let expire.
                 if !(connection.session.is_authenticated() && connection.is_between_commands() && !needs_write) {
@@ -198,12 +212,21 @@ impl<'a> Connection<'a> {
             memory,
             pipeline_charge: memory.create_charge(0, Awaited::Node),
             transfer_charge: memory.create_charge(0, Awaited::Client),
+            read_reservation: memory.create_read_reservation(),
+            is_input_blocked: false,
             is_closing: false,
             is_stopping: false,
             has_final_drain: false,
             is_refusing: false,
             refused_commands: RefusedCommands::default(),
         }
+    }
+
+    /// Handles a read of `size` bytes from the socket. 0 is the end of the input.
+    fn record_input(&mut self, size: usize) {
+        self.is_closing = size == 0;
+        self.error_release.record_input();
+        self.memory.record_progress(size);
     }
 
     fn record_shutdown(&mut self) {
@@ -276,6 +299,11 @@ impl<'a> Connection<'a> {
                 }
             }
         };
+        self.is_input_blocked = blocked_state.is_some() && !self.is_discarding_input();
+        if self.is_input_blocked {
+            // The client may read only after it has sent the rest. Without further events, `DEADLOCK_TIMEOUT` ends this state.
+            self.memory.record_progress(CONNECTION_ALLOWANCE);
+        }
         self.update_charge();
         self.release_large_buffer();
         if blocked_state.is_none() || self.is_discarding_input() {
@@ -375,7 +403,23 @@ impl<'a> Connection<'a> {
         let ListenerState { context, cursors, .. } = self.listener_state;
         let unix_ms = context.node.get_request_id_time_ms();
         for (tag, response) in responses {
+            let response_size = response.get_size();
+            if size_of::<Reply>() + response_size <= PRECHARGED_REPLY_SIZE {
+                self.pipeline.handle_response(tag, response, cursors, usize::MAX, unix_ms);
+                continue;
+            }
+            // A small reply was reserved at its admission, so only the budget limits it, and not the connection's share.
+            let mut max_size =
+                if response_size <= MIN_VALUE_ESTIMATE { usize::MAX } else { max_size };
+            let pipeline_size = self.pipeline.get_size();
+            let needed_size = (self.pipeline.get_reply_count(tag) * response_size)
+                .min(max_size.saturating_sub(pipeline_size));
+            let charged_size = self.pipeline_charge.increase_within_budget(needed_size);
+            if charged_size < needed_size {
+                max_size = pipeline_size + charged_size;
+            }
             self.pipeline.handle_response(tag, response, cursors, max_size, unix_ms);
+            self.update_charge();
         }
     }
 
@@ -384,7 +428,11 @@ impl<'a> Connection<'a> {
     fn find_blocked_state(&self) -> Option<InputState> {
         let size = self.pipeline.get_size() + self.output.get_size();
         // One flush of the node copies at most an eighth of the budget for one client.
-        let room_bytes = self.memory.get_room_bytes().min(self.memory.get_budget_bytes() / 8);
+        let mut room_bytes = self.memory.get_room_bytes().min(self.memory.get_budget_bytes() / 8);
+        if self.memory.get_free_bytes() == 0 {
+            // `decode_action` accepts a command of this size without room, so it must fit in the allowance.
+            room_bytes = room_bytes.saturating_sub(MAX_UNAUTHENTICATED_SIZE + REQUEST_OVERHEAD);
+        }
         let max_command_count =
             self.listener_state.context.limits.max_requests_per_connection.max(1);
         // Completed replies behind a slow key cannot be evicted, so they are exempt from `max_command_count` only while less
@@ -405,9 +453,19 @@ impl<'a> Connection<'a> {
             return Some(InputState::Full);
         }
         // A drain refuses every command, so it adds no reservation.
-        let is_admitted =
-            self.pipeline.is_draining() || has_capacity(self.pipeline.get_reserved_size());
+        let reserved_size = self.pipeline.get_reserved_size();
+        let is_admitted = self.pipeline.is_draining()
+            || (has_capacity(reserved_size) && reserved_size < self.memory.get_unreserved_bytes());
         (!is_admitted).then_some(InputState::Reserved)
+    }
+
+    /// Returns whether the input waits behind reads, while the shared memory allows fewer than the connection's own limit.
+    fn awaits_shared_memory(&self) -> bool {
+        self.is_input_blocked
+            && !self.has_ended_admission()
+            && self.pipeline.get_reserved_size() > 0
+            && self.memory.get_unreserved_bytes()
+                < MAX_CONNECTION_SIZE.min(self.memory.get_budget_bytes() / 8)
     }
 
     fn has_stall_timeout(&self) -> bool {
@@ -415,16 +473,22 @@ impl<'a> Connection<'a> {
     }
 
     fn update_charge(&mut self) {
+        let announced_size = self.decoder.get_announced_size();
+        let blocked_size = if self.is_input_blocked { announced_size } else { 0 };
         let pipeline_size = self.pipeline.get_size()
+            + blocked_size
             + self.pipeline.get_request_overhead()
             + self.refused_commands.get_size();
-        let transfer_size = self.decoder.get_announced_size() + self.output.get_size();
+        let transfer_size = announced_size - blocked_size + self.output.get_size();
         // Bytes move between the two in both directions, and must not count twice in between.
         self.transfer_charge.set_size(transfer_size.min(self.transfer_charge.get_size()));
         self.pipeline_charge.set_size(pipeline_size);
         self.transfer_charge.set_size(transfer_size);
+        self.read_reservation.set_size(self.pipeline.get_shared_reserved_size());
     }
 }
 
+#[cfg(test)]
+mod eviction_tests;
 #[cfg(test)]
 mod tests;

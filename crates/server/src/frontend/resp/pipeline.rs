@@ -25,7 +25,9 @@ use crate::runtime::{CONNECTION_ALLOWANCE, REQUEST_OVERHEAD};
 /// The size that is reserved for an unanswered read before the connection has read any value.
 const INITIAL_VALUE_ESTIMATE: usize = 256 << 10;
 /// The least size that is reserved for an unanswered read.
-const MIN_VALUE_ESTIMATE: usize = 8 << 10;
+pub const MIN_VALUE_ESTIMATE: usize = 8 << 10;
+/// The size that is charged for the reply of each unanswered command. It covers an error, which cannot be refused.
+pub const PRECHARGED_REPLY_SIZE: usize = 256;
 /// The longest resolution of an unknown write after which the waiting commands still run. Their own request timeout
 /// follows it, and together they must stay below the 5 s without a reply after which redis-py sends a pipeline again.
 const MAX_RESOLUTION_MS: u64 = 800;
@@ -76,6 +78,8 @@ pub struct Pipeline {
     size: usize,
     /// The count of `entries` with a reply that is not retryable.
     completed_count: usize,
+    /// The count of `entries` without a reply.
+    unanswered_count: usize,
     /// The count of unanswered commands whose response can carry a value.
     expected_value_count: usize,
     /// A decaying maximum of the recent replies' sizes.
@@ -144,6 +148,7 @@ impl Pipeline {
         } else {
             self.scan = Some((sequence, false));
         }
+        self.unanswered_count += 1;
         self.expected_value_count += usize::from(task.returns_value());
         self.push_entry(Entry { version, state: State::Unanswered(task) });
     }
@@ -187,7 +192,7 @@ impl Pipeline {
 
     /// Handles the response to the request with `tag`. `unix_ms` is from the clock of [`Self::take_requests`].
     ///
-    /// A large reply that would take the pipeline above `max_size` is replaced by an error.
+    /// A reply above [`PRECHARGED_REPLY_SIZE`] that would take the pipeline above `max_size` is replaced by an error.
     pub fn handle_response(
         &mut self,
         tag: u64,
@@ -358,15 +363,35 @@ impl Pipeline {
     }
 
     /// Returns the memory that the requests at the node take beside their commands, and that of the failed ones.
+    /// A request's part covers one reply of [`PRECHARGED_REPLY_SIZE`], and each further unanswered command adds one.
     pub fn get_request_overhead(&self) -> usize {
         (self.key_queues.len() + self.abandoned_tags.len()) * REQUEST_OVERHEAD / 2
+            + (self.unanswered_count - self.key_queues.len()) * PRECHARGED_REPLY_SIZE
             + self.failed_keys.get_size()
             + self.unresolved_ids.get_size()
     }
 
     /// Returns the expected size of the values that have been requested and have not arrived.
     pub fn get_reserved_size(&self) -> usize {
-        self.expected_value_count * self.value_estimate.unwrap_or(INITIAL_VALUE_ESTIMATE)
+        self.expected_value_count
+            * self.value_estimate.unwrap_or(INITIAL_VALUE_ESTIMATE).max(MIN_VALUE_ESTIMATE)
+    }
+
+    /// Returns the part of [`Self::get_reserved_size`] that delays other connections' reads: the expected small replies.
+    /// Large ones are refused without room, because waiting for them can exceed the timeout of a client that still sends.
+    pub fn get_shared_reserved_size(&self) -> usize {
+        match self.value_estimate.unwrap_or(MIN_VALUE_ESTIMATE) {
+            estimate @ ..=MIN_VALUE_ESTIMATE => self.expected_value_count * estimate,
+            _ => 0,
+        }
+    }
+
+    /// Returns the count of commands that the response to the request with `tag` answers.
+    pub fn get_reply_count(&self, tag: u64) -> usize {
+        if self.abandoned_tags.contains(&tag) {
+            return 0;
+        }
+        self.get_task(tag).get_key().map_or(1, |key| self.key_queues[key].submitted_count)
     }
 
     /// Returns the scan that is at the node.
@@ -435,9 +460,9 @@ impl Pipeline {
         let size = reply.get_size();
         if task.returns_value() {
             let decayed = self.value_estimate.map_or(0, |estimate| estimate - estimate / 16);
-            self.value_estimate = Some(size.max(decayed).max(MIN_VALUE_ESTIMATE));
+            self.value_estimate = Some(size.max(decayed));
         }
-        if size > MIN_VALUE_ESTIMATE && self.size + size > max_size {
+        if size > PRECHARGED_REPLY_SIZE && self.size + size > max_size {
             // A write has had its effect, so it must not be reported as refused.
             let code = if is_write { "UNKNOWN" } else { "TRYAGAIN" };
             reply = Reply::from_error(format_args!(
@@ -455,6 +480,7 @@ impl Pipeline {
             let key = self.get_task(sequence).get_key().cloned();
             self.failed_keys.record_failure(key.as_deref(), sequence);
         }
+        self.unanswered_count -= 1;
         self.expected_value_count -= usize::from(self.get_task(sequence).returns_value());
         let state = &mut self.entries[(sequence - self.first_sequence) as usize].state;
         self.size -= state.get_size();
