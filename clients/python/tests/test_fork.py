@@ -1,9 +1,11 @@
 """A client that a child process inherits."""
 
+import os
 import subprocess
 import sys
 from collections.abc import Callable
 from concurrent.futures import Future
+from pathlib import Path
 
 import pytest
 from conftest import TIMEOUT_S, Cluster
@@ -41,6 +43,34 @@ def test_child_may_use_only_a_client_that_its_parent_has_not_used(
     command = [sys.executable, "-c", APPLICATION, *arguments]
     output = subprocess.check_output(command, text=True, timeout=3 * TIMEOUT_S)
     assert output.splitlines() == expected
+
+
+@pytest.mark.parametrize("fork_support", ["0", "1"])
+def test_child_may_use_an_unused_client_with_any_fork_support(
+    cluster: Cluster, prefix: str, fork_support: str
+) -> None:
+    # The alarm terminates a child that hangs, which would otherwise outlive the test.
+    preamble = (
+        "import os, signal\n"
+        f"os.register_at_fork(after_in_child=lambda: signal.alarm({int(2 * TIMEOUT_S)}))"
+    )
+    arguments = [prefix, "0", str(TIMEOUT_S), cluster.list_endpoints()[0]]
+    command = [sys.executable, "-c", preamble + APPLICATION, *arguments]
+    environment = {**os.environ, "GRPC_ENABLE_FORK_SUPPORT": fork_support}
+    output = subprocess.check_output(command, env=environment, text=True, timeout=3 * TIMEOUT_S)
+    assert output.splitlines() == ["10", "110"]
+
+
+@pytest.mark.parametrize("ca_file", [None, Path(os.devnull)])
+def test_unused_client_creates_no_grpc_object(
+    monkeypatch: pytest.MonkeyPatch, ca_file: Path | None
+) -> None:
+    for name in ("insecure_channel", "secure_channel", "ssl_channel_credentials"):
+        monkeypatch.delattr(f"grpc.{name}")
+    client = Client(["127.0.0.1:0"], ca_file=ca_file, timeout_s=TIMEOUT_S)
+    client.close()
+    with pytest.raises(RefusedError, match="the client is closed"):
+        client.get("key")
 
 
 def test_inherited_scan_is_refused(

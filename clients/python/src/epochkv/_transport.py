@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import random
+import sys
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -70,10 +71,12 @@ class _PlaintextNodeError(RefusedError):
 class _Endpoint:
     """One node's channel."""
 
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
+    def __init__(self, address: str, root_certificates: bytes | None) -> None:
+        if not isinstance(address, str | bytes):
+            raise TypeError(f"endpoint {address!r} is not a host:port string")
         self.address = address
-        self._credentials = credentials
-        self._channel = self._create_channel()
+        self._root_certificates = root_certificates
+        self._channel: grpc.Channel | None = None
         self._lock = threading.Lock()
         self._is_connected = False
         self._has_connected = False
@@ -82,15 +85,28 @@ class _Endpoint:
         self._health_check_lock = threading.Lock()
 
     def _create_channel(self) -> grpc.Channel:
-        if self._credentials is None:
+        if self._root_certificates is None:
             return grpc.insecure_channel(self.address, _CHANNEL_OPTIONS)
-        return grpc.secure_channel(self.address, self._credentials, _CHANNEL_OPTIONS)
+        credentials = grpc.ssl_channel_credentials(self._root_certificates)
+        return grpc.secure_channel(self.address, credentials, _CHANNEL_OPTIONS)
+
+    def _get_or_create_channel(self) -> grpc.Channel:
+        # A channel initializes gRPC, which must not happen in a parent process that makes no call.
+        if (channel := self._channel) is not None:
+            return channel
+        with self._lock:
+            if self._is_closed:
+                raise RefusedError(RefusalReason.INVALID, "the client is closed")
+            if self._channel is None:
+                self._channel = self._create_channel()
+            return self._channel
 
     def close(self) -> None:
         """Closes the channel."""
         with self._lock:
             self._is_closed = True
-            self._channel.close()
+            if self._channel is not None:
+                self._channel.close()
 
     def call(
         self, method: str, request: bytes, metadata: tuple[tuple[str, str], ...], timeout_s: float
@@ -132,7 +148,7 @@ class _Endpoint:
         # call without effect comes first, so that an unreachable node is a refusal, not unknown.
         if self._is_connected:
             return
-        channel, deadline = self._channel, time.monotonic() + timeout_s
+        channel, deadline = self._get_or_create_channel(), time.monotonic() + timeout_s
         try:
             health = self._send(_HEALTH_METHOD, b"", (), timeout_s)
             if health == _NOT_SERVING and self._has_connected:
@@ -163,8 +179,9 @@ class _Endpoint:
     def _send(
         self, method: str, request: bytes, metadata: tuple[tuple[str, str], ...], timeout_s: float
     ) -> bytes:
+        channel = self._get_or_create_channel()
         try:
-            stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(method)
+            stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(method)
             return stub(request, timeout=timeout_s, metadata=metadata)
         except ValueError:
             # A closed channel raises this before it sends, and cancels the calls that it has sent.
@@ -197,8 +214,8 @@ class Transport:
             raise ValueError(message)
         if token is not None and not (token.isascii() and token.isprintable()):
             raise ValueError("token has a line break or another character outside printable ASCII")
-        credentials = grpc.ssl_channel_credentials(ca_file.read_bytes()) if ca_file else None
-        self._endpoints = [_Endpoint(address, credentials) for address in endpoints]
+        root_certificates = ca_file.read_bytes() if ca_file else None
+        self._endpoints = [_Endpoint(address, root_certificates) for address in endpoints]
         self._metadata = () if token is None else (("authorization", f"Bearer {token}"),)
         self._timeout_s = timeout_s
         self._attempt_timeout_s = attempt_timeout_s
@@ -337,6 +354,17 @@ class Transport:
 
     def call(self, method: str, request: bytes, request_id: bytes | None = None) -> bytes:
         """Repeats a call until it has a result. `request_id` is `None` for a read."""
+        try:
+            return self._call_with_retries(method, request, request_id)
+        except (KeyboardInterrupt, SystemExit) as interrupt:
+            # The write may still execute. The exception keeps its type, so that the program exits.
+            if request_id is not None:
+                vars(interrupt)["request_id"] = request_id
+                if sys.version_info >= (3, 11):
+                    interrupt.add_note(f"outcome unknown; resolve request_id {request_id!r}")
+            raise
+
+    def _call_with_retries(self, method: str, request: bytes, request_id: bytes | None) -> bytes:
         self.claim_connections()
         deadline = self._get_deadline()
         index = self._preferred_index
