@@ -1,7 +1,13 @@
 //! `get`, `put`, `del`, `scan`, `add`, `reserve` and `resolve`.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Command, Output, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::common;
@@ -176,4 +182,78 @@ async fn write_that_cannot_connect_prints_its_refusal_as_json() {
     let output = run_command(command.args(["--json", "put", "key", "value"]), 3);
     let object: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!([&object["status"], &object["key"]], ["refused", "key"]);
+}
+
+/// Returns a write with piped output and the given SIGINT disposition, whichever signals the test process ignores.
+#[allow(unsafe_code)]
+fn create_write_command(runner: &Runner, interrupt_disposition: libc::sighandler_t) -> Command {
+    let mut command = runner.create_command("add seats 2 --timeout 2m");
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    // SAFETY: `signal` is async-signal-safe.
+    unsafe {
+        command.pre_exec(move || {
+            libc::signal(libc::SIGHUP, libc::SIG_DFL);
+            libc::signal(libc::SIGINT, interrupt_disposition);
+            libc::signal(libc::SIGTERM, libc::SIG_DFL);
+            Ok(())
+        });
+    }
+    command
+}
+
+/// Starts `command`, sends `signals` once it has installed its last handler, that of SIGTERM, and waits for its exit.
+async fn terminate_write(command: &mut Command, signals: &[Signal]) -> Output {
+    let mut child = command.spawn().unwrap();
+    common::wait_until("the write handles SIGTERM", async || {
+        assert_eq!(child.try_wait().unwrap(), None);
+        let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+        u128::from_str_radix(mask.trim(), 16).unwrap() & (1 << (libc::SIGTERM - 1)) != 0
+    })
+    .await;
+    for &signal in signals {
+        kill_process(Pid::from_child(&child), signal).unwrap();
+    }
+    common::wait_until("the write exits", async || child.try_wait().unwrap().is_some()).await;
+    child.wait_with_output().unwrap()
+}
+
+#[tokio::test]
+#[cfg_attr(not(target_os = "linux"), ignore = "reads /proc")]
+async fn terminated_write_prints_its_request_id_and_keeps_the_signal_status() {
+    let runner = Runner::start(3).await;
+    runner.run_line("put seats 1 --timeout 1m", 0);
+    // Without a majority, each write is retried until the signal.
+    runner.run_line("fault kill 2 3", 0);
+    let parse_request_id = |output: &Output| {
+        let message = str::from_utf8(&output.stderr).unwrap();
+        message.split_once("retry or resolve request ID ").expect(message).1.trim_end().to_owned()
+    };
+
+    for signal in [Signal::INT, Signal::TERM, Signal::HUP] {
+        let mut command = create_write_command(&runner, libc::SIG_DFL);
+        // `timeout` also sends its signal twice.
+        let output = terminate_write(command.arg("--json"), &[signal, signal]).await;
+        assert_eq!(output.status.signal(), Some(signal.as_raw()), "{output:?}");
+        let object: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!([&object["status"], &object["key"]], ["unknown", "seats"]);
+        assert_eq!(object["request_id"], parse_request_id(&output));
+    }
+
+    // An ignored SIGINT stays ignored.
+    let mut command = create_write_command(&runner, libc::SIG_IGN);
+    let output = terminate_write(&mut command, &[Signal::INT, Signal::TERM]).await;
+    assert_eq!(output.status.signal(), Some(libc::SIGTERM), "{output:?}");
+    assert!(output.stdout.is_empty() && parse_request_id(&output).contains('/'), "{output:?}");
+
+    // A full standard output does not block the termination.
+    let (mut writer, _reader) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0; 4096]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let mut command = create_write_command(&runner, libc::SIG_DFL);
+    command.args(["--json", "--request-id", "first"]).stdout(OwnedFd::from(writer));
+    let output = terminate_write(&mut command, &[Signal::INT]).await;
+    assert_eq!(output.status.signal(), Some(libc::SIGINT), "{output:?}");
+    assert_eq!(parse_request_id(&output), "first");
 }

@@ -1,6 +1,7 @@
 //! The commands that read and write keys.
 
 mod read;
+mod signal_report;
 mod write;
 
 use anyhow::Result;

@@ -12,14 +12,15 @@ use epochkv_client::{
     Command, Condition, Error, Operation, Reply, Request, WriteResult, WriteStatus,
 };
 use epochkv_kv::MAX_VALUE_SIZE;
-use serde_json::json;
+use serde_json::{Value, json};
 
+use super::signal_report::{SignalReport, claim_stdout, install_signal_report};
 use crate::byte_arguments::{EncodingArguments, KeyArguments};
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 use crate::output::{
-    escape_bytes, escape_control_characters, insert_bytes, note_output_error, print_diagnostic,
-    print_json, print_line,
+    escape_bytes, escape_control_characters, format_json, insert_bytes, note_output_error,
+    print_diagnostic, print_json, print_line,
 };
 
 #[derive(Debug, clap::Args)]
@@ -247,6 +248,7 @@ pub(super) async fn run_write(
     if command.request_id.is_empty() {
         command.request_id = client.create_request_id(GENERATED_ID_LIFETIME_S);
     }
+    install_signal_report(create_signal_report(&command, connection.json));
     // The reply, unlike the library's error for an expired or mismatched ID, has the key's version.
     let outcome = client
         .execute_after(Request::Write(command.clone()), started_at.elapsed())
@@ -255,6 +257,7 @@ pub(super) async fn run_write(
             Reply::Write(result) => result,
             _ => unreachable!("the client checks the reply's variant"),
         });
+    claim_stdout();
     if connection.json {
         note_output_error(print_json_outcome(&command, &outcome));
     }
@@ -281,6 +284,18 @@ pub(super) async fn run_write(
     Ok(status)
 }
 
+fn create_signal_report(command: &Command, is_json: bool) -> SignalReport {
+    let message = "terminated by a signal".into();
+    let error = Error::Unknown { request_id: command.request_id.clone(), message };
+    let request_id = format_request_id(&command.request_id);
+    let stderr = format!("error: {error}; retry or resolve request ID {request_id}\n");
+    let stdout = match is_json {
+        true => format_json(&create_json_outcome(command, &Err(error))) + "\n",
+        false => String::new(),
+    };
+    SignalReport { stdout, stderr }
+}
+
 /// Returns `request_id` as the command line reads it: verbatim if it is printable, and otherwise with its option.
 fn format_request_id(request_id: &[u8]) -> String {
     match str::from_utf8(request_id) {
@@ -293,6 +308,10 @@ fn format_request_id(request_id: &[u8]) -> String {
 }
 
 fn print_json_outcome(command: &Command, outcome: &Result<WriteResult, Error>) -> io::Result<()> {
+    print_json(&create_json_outcome(command, outcome))
+}
+
+fn create_json_outcome(command: &Command, outcome: &Result<WriteResult, Error>) -> Value {
     let mut object = match outcome {
         Ok(result) => json!({
             "status": get_status_name(result.status),
@@ -306,7 +325,7 @@ fn print_json_outcome(command: &Command, outcome: &Result<WriteResult, Error>) -
     };
     insert_bytes(&mut object, "key", Some(&command.key));
     insert_bytes(&mut object, "request_id", Some(&command.request_id));
-    print_json(&object)
+    object
 }
 
 fn get_status_name(status: WriteStatus) -> &'static str {
