@@ -132,7 +132,7 @@ The classes are model-labelled: A is lost data, a wrong answer, double execution
 the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
 The cost in speed has been measured only [for the fixes together](../docs/performance.md#cost-of-the-fixes-in-030).
 
-Remaining cases without an expected failure: a memory image, 190,000 ranges, an exit on a frozen file system, an unreachable successor, a restore's cutoff from one machine's clock, a bare majority at 20% packet loss, a repair with a slow target or a briefly returning member, a small Redis pipeline beside many large ones, a load whose split fails, and an import's checkpoint without a cluster name or across a rename or an upgrade.
+Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen file system, a restore's cutoff from one machine's clock, a bare majority at 20% packet loss (only one link's delay has one), and a load whose split fails.
 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|
@@ -175,7 +175,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A healthy node made redis-py send a pipeline 11 times](bug-redis-backpressure-resend.md) | Partly fixed | `replies_behind_an_unanswered_write_do_not_count_as_requests` | Small commands can fill a connection's 32 MiB |
 | A |  | [Commands for a copy of a cluster executed on the original](bug-copy-commands-reach-original.md) | Partly fixed | `commands_for_a_copy_do_not_execute_on_the_original` | One header per call, and a round trip for a client that has only `cluster_id` |
 | A |  | [An import that resumed from a checkpoint of 0.2.0 undid deletes](bug-import-resumes-old-checkpoint.md) | Partly fixed | `import_that_resumes_an_earlier_release_stops_at_an_uncertain_record` | One read per unfinished record after such a checkpoint |
-| A |  | [An import into the original resumed the checkpoint of its copy](bug-copy-import-resumes-other-cluster.md) | Partly fixed | `import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster_name` | After a rename, resuming needs the removal of the checkpoint's name |
+| A |  | [An import into the original resumed the checkpoint of its copy](bug-copy-import-resumes-other-cluster.md) | Partly fixed | `import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster_name` | After a rename, resuming needs the removal of the checkpoint's name. A client of 0.2.0 nodes starts up to 1 s later. |
 | A | FA1, FD4 | [One transient read error in the replay dropped the rest of the log](bug-replay-read-error.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start reads the log from the device twice, and exits after a transient fault in it |
 | A | FA2 | [One wrong bit at the opening of the log made the node overwrite its last frame](bug-log-open-drops-frame.md) | Fixed | `one_faulty_read_stops_the_start_or_has_no_effect` | A start exits after such a read |
 | A | FA4 | [A node overwrote the snapshots of a volume that was mounted after its start](bug-late-mount.md) | Fixed | `operations_stay_in_the_locked_directory_when_its_path_names_another` | A node exits if its data directory is moved or removed while it runs |
@@ -240,6 +240,7 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | A |  | [A failed skipped write dropped a later one](bug-salvage-inflated-version.md) | Fixed | `skipped_write_is_copied_after_a_skipped_write_that_had_failed` |  |
 | A |  | [A client that had pinned no cluster executed a copy's commands on the original](bug-copy-unpinned-client-reaches-original.md) | Fixed | `client_pins_an_endpoint_that_missed_the_vote` | Two more round trips per admin call until a cluster is pinned |
 | A |  | [Other connections' waiting replies made redis-py resend a small pipeline](bug-redis-waiting-replies-exhaust-buffers.md) | Partly fixed | `waiting_replies_leave_shared_memory_for_another_pipeline` | With a quarter of the client buffers in use, pipelines above 32,768 commands can be resent |
+| A |  | [Small replies made a node close Redis connections that were reading](bug-redis-small-replies-evict.md) | Partly fixed | `concurrent_pipelines_of_small_reads_get_every_value` | Concurrent pipelines take more round trips; slow clients keep their shared memory; small replies can get `TRYAGAIN` |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |
@@ -324,14 +325,14 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | B |  | [A node without a confirmed time refused live IDs as being in the future](bug-unconfirmed-time-refuses-live-id.md) | Fixed | `node_that_starts_with_a_slow_clock_refuses_no_live_id` | A further hop, or a timeout while no replica has a confirmed time |
 | B |  | [A move to a slow node never ended, and blocked its range's repair](bug-slow-target-blocks-repair.md) | Fixed | `balancing_move_to_a_slow_node_blocks_no_repair` | Balancing to a slow node is retried every 10 s |
 | B |  | [A child's new Python client crashed its parent, and an inherited scan hung](bug-python-fork-crashes-parent.md) | Fixed | `test_inherited_scan_is_refused` | grpcio 1.80 or later |
-| B |  | [The move timeout discarded a nearly complete repair](bug-move-timeout-discards-repair.md) | Partly fixed | `repair_with_a_long_copy_stays_in_its_region` | A repair has no timeout, so the range's other changes wait for it |
+| B |  | [The move timeout discarded a nearly complete repair](bug-move-timeout-discards-repair.md) | Partly fixed | `repair_with_a_long_copy_stays_in_its_region` | A repair has no timeout, so the range's other changes wait for it, by default also for up to 10 minutes after its member returns |
 | B |  | [An import filled one node, because its split ignored its request records](bug-import-split-ignores-request-records.md) | Fixed | `import_splits_counters_by_their_size_with_request_records` |  |
 | B |  | [An expired ID was refused as unavailable on every retry](bug-expired-id-refused-on-every-retry.md) | Fixed | `--family oldest-upgrade --seed 1310` |  |
+| B |  | [A Python client created before `fork()` hung in the child](bug-python-unused-client-after-fork.md) | Fixed | `test_child_may_use_an_unused_client_with_any_fork_support` | The first call creates the channel |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
 | C |  | [A node that has just started leaves a future ID to a peer with a fast clock](bug-future-id-forwarded-to-fast-clock.md) | **Open** | `future_id_is_refused_after_a_start_beside_a_fast_clock` |  |
-| C |  | [Python's `load_endpoints` omits the file's `cluster_id`](bug-python-stale-cluster-file.md) | **Open** | `test_endpoints_of_a_stale_cluster_file_are_refused` |  |
 | C |  | [Repeated imports of the same keys add nearly empty ranges](bug-repeated-import-adds-ranges.md) | **Open** | `repeated_load_splits_only_ranges_that_far_exceed_a_part` |  |
 | C |  | [A blocked drain named no cause](bug-blocked-drain-without-cause.md) | Fixed | `drain_of_a_bare_majority_names_an_absent_member_that_is_draining_too` | The message also appears during the move |
 | C |  | [A refusal wrongly blamed a missing majority](bug-unavailable-message.md) | Fixed | `unavailable_error_names_both_possible_causes` | None |
@@ -369,9 +370,13 @@ Remaining cases without an expected failure: a memory image, 190,000 ranges, an 
 | C |  | [A damaged snapshot made a start need memory quadratic in a split's parts](bug-salvage-start-quadratic-memory.md) | Fixed | `remnants_share_one_reference_to_each_closed_log` | One map entry per closed log |
 | C |  | [A salvage needed CPU time quadratic in a split's parts](bug-salvage-merge-cpu-time.md) | Fixed | `remnant_is_merged_only_with_overlapping_fallbacks` |  |
 | C |  | [The error for a node with a wrong `cluster_name` named a remedy that does not work](bug-copy-misnamed-node-blocks-client.md) | Fixed | `refusal_of_a_misnamed_endpoint_names_a_remedy_that_works` | Commands fail unless most endpoints have the right name |
+| C |  | [Python's `load_endpoints` omitted the file's `cluster_id`](bug-python-stale-cluster-file.md) | Fixed | `test_endpoints_of_a_stale_cluster_file_are_refused` | Endpoints must be reloaded for a recreated cluster |
+| C |  | [A signal during a write lost its generated request ID](bug-signal-loses-request-id.md) | Fixed | `terminated_write_prints_its_request_id_and_keeps_the_signal_status` | Three `unsafe` blocks |
+| C |  | [A node without any pending request refused requests as overloaded](bug-answered-requests-count-as-load.md) | Fixed | `answered_requests_do_not_count_as_load` | One check per request |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
 | D | FD3 | [A slow worker could not finish the verification of many ranges](bug-digest-job-per-range.md) | Fixed | `slow_worker_hashes_many_ranges_between_two_verifications` | None is known |
 | D | FD4 | [The audit missed a commit below a majority](bug-audit-misses-a-small-quorum.md) | Fixed | See the entry | 11 s of a run of 435 s, on a debug build and an overloaded machine |
 | D |  | [The simulator's operator declared an intact disk restored](bug-simulator-recounts-repaired-damage.md) | Fixed | `late_observation_of_an_old_epoch_does_not_count_a_repaired_rollback_again` | None |
+| D |  | [A test took a forwarded read for a lease read](bug-lease-test-takes-forward-for-lease.md) | Fixed | `containers_on_one_kernel_confirm_no_lease_read` | None |

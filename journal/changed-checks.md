@@ -112,7 +112,7 @@ And the undamaged members' directories, without the one with the bad sector, are
 - A restore to a new path and a new address escapes the marker.
 - A resumed memory image of a boot that started empty ignores its peers' reports of earlier boots. `can-stop` may briefly count a target that has dropped its copy. `declare-lost` accepts a running, rebooted member of a stalled range without `--force`.
 - With one replica per range, a fast clock on the endpoint's machine passed a restore's check of the clocks once. A `restore` that is suspended for 65 s fails. `import` does not fail over from its only endpoint before its load starts.
-- SIGINT during a write may lose its generated ID. go-redis may resend a pipeline whose first reply is `TRYAGAIN`, and a refused `CLIENT REPLY OFF` may misalign a library's replies.
+- go-redis may resend a pipeline whose first reply is `TRYAGAIN`, and a refused `CLIENT REPLY OFF` may misalign a library's replies.
 - `salvage` may mix directories of a cluster and its copy, ignore a young second source with damaged keys, or bring back a purged key into a saved remnant without its version floor.
 - Once, a node that had just started generated an expired ID 35 ms after its clock was corrected. The reads of an import that resumes a checkpoint of 0.2.0 ignore `--max-rate`.
 - A node that misses `cluster init --force` keeps its old record, and may never join. Two duplicate processes that cannot reach each other may keep replacing each other.
