@@ -38,6 +38,19 @@ impl PendingRequest {
             && command.validate_times(context.get_wall_ms()).is_err()
     }
 
+    /// Returns whether the time of the request's ID precedes the end of a future expired interval that the announced time
+    /// has already skipped. `announced_offset_ms` reflects a new interval only from the next tick on.
+    fn has_avoided_time(&self, context: &NodeContext) -> bool {
+        let Request::Write(command) = &self.request else { return false };
+        let Some((id_time_ms, _)) = find_embedded_time(&command.request_id) else { return false };
+        let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
+        let Some(offset_ms) = clock.announced_offset_ms else { return false };
+        let announced_ms = (now_us / 1000).saturating_add_signed(offset_ms);
+        (clock.iter_future_expired_times(now_us))
+            .map(|times| u64::from(times.end) * 1000)
+            .any(|end_ms| id_time_ms < end_ms && end_ms <= announced_ms)
+    }
+
     /// Returns whether the request's ID may have been generated from this machine's clock, which may be wrong, or from a
     /// time of the cluster that has since been corrected. If the ID `is_expired`, the node's present time is wrong too.
     fn may_have_local_time(&self, is_expired: bool, context: &NodeContext) -> bool {
@@ -54,8 +67,7 @@ impl PendingRequest {
             .then_some([arrival_offset_ms, own_offset_ms]);
         // The announced time is constant at the end of a future expired interval, so an ID just before that end would be
         // refused on every retry, although new IDs avoid its time.
-        let is_avoided = (clock.iter_future_expired_times(context.get_time_us()))
-            .any(|times| expiry_s < u64::from(times.end) + u64::from(GENERATED_LIFETIME_S));
+        let is_avoided = self.has_avoided_time(context);
         (clock.iter_outdated_offsets_ms(submitted_at_us, own_offset_ms))
             .chain(local_offsets_ms.into_iter().flatten())
             .chain(clock.announced_offset_ms.filter(|_| is_expired && !is_avoided))
@@ -98,11 +110,108 @@ impl PendingRequest {
 
 #[cfg(test)]
 mod tests {
-    use epochkv_consensus::{BootId, NodeId};
+    use epochkv_consensus::{BootId, DiskTrust, NodeId};
+    use epochkv_control::{ClusterVersion, NodeInfo};
     use epochkv_kv::{Command, Operation, WriteResult};
 
     use super::super::{Location, WriteCharge};
     use super::*;
+    use crate::format::Metadata;
+    use crate::log_buffer::LogBuffer;
+    use crate::{NodeConfig, Time};
+
+    const START_S: u32 = 1_800_000_000;
+    /// The end of the future expired interval.
+    const END_S: u32 = START_S + 300;
+
+    /// Returns the context of a node without peers, after its first tick at `START_S`.
+    fn create_context() -> NodeContext {
+        let metadata = Metadata {
+            format_version: Default::default(),
+            node: NodeId(1),
+            log_id: 0,
+            cluster_id: None,
+            trust: DiskTrust::Trusted,
+            boots: Vec::new(),
+            lost_nodes: Default::default(),
+            directory: Default::default(),
+            extension: Default::default(),
+        };
+        let (region, host, peer_address, grpc_address) = Default::default();
+        let config = NodeConfig {
+            cluster_name: String::new(),
+            info: NodeInfo { id: metadata.node, region, host, peer_address, grpc_address },
+            seeds: Vec::new(),
+            settings: Default::default(),
+            supported_version: ClusterVersion::LATEST,
+        };
+        let now = Time { monotonic_us: 1_000_000, wall_ms: u64::from(START_S) * 1000 };
+        let mut context = NodeContext::new(config, BootId(1), now, metadata, LogBuffer::new(4096));
+        context.update_wall_clock(true);
+        context
+    }
+
+    fn advance_clocks(context: &mut NodeContext, elapsed_ms: u64) {
+        context.advance_time(elapsed_ms * 1000, context.get_wall_ms() + elapsed_ms);
+    }
+
+    fn run_ticks(context: &mut NodeContext, tick_count: u32) {
+        for _ in 0..tick_count {
+            advance_clocks(context, 100);
+            context.update_wall_clock(true);
+        }
+    }
+
+    /// Returns a client's write that arrives at the time of `context`, with an ID of `time_s` and `lifetime_s`.
+    fn create_write(context: &NodeContext, time_s: u32, lifetime_s: u32) -> PendingRequest {
+        let request_id =
+            epochkv_kv::format_request_id_with_lifetime(u64::from(time_s) * 1000, 1, lifetime_s);
+        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        PendingRequest {
+            request: Request::Write(Command { key: "key".into(), request_id, operation }),
+            caller: Caller::Client { client: 1, call_id: 1 },
+            location: Location::Queued,
+            charge: WriteCharge::from_size(0),
+            arrived_at_us: context.get_time_us(),
+            arrived_at_wall_ms: context.get_wall_ms(),
+            moved_at_us: 0,
+            first_use_s: None,
+            open_attempt_count: 1,
+            tried: Default::default(),
+            deferred_refusal: None,
+        }
+    }
+
+    #[test]
+    fn generated_id_is_refused_before_a_tick_announces_the_end_of_its_expired_interval() {
+        let mut context = create_context();
+        run_ticks(&mut context, 20);
+        let pending = create_write(&context, START_S + 2, GENERATED_LIFETIME_S);
+        advance_clocks(&mut context, 10);
+        context.record_expired_times(START_S + 50..END_S);
+        assert!(pending.may_have_local_time(true, &context), "before the tick");
+        run_ticks(&mut context, 1);
+        assert!(pending.may_have_local_time(true, &context), "after the tick");
+    }
+
+    #[test]
+    fn id_from_before_the_announced_end_of_an_interval_is_expired_with_any_lifetime() {
+        let mut context = create_context();
+        context.record_expired_times(START_S..END_S);
+        run_ticks(&mut context, 20);
+        let earlier_ids = (357..365).map(|lifetime_s| (START_S, lifetime_s));
+        for (time_s, lifetime_s) in earlier_ids.chain([(END_S - 1, 60), (END_S, 60)]) {
+            let pending = create_write(&context, time_s, lifetime_s);
+            for tick_count in 0..3 {
+                assert_eq!(
+                    pending.may_have_local_time(true, &context),
+                    time_s == END_S,
+                    "time_s {time_s}, lifetime_s {lifetime_s}, tick_count {tick_count}"
+                );
+                run_ticks(&mut context, 1);
+            }
+        }
+    }
 
     #[test]
     fn caller_gets_an_unknown_outcome_if_only_a_later_attempt_found_the_id_expired() {
