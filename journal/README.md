@@ -329,11 +329,13 @@ Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen
 | B |  | [An import filled one node, because its split ignored its request records](bug-import-split-ignores-request-records.md) | Fixed | `import_splits_counters_by_their_size_with_request_records` |  |
 | B |  | [An expired ID was refused as unavailable on every retry](bug-expired-id-refused-on-every-retry.md) | Fixed | `--family oldest-upgrade --seed 1310` |  |
 | B |  | [A Python client created before `fork()` hung in the child](bug-python-unused-client-after-fork.md) | Fixed | `test_child_may_use_an_unused_client_with_any_fork_support` | The first call creates the channel |
+| B |  | [An expired ID with a long lifetime was refused on every retry](bug-expired-id-with-long-lifetime-refused.md) | Fixed | `id_from_before_the_announced_end_of_an_interval_is_expired_with_any_lifetime` | None measured |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |
 | C |  | [A node that has just started leaves a future ID to a peer with a fast clock](bug-future-id-forwarded-to-fast-clock.md) | **Open** | `future_id_is_refused_after_a_start_beside_a_fast_clock` |  |
 | C |  | [Repeated imports of the same keys add nearly empty ranges](bug-repeated-import-adds-ranges.md) | **Open** | `repeated_load_splits_only_ranges_that_far_exceed_a_part` |  |
+| C | FB7 | [A starting node with a slow clock reports an unknown outcome with an expired ID](bug-unknown-write-has-expired-id.md) | **Open** | `core/unknown_write_has_expired_id.py` |  |
 | C |  | [A blocked drain named no cause](bug-blocked-drain-without-cause.md) | Fixed | `drain_of_a_bare_majority_names_an_absent_member_that_is_draining_too` | The message also appears during the move |
 | C |  | [A refusal wrongly blamed a missing majority](bug-unavailable-message.md) | Fixed | `unavailable_error_names_both_possible_causes` | None |
 | C |  | [Invalid arguments gave a success or a misleading error](bug-arguments-without-effect.md) | Fixed | `value_that_starts_like_the_help_option_is_a_usage_error` | None |
@@ -373,6 +375,7 @@ Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen
 | C |  | [Python's `load_endpoints` omitted the file's `cluster_id`](bug-python-stale-cluster-file.md) | Fixed | `test_endpoints_of_a_stale_cluster_file_are_refused` | Endpoints must be reloaded for a recreated cluster |
 | C |  | [A signal during a write lost its generated request ID](bug-signal-loses-request-id.md) | Fixed | `terminated_write_prints_its_request_id_and_keeps_the_signal_status` | Three `unsafe` blocks |
 | C |  | [A node without any pending request refused requests as overloaded](bug-answered-requests-count-as-load.md) | Fixed | `answered_requests_do_not_count_as_load` | One check per request |
+| C |  | [A generated ID was answered as expired until the next tick](bug-generated-id-expired-before-tick.md) | Fixed | `generated_id_is_refused_before_a_tick_announces_the_end_of_its_expired_interval` | None measured |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
