@@ -216,3 +216,42 @@ async fn rebooted_majority_with_emptied_peers_serves_only_after_a_confirmation()
     assert_eq!(code, Some(0), "{output}");
     check_value(&cluster, "acknowledged").await;
 }
+
+/// Reboots nodes 1, 2 and 3 with intact disks, and keeps nodes 4 and 5 down. Also returns the ID of the listing.
+async fn start_rebooted_majority() -> (TestCluster, String) {
+    let cluster = start_with_value("acknowledged").await;
+    common::wait_until_ready(&cluster).await;
+    cluster.kill_nodes(&NODES).await.unwrap();
+    cluster.remove_markers().await.unwrap();
+    cluster.start_nodes(&NODES[..3]).await.unwrap();
+    let listing = wait_for_listing(&cluster, "1, 2, 3").await;
+    (cluster, listing)
+}
+
+#[tokio::test]
+async fn running_node_with_an_unverified_disk_is_not_declared_lost() {
+    let (cluster, listing) = start_rebooted_majority().await;
+    let (code, output) = run_cluster_command(&cluster, &["declare-lost", "2"]);
+    assert!(code == Some(3) && output.contains("node 2 is running"), "{output}");
+
+    let (code, output) = send_statement(&cluster, &listing, "--none-restored");
+    assert_eq!(code, Some(0), "{output}");
+    let result = common::connect_client(&cluster, None).await.get(KEY).await.unwrap();
+    assert_eq!(result.value, Some("acknowledged".into()));
+}
+
+#[tokio::test]
+async fn disk_is_not_rejected_while_no_node_is_listed() {
+    let (cluster, listing) = start_rebooted_majority().await;
+    // No confirmation gives two of five members a majority, so no node is listed.
+    cluster.kill_nodes(&NODES[1..2]).await.unwrap();
+    for (code, output) in [
+        send_statement(&cluster, &listing, "--restored=3"),
+        run_cluster_command(&cluster, &["confirm-disks", "--restored=3"]),
+    ] {
+        assert!(code == Some(3) && output.contains("needs a current --listing"), "{output}");
+    }
+    let (code, output) = send_statement(&cluster, &listing, "--none-restored");
+    assert!(code == Some(0) && output.contains("no range waits"), "{output}");
+    assert_eq!(get_trust(&cluster, NODES[2]).await, DiskTrust::Unverified);
+}

@@ -39,8 +39,6 @@ pub(super) async fn run_confirm_disks(
 ) -> Result<ExitStatus> {
     let survey = admin.survey_cluster().await?;
     let restored: BTreeSet<_> = arguments.restored.into_iter().map(NodeId).collect();
-    let restored_statuses = restored.iter().map(|&node| get_restored_status(node, &survey));
-    let restored_statuses = restored_statuses.collect::<Result<Vec<_>>>()?;
     let stall = find_unverified_disks(survey.assess_ranges().1.iter());
     let is_listed = |id| stall.as_ref().is_some_and(|stall| stall.nodes.contains(&id));
     let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
@@ -60,7 +58,15 @@ pub(super) async fn run_confirm_disks(
         let document = json!({"confirmed": [], "restored": []});
         print_outcome(is_json, document, "no range waits for a disk to be confirmed")?;
         return Ok(ExitStatus::Success);
+    } else {
+        // A node in `restored` may have been rebuilt since an earlier listing, and a rejection is irreversible.
+        return Err(ExitStatus::Refused.into_error(
+            "--restored needs a current --listing, and there is none: no range waits for a disk to \
+             be confirmed. Nothing was changed; see `cluster status`",
+        ));
     }
+    let restored_statuses = restored.iter().map(|&node| get_restored_status(node, &survey));
+    let restored_statuses = restored_statuses.collect::<Result<Vec<_>>>()?;
     listed.retain(|node| !restored.contains(&node.info.id));
     let (moved, listed): (Vec<_>, Vec<_>) = listed
         .into_iter()

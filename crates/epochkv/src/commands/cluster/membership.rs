@@ -65,7 +65,7 @@ fn parse_node_name(text: &str) -> Result<NodeName, &'static str> {
 pub struct DeclareLostArguments {
     /// The node's ID
     node: u32,
-    /// Fence the node even though it votes, holds a trusted replica, or may still be running
+    /// Fence the node even though it votes, holds a trusted or unverified replica, or may still be running
     #[arg(long)]
     force: bool,
 }
@@ -290,7 +290,9 @@ pub(super) async fn run_declare_lost(
         let peers = list_reaching_nodes(lost, &survey);
         let reason = match &report.status {
             _ if arguments.force || report.entry.state == NodeState::Lost => break survey,
-            Ok(status) if is_voter(status, &survey) => "is running and votes".to_owned(),
+            Ok(status) if is_voter(status, &survey) => {
+                "is running and votes, or holds a trusted or unverified replica".to_owned()
+            }
             Ok(_) => break survey,
             Err(_) if peers.is_empty() && !are_range_peers_silent(lost, &survey) => break survey,
             // Peers notice a stop only after their failure timeout.
@@ -332,7 +334,7 @@ pub(super) async fn run_declare_lost(
 /// Returns whether the node of `status` votes, or would with an intact disk once a switch, a catch-up or a stall has ended.
 fn is_voter(status: &NodeStatus, survey: &Survey) -> bool {
     let mut replicas = survey.ranges.iter().filter_map(|range| range.replicas.get(&status.info.id));
-    status.voting_replica_count > 0 || replicas.any(|r| r.trust == DiskTrust::Trusted)
+    status.voting_replica_count > 0 || replicas.any(|r| r.trust != DiskTrust::Unusable)
 }
 
 /// Returns the nodes that have recently completed a round trip to `node`.
