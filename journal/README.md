@@ -330,6 +330,8 @@ Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen
 | B |  | [An expired ID was refused as unavailable on every retry](bug-expired-id-refused-on-every-retry.md) | Fixed | `--family oldest-upgrade --seed 1310` |  |
 | B |  | [A Python client created before `fork()` hung in the child](bug-python-unused-client-after-fork.md) | Fixed | `test_child_may_use_an_unused_client_with_any_fork_support` | The first call creates the channel |
 | B |  | [An expired ID with a long lifetime was refused on every retry](bug-expired-id-with-long-lifetime-refused.md) | Fixed | `id_from_before_the_announced_end_of_an_interval_is_expired_with_any_lifetime` | None measured |
+| B | FB10 | [`declare-lost` fenced a running, rebooted node](bug-declare-lost-fences-rebooted-node.md) | Fixed | `running_node_with_an_unverified_disk_is_not_declared_lost` | Stop such a node, or pass `--force` |
+| B |  | [`confirm-disks --restored` ignored an outdated `--listing`](bug-confirm-disks-ignores-outdated-listing.md) | Fixed | `disk_is_not_rejected_while_no_node_is_listed` | `--restored` works only during `unverified-disks` |
 | C |  | [An intact log of an earlier release counted as torn](bug-intact-old-log-counts-as-torn.md) | **Open** | `confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame` |  |
 | C |  | [A late resumed import treats keys that never had a value as uncertain](bug-resumed-import-version-floor.md) | **Open** | `import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys` |  |
 | C |  | [`salvage` calls an intact bare majority of an earlier release incomplete](bug-salvage-rejects-intact-old-majority.md) | **Open** | `salvage_accepts_a_bare_majority_whose_segments_end_at_their_last_frames` |  |

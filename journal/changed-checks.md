@@ -110,7 +110,7 @@ And the undamaged members' directories, without the one with the bad sector, are
 
 - One of 189 rounds of a test of `salvage` lacked a few dozen acknowledged writes. Its node was down on a port that other tests also allocate, so a node of another cluster probably took them. That is not proved; it did not recur on a private address.
 - A restore to a new path and a new address escapes the marker.
-- A resumed memory image of a boot that started empty ignores its peers' reports of earlier boots. `can-stop` may briefly count a target that has dropped its copy. `declare-lost` accepts a running, rebooted member of a stalled range without `--force`.
+- A resumed memory image of a boot that started empty ignores its peers' reports of earlier boots. `can-stop` may briefly count a target that has dropped its copy.
 - With one replica per range, a fast clock on the endpoint's machine passed a restore's check of the clocks once. A `restore` that is suspended for 65 s fails. `import` does not fail over from its only endpoint before its load starts.
 - go-redis may resend a pipeline whose first reply is `TRYAGAIN`, and a refused `CLIENT REPLY OFF` may misalign a library's replies.
 - `salvage` may mix directories of a cluster and its copy, ignore a young second source with damaged keys, or bring back a purged key into a saved remnant without its version floor.
