@@ -12,7 +12,7 @@ use bytes::Bytes;
 use epochkv_client::{Client, Command, Condition, Operation, WriteResult, WriteStatus};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::checkpoint::{Checkpoint, ImportPosition, StartedBlock};
+use super::checkpoint::{Checkpoint, ImportPosition, ObservedVersion, StartedBlock};
 use super::{ImportOptions, ImportSummary};
 use crate::format::Record;
 use crate::load::{LoadObserver, write_commands};
@@ -26,7 +26,7 @@ const FIRST_BLOCK_RECORD_COUNT: usize = 1 << 14;
 const MAX_BLOCK_RECORD_COUNT: usize = 1 << 20;
 /// A block's size in bytes is at most this multiple of its limit in records, plus one record.
 const MAX_MEAN_RECORD_SIZE: usize = 256;
-const MAX_CONCURRENT_READ_COUNT: usize = 512;
+pub(super) const MAX_CONCURRENT_READ_COUNT: usize = 512;
 
 /// What a resumed import does with a record that the interrupted run may or may not have written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +89,8 @@ impl BlockWriter<'_> {
         // The records that blocks with an expired ID have left. They precede `records`.
         let mut unwritten_records = VecDeque::new();
         let mut follows_expired_id = false;
+        // The index and key of the previous block's last record, unless that block's ID has expired.
+        let mut last_finished_key: Option<(u64, Bytes)> = None;
         let rate = self.options.max_rate.map_or(u64::MAX, u64::from);
         let rate_limited_count = rate.saturating_mul(TARGET_BLOCK_DURATION.as_secs());
         let mut max_count = rate_limited_count.min(FIRST_BLOCK_RECORD_COUNT as u64) as usize;
@@ -103,6 +105,10 @@ impl BlockWriter<'_> {
                 block = read_block(&mut unwritten.chain(&mut records), max_count)?;
                 let Some(&(first_index, _)) = block.first() else { return Ok(()) };
                 finished_indexes = finished_indexes.split_off(&first_index);
+                if let Some((index, key)) = last_finished_key.take() {
+                    let version = self.client.get(key).await?.version;
+                    self.checkpoint.observed_version = Some(ObservedVersion { index, version });
+                }
                 let started_at = Instant::now();
                 let request_id = self.start_block(&block, &finished_indexes)?;
                 has_expired_id = self.write_block(&block, request_id).await?;
@@ -121,6 +127,9 @@ impl BlockWriter<'_> {
                     finished_indexes.remove(&record.0);
                     unwritten_records.push_front(record);
                 }
+            } else {
+                last_finished_key =
+                    block.last().map(|(index, record)| (*index, record.key.clone()));
             }
         }
     }

@@ -44,6 +44,13 @@ pub(super) struct ImportPosition {
     pub started_block: Option<StartedBlock>,
 }
 
+/// The version that the key of the finished record at `index` had after its block. A lower one shows a rollback.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ObservedVersion {
+    pub index: u64,
+    pub version: u64,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Content {
     identity: ImportIdentity,
@@ -57,6 +64,8 @@ struct Content {
     /// Distinguishes a cluster from its copies, which have its ID. Absent if the command or its endpoints ran an earlier release.
     /// `checksum` excludes it, so that earlier releases can read the file and the user can remove it after renaming the cluster.
     cluster_name: Option<String>,
+    /// `None` during the first block, and in the checkpoints of earlier releases. `checksum` excludes it, like `cluster_name`.
+    observed_version: Option<ObservedVersion>,
 }
 
 impl Content {
@@ -87,6 +96,8 @@ pub(super) struct Checkpoint {
     /// The checkpoints of interrupted imports of the input's earlier content, whose finished records this one may overwrite.
     superseded: Vec<(PathBuf, Content)>,
     locks: Vec<ImportLock>,
+    /// Loaded and saved with the position.
+    pub observed_version: Option<ObservedVersion>,
 }
 
 impl Checkpoint {
@@ -115,6 +126,7 @@ impl Checkpoint {
             entry_hash,
             superseded,
             locks,
+            observed_version: None,
         };
         if let Some(path) = options.checkpoint_path.as_ref().filter(|_| path_hash.is_some()) {
             // A rename gives `input_path` to another file, whose lock is free.
@@ -235,6 +247,7 @@ impl Checkpoint {
                 self.paths = vec![path];
                 let name = self.cluster_name.as_deref();
                 self.superseded.retain(|(_, other)| other.find_other_name(name).is_none());
+                self.observed_version = content.observed_version;
                 return Ok(Some(content.position));
             }
         }
@@ -280,8 +293,15 @@ impl Checkpoint {
         let (identity, path_hash, entry_hash) =
             (self.identity.clone(), self.path_hash, self.entry_hash);
         let cluster_name = self.cluster_name.clone();
-        let mut content =
-            Content { identity, position, checksum: None, path_hash, entry_hash, cluster_name };
+        let mut content = Content {
+            identity,
+            position,
+            checksum: None,
+            path_hash,
+            entry_hash,
+            cluster_name,
+            observed_version: self.observed_version,
+        };
         content.checksum = content.compute_checksum();
         write_content(&self.paths[0], &content)
     }

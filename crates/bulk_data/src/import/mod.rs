@@ -4,6 +4,7 @@ mod blocks;
 mod checkpoint;
 mod input_path;
 mod lock;
+mod rollback;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
@@ -193,6 +194,9 @@ pub async fn import_records(
     let unrecorded_puts = (is_resumed && position.started_block.is_none())
         .then(|| read_unfinished_records(record_hashes.clone()))
         .transpose()?;
+    let all_records = (resumed_count > 0)
+        .then(|| source.read_checked_records(record_hashes.clone()))
+        .transpose()?;
     let records = read_unfinished_records(record_hashes)?;
     let mut writer = BlockWriter {
         load_clients: connect_load_clients(admin).await?,
@@ -203,6 +207,9 @@ pub async fn import_records(
         summary: ImportSummary { record_count, resumed_count, ..Default::default() },
         may_have_effect: is_resumed,
     };
+    if let Some(records) = all_records {
+        writer.check_finished_records(records, &position).await?;
+    }
     if is_resumed {
         writer.checkpoint.remove_superseded_files();
     }

@@ -8,6 +8,7 @@ mod cluster_identity;
 mod common;
 mod data;
 mod import_export;
+mod import_rollback;
 mod membership_guards;
 mod problem_reports;
 mod range;
