@@ -22,12 +22,14 @@ An independent test of that fix, by a model, found the next two regressions.
 
 **Cause.** `ask_endpoints` returned at the first majority, which can consist of nodes that report no name.
 
-**Fix.** After such a majority it takes the name from a further endpoint with that ID, until the vote's deadline. With 3 nodes of 0.2.0 and 2 upgraded ones,
+**Fix.** After such a majority it collects the names of the further endpoints with that ID until the vote's deadline, and takes one if they agree. With 3 nodes of 0.2.0 and 2 upgraded ones,
 48 of 90 reruns were refused before the fix, and 0 of 90 after it. The error for a missing name now asks for an upgraded endpoint.
 
-**Cost.** If no endpoint reports a name, a Rust client starts after its slowest endpoint, within `hedge_delay`. With one of five nodes of 0.2.0 paused, `range list` takes 1.03 s instead of 0.01 s.
+**Failed attempt.** Taking the first name pinned one node's mistyped name, as an independent test by a model showed. `export` also voted twice, because it copied its options before the vote; that has no test.
 
-**Test.** `client_learns_the_name_after_a_majority_without_one`.
+**Cost.** If the majority reports no name, a Rust client starts after its slowest endpoint, within `hedge_delay`. With one of five nodes of 0.2.0 paused, `range list` takes 1.03 s instead of 0.01 s.
+
+**Tests.** `client_learns_the_name_after_a_majority_without_one` and `client_pins_neither_of_two_names_after_a_majority_without_one`.
 
 ## An import after a rename did not supersede the old checkpoint
 

@@ -118,8 +118,8 @@ impl ClusterIdentity {
 }
 
 /// Returns the cluster of a majority of `endpoints`, and the lowest index of those that named it. Without a majority, all
-/// that answer within `max_wait` of the first must agree. If the majority reports no name, another endpoint with its ID
-/// can report one within that time.
+/// that answer within `max_wait` of the first must agree. If the majority reports no name, other endpoints with its ID
+/// can report one within that time, if they agree.
 async fn ask_endpoints(
     endpoints: &[NodeClient],
     max_wait: Duration,
@@ -152,11 +152,16 @@ async fn ask_endpoints(
                 if let Some((key, indexes)) = majority {
                     let (id, mut name) = key.clone();
                     // The name of a partly upgraded cluster must not depend on the order of the answers.
+                    let mut late_names = BTreeSet::new();
                     while name.is_empty()
                         && let Ok(Some((answer, _))) = timeout_at(deadline, answers.next()).await
                     {
                         let answer = answer.ok().filter(|answer| answer.cluster_id == Some(id));
-                        name = answer.map(|answer| answer.cluster_name).unwrap_or_default();
+                        late_names.extend(answer.map(|answer| answer.cluster_name));
+                    }
+                    late_names.remove("");
+                    if late_names.len() == 1 {
+                        name = late_names.pop_first().expect("late_names has one name");
                     }
                     return Ok(indexes.first().map(|&index| ((id, name), index)));
                 }

@@ -125,3 +125,20 @@ async fn majority_without_a_name_is_pinned_despite_a_silent_endpoint() {
     assert_eq!(admin.get_cluster_id().await, Ok(7));
     assert_eq!(admin.get_options().cluster_name.as_deref(), Some(""));
 }
+
+/// With 9 concurrent calls, the last two of 15 endpoints answer after a majority without a name.
+#[tokio::test]
+async fn client_pins_neither_of_two_names_after_a_majority_without_one() {
+    let mut endpoints = Vec::new();
+    for name in [""; 13].into_iter().chain(["typo", "copy"]) {
+        let get_answer = move |_| {
+            Some(GetDirectoryResponse { cluster_name: name.into(), ..create_answer(Some(7)) })
+        };
+        endpoints.push(start_node(get_answer).await);
+    }
+    let (timeout, hedge_delay) = (Duration::from_secs(240), Duration::from_secs(60));
+    let options = ClientOptions { timeout, hedge_delay, ..ClientOptions::new(endpoints) };
+    let admin = AdminClient::new(options).unwrap();
+    assert_eq!(admin.get_cluster_id().await, Ok(7));
+    assert_eq!(admin.get_options().cluster_name.as_deref(), Some(""));
+}

@@ -18,9 +18,11 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Connects a data client for deep queues, on which a slow answer does not mean a dead node.
 pub(crate) async fn connect_bulk_client(admin: &AdminClient) -> Result<Client> {
+    // The options have the cluster's name only after this call.
+    let cluster_id = Some(admin.get_cluster_id().await?);
     let options = admin.get_options();
     let options = ClientOptions {
-        cluster_id: Some(admin.get_cluster_id().await?),
+        cluster_id,
         timeout: options.timeout.max(MIN_TIMEOUT),
         hedge_delay: Duration::from_secs(3),
         sheds_load: false,
