@@ -379,6 +379,7 @@ Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen
 | C |  | [A signal during a write lost its generated request ID](bug-signal-loses-request-id.md) | Fixed | `terminated_write_prints_its_request_id_and_keeps_the_signal_status` | Three `unsafe` blocks |
 | C |  | [A node without any pending request refused requests as overloaded](bug-answered-requests-count-as-load.md) | Fixed | `answered_requests_do_not_count_as_load` | One check per request |
 | C |  | [A generated ID was answered as expired until the next tick](bug-generated-id-expired-before-tick.md) | Fixed | `generated_id_is_refused_before_a_tick_announces_the_end_of_its_expired_interval` | None measured |
+| C |  | [A switch that opened late kept a range from following its writers](bug-late-opening-hides-demand-change.md) | Fixed | `leader_follows_writers_after_a_switch_that_opened_late` | A second estimate in each replica |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |

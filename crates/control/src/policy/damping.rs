@@ -28,6 +28,8 @@ struct Switch {
     time_us: u64,
     previous_protocol: ProtocolKind,
     demand: Demand,
+    /// The decision preceded `time_us`, so it may not have seen a change that `demand` includes.
+    lagging_demand: Demand,
     reversal_count: u64,
     /// The count of recent improvements that followed a switch at the same demand. Only the delays can have caused them.
     repetition_count: u64,
@@ -44,7 +46,13 @@ pub(super) struct Damping {
 
 impl Damping {
     /// Notes a change of protocol. Returns false if `epoch` keeps the protocol of its predecessor.
-    pub fn record_epoch(&mut self, now_us: u64, epoch: &Epoch, demand: Demand) -> bool {
+    pub fn record_epoch(
+        &mut self,
+        now_us: u64,
+        epoch: &Epoch,
+        demand: Demand,
+        lagging_demand: Demand,
+    ) -> bool {
         let previous = self.protocol.replace(epoch.protocol);
         let Some(previous_protocol) = previous.filter(|&previous| previous != epoch.protocol)
         else {
@@ -66,7 +74,14 @@ impl Damping {
                     .saturating_sub(forgiven_count)
                     .min(MAX_REVERSAL_COUNT / REVERSALS_PER_REPETITION)
             });
-            Switch { time_us: now_us, previous_protocol, demand, reversal_count, repetition_count }
+            Switch {
+                time_us: now_us,
+                previous_protocol,
+                demand,
+                lagging_demand,
+                reversal_count,
+                repetition_count,
+            }
         });
         true
     }
@@ -83,16 +98,16 @@ impl Damping {
     ///
     /// If the demand is as it was then, only the delays can have changed the ranking. The range then waits for a whole
     /// window of round trips, which a new coordinator has yet to collect. `has_demand_changed` gets the demand at
-    /// that switch.
+    /// that switch, and the lagging one.
     pub fn is_dwelling(
         &self,
         settings: &PolicySettings,
         now_us: u64,
-        has_demand_changed: impl FnOnce(&Demand) -> bool,
+        has_demand_changed: impl FnOnce(&Demand, &Demand) -> bool,
     ) -> bool {
         self.last_switch.is_some_and(|last| {
             let min_dwell_us = u64::from(settings.min_dwell_ms) * 1_000;
-            let dwell_us = if has_demand_changed(&last.demand) {
+            let dwell_us = if has_demand_changed(&last.demand, &last.lagging_demand) {
                 min_dwell_us << last.reversal_count
             } else {
                 let exponent =

@@ -16,6 +16,9 @@ const IDLE_RETENTION: f32 = 0.97;
 /// About 2.5 s of memory, and more where that has fewer than 25 requests.
 const ORIGIN_MEMORY: Memory = Memory { sample_count: 25.0, max_period_weight: 0.4 };
 
+/// About 10 s of memory, which outlasts the time from a decision to its epoch's opening.
+const LAGGING_MEMORY: Memory = Memory { sample_count: 100.0, max_period_weight: 0.1 };
+
 /// The weight that the long-term counts keep per period, which is about 5 minutes of memory.
 const LONG_TERM_RETENTION: f32 = 0.997;
 
@@ -121,6 +124,8 @@ pub(super) struct DemandEstimator {
     /// The same since the demand last changed. The recent mix of a read-mostly range has about one write, so its noise
     /// alone would change the ranking of the protocols.
     long_term_counts: [f32; 2 * MAX_MEMBERS],
+    /// Like `requests`, with [`LAGGING_MEMORY`].
+    lagging_requests: Mix<{ 2 * MAX_MEMBERS }>,
     /// Conflicting and other writes.
     conflicts: Mix<2>,
     missing_conflict_count: f32,
@@ -169,7 +174,19 @@ impl DemandEstimator {
 
     /// Returns the demand on `named`. Without requests it is uniform.
     pub fn get_demand(&self, named: MemberSet) -> Demand {
-        let counts = self.find_long_term_counts().unwrap_or(&self.requests.0);
+        self.estimate_demand(self.find_long_term_counts().unwrap_or(&self.requests.0), named)
+    }
+
+    /// Like [`Self::get_demand`], but a change of the last seconds is still incomplete in it.
+    pub fn get_lagging_demand(&self, named: MemberSet) -> Demand {
+        let lagging_count = self.get_recent_count() * ORIGIN_MEMORY.max_period_weight
+            / LAGGING_MEMORY.max_period_weight;
+        let is_steady = self.long_term_counts.iter().sum::<f32>() > 2.0 * lagging_count;
+        let counts = if is_steady { &self.long_term_counts } else { &self.lagging_requests.0 };
+        self.estimate_demand(counts, named)
+    }
+
+    fn estimate_demand(&self, counts: &[f32; 2 * MAX_MEMBERS], named: MemberSet) -> Demand {
         let (writes, reads) = counts.split_at(MAX_MEMBERS);
         let [write_weight, read_weight] =
             get_kind_shares(counts).map(|share| share.min(FULL_WEIGHT_SHARE));
@@ -265,6 +282,7 @@ impl DemandEstimator {
         let (writes, reads) = requests.split_at(MAX_MEMBERS);
         let (write_count, read_count) = (writes.iter().sum(), reads.iter().sum());
         self.requests.add_period(requests, idle_count, ORIGIN_MEMORY);
+        self.lagging_requests.add_period(requests, idle_count, LAGGING_MEMORY);
         self.detect_end_of_conflicts(write_count, conflicts);
         self.conflicts.add_period(
             [conflicts, write_count - conflicts],

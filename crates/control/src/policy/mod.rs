@@ -137,6 +137,7 @@ impl RangePolicy {
             now_us,
             epoch,
             self.demand.get_demand(epoch.get_named_members()),
+            self.demand.get_lagging_demand(epoch.get_named_members()),
         ) {
             self.conflicts.reset_run();
             self.next_escape_us = now_us;
@@ -276,9 +277,10 @@ impl RangePolicy {
         } else {
             (true, "protocol permitted only by a pin")
         };
-        let has_demand_changed = |previous: &Demand| {
+        let has_demand_changed = |previous: &Demand, lagging: &Demand| {
             model.demand.differs_from(previous)
                 || model.is_gain_caused_by_demand(epoch.protocol, protocol, previous)
+                || model.is_gain_caused_by_demand(epoch.protocol, protocol, lagging)
         };
         if !is_due
             || settings.has_damping

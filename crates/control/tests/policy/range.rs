@@ -75,6 +75,8 @@ pub struct Range {
     pub policy: RangePolicy,
     pub has_lease_reads: bool,
     pub backlog_age_s: f64,
+    /// The time that the configuration log needs to approve an improvement.
+    pub approval_s: f64,
     pub now_s: f64,
     pub switches: Vec<Switch>,
     pub write_count: u64,
@@ -114,6 +116,7 @@ impl Range {
             policy,
             has_lease_reads: true,
             backlog_age_s: 0.0,
+            approval_s: APPROVAL_S,
             now_s: 0.0,
             switches: Vec::new(),
             write_count: 0,
@@ -229,7 +232,7 @@ impl Range {
         };
         if let Some(decision) = self.policy.evaluate(&self.settings, &observation) {
             self.opening_time_s =
-                Some(self.now_s + STALL_S + if decision.is_escape { 0.0 } else { APPROVAL_S });
+                Some(self.now_s + STALL_S + if decision.is_escape { 0.0 } else { self.approval_s });
             self.switches.push(Switch { time_s: self.now_s, decision });
         }
     }

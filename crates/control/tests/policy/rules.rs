@@ -226,6 +226,22 @@ fn leader_follows_writers_whose_move_ends_after_a_switch() {
     }
 }
 
+/// The first switch is decided in the middle of the move, and its epoch opens when the estimate is nearly complete.
+#[test]
+fn leader_follows_writers_after_a_switch_that_opened_late() {
+    let create_traffic = |share: f64| Traffic::new(&[0.0, 0.0, 1.0 - share, share, 0.0]);
+    let misses_leader = |&approval_s: &f64| {
+        let mut range = make_range(ALL_PROPOSERS);
+        range.run_traffic(&create_traffic(0.0), 30.0);
+        range.approval_s = approval_s;
+        let switches = range.run_traffic(&create_traffic(1.0), 40.0);
+        assert!(switches.len() <= 2, "approval_s {approval_s}: {switches:?}");
+        range.epoch.protocol != MultiPaxos { leader: 3 }
+    };
+    let delays_s = (0..=12).map(|step| f64::from(step) / 2.0);
+    assert_eq!(Vec::from_iter(delays_s.filter(misses_leader)), [0.0; 0]);
+}
+
 #[test]
 fn negligible_gains_cause_no_switch() {
     let mut range = Range::new(5, [[300; 5]; 5], MultiPaxos { leader: 3 }, 3);
