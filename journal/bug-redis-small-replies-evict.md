@@ -12,8 +12,7 @@ Every connection reserved the same free memory for its reads, and a reply of at 
 
 ## Fix
 
-- A `ReadReservation` publishes each connection's expected small replies. Reads wait while the total takes half of the free memory. It is no charge, so it causes no refusal, and it uses the size of recent values, so short values reserve little.
-- A reply above 256 bytes is charged atomically before it is kept. If that would leave less than a sixteenth of the budget, it becomes `TRYAGAIN`.
+A reply above 256 bytes is charged atomically before it is kept. If that would leave less than a sixteenth of the budget, it becomes `TRYAGAIN`.
 
 Other paths to the eviction of a connection in use:
 
@@ -27,18 +26,16 @@ Other paths to the eviction of a connection in use:
 
 ## Failed attempts
 
-The load was the one above, with 8 MB of further commands in each pipeline, so that redis-py does not read for seconds.
+The first fix also had a shared wait: each connection published its expected small replies, and reads waited while the total took half of the free memory.
+That avoided the `TRYAGAIN`s, but let other clients' reads slow a pipeline to 8 reads per round trip, so redis-py blocked in its send for 5 s and resent.
+An independent test of the fix, by a model, ran four pipelines of 10,000 short `GET`s and 2,000 `SET`s beside 24 readers of 8,000 bytes. The writes of all four applied 11 times, and once without the wait.
 
-| Attempt | Fault | Now |
-|---|---|---|
-| The reservation without the last row above | The slower clients were evicted as stalled: 8 of 48, instead of 3 | That row |
-| No further timeout | A few reads per round trip restarted the deadlock timeout, and 4 of 48 clients resent after 5 s | While reads wait for shared memory, the 2 s count from the last sent byte. Only the condition has a unit test. |
-| Reserve 8 KiB for larger values too | With 9,000 bytes, 6 to 12 of 48 clients resent | They reserve nothing, and get `TRYAGAIN` without room, as before |
+A timeout of 2 s from the last sent byte did not help, because the socket buffers took all the short replies. The wait and that timeout are removed.
 
 ## Cost
 
-Concurrent pipelines of kilobyte values take more round trips. A client that transfers 64 KiB in 3 s keeps its shared memory while others are refused.
-Small replies can get `TRYAGAIN` when values suddenly grow on many connections. 200 such connections on 64 MiB of buffers caused no eviction instead of 43, and the node peaked at 116 MiB instead of 141.
+Small replies get `TRYAGAIN` when concurrent pipelines exhaust the buffers.
+A client that transfers 64 KiB in 3 s [keeps its shared memory while others are refused](bug-slow-uploads-starve-writes.md).
 
 ## Remaining
 
@@ -47,5 +44,5 @@ A wait for shared memory is still back-pressure, which [can make redis-py resend
 
 ## Tests
 
-`concurrent_pipelines_of_small_reads_get_every_value` and the others in `resp/connection/eviction_tests.rs`, `refusals_of_concurrent_batches_cause_no_eviction`,
+`concurrent_pipelines_of_small_reads_cause_no_eviction` and the others in `resp/connection/eviction_tests.rs`, `refusals_of_concurrent_batches_cause_no_eviction`,
 `message_that_arrives_slowly_is_no_stall` and `client_that_reads_a_large_backlog_is_not_evicted`.

@@ -28,8 +28,6 @@ struct Pool {
     limit_bytes: usize,
     /// The total of all connections above their allowances.
     used_bytes: AtomicUsize,
-    /// The total of all [`ReadReservation`]s.
-    reserved_bytes: AtomicUsize,
     /// How often a client that held little was refused.
     starvation_count: AtomicUsize,
     eviction_count: AtomicUsize,
@@ -54,7 +52,6 @@ impl MemoryBudget {
         Self(Arc::new(Pool {
             limit_bytes,
             used_bytes,
-            reserved_bytes: AtomicUsize::new(0),
             starvation_count,
             eviction_count,
             last_client_id,
@@ -176,18 +173,6 @@ impl ClientMemory {
         charge
     }
 
-    /// Returns an empty reservation.
-    pub fn create_read_reservation(&self) -> ReadReservation {
-        ReadReservation { pool: self.0.pool.clone(), size: 0 }
-    }
-
-    /// Returns what all [`ReadReservation`]s leave of half the free memory, and at least [`CONNECTION_ALLOWANCE`].
-    /// The other half keeps [`Self::get_room_bytes`] above 0 while the responses arrive.
-    pub fn get_unreserved_bytes(&self) -> usize {
-        let reserved_bytes = self.0.pool.reserved_bytes.load(Relaxed);
-        (self.get_free_bytes() / 2).saturating_sub(reserved_bytes).max(CONNECTION_ALLOWANCE)
-    }
-
     /// Runs the future that serves the connection. Returns `None`, and drops that future, at an eviction.
     pub async fn run_until_evicted<F: Future>(&self, connection: F) -> Option<F::Output> {
         tokio::select! {
@@ -220,30 +205,6 @@ impl ClientMemory {
                 }
             }
         }
-    }
-}
-
-/// The expected size of one connection's unanswered reads. It delays further reads on all connections, and unlike a
-/// [`Charge`] causes no refusal or eviction.
-#[derive(Debug)]
-pub struct ReadReservation {
-    pool: Arc<Pool>,
-    size: usize,
-}
-
-impl ReadReservation {
-    /// Increases or decreases the reservation to `size`.
-    pub fn set_size(&mut self, size: usize) {
-        if size != self.size {
-            self.pool.reserved_bytes.fetch_add(size.wrapping_sub(self.size), Relaxed);
-            self.size = size;
-        }
-    }
-}
-
-impl Drop for ReadReservation {
-    fn drop(&mut self) {
-        self.set_size(0);
     }
 }
 

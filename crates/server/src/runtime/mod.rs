@@ -40,7 +40,6 @@ mod transport;
 
 pub use client_memory::{
     Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, MemoryBudget, REQUEST_OVERHEAD,
-    ReadReservation,
 };
 pub(crate) use clock::{get_monotonic_us, get_thread_cpu_us};
 pub(crate) use core_driver::record_connection_poll;

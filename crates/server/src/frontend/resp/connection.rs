@@ -23,8 +23,7 @@ use super::session::{Action, Session};
 use crate::frontend::ConnectionActivity;
 use crate::frontend::read_ahead::extend_sparse_page;
 use crate::runtime::{
-    Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, REQUEST_OVERHEAD, ReadReservation,
-    Submitter,
+    Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, REQUEST_OVERHEAD, Submitter,
 };
 use crate::{ClientConnection, NodeHandle};
 
@@ -61,7 +60,6 @@ struct Connection<'a> {
     pipeline_charge: Charge,
     /// The partly received command and the output.
     transfer_charge: Charge,
-    read_reservation: ReadReservation,
     /// Set while the node does not read. A partly received command then awaits the node, and is no stall of the client.
     is_input_blocked: bool,
     /// Set when no further command is admitted. The admitted ones still get their replies.
@@ -97,8 +95,6 @@ pub async fn serve_connection(
         connection.record_shutdown();
     }
     let mut needs_flush = false;
-    // The time since which the socket has taken none of the output.
-    let mut unsent_since = None;
     loop {
         let now = tokio::time::Instant::now().into_std();
         let mut input_state = connection.process_commands(now);
@@ -127,11 +123,6 @@ pub async fn serve_connection(
         let has_stall_timeout = !needs_response && connection.has_stall_timeout();
         let may_deadlock = !(needs_input || needs_response || connection.has_ended_admission())
             && connection.session.is_authenticated();
-        unsent_since = needs_write.then(|| unsent_since.unwrap_or(now));
-        // Without shared memory, a few reads per round trip would restart the timeout of `may_deadlock` until redis-py resends.
-        let refusal_deadline = unsent_since
-            .filter(|_| connection.awaits_shared_memory())
-            .map(|since| since + DEADLOCK_TIMEOUT);
         let missing_size =
             connection.decoder.get_announced_size().saturating_sub(connection.input.len());
         let mut input = (&mut connection.input).limit(missing_size + MAX_READ_AHEAD_SIZE);
@@ -139,7 +130,6 @@ pub async fn serve_connection(
             biased;
             result = connection.output.write_part(&mut writer), if needs_write => {
                 (needs_flush, connection.is_refusing) = (result?, false);
-                unsent_since = None;
             }
             mut responses = receiver.receive(), if needs_response => {
                 // A scan is the connection's only unanswered command.
@@ -155,9 +145,6 @@ pub async fn serve_connection(
             () = &mut shutdown, if !connection.is_stopping => connection.record_shutdown(),
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
-            () = async { sleep_until(refusal_deadline.unwrap_or(now).into()).await }, if refusal_deadline.is_some() => {
-                connection.is_refusing = true;
-            }
             () = async { sleep(STALL_TIMEOUT).await }, if has_stall_timeout => {
                 // An idle client only holds unresolved IDs, which the next passes let expire.
                 if !(connection.session.is_authenticated() && connection.is_between_commands() && !needs_write) {
@@ -212,7 +199,6 @@ impl<'a> Connection<'a> {
             memory,
             pipeline_charge: memory.create_charge(0, Awaited::Node),
             transfer_charge: memory.create_charge(0, Awaited::Client),
-            read_reservation: memory.create_read_reservation(),
             is_input_blocked: false,
             is_closing: false,
             is_stopping: false,
@@ -453,19 +439,9 @@ impl<'a> Connection<'a> {
             return Some(InputState::Full);
         }
         // A drain refuses every command, so it adds no reservation.
-        let reserved_size = self.pipeline.get_reserved_size();
-        let is_admitted = self.pipeline.is_draining()
-            || (has_capacity(reserved_size) && reserved_size < self.memory.get_unreserved_bytes());
+        let is_admitted =
+            self.pipeline.is_draining() || has_capacity(self.pipeline.get_reserved_size());
         (!is_admitted).then_some(InputState::Reserved)
-    }
-
-    /// Returns whether the input waits behind reads, while the shared memory allows fewer than the connection's own limit.
-    fn awaits_shared_memory(&self) -> bool {
-        self.is_input_blocked
-            && !self.has_ended_admission()
-            && self.pipeline.get_reserved_size() > 0
-            && self.memory.get_unreserved_bytes()
-                < MAX_CONNECTION_SIZE.min(self.memory.get_budget_bytes() / 8)
     }
 
     fn has_stall_timeout(&self) -> bool {
@@ -484,7 +460,6 @@ impl<'a> Connection<'a> {
         self.transfer_charge.set_size(transfer_size.min(self.transfer_charge.get_size()));
         self.pipeline_charge.set_size(pipeline_size);
         self.transfer_charge.set_size(transfer_size);
-        self.read_reservation.set_size(self.pipeline.get_shared_reserved_size());
     }
 }
 

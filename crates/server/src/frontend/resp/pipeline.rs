@@ -373,17 +373,7 @@ impl Pipeline {
 
     /// Returns the expected size of the values that have been requested and have not arrived.
     pub fn get_reserved_size(&self) -> usize {
-        self.expected_value_count
-            * self.value_estimate.unwrap_or(INITIAL_VALUE_ESTIMATE).max(MIN_VALUE_ESTIMATE)
-    }
-
-    /// Returns the part of [`Self::get_reserved_size`] that delays other connections' reads: the expected small replies.
-    /// Large ones are refused without room, because waiting for them can exceed the timeout of a client that still sends.
-    pub fn get_shared_reserved_size(&self) -> usize {
-        match self.value_estimate.unwrap_or(MIN_VALUE_ESTIMATE) {
-            estimate @ ..=MIN_VALUE_ESTIMATE => self.expected_value_count * estimate,
-            _ => 0,
-        }
+        self.expected_value_count * self.value_estimate.unwrap_or(INITIAL_VALUE_ESTIMATE)
     }
 
     /// Returns the count of commands that the response to the request with `tag` answers.
@@ -460,7 +450,7 @@ impl Pipeline {
         let size = reply.get_size();
         if task.returns_value() {
             let decayed = self.value_estimate.map_or(0, |estimate| estimate - estimate / 16);
-            self.value_estimate = Some(size.max(decayed));
+            self.value_estimate = Some(size.max(decayed).max(MIN_VALUE_ESTIMATE));
         }
         if size > PRECHARGED_REPLY_SIZE && self.size + size > max_size {
             // A write has had its effect, so it must not be reported as refused.
