@@ -10,6 +10,6 @@ Found by an independent test of the libraries, by a model. **Fixed.**
 
 **Failed attempts.** None.
 
-**Cost.** An endpoint's first call includes the creation of its channel.
+**Cost.** An endpoint's first call includes the creation of its channel. That caused [a deadlock in `close`](bug-python-close-in-handler-deadlocks.md), which is fixed, and [an abort at the descriptor limit](bug-python-first-call-aborts-at-descriptor-limit.md), which is open.
 
 **Tests.** `test_child_may_use_an_unused_client_with_any_fork_support` and `test_unused_client_creates_no_grpc_object`.

@@ -8,7 +8,7 @@ Found by an independent test of the libraries, by a model. **Fixed.**
 
 **Fix.** Before it sends, the command installs a handler for SIGINT, SIGTERM and SIGHUP, unless the signal is ignored. The handler prints a preformatted unknown outcome, skips an output that would block, and raises the signal again, so a shell loop still ends. Python sets `request_id` on a write's `KeyboardInterrupt` or `SystemExit`, and from 3.11 adds a note to the traceback.
 
-**Failed attempts.** None. Tokio's signal streams and status 4 were rejected by reading: a shell loop would continue, an ignored SIGINT would end the command, and a signal during a blocked print would be discarded.
+**Failed attempts.** Python's first fix missed [an interrupt after the response](bug-python-interrupt-after-reply-loses-id.md). Tokio's signal streams and status 4 were rejected by reading: a shell loop would continue, an ignored SIGINT would end the command, and a signal during a blocked print would be discarded.
 
 **Cost.** Up to six `sigaction` calls per command, three `unsafe` blocks, and a direct dependency on `libc`. SIGKILL and a dropped Rust future cannot report anything, so their callers still create the ID first.
 

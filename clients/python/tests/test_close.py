@@ -1,14 +1,16 @@
-"""Closing a client while another thread writes."""
+"""Closing a client from another thread or a signal handler during a call."""
 
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from time import monotonic, sleep
 
+import grpc
 import pytest
 from conftest import TIMEOUT_S, Cluster
 from test_connections import start_proxy
 
 from epochkv import Client, RefusedError, UnknownOutcomeError
+from epochkv._transport import _HEALTH_METHOD, _Endpoint
 
 
 def test_close_during_a_write_reports_its_request_id(
@@ -35,3 +37,25 @@ def test_close_during_a_write_reports_its_request_id(
         assert unknown.value.request_id == b"closed"
         with pytest.raises(RefusedError, match="closed"):
             closing.get(prefix)
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+def test_close_during_channel_creation_closes_the_new_channel(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, is_replacement: bool
+) -> None:
+    endpoint = _Endpoint(cluster.list_endpoints()[0], None)
+    create_channel = endpoint._create_channel
+
+    def close_and_create_channel() -> grpc.Channel:
+        # A signal handler runs on the interrupted thread. The assertion replaces a deadlock.
+        assert endpoint._lock.acquire(blocking=False), "_lock is not reentrant"
+        endpoint._lock.release()
+        endpoint.close()
+        return create_channel()
+
+    monkeypatch.setattr(endpoint, "_create_channel", close_and_create_channel)
+    if is_replacement:
+        endpoint._channel, endpoint._has_connected = create_channel(), True
+        endpoint._replace_channel(endpoint._channel)
+    with pytest.raises(RefusedError, match="the client is closed"):
+        endpoint.call(_HEALTH_METHOD, b"", (), TIMEOUT_S)

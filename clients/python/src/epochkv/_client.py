@@ -1,6 +1,7 @@
 """The operations of the data model."""
 
 import json
+import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from types import TracebackType
@@ -198,18 +199,27 @@ class Client:
         self, method: str, request: _WriteRequest, key: bytes | str, request_id: bytes | str | None
     ) -> WriteResult:
         request.key = encode_bytes(key)
-        with self._transport.share_deadline():
-            first_id = self.create_request_id() if request_id is None else request_id
-            try:
-                return self._send_write(method, request, first_id)
-            except RefusedError as error:
-                if error.reason is not RefusalReason.INVALID or _FUTURE_ID not in error.message:
-                    raise
-                # The nodes' clocks went back after the reading. No attempt had an effect.
-                self._clock.expire_reading()
-                if request_id is not None:
-                    raise
-            return self._send_write(method, request, self.create_request_id())
+        try:
+            with self._transport.share_deadline():
+                first_id = self.create_request_id() if request_id is None else request_id
+                try:
+                    return self._send_write(method, request, first_id)
+                except RefusedError as error:
+                    if error.reason is not RefusalReason.INVALID or _FUTURE_ID not in error.message:
+                        raise
+                    # The nodes' clocks went back after the reading. No attempt had an effect.
+                    request.ClearField("request_id")
+                    self._clock.expire_reading()
+                    if request_id is not None:
+                        raise
+                return self._send_write(method, request, self.create_request_id())
+        except (KeyboardInterrupt, SystemExit) as interrupt:
+            # The write may take effect. The exception keeps its type, so that the program exits.
+            if sent_id := request.request_id:
+                vars(interrupt)["request_id"] = sent_id
+                if sys.version_info >= (3, 11):
+                    interrupt.add_note(f"outcome unknown; resolve request_id {sent_id!r}")
+            raise
 
     def _send_write(
         self, method: str, request: _WriteRequest, request_id: bytes | str

@@ -4,7 +4,6 @@ import contextlib
 import math
 import os
 import random
-import sys
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -77,7 +76,8 @@ class _Endpoint:
         self.address = address
         self._root_certificates = root_certificates
         self._channel: grpc.Channel | None = None
-        self._lock = threading.Lock()
+        # Reentrant, because a signal handler can call `close` on the thread that holds it.
+        self._lock = threading.RLock()
         self._is_connected = False
         self._has_connected = False
         self._is_closed = False
@@ -99,6 +99,8 @@ class _Endpoint:
                 raise RefusedError(RefusalReason.INVALID, "the client is closed")
             if self._channel is None:
                 self._channel = self._create_channel()
+                if self._is_closed:  # A signal handler called `close` during `_create_channel`.
+                    self._channel.close()
             return self._channel
 
     def close(self) -> None:
@@ -167,6 +169,8 @@ class _Endpoint:
         with self._lock:
             if self._channel is silent_channel and self._has_connected and not self._is_closed:
                 self._channel, self._has_connected = self._create_channel(), False
+                if self._is_closed:  # A signal handler called `close` during `_create_channel`.
+                    self._channel.close()
 
     def _convert_connect_error(self, error: grpc.RpcError) -> RefusedError:
         # BoringSSL names this when the answer to its handshake is not a TLS record.
@@ -354,17 +358,6 @@ class Transport:
 
     def call(self, method: str, request: bytes, request_id: bytes | None = None) -> bytes:
         """Repeats a call until it has a result. `request_id` is `None` for a read."""
-        try:
-            return self._call_with_retries(method, request, request_id)
-        except (KeyboardInterrupt, SystemExit) as interrupt:
-            # The write may still execute. The exception keeps its type, so that the program exits.
-            if request_id is not None:
-                vars(interrupt)["request_id"] = request_id
-                if sys.version_info >= (3, 11):
-                    interrupt.add_note(f"outcome unknown; resolve request_id {request_id!r}")
-            raise
-
-    def _call_with_retries(self, method: str, request: bytes, request_id: bytes | None) -> bytes:
         self.claim_connections()
         deadline = self._get_deadline()
         index = self._preferred_index
