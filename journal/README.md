@@ -240,7 +240,7 @@ Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen
 | A |  | [A failed skipped write dropped a later one](bug-salvage-inflated-version.md) | Fixed | `skipped_write_is_copied_after_a_skipped_write_that_had_failed` |  |
 | A |  | [A client that had pinned no cluster executed a copy's commands on the original](bug-copy-unpinned-client-reaches-original.md) | Fixed | `client_pins_an_endpoint_that_missed_the_vote` | Two more round trips per admin call until a cluster is pinned |
 | A |  | [Other connections' waiting replies made redis-py resend a small pipeline](bug-redis-waiting-replies-exhaust-buffers.md) | Partly fixed | `waiting_replies_leave_shared_memory_for_another_pipeline` | With a quarter of the client buffers in use, pipelines above 32,768 commands can be resent |
-| A |  | [Small replies made a node close Redis connections that were reading](bug-redis-small-replies-evict.md) | Partly fixed | `concurrent_pipelines_of_small_reads_get_every_value` | Concurrent pipelines take more round trips; slow clients keep their shared memory; small replies can get `TRYAGAIN` |
+| A |  | [Small replies made a node close Redis connections that were reading](bug-redis-small-replies-evict.md) | Partly fixed | `concurrent_pipelines_of_small_reads_cause_no_eviction` | Slow clients keep their shared memory; small replies can get `TRYAGAIN` |
 | A |  | [A resumed import omitted its first records after a return to older copies](bug-import-resumes-after-rollback.md) | Partly fixed | `import_is_refused_after_a_rollback_of_overwritten_keys` | One read per block, and one per finished record when resuming |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
@@ -339,6 +339,8 @@ Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen
 | C |  | [A node that has just started leaves a future ID to a peer with a fast clock](bug-future-id-forwarded-to-fast-clock.md) | **Open** | `future_id_is_refused_after_a_start_beside_a_fast_clock` |  |
 | C |  | [Repeated imports of the same keys add nearly empty ranges](bug-repeated-import-adds-ranges.md) | **Open** | `repeated_load_splits_only_ranges_that_far_exceed_a_part` |  |
 | C | FB7 | [A starting node with a slow clock reports an unknown outcome with an expired ID](bug-unknown-write-has-expired-id.md) | **Open** | `core/unknown_write_has_expired_id.py` |  |
+| C |  | [Slow uploads keep other clients' large writes refused](bug-slow-uploads-starve-writes.md) | **Open** | `slow_uploads_leave_room_for_a_large_write` |  |
+| C |  | [Python's first call aborts at the descriptor limit](bug-python-first-call-aborts-at-descriptor-limit.md) | **Open** | `test_first_call_with_one_free_descriptor_does_not_abort` |  |
 | C |  | [A blocked drain named no cause](bug-blocked-drain-without-cause.md) | Fixed | `drain_of_a_bare_majority_names_an_absent_member_that_is_draining_too` | The message also appears during the move |
 | C |  | [A refusal wrongly blamed a missing majority](bug-unavailable-message.md) | Fixed | `unavailable_error_names_both_possible_causes` | None |
 | C |  | [Invalid arguments gave a success or a misleading error](bug-arguments-without-effect.md) | Fixed | `value_that_starts_like_the_help_option_is_a_usage_error` | None |
@@ -380,6 +382,8 @@ Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen
 | C |  | [A node without any pending request refused requests as overloaded](bug-answered-requests-count-as-load.md) | Fixed | `answered_requests_do_not_count_as_load` | One check per request |
 | C |  | [A generated ID was answered as expired until the next tick](bug-generated-id-expired-before-tick.md) | Fixed | `generated_id_is_refused_before_a_tick_announces_the_end_of_its_expired_interval` | None measured |
 | C |  | [A switch that opened late kept a range from following its writers](bug-late-opening-hides-demand-change.md) | Fixed | `leader_follows_writers_after_a_switch_that_opened_late` | A second estimate in each replica |
+| C |  | [Python's `close()` deadlocked in a signal handler](bug-python-close-in-handler-deadlocks.md) | Fixed | `test_close_during_channel_creation_closes_the_new_channel` | None |
+| C |  | [An interrupt after a Python write's response lost its ID](bug-python-interrupt-after-reply-loses-id.md) | Fixed | `test_interrupt_after_the_response_reports_the_request_id` | None |
 | D | FD3 | Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors | Partly fixed | See the entry |  |
 | D | FD2 | [The large-switch tests fail on a busy machine](bug-large-switch-tests-intermittent.md) | Fixed | `stalls_far_below_a_raised_failure_timeout_cause_no_switch` | A cluster with a raised `failure_timeout_ms` keeps a slow member voting for longer |
 | D | FD2 | [A node that was no longer slow did not vote for minutes](bug-slow-hold-outlasts-its-cause.md) | Fixed | `hold_ends_40_s_after_the_last_stall_despite_many_relapses` | A node that stays slow under load returns, and delays its ranges until it is found slow again, about every 40 s instead of every 320 s |
