@@ -241,7 +241,7 @@ Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen
 | A |  | [A client that had pinned no cluster executed a copy's commands on the original](bug-copy-unpinned-client-reaches-original.md) | Fixed | `client_pins_an_endpoint_that_missed_the_vote` | Two more round trips per admin call until a cluster is pinned |
 | A |  | [Other connections' waiting replies made redis-py resend a small pipeline](bug-redis-waiting-replies-exhaust-buffers.md) | Partly fixed | `waiting_replies_leave_shared_memory_for_another_pipeline` | With a quarter of the client buffers in use, pipelines above 32,768 commands can be resent |
 | A |  | [Small replies made a node close Redis connections that were reading](bug-redis-small-replies-evict.md) | Partly fixed | `concurrent_pipelines_of_small_reads_cause_no_eviction` | Slow clients keep their shared memory; small replies can get `TRYAGAIN` |
-| A |  | [A resumed import omitted its first records after a return to older copies](bug-import-resumes-after-rollback.md) | Partly fixed | `import_is_refused_after_a_rollback_of_overwritten_keys` | One read per block, and one per finished record when resuming |
+| A |  | [A resumed import omitted its first records after a return to older copies](bug-import-resumes-after-rollback.md) | Partly fixed | `import_is_refused_after_a_rollback_of_overwritten_keys` | One read per block, and about 512 when resuming |
 | B | FB31 | [A `leaderless` closing can be undecidable after reboots](bug-undecidable-closing.md) | **Open** | `tools/undecidable_closing_after_reboots.py` |  |
 | B | FB30 | [A returning node exceeds its data limit](bug-returning-node-exceeds-limit.md) | **Open** | `core/returning_node_exceeds_data_limit.py` |  |
 | B |  | [With many ranges, a request waited for sealers that had not visited its range](bug-request-waits-for-idle-sealers.md) | Fixed | `write_waits_for_one_rank_during_a_long_round_of_visits` | Ballots can compete after 0.4 s instead of 1.2 s |

@@ -11,7 +11,7 @@ use crate::format::Record;
 use crate::{Error, Result};
 
 impl BlockWriter<'_> {
-    /// Fails if the key of a finished record of `position` has version 0, or one below the checkpoint's
+    /// Fails if the key of a sampled finished record of `position` has version 0, or one below the checkpoint's
     /// `observed_version`. `records` are all records of the file. It writes nothing.
     pub async fn check_finished_records(
         &self,
@@ -19,11 +19,22 @@ impl BlockWriter<'_> {
         position: &ImportPosition,
     ) -> Result<()> {
         let ImportPosition { finished_count, finished_indexes, .. } = position;
+        // The started block's request ID can expire meanwhile, so the reads must take only a few round trips.
+        let end_index = finished_indexes.last().map_or(0, |index| index + 1).max(*finished_count);
+        let stride = end_index.div_ceil(MAX_CONCURRENT_READ_COUNT as u64);
+        let observed_index = self.checkpoint.observed_version.map(|saved| saved.index);
         let finished_records = (0..)
             .zip(records)
             .filter(|(index, _)| index < finished_count || finished_indexes.contains(index))
-            .take(*finished_count as usize + finished_indexes.len());
-        let reads = stream::iter(finished_records).map(async |(index, record)| {
+            .take(*finished_count as usize + finished_indexes.len())
+            .filter(|(index, record): &(u64, _)| {
+                record.is_err()
+                    || index.is_multiple_of(stride)
+                    || index + 1 == end_index
+                    || Some(*index) == observed_index
+            });
+        // Parsing a large file between two reads would block the runtime while the earlier ones are in flight.
+        let reads = stream::iter(Vec::from_iter(finished_records)).map(async |(index, record)| {
             let record = record?;
             let state = self.client.get(record.key.clone()).await;
             let state = state.map_err(|error| Error::Incomplete(Box::new(error.into())))?;
@@ -45,9 +56,7 @@ impl BlockWriter<'_> {
                     path.display()
                 )));
             }
-            if index.is_multiple_of(MAX_CONCURRENT_READ_COUNT as u64) {
-                self.progress.report_progress("reading keys", index + 1, self.summary.record_count);
-            }
+            self.progress.report_progress("reading keys", index + 1, self.summary.record_count);
         }
         Ok(())
     }

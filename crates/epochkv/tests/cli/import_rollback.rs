@@ -114,6 +114,28 @@ async fn import_resumes_after_deletes_of_finished_keys() {
     assert!(runner.run_line("export", 0).stdout == expected.as_bytes());
 }
 
+/// A read of every finished key could outlast the request ID of the started block.
+#[tokio::test]
+async fn resumed_import_reads_only_a_sample_of_its_finished_keys() {
+    let runner = Runner::start(1).await;
+    runner.write_file("b.csv", create_counter_csv(RECORD_COUNT).replace(",500,", ",400,"));
+    runner.run_line("import b.csv", 0);
+    interrupt_import(&runner, "").await;
+    let identity = &read_checkpoint(&runner)["identity"];
+    let content = json!({"identity": identity, "finished_count": RECORD_COUNT - 1});
+    runner.write_file(CHECKPOINT_NAME, content.to_string());
+    let address = runner.cluster.load_cluster_file().unwrap().nodes.remove(0).http;
+    let count_reads = async || {
+        let metrics = common::fetch_metrics(&address).await;
+        let series = r#"epochkv_request_duration_seconds_count{operation="read"} "#;
+        metrics.lines().find_map(|line| line.strip_prefix(series)?.parse::<usize>().ok()).unwrap()
+    };
+    let initial_count = count_reads().await;
+    runner.run_line("import a.csv", 0);
+    let read_count = count_reads().await - initial_count;
+    assert!((100..RECORD_COUNT / 2).contains(&read_count), "read_count {read_count}");
+}
+
 /// An expected failure: without `observed_version`, a lost key with a version above 0 equals a deleted one.
 #[tokio::test]
 #[should_panic(expected = "the import succeeds without its first record")]
