@@ -34,14 +34,18 @@ impl BlockWriter<'_> {
                     || Some(*index) == observed_index
             });
         // Parsing a large file between two reads would block the runtime while the earlier ones are in flight.
-        let reads = stream::iter(Vec::from_iter(finished_records)).map(async |(index, record)| {
-            let record = record?;
-            let state = self.client.get(record.key.clone()).await;
+        let sample = finished_records
+            .map(|(index, record)| {
+                record.map(|record| (index, record.key.to_vec(), record.line_number))
+            })
+            .collect::<Result<Vec<_>>>()?;
+        let reads = stream::iter(sample).map(async |(index, key, line_number)| {
+            let state = self.client.get(key.clone()).await;
             let state = state.map_err(|error| Error::Incomplete(Box::new(error.into())))?;
-            Ok::<_, Error>((index, record, state.version))
+            Ok::<_, Error>((index, key, line_number, state.version))
         });
         let mut versions = reads.buffered(MAX_CONCURRENT_READ_COUNT);
-        while let Some((index, record, version)) = versions.try_next().await? {
+        while let Some((index, key, line_number, version)) = versions.try_next().await? {
             let observed = self.checkpoint.observed_version.filter(|saved| saved.index == index);
             let min_version = observed.map_or(1, |saved| saved.version.max(1));
             if version < min_version {
@@ -51,8 +55,8 @@ impl BlockWriter<'_> {
                      expected at least {min_version}; the cluster has lost writes, as after a return to \
                      older copies of its data directories; delete {} to import every record again, \
                      which can undo later writes and deletes of these keys",
-                    String::from_utf8_lossy(&record.key),
-                    record.line_number,
+                    String::from_utf8_lossy(&key),
+                    line_number,
                     path.display()
                 )));
             }
