@@ -61,6 +61,8 @@ A model that had not written the change read each one. It also ran the test unle
 | `06640ad` | The salvage's test of an intact majority beside a later epoch without commands | Stricter | Kept |
 | `91598ef` | `skipped_writes_are_copied_unless_a_later_write_has_replaced_them` expected a saved remnant to get no write back. | Weaker. The restored test is identical to the old one, but covers only saved remnants; `skipped_writes.rs` and a new test of deletes cover replayed ones. By reading, two tests in that file can pass without their trigger. | Restored |
 | `64c89f0` | `repair_takes_another_target_after_its_timeout` now expects the first target, under a new name. | The old test was wrong, and the new one is as strict (read only). | Kept |
+| `869fccb` | In `second_clock.rs`, node 2 is as far from the majority as node 1. | As strict (read only) | Kept |
+| `52c5b7c`, `acacf08` | An import test's setup moved into a helper, and a Python test lost its `xfail`. Since `59dbd65`, the mock in `test_scan.py` has an empty `claim_connections`. | As strict (read only) | Kept |
 
 ## Verdicts by file
 
@@ -118,10 +120,13 @@ And the undamaged members' directories, without the one with the bad sector, are
 - A node that misses `cluster init --force` keeps its old record, and may never join. Two duplicate processes that cannot reach each other may keep replacing each other.
 - A node that restarts on a stalled disk answers no health check, and a SIGTERM during a stall took 15.04 s.
 - A rebuild near `min_free_disk_bytes` might restart repeatedly. An unread reflection stream holds undercharged memory.
+- An interrupted `import --overwrite` may skip records that an import from another path has replaced since. Once, a drain whose target apparently lacked memory exited with 4 and named no cause.
+- Rust's `submit` may send no completion if its runtime shuts down. Two expired intervals in consecutive ticks may overwrite `replaced_offset`.
+- `confirm-disks` advises repeating a rejection that it could not check, which may be refused if that rejection has ended the listing.
 
 ## The sweep of file faults
 
-At `91598ef`, the customer's sweep injected 4,598 faults into its ten operations, and found no wrong outcome. It ran from a copy with three changes:
+At `91598ef`, the customer's sweep injected 4,598 faults into its ten operations, and found no wrong outcome. Nor did 4,873 trials at `2814042`, with only half of those of a start on a damaged snapshot. It ran from a copy with three changes:
 
 - It inverts the last byte of a file that is shorter than its fixed offset.
 - The reference salvage of an earlier release's only replica may have status 1, which is [a known cost](bug-truncation-before-upgrade-record.md).
