@@ -32,6 +32,9 @@ An independent test of the fix, by a model, ran four pipelines of 10,000 short `
 
 A timeout of 2 s from the last sent byte did not help, because the socket buffers took all the short replies. The wait and that timeout are removed.
 
+Counting discarded input as progress let clients that send and never read fill the buffers, and another client's redis-py resent. An independent test by a model found that.
+Such input no longer counts, which `discarded_input_does_not_end_a_stall` checks. That last change has had no independent test.
+
 ## Cost
 
 Small replies get `TRYAGAIN` when concurrent pipelines exhaust the buffers.

@@ -212,7 +212,10 @@ impl<'a> Connection<'a> {
     fn record_input(&mut self, size: usize) {
         self.is_closing = size == 0;
         self.error_release.record_input();
-        self.memory.record_progress(size);
+        // Discarded input would let a client keep its unread replies for as long as it sends.
+        if !self.is_discarding_input() {
+            self.memory.record_progress(size);
+        }
     }
 
     fn record_shutdown(&mut self) {

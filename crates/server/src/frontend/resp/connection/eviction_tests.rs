@@ -82,6 +82,8 @@ async fn run_read_pipelines(previous_size: usize, value_size: usize) -> usize {
     let replies = String::from_utf8(replies).unwrap();
     let error_count = replies.matches("-TRYAGAIN").count();
     assert_eq!(replies.matches('$').count() + error_count, accounts.len() * (READ_COUNT + 1));
+    let returned_bytes = (accounts.len() * READ_COUNT - error_count) * value_size;
+    assert!(returned_bytes > BUDGET_BYTES / 4 * 3, "returned_bytes {returned_bytes}");
     error_count
 }
 
@@ -161,6 +163,21 @@ async fn unread_replies_are_a_stall_only_once_the_node_reads_the_input() {
     connection.is_refusing = true;
     let answer_reads = || answer_requests(&mut connection, &response);
     assert!(is_evicted_for_stall(&accounts[0], &accounts[1], answer_reads).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn discarded_input_does_not_end_a_stall() {
+    let (state, accounts) = (create_listener_state(), create_accounts(2));
+    let mut connection = create_connection(&state, &accounts[0]);
+    send_input(&mut connection, &"GET a\r\n".repeat(10_000));
+    while connection.pipeline.has_unanswered_commands() {
+        answer_requests(&mut connection, &create_read_response(8_000));
+    }
+    connection.is_refusing = true;
+    let send_reads = || {
+        assert_eq!(send_input(&mut connection, &"GET a\r\n".repeat(10_000)), InputState::Discarding)
+    };
+    assert!(is_evicted_for_stall(&accounts[0], &accounts[1], send_reads).await);
 }
 
 #[tokio::test(start_paused = true)]
