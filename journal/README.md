@@ -132,7 +132,7 @@ The classes are model-labelled: A is lost data, a wrong answer, double execution
 the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
 The cost in speed has been measured only [for the fixes together](../docs/performance.md#cost-of-the-fixes-in-030).
 
-Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen file system, a restore's cutoff from one machine's clock, a bare majority at 20% packet loss (only one link's delay has one), and a load whose split fails.
+Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen file system, a restore's cutoff from one machine's clock, a bare majority at 20% packet loss (only one link's delay has one), a load whose split fails, a rollback that an import's sample misses, a mistyped name on the only upgraded node, and Redis clients that hold the buffers with queued writes.
 
 | Class | Row | Bug | State | Test | Cost of the fix |
 |---|---|---|---|---|---|

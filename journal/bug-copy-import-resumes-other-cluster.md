@@ -27,7 +27,7 @@ An independent test of that fix, by a model, found the next two regressions.
 
 **Failed attempt.** Taking the first name pinned one node's mistyped name, as an independent test by a model showed. `export` also voted twice, because it copied its options before the vote; that has no test.
 
-**Cost.** If the majority reports no name, a Rust client starts after its slowest endpoint, within `hedge_delay`. With one of five nodes of 0.2.0 paused, `range list` takes 1.03 s instead of 0.01 s.
+**Cost.** A mistyped name is still pinned if only that node is upgraded; an import that spans the upgrade then stops with status 4. If the majority reports no name, a Rust client starts after its slowest endpoint, within `hedge_delay`. With one of five nodes of 0.2.0 paused, `range list` takes 1.03 s instead of 0.01 s.
 
 **Tests.** `client_learns_the_name_after_a_majority_without_one` and `client_pins_neither_of_two_names_after_a_majority_without_one`.
 

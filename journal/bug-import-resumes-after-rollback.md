@@ -19,7 +19,7 @@ A lower version is refused too. The checksum excludes that field, so the checksu
 **Cost.** One read per block. A resumed import also needs the sample's reads, a further pass over the finished records, and 8 bytes of memory per record. The loss of speed was not measured.
 
 **Limits.** A rollback is missed if every sampled key still has a version above 0, and `observed_version` shows nothing: the checkpoint is from release 0.2.0, the import left that key unchanged,
-or it was written again after the rollback. The checkpoint has no other version that distinguishes the loss from a client's write. The documented steps therefore include the deletion of checkpoints.
+or it was written again after the rollback. Where 99% of the keys existed before, an independent test by a model so missed 164 records, which reading every key had found. The checkpoint has no other version that distinguishes the loss from a client's write. The documented steps therefore include the deletion of checkpoints.
 
 **Tests.** In `crates/epochkv/tests/cli/import_rollback.rs`, these fail without the fix: `import_is_refused_after_a_rollback_of_overwritten_keys`, `import_is_refused_after_a_rollback_of_a_restored_cluster` and
 `import_with_a_checkpoint_of_an_earlier_release_is_refused_after_a_rollback`. `import_resumes_after_deletes_of_finished_keys` checks that deletes cause no refusal; no test purges their tombstones.

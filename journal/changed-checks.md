@@ -63,6 +63,8 @@ A model that had not written the change read each one. It also ran the test unle
 | `64c89f0` | `repair_takes_another_target_after_its_timeout` now expects the first target, under a new name. | The old test was wrong, and the new one is as strict (read only). | Kept |
 | `869fccb` | In `second_clock.rs`, node 2 is as far from the majority as node 1. | As strict (read only) | Kept |
 | `52c5b7c`, `acacf08` | An import test's setup moved into a helper, and a Python test lost its `xfail`. Since `59dbd65`, the mock in `test_scan.py` has an empty `claim_connections`. | As strict (read only) | Kept |
+| `4fffc01` | The policy tests' approval time is a field. | As strict (read only) | Kept |
+| `f1ab536` | A test of the withdrawn shared reservation no longer expects a value for every small read. | Weaker: it passed with no value at all (read only) | It now requires values of three quarters of the budget; nobody else has checked that |
 
 ## Verdicts by file
 
