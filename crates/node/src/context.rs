@@ -9,6 +9,9 @@ use epochkv_control::{ClusterVersion, Directory, DirectoryDelta, IntervalMap, No
 use epochkv_kv::MemoryUse;
 
 use crate::backoff::Backoff;
+use crate::clock::stamp_history::{HistoryGap, StampHistory, add_abandoned_times};
+use crate::clock::wall_clock::AbandonedTimes;
+use crate::clock::wall_clock::WallClock;
 use crate::events::{Events, RoutePosition};
 use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition};
 use crate::log_buffer::LogBuffer;
@@ -17,9 +20,6 @@ use crate::network::Links;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::proposal_streams::ProposalStreams;
-use crate::stamp_history::{HistoryGap, StampHistory, add_abandoned_times};
-use crate::wall_clock::AbandonedTimes;
-use crate::wall_clock::WallClock;
 use crate::{NodeConfig, ReadMode, Settings, Time};
 
 #[derive(Debug)]

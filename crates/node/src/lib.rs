@@ -21,10 +21,10 @@
 //! | `context` | `NodeContext` has the facts that every part reads, and the services of the next six rows |
 //! | `backoff` | Lengthens the timeouts while nodes are short of CPU time |
 //! | `outbox`, `batch`, `job`, `log_buffer`, `events` | What the parts produce: for the runtime, the log and each other |
-//! | `wall_clock`, `stamp_history`, `memory` | The trusted Unix time, and the limits on data, writes in flight and responses |
+//! | `clock::wall_clock`, `memory` | The trusted Unix time, and the limits on data, writes in flight and responses |
 //! | `proposal_streams` | `ProposalStreams` votes for all ranges at once, and finds the ranges that are due |
 //! | `overlay` | The neighbors through which a node reaches those with which it shares no range |
-//! | `network` | `Links`: gap-free channels, failure detection, gossip, the protocol clock and the second clock |
+//! | `network` | `Links`: gap-free channels, failure detection, gossip, and the readings of `clock::protocol_clock` and `clock::second_clock` |
 //! | `state_machine` | The payloads of commands, and their effect |
 //! | `format` | Frames, log records and snapshots, and the cluster version that each needs |
 //! | `api`, `config`, `status` | The types of the public interface |
@@ -34,6 +34,7 @@ mod api;
 mod background_budget;
 mod backoff;
 mod batch;
+mod clock;
 mod cluster_choice;
 mod config;
 mod configuration;
@@ -44,7 +45,6 @@ mod encoding;
 mod events;
 mod execution;
 mod execution_task;
-mod expired_times;
 mod format;
 mod job;
 mod log_buffer;
@@ -57,14 +57,13 @@ mod proposal_streams;
 mod range;
 mod range_copy;
 mod requests;
-mod stamp_history;
 mod state_machine;
 mod transfer;
-mod wall_clock;
 
 pub use admission::{Cycle, Intake};
 pub use api::*;
 pub use batch::{Batch, Outputs, SyncedBatch};
+pub use clock::second_clock::SIMULATED_HOST_PREFIX;
 pub use cluster_choice::{check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
 pub use durability::{
@@ -80,6 +79,5 @@ pub use execution_task::ExecutionTask;
 pub use format::FrameError;
 pub use job::{Job, JobResult};
 pub use memory::SMALL_PAYLOAD_BYTES;
-pub use network::SIMULATED_HOST_PREFIX;
 pub use node::{Node, open_node, open_node_with_position_files};
 pub use range_copy::{CopyRequest, RangeCopy};

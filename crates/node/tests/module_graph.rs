@@ -9,6 +9,9 @@ use std::path::Path;
 use syn::visit::Visit;
 use syn::{Attribute, ImplItem, Item, ItemImpl, Type, UseTree, Visibility};
 
+/// The directory whose files each count as a top-level module.
+const CLOCK_DIRECTORY: &str = "clock";
+
 /// What the files of one top-level module contain.
 #[derive(Debug, Default)]
 struct Module {
@@ -41,6 +44,7 @@ fn has_crate_wide_method(item: &ItemImpl) -> bool {
 impl Module {
     fn add_root_names(&mut self, tree: &UseTree) {
         match tree {
+            UseTree::Path(path) if path.ident == CLOCK_DIRECTORY => self.add_root_names(&path.tree),
             UseTree::Path(syn::UsePath { ident, .. })
             | UseTree::Name(syn::UseName { ident })
             | UseTree::Rename(syn::UseRename { ident, .. }) => {
@@ -95,7 +99,8 @@ impl Visit<'_> for Module {
 
     fn visit_path(&mut self, path: &syn::Path) {
         if path.segments[0].ident == "crate" {
-            self.root_names.extend(path.segments.get(1).map(|segment| segment.ident.to_string()));
+            let mut names = path.segments.iter().skip(1).map(|segment| segment.ident.to_string());
+            self.root_names.extend(names.find(|name| name != CLOCK_DIRECTORY));
         }
         syn::visit::visit_path(self, path);
     }
@@ -114,9 +119,12 @@ fn list_submodules(source: &str) -> Vec<String> {
 fn load_crate() -> Modules {
     let root = Path::new("src");
     let mut modules = Modules::new();
-    for name in list_submodules(&std::fs::read_to_string(root.join("lib.rs")).unwrap()) {
-        modules.entry(name.clone()).or_default().add_files(&root.join(name));
+    for parent in [root.join("lib.rs"), root.join(CLOCK_DIRECTORY).join("mod.rs")] {
+        for name in list_submodules(&std::fs::read_to_string(&parent).unwrap()) {
+            modules.entry(name.clone()).or_default().add_files(&parent.with_file_name(name));
+        }
     }
+    modules.remove(CLOCK_DIRECTORY);
     modules
 }
 

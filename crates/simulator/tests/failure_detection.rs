@@ -1,6 +1,6 @@
 //! What a failure costs in simulated time and in switches, with the delays between Delmora's regions.
 //!
-//! Nodes 6 to 10 hold the only key range. Node `n - 5` is in the region of node `n`, and watches it.
+//! Nodes 6 to 10 hold the only key range. Node `n - 5` is in the region of node `n`, and monitors it.
 
 use std::ops::Range;
 
@@ -185,13 +185,13 @@ fn returning_majority_excludes_no_member() {
         }
         let mut outcome = trial.run_trial();
         outcome.0.scripted_requests.retain(|request| request.time_us >= (FAULT_MS + 3_000) * 1000);
-        // The watchers report paused nodes one by one, so a survivor has sealed the epoch.
+        // The monitors report paused nodes one by one, so a survivor has sealed the epoch.
         outcome.assert_cost(1_500, is_paused.into(), 5, &format!("is_paused {is_paused}"));
     }
 }
 
 #[test]
-fn heartbeats_to_the_watcher_wait_for_no_sync() {
+fn heartbeats_to_the_monitor_wait_for_no_sync() {
     let mut trial = Trial::new(&[], 2_000);
     trial.add_action(0, Action::Fault(NodeId(8), NodeFault::DiskStall, 600_000));
     let outcome = trial.run_trial();
@@ -209,16 +209,16 @@ fn member_with_a_stalled_disk_leaves_before_it_stops() {
 }
 
 #[test]
-fn watcher_that_is_cut_off_paused_or_killed_causes_no_switch() {
+fn monitor_that_is_cut_off_paused_or_killed_causes_no_switch() {
     let mut trial = Trial::new(&[], 4_000);
     trial.cut_links(&[6], &[1], 3_000);
     trial.add_action(0, Action::Stop(NodeId(2), 400_000));
     trial.add_action(0, Action::Fault(NodeId(3), NodeFault::Kill, 3_000_000));
-    trial.run_trial().assert_cost(400, 0, 5, "watchers");
+    trial.run_trial().assert_cost(400, 0, 5, "monitors");
 }
 
 #[test]
-fn idle_node_is_not_watched() {
+fn idle_node_is_not_monitored() {
     let mut trial = Trial::new(&MEMBERS, 2_000);
     for node in [1, 8] {
         trial.add_action(0, Action::Stop(NodeId(node), 300_000));
@@ -304,7 +304,7 @@ fn member_that_is_near_only_to_a_cut_off_one_stays_unnamed() {
 }
 
 #[test]
-fn member_that_is_repeatedly_distant_returns_after_a_hold() {
+fn member_that_is_repeatedly_distant_returns_after_a_backoff() {
     let mut trial = Trial::new(&[7], 60_000);
     for (offset_ms, delay_ms) in (0..60_000).step_by(5_000).zip([600, 0].into_iter().cycle()) {
         trial.delay_links(offset_ms, 7, &MEMBERS, delay_ms);

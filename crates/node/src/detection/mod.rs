@@ -2,28 +2,28 @@
 //! is slow.
 //!
 //! One link cannot tell a failure from a retransmission or a change of its delay, so its timeout is long. A second
-//! observer can: a *watcher* in the peer's own region, or the peer's peers in other regions. Reports are sent only while
+//! observer can: a *monitor* in the peer's own region, or the peer's peers in other regions. Reports are sent only while
 //! there is work, and may be lost. Safety depends on none of this. See `journal/failure-detection.md`.
 
 mod arrivals;
+mod monitor;
+mod monitor_client;
 mod peer_silence;
 mod stalls;
-mod watch_client;
-mod watcher;
 
 use epochkv_consensus::{BootId, NodeId};
 use rustc_hash::FxHashMap;
 
+use self::monitor::Monitor;
+use self::monitor_client::MonitorClient;
 use self::peer_silence::PeerSilence;
 use self::stalls::{SlowBatches, StallMeter};
-use self::watch_client::WatchClient;
-use self::watcher::Watcher;
 use crate::Settings;
 use crate::backoff::Backoff;
 use crate::context::NodeContext;
-use crate::format::{DetectionMessage, SilenceReport, WatchHeartbeat};
+use crate::format::{DetectionMessage, MonitorHeartbeat, SilenceReport};
 
-/// How long after its last work a node sends heartbeats to its watcher, and reports on its peers.
+/// How long after its last work a node sends heartbeats to its monitor, and reports on its peers.
 const ACTIVE_DURATION_US: u64 = 500_000;
 /// The timeouts that need a report are at least this multiple of the longest recent gap between two heartbeats, so a
 /// machine that is short of CPU time gets longer ones.
@@ -31,7 +31,7 @@ const GAP_FACTOR: u64 = 2;
 /// A flush that is later than this after its deadline shows that this node did not run.
 const MAX_LATENESS_US: u64 = 10_000;
 /// Scheduling alone delays a heartbeat by tens of milliseconds.
-const MIN_WATCH_TIMEOUT_US: u64 = 100_000;
+const MIN_MONITOR_TIMEOUT_US: u64 = 100_000;
 
 /// A sync delays the opening of an epoch twice, so the time of a sync beyond this counts as a stall.
 const MAX_SYNC_US: u64 = 250_000;
@@ -66,8 +66,8 @@ type Outbox = Vec<(NodeId, DetectionMessage)>;
 /// The timeouts that follow from `failure_timeout_ms`, before they are adapted to a peer.
 #[derive(Clone, Copy, Debug)]
 struct Timeouts {
-    /// At the watcher.
-    watch_us: u64,
+    /// At the monitor.
+    monitor_us: u64,
     /// For a silence that other regions report too.
     shared_us: u64,
     /// For a silence that no other node reports.
@@ -90,7 +90,7 @@ impl Timeouts {
         let extra_us =
             DELAY_FACTOR * (1000 * u64::from(processing_delay_ms)).saturating_sub(NORMAL_DELAY_US);
         Self {
-            watch_us: (early_base_us * 3 / 16).max(MIN_WATCH_TIMEOUT_US) + extra_us,
+            monitor_us: (early_base_us * 3 / 16).max(MIN_MONITOR_TIMEOUT_US) + extra_us,
             shared_us: (early_base_us / 2).max(2 * settings.heartbeat_interval_ms * 1000)
                 + extra_us,
             min_link_us: (common_gap_us * 5 / 2).clamp(failure_timeout_us, 3 * failure_timeout_us),
@@ -102,8 +102,8 @@ impl Timeouts {
 #[derive(Debug)]
 pub(crate) struct FailureDetector {
     timeouts: Timeouts,
-    watch_client: WatchClient,
-    watcher: Watcher,
+    monitor_client: MonitorClient,
+    monitor: Monitor,
     peers: FxHashMap<NodeId, PeerSilence>,
     outbox: Outbox,
     active_until_us: u64,
@@ -120,11 +120,11 @@ pub(crate) struct FailureDetector {
 
 impl FailureDetector {
     pub fn new(settings: &Settings, now_us: u64) -> Self {
-        let (watch_client, watcher, peers, outbox) = Default::default();
+        let (monitor_client, monitor, peers, outbox) = Default::default();
         Self {
             timeouts: Timeouts::new(settings, &Backoff::default(), 0, 0),
-            watch_client,
-            watcher,
+            monitor_client,
+            monitor,
             peers,
             outbox,
             active_until_us: 0,
@@ -145,8 +145,8 @@ impl FailureDetector {
             .then_some(self.read_at_us + STALL_PROBE_INTERVAL_US);
         (self.next_check_us)
             .min(probe_at_us.unwrap_or(u64::MAX))
-            .min(self.watch_client.get_deadline_us())
-            .min(self.watcher.get_deadline_us(self.read_at_us))
+            .min(self.monitor_client.get_deadline_us())
+            .min(self.monitor.get_deadline_us(self.read_at_us))
     }
 
     /// Runs at the end of each flush, with the time at which the next one is due.
@@ -182,10 +182,10 @@ impl FailureDetector {
         match message {
             DetectionMessage::Heartbeat(heartbeat) => {
                 let times_us = (now_us, self.timeouts.min_link_us);
-                self.watcher.record_heartbeat(sender, heartbeat, times_us, &mut self.outbox)
+                self.monitor.record_heartbeat(sender, heartbeat, times_us, &mut self.outbox)
             }
-            DetectionMessage::Unwatch => self.watcher.stop_watching(sender),
-            DetectionMessage::Watching => self.watch_client.record_confirmation(sender, now_us),
+            DetectionMessage::StopMonitoring => self.monitor.stop_monitoring(sender),
+            DetectionMessage::Monitoring => self.monitor_client.record_confirmation(sender, now_us),
             DetectionMessage::Keepalive => {}
             DetectionMessage::Stalls(boot, notice) => {
                 if let Some(peer) = self.peers.get_mut(&sender) {
@@ -193,7 +193,7 @@ impl FailureDetector {
                     self.next_check_us = 0;
                 }
             }
-            DetectionMessage::WatcherReport(report) => self.record_report(None, report),
+            DetectionMessage::MonitorReport(report) => self.record_report(None, report),
             DetectionMessage::PeerReport(report) => self.record_report(Some(sender), report),
         }
     }
@@ -245,12 +245,14 @@ impl FailureDetector {
             self.active_until_us = now_us + ACTIVE_DURATION_US;
         }
         match now_us < self.active_until_us {
-            true => {
-                self.watch_client.send_heartbeat(self.timeouts.watch_us, context, &mut self.outbox)
-            }
-            false => self.watch_client.stop_heartbeats(&mut self.outbox),
+            true => self.monitor_client.send_heartbeat(
+                self.timeouts.monitor_us,
+                context,
+                &mut self.outbox,
+            ),
+            false => self.monitor_client.stop_heartbeats(&mut self.outbox),
         }
-        for _ in 0..self.watcher.report_silent_nodes(read_at_us, &mut self.outbox) {
+        for _ in 0..self.monitor.report_silent_nodes(read_at_us, &mut self.outbox) {
             context.count_event("watched_node_silent");
         }
         if state.is_tick_due || now_us >= self.next_check_us {
@@ -270,7 +272,7 @@ impl FailureDetector {
     }
 
     fn discount_own_pause(&mut self, duration_us: u64, now_us: u64) {
-        self.watcher.discount_own_pause(duration_us, now_us);
+        self.monitor.discount_own_pause(duration_us, now_us);
         for peer in self.peers.values_mut() {
             peer.arrivals.discount_own_pause(duration_us, now_us);
         }
@@ -292,7 +294,7 @@ impl FailureDetector {
             let peer_count = iter_range_peers(context).count();
             peer_count > 0 && 4 * stalling_count <= peer_count
         };
-        self.stall_meter.update_hold(context.get_time_us(), is_exception);
+        self.stall_meter.update_backoff(context.get_time_us(), is_exception);
         if let Some(notice) = self.stall_meter.take_notice(context.get_time_us()) {
             let message = DetectionMessage::Stalls(context.get_boot(), notice);
             self.outbox.extend(iter_range_peers(context).map(|node| (node, message.clone())));
@@ -335,7 +337,7 @@ impl FailureDetector {
     fn send_messages(&mut self, context: &mut NodeContext) {
         for (node, message) in std::mem::take(&mut self.outbox) {
             if node == context.get_own_id() {
-                // A watcher can be a peer of the node that it watches.
+                // A monitor can be a peer of the node that it monitors.
                 self.handle_message(node, message, context.get_time_us());
             } else if !matches!(message, DetectionMessage::Keepalive) || self.reports_to(node) {
                 // A later heartbeat of the same cycle may have dropped the peer, which then needs no link.

@@ -17,8 +17,8 @@ const NETWORK_GAP_FACTOR: u64 = 3;
 #[derive(Debug)]
 pub(super) struct PeerSilence {
     pub arrivals: Arrivals,
-    /// [`SilenceReport::stopped_by_us`] of the peer's watcher, until a later heartbeat refutes it.
-    watcher_report_us: Option<u64>,
+    /// [`SilenceReport::stopped_by_us`] of the peer's monitor, until a later heartbeat refutes it.
+    monitor_report_us: Option<u64>,
     /// The same for the peer's other peers.
     peer_reports_us: Vec<(NodeId, u64)>,
     has_sent_report: bool,
@@ -29,7 +29,7 @@ impl PeerSilence {
     pub fn new(boot: BootId, sent_at_us: u64, now_us: u64) -> Self {
         Self {
             arrivals: Arrivals::new(boot, sent_at_us, now_us),
-            watcher_report_us: None,
+            monitor_report_us: None,
             peer_reports_us: Vec::new(),
             has_sent_report: false,
             stall_notice: StallNotice::default(),
@@ -38,7 +38,7 @@ impl PeerSilence {
 
     /// Records a heartbeat, and returns whether there was a report.
     pub fn record_heartbeat(&mut self, sent_at_us: u64, now_us: u64, timeouts: Timeouts) -> bool {
-        let had_report = self.watcher_report_us.is_some() || !self.peer_reports_us.is_empty();
+        let had_report = self.monitor_report_us.is_some() || !self.peer_reports_us.is_empty();
         self.arrivals.record_heartbeat(sent_at_us, now_us, timeouts.max_link_us);
         self.has_sent_report = false;
         if had_report {
@@ -47,13 +47,13 @@ impl PeerSilence {
         had_report
     }
 
-    /// Records the `report` of the watcher, or else that of the peer `reporter`.
+    /// Records the `report` of the monitor, or else that of the peer `reporter`.
     pub fn record_report(&mut self, reporter: Option<NodeId>, report: SilenceReport) {
         if report.boot != self.arrivals.get_boot() {
             return;
         }
         match reporter {
-            None => self.watcher_report_us = Some(report.stopped_by_us),
+            None => self.monitor_report_us = Some(report.stopped_by_us),
             Some(reporter) => {
                 self.peer_reports_us.retain(|&(node, _)| node != reporter);
                 self.peer_reports_us.push((reporter, report.stopped_by_us));
@@ -65,7 +65,7 @@ impl PeerSilence {
     /// A reporter that was paused or cut off sees a silence that this node does not.
     fn remove_refuted_reports(&mut self) {
         let sent_at_us = self.arrivals.get_sent_at_us();
-        self.watcher_report_us.take_if(|stopped_by_us| *stopped_by_us <= sent_at_us);
+        self.monitor_report_us.take_if(|stopped_by_us| *stopped_by_us <= sent_at_us);
         self.peer_reports_us.retain(|&(_, stopped_by_us)| stopped_by_us > sent_at_us);
     }
 
@@ -145,7 +145,7 @@ impl PeerSilence {
 
     /// Returns whether the reports suffice to suspect the peer before the link's timeout.
     fn is_confirmed(&self, read_at_us: u64, timeouts: Timeouts, context: &NodeContext) -> bool {
-        if self.watcher_report_us.is_some() {
+        if self.monitor_report_us.is_some() {
             return true;
         }
         let end_us = self.arrivals.get_silent_since_us() + self.get_shared_timeout_us(timeouts);

@@ -6,7 +6,7 @@ use crate::format::StallNotice;
 
 /// A shorter stall costs less than the detour of this node's requests through another region.
 const MIN_STALL_US: u64 = 150_000;
-/// One stall counts for at most this, so that a single pause is a failure and no reason for a hold.
+/// One stall counts for at most this, so that a single pause is a failure and no reason for a backoff.
 const MAX_STALL_US: u64 = 1_000_000;
 /// The share of the time for which a node may stall.
 const TOLERATED_PERCENT: u64 = 15;
@@ -14,11 +14,11 @@ const TOLERATED_PERCENT: u64 = 15;
 const NOTICE_EXCESS_US: u64 = 300_000;
 /// From this excess it is slow.
 const SLOW_EXCESS_US: u64 = 1_200_000;
-/// How long a node stays slow after the last such excess. The hold doubles with each relapse.
-const MIN_HOLD_US: u64 = 10_000_000;
-/// A hold outlasts its cause by up to this time, during which the node's ranges tolerate one failure fewer.
-const MAX_HOLD_US: u64 = 40_000_000;
-/// A node that becomes slow within this time after a hold has relapsed: the load has shown that the cause remains. A
+/// How long a node stays slow after the last such excess. The backoff doubles with each relapse.
+const MIN_BACKOFF_US: u64 = 10_000_000;
+/// A backoff outlasts its cause by up to this time, during which the node's ranges tolerate one failure fewer.
+const MAX_BACKOFF_US: u64 = 40_000_000;
+/// A node that becomes slow within this time after a backoff has relapsed: the load has shown that the cause remains. A
 /// later stall is a fault of its own.
 const RELAPSE_WINDOW_US: u64 = 30_000_000;
 const NOTICE_INTERVAL_US: u64 = 1_000_000;
@@ -31,7 +31,7 @@ const MAX_SERIES_GAP_US: u64 = 2_000_000;
 #[derive(Debug, Default)]
 pub(super) struct StallMeter {
     excess_us: u64,
-    hold_us: u64,
+    backoff_us: u64,
     slow_until_us: u64,
     next_notice_us: u64,
 }
@@ -62,17 +62,18 @@ impl StallMeter {
         self.excess_us = SLOW_EXCESS_US;
     }
 
-    /// Starts or extends the hold, if the node is at the limit and `is_exception` among its peers.
-    pub fn update_hold(&mut self, now_us: u64, is_exception: impl FnOnce() -> bool) {
+    /// Starts or extends the backoff, if the node is at the limit and `is_exception` among its peers.
+    pub fn update_backoff(&mut self, now_us: u64, is_exception: impl FnOnce() -> bool) {
         if self.excess_us < SLOW_EXCESS_US || !is_exception() {
             return;
         }
         if !self.is_slow(now_us) {
             let is_relapse = now_us < self.slow_until_us + RELAPSE_WINDOW_US;
-            let hold_us = if is_relapse { 2 * self.hold_us } else { 0 };
-            (self.hold_us, self.next_notice_us) = (hold_us.clamp(MIN_HOLD_US, MAX_HOLD_US), 0);
+            let backoff_us = if is_relapse { 2 * self.backoff_us } else { 0 };
+            (self.backoff_us, self.next_notice_us) =
+                (backoff_us.clamp(MIN_BACKOFF_US, MAX_BACKOFF_US), 0);
         }
-        self.slow_until_us = now_us + self.hold_us;
+        self.slow_until_us = now_us + self.backoff_us;
     }
 
     /// Returns the notice for the peers, if one is due.
@@ -116,25 +117,25 @@ mod tests {
     fn stall_until_slow(meter: &mut StallMeter, start_us: u64) -> u64 {
         let is_slow_at = |&now_us: &u64| {
             meter.record_interval(400_000, 300_000, false);
-            meter.update_hold(now_us, || true);
+            meter.update_backoff(now_us, || true);
             meter.is_slow(now_us)
         };
         (start_us..).step_by(400_000).find(is_slow_at).unwrap()
     }
 
     #[test]
-    fn hold_doubles_after_a_relapse_and_returns_to_the_minimum() {
+    fn backoff_doubles_after_a_relapse_and_returns_to_the_minimum() {
         let mut meter = StallMeter::default();
-        let holds_s = [0, 1, 1, RELAPSE_WINDOW_US].map(|pause_us| {
+        let backoffs_s = [0, 1, 1, RELAPSE_WINDOW_US].map(|pause_us| {
             let start_us = meter.slow_until_us + pause_us;
             let now_us = stall_until_slow(&mut meter, start_us);
             (meter.slow_until_us - now_us) / 1_000_000
         });
-        assert_eq!(holds_s, [10, 20, 40, 10]);
+        assert_eq!(backoffs_s, [10, 20, 40, 10]);
     }
 
     #[test]
-    fn hold_ends_40_s_after_the_last_stall_despite_many_relapses() {
+    fn backoff_ends_40_s_after_the_last_stall_despite_many_relapses() {
         let (mut meter, mut last_stall_us) = (StallMeter::default(), 0);
         for _ in 0..8 {
             let start_us = meter.slow_until_us;
@@ -145,14 +146,14 @@ mod tests {
     }
 
     #[test]
-    fn one_long_pause_and_stalls_shared_with_the_peers_start_no_hold() {
+    fn one_long_pause_and_stalls_shared_with_the_peers_start_no_backoff() {
         let mut meter = StallMeter::default();
         meter.record_interval(60_000_000, 60_000_000, false);
-        meter.update_hold(1, || true);
+        meter.update_backoff(1, || true);
         meter.record_interval(1_000_000, 1_000_000, false);
-        meter.update_hold(1, || false);
+        meter.update_backoff(1, || false);
         assert!(!meter.is_slow(1));
-        meter.update_hold(1, || true);
+        meter.update_backoff(1, || true);
         assert!(meter.is_slow(1));
     }
 }

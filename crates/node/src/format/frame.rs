@@ -93,16 +93,16 @@ pub(crate) enum FrameKind {
 /// A message of the failure detector. It travels outside the links, and may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DetectionMessage {
-    /// To the sender's watcher.
-    Heartbeat(WatchHeartbeat),
-    /// To the sender's watcher: no further heartbeat is due.
-    Unwatch,
-    /// Answers [`WatchHeartbeat::needs_confirmation`].
-    Watching,
-    /// From a watcher to the watched node's peers: it only opens the connection.
+    /// To the sender's monitor.
+    Heartbeat(MonitorHeartbeat),
+    /// To the sender's monitor: no further heartbeat is due.
+    StopMonitoring,
+    /// Answers [`MonitorHeartbeat::needs_confirmation`].
+    Monitoring,
+    /// From a monitor to the monitored node's peers: it only opens the connection.
     Keepalive,
-    /// From a watcher to the watched node's peers.
-    WatcherReport(SilenceReport),
+    /// From a monitor to the monitored node's peers.
+    MonitorReport(SilenceReport),
     /// From a peer of the silent node to its own peers.
     PeerReport(SilenceReport),
     /// To the sender's peers.
@@ -118,10 +118,10 @@ pub(crate) struct StallNotice {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct WatchHeartbeat {
+pub(crate) struct MonitorHeartbeat {
     pub boot: BootId,
     pub sent_at_us: u64,
-    /// The shortest time without a heartbeat after which the watcher reports the sender.
+    /// The shortest time without a heartbeat after which the monitor reports the sender.
     pub timeout_us: u64,
     pub needs_confirmation: bool,
     /// The receivers of that report.

@@ -11,7 +11,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::snapshot::SnapshotPart;
-use crate::stamp_history::StampHistory;
+use crate::clock::stamp_history::StampHistory;
 
 /// The node's own durable state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,7 +68,7 @@ pub(crate) struct MetadataExtension {
     /// Since cluster version 4: the Unix seconds that unsettled clocks showed before backward steps, without a forward jump.
     pub times_before_backward_steps: Vec<std::ops::Range<u32>>,
     /// Since cluster version 4.
-    pub history_gap: Option<crate::stamp_history::HistoryGap>,
+    pub history_gap: Option<crate::clock::stamp_history::HistoryGap>,
 }
 
 /// What the latest starts have found at the end of the log.

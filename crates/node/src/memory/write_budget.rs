@@ -20,7 +20,7 @@ pub(crate) struct WriteCharge {
     /// Whether only the previous value makes the write large. It then does not wait for its turn in the runtime's queue.
     is_unqueued: bool,
     /// A hash of the key, if the budget counts the writes to it.
-    watched_key: Option<u32>,
+    tracked_key: Option<u32>,
 }
 
 #[derive(Debug, Default)]
@@ -28,8 +28,8 @@ pub(crate) struct WriteBudget {
     large_bytes: usize,
     /// The part of `large_bytes` in charges with [`WriteCharge::is_unqueued`].
     unqueued_bytes: usize,
-    /// The count of charges with each [`WriteCharge::watched_key`].
-    watched_keys: FxHashMap<u32, u32>,
+    /// The count of charges with each [`WriteCharge::tracked_key`].
+    tracked_keys: FxHashMap<u32, u32>,
     /// The payloads that the logs of this node's replicas retain.
     log_bytes: usize,
 }
@@ -39,9 +39,9 @@ fn hash_key(command: &Command) -> u32 {
 }
 
 impl WriteCharge {
-    fn new(size: usize, watched_key: Option<u32>) -> Self {
+    fn new(size: usize, tracked_key: Option<u32>) -> Self {
         let large_bytes = if size > SMALL_PAYLOAD_BYTES { size as u32 } else { 0 };
-        Self { large_bytes, is_unqueued: false, watched_key }
+        Self { large_bytes, is_unqueued: false, tracked_key }
     }
 
     fn get_unqueued_bytes(self) -> usize {
@@ -74,27 +74,27 @@ impl WriteBudget {
     }
 
     /// Returns the charge of `command`, with the previous value that its request record would keep.
-    /// With `watches_keys`, [`Self::frees_memory`] sees the write for as long as it is charged.
+    /// With `tracks_keys`, [`Self::frees_memory`] sees the write for as long as it is charged.
     pub fn compute_charge<'a>(
         &self,
         command: &Command,
         find_store: impl FnOnce() -> Option<&'a Store>,
-        watches_keys: bool,
+        tracks_keys: bool,
     ) -> WriteCharge {
         let Operation::Put { condition, returns_previous: true, .. } = &command.operation else {
-            return WriteCharge::new(command.get_size(), watches_keys.then(|| hash_key(command)));
+            return WriteCharge::new(command.get_size(), tracks_keys.then(|| hash_key(command)));
         };
         // A put that applies replaces a large value, so only one record keeps it. Puts whose condition fails each keep
         // it, and it may come from another node's write that this replica has not seen yet.
-        let watched_key = (*condition != Condition::Always).then(|| hash_key(command));
+        let tracked_key = (*condition != Condition::Always).then(|| hash_key(command));
         let previous_size =
-            match watched_key.is_some_and(|key| self.watched_keys.contains_key(&key)) {
+            match tracked_key.is_some_and(|key| self.tracked_keys.contains_key(&key)) {
                 true => MAX_VALUE_SIZE,
                 false => find_store()
                     .and_then(|store| store.get(&command.key).value)
                     .map_or(0, |value| value.len()),
             };
-        let charge = WriteCharge::new(command.get_size() + previous_size, watched_key);
+        let charge = WriteCharge::new(command.get_size() + previous_size, tracked_key);
         WriteCharge { is_unqueued: command.get_size() <= SMALL_PAYLOAD_BYTES, ..charge }
     }
 
@@ -113,7 +113,7 @@ impl WriteBudget {
         let record_size = command.key.len() + command.request_id.len() + RECORD_OVERHEAD_BYTES;
         holds
             && value.len() >= member_count * record_size
-            && !self.watched_keys.contains_key(&hash_key(command))
+            && !self.tracked_keys.contains_key(&hash_key(command))
     }
 
     /// Returns whether a write with `charge` may start in a range whose log retains `range_log_bytes`.
@@ -143,18 +143,18 @@ impl WriteBudget {
     pub fn add_charge(&mut self, charge: WriteCharge) {
         self.large_bytes += charge.large_bytes as usize;
         self.unqueued_bytes += charge.get_unqueued_bytes();
-        if let Some(key) = charge.watched_key {
-            *self.watched_keys.entry(key).or_default() += 1;
+        if let Some(key) = charge.tracked_key {
+            *self.tracked_keys.entry(key).or_default() += 1;
         }
     }
 
     pub fn remove_charge(&mut self, charge: WriteCharge) {
         self.large_bytes -= charge.large_bytes as usize;
         self.unqueued_bytes -= charge.get_unqueued_bytes();
-        if let Some(key) = charge.watched_key
-            && let Some(count @ 2..) = self.watched_keys.remove(&key)
+        if let Some(key) = charge.tracked_key
+            && let Some(count @ 2..) = self.tracked_keys.remove(&key)
         {
-            self.watched_keys.insert(key, count - 1);
+            self.tracked_keys.insert(key, count - 1);
         }
     }
 }

@@ -1,30 +1,26 @@
 //! The links to other nodes. One frame per peer and flush carries the messages of all ranges, and its heartbeat carries
 //! liveness, leases and clock promises for all of them.
 
-mod clock;
 mod clock_frames;
 mod gossip;
 mod held_messages;
 mod peer;
 mod previous_positions;
 mod reliable_channel;
-mod second_clock;
 
 use bytes::Bytes;
 use epochkv_consensus::{BootId, LinkState, LogPosition, Message, NodeId, Timestamp};
 use epochkv_control::Directory;
 use rustc_hash::FxHashMap;
 
-use self::clock::ProtocolClock;
 use self::gossip::GossipSchedule;
 pub(crate) use self::held_messages::AwaitedSync;
 use self::peer::Handshake;
 pub(crate) use self::peer::{Assessment, Peer};
 use self::reliable_channel::{BODY_TARGET_BYTES, ReliableChannel};
-pub(crate) use self::second_clock::MAX_GRANT_DURATION_US;
-pub use self::second_clock::SIMULATED_HOST_PREFIX;
-use self::second_clock::SecondClock;
 use crate::backoff::Backoff;
+use crate::clock::protocol_clock::ProtocolClock;
+use crate::clock::second_clock::{self, SecondClock};
 use crate::encoding::{encode_into, encode_value};
 use crate::format::{
     DetectionMessage, Endpoint, FrameHeader, FrameKind, LinkHeader, PeerMessage,

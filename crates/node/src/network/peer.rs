@@ -4,10 +4,10 @@ use bytes::Bytes;
 use epochkv_consensus::{BootId, LinkState, LogPosition, Timestamp};
 
 use super::SNAPSHOT_WINDOW_BYTES;
-use super::clock::PathEstimate;
 use super::gossip::RemoteOffset;
 use super::previous_positions::PreviousPositions;
 use super::reliable_channel::ReliableChannel;
+use crate::clock::protocol_clock::PathEstimate;
 
 use crate::Channel;
 use crate::backoff::Backoff;

@@ -267,20 +267,20 @@ impl RangeData {
         MemberSet::default()
     }
 
-    /// Starts or extends the hold of each `distant` member.
-    pub(super) fn hold_distant_members(&mut self, distant: MemberSet, now_us: u64) {
+    /// Starts or extends the backoff of each `distant` member.
+    pub(super) fn record_distant_members(&mut self, distant: MemberSet, now_us: u64) {
         for index in distant.iter() {
             let (node, is_named) =
                 (self.nodes[usize::from(index)], self.named_members.contains(index));
-            self.volatile.distant_holds.record_distant_node(node, is_named, now_us);
+            self.volatile.distant_backoffs.record_distant_node(node, is_named, now_us);
         }
     }
 
     /// Returns the members whose return is no reason for a switch yet.
-    pub(super) fn get_held_members(&self, now_us: u64) -> MemberSet {
-        let is_held =
-            |&(_, &node): &(_, &NodeId)| self.volatile.distant_holds.is_held(node, now_us);
-        (0..).zip(&self.nodes).filter(is_held).map(|(index, _)| index).collect()
+    pub(super) fn get_members_in_backoff(&self, now_us: u64) -> MemberSet {
+        let is_in_backoff =
+            |&(_, &node): &(_, &NodeId)| self.volatile.distant_backoffs.is_in_backoff(node, now_us);
+        (0..).zip(&self.nodes).filter(is_in_backoff).map(|(index, _)| index).collect()
     }
 
     /// Returns the largest set of members that hold the epoch and all reach each other. It has no slow or distant member

@@ -5,7 +5,7 @@ mod commands;
 mod coordinator;
 mod copies;
 mod cutover;
-mod distant_holds;
+mod distant_backoff;
 mod followers;
 mod horizon;
 mod host;
@@ -52,10 +52,10 @@ pub(crate) use self::role::Role;
 pub(crate) use self::snapshot::*;
 use self::table::TableMarks;
 use crate::StateDigest;
+use crate::clock::second_clock::MAX_GRANT_DURATION_US;
 use crate::context::NodeContext;
 use crate::execution_task::StateCell;
 use crate::format::{LogRecord, PeerMessage};
-use crate::network::MAX_GRANT_DURATION_US;
 use crate::proposal_streams::{GroupKey, RECENT_REQUEST_AGE_US};
 
 pub(crate) use self::supervisor::Supervision;
@@ -80,7 +80,7 @@ pub(crate) struct VolatileState {
     pub policy: RangePolicy,
     pub sampler: LoadSampler,
     pub coordination: CoordinatorState,
-    pub distant_holds: distant_holds::DistantHolds,
+    pub distant_backoffs: distant_backoff::DistantBackoffs,
     pub streams: Vec<OutgoingStream>,
     pub digest: Option<StateDigest>,
     pub last_request_us: u64,
@@ -132,12 +132,12 @@ pub(crate) struct Range {
 
 impl VolatileState {
     pub fn new(now_us: u64) -> Self {
-        let (sampler, coordination, distant_holds, streams) = Default::default();
+        let (sampler, coordination, distant_backoffs, streams) = Default::default();
         Self {
             policy: RangePolicy::new(now_us),
             sampler,
             coordination,
-            distant_holds,
+            distant_backoffs,
             streams,
             digest: None,
             last_request_us: 0,

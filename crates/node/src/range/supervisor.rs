@@ -134,7 +134,7 @@ impl Range {
         let epoch = self.replica.get_log().get_epoch();
         let selection = self.data.select_members(epoch, MemberSet::default(), context);
         let selected = selection.members;
-        self.data.hold_distant_members(selection.distant, context.get_time_us());
+        self.data.record_distant_members(selection.distant, context.get_time_us());
         let suspected_count = self
             .iter_other_nodes(epoch.get_named_members())
             .filter(|&node| context.links.is_suspected(node))
@@ -366,8 +366,9 @@ impl Range {
                 working.subtract(unconnected.subtract(self.data.get_opening_members(context)));
         }
         let failed = named.subtract(working);
-        let returned =
-            selected.subtract(named).subtract(self.data.get_held_members(context.get_time_us()));
+        let returned = selected
+            .subtract(named)
+            .subtract(self.data.get_members_in_backoff(context.get_time_us()));
         if self.replica.is_switching() {
             return Some(self.plan_takeover(selected, failed, context));
         }

@@ -145,7 +145,7 @@ fn node_that_keeps_replicas_but_no_metadata_runs_at_a_supported_version() {
         damage_file(9_050, 5, FileChange::Remove("0.snapshot")),
         damage_file(9_050, 5, FileChange::Remove("1.snapshot")),
         cut_links(9_000, &[1, 2, 3, 4], &[5], 5_000),
-        // This start finds the directory that the last one took from its replica, and so has a watcher at once.
+        // This start finds the directory that the last one took from its replica, and so has a monitor at once.
         inject_fault(10_000, &[5], NodeFault::Kill, 100),
     ];
     let scenario =

@@ -6,20 +6,20 @@ use epochkv_simulator::{Action, NodeFault, Scenario};
 use crate::scripts::*;
 
 const WIPE_MS: u64 = 5_000;
-/// The watcher reports a silence of 3/16 of this timeout. The other detectors need at least half of it.
+/// The monitor reports a silence of 3/16 of this timeout. The other detectors need at least half of it.
 const FAILURE_TIMEOUT_MS: u64 = 16_000;
 const REPORT_MS: u64 = WIPE_MS + FAILURE_TIMEOUT_MS * 3 / 16;
 /// The wait of a member for a switch that is running.
 const SWITCH_TIMEOUT_MS: u64 = 1_200;
 
-/// Nodes 6 to 10 hold the range. Node 6 is its leader, node 1 the leader's watcher, and node 7 the sealer of rank 0.
+/// Nodes 6 to 10 hold the range. Node 6 is its leader, node 1 the leader's monitor, and node 7 the sealer of rank 0.
 ///
 /// With many ranges, a request makes its origin visit the range up to a minute before the other members do. One range is
-/// in the same state if only `origin` gets the watcher's report, and the sealer is paused but not yet suspected.
+/// in the same state if only `origin` gets the monitor's report, and the sealer is paused but not yet suspected.
 fn measure_write_latency_ms(origin: u32) -> Option<u64> {
     let other_nodes: Vec<_> = (2..=10).filter(|&node| node != origin).collect();
     let script = [
-        // Only a node with work sends heartbeats to its watcher.
+        // Only a node with work sends heartbeats to its monitor.
         send_reads(WIPE_MS - 1_000..WIPE_MS, 6),
         send_puts(WIPE_MS - 200, &[6], 1),
         cut_links(WIPE_MS, &[1], &other_nodes, 6_000),

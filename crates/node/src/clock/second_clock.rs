@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::format::ClockSource;
 
 /// How long a member accepts no closing after an echo. A failed leader's ranges stall for this long.
-pub(super) const GRANT_DURATION_US: u64 = 600_000;
+pub(crate) const GRANT_DURATION_US: u64 = 600_000;
 /// The same at cluster version 1, whose leaders rely on a longer lease.
 pub(crate) const MAX_GRANT_DURATION_US: u64 = 900_000;
 /// How long the leader relies on an echo. The difference tolerates clock rates that differ by 25%: a time daemon can slew
@@ -33,7 +33,7 @@ const EXCLUSION_DURATION_US: u64 = 60_000_000;
 pub const SIMULATED_HOST_PREFIX: &str = "simulated:";
 
 impl ClockSource {
-    pub(super) fn new(host: &str, kernel_boot_id: &str) -> Self {
+    pub(crate) fn new(host: &str, kernel_boot_id: &str) -> Self {
         let kernel = if host.starts_with(SIMULATED_HOST_PREFIX) { host } else { kernel_boot_id };
         Self { host_hash: xxh3_64(host.as_bytes()), kernel_hash: xxh3_64(kernel.as_bytes()) }
     }

@@ -9,10 +9,10 @@ use std::ops::Range;
 use epochkv_consensus::{BootId, NodeId};
 
 use crate::Time;
-use crate::expired_times::ExpiredTimes;
+use crate::clock::expired_times::ExpiredTimes;
+use crate::clock::stamp_history::StampTime;
 use crate::memory::Fullness;
 use crate::network::Links;
-use crate::stamp_history::StampTime;
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 const MAX_DRIFT_MS: i64 = 15_000;

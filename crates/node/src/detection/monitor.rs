@@ -1,19 +1,19 @@
-//! The watching side: reports to a node's peers that its heartbeats have stopped.
+//! The monitoring side: reports to a node's peers that its heartbeats have stopped.
 
 use std::collections::BTreeMap;
 
 use epochkv_consensus::NodeId;
 
 use super::arrivals::Arrivals;
-use super::{DetectionMessage, GAP_FACTOR, Outbox, SilenceReport, WatchHeartbeat};
+use super::{DetectionMessage, GAP_FACTOR, MonitorHeartbeat, Outbox, SilenceReport};
 use crate::backoff::MAX_FACTOR;
 
-/// The time between two messages that keep the connections to a watched node's peers open. A report must not wait for
+/// The time between two messages that keep the connections to a monitored node's peers open. A report must not wait for
 /// the handshakes of TCP and TLS.
 const KEEPALIVE_INTERVAL_US: u64 = 20_000_000;
 
 #[derive(Debug)]
-struct WatchedNode {
+struct MonitoredNode {
     arrivals: Arrivals,
     peers: Vec<NodeId>,
     /// `None` while no heartbeat is expected.
@@ -22,7 +22,7 @@ struct WatchedNode {
     next_keepalive_us: u64,
 }
 
-impl WatchedNode {
+impl MonitoredNode {
     fn find_timeout_us(&self) -> Option<u64> {
         let min_timeout_us = self.min_timeout_us.filter(|_| !self.arrivals.is_flagged())?;
         Some(min_timeout_us.max(GAP_FACTOR * self.arrivals.get_max_gap_us()))
@@ -30,23 +30,23 @@ impl WatchedNode {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Watcher {
-    nodes: BTreeMap<NodeId, WatchedNode>,
+pub(super) struct Monitor {
+    nodes: BTreeMap<NodeId, MonitoredNode>,
 }
 
 impl super::FailureDetector {
-    /// Returns whether `node` is a peer of a node that this one watches.
+    /// Returns whether `node` is a peer of a node that this one monitors.
     pub fn reports_to(&self, node: NodeId) -> bool {
-        self.watcher.nodes.values().any(|watched| watched.peers.contains(&node))
+        self.monitor.nodes.values().any(|monitored| monitored.peers.contains(&node))
     }
 }
 
-impl Watcher {
+impl Monitor {
     /// Returns when the next timeout ends, or half of it: a late flush at that time reveals a pause of the whole machine.
     pub fn get_deadline_us(&self, now_us: u64) -> u64 {
-        let find_deadline_us = |watched: &WatchedNode| {
+        let find_deadline_us = |monitored: &MonitoredNode| {
             let (since_us, timeout_us) =
-                (watched.arrivals.get_silent_since_us(), watched.find_timeout_us()?);
+                (monitored.arrivals.get_silent_since_us(), monitored.find_timeout_us()?);
             let half_us = since_us + timeout_us / 2;
             Some(if now_us < half_us { half_us } else { since_us + timeout_us })
         };
@@ -56,53 +56,54 @@ impl Watcher {
     pub fn record_heartbeat(
         &mut self,
         sender: NodeId,
-        heartbeat: WatchHeartbeat,
+        heartbeat: MonitorHeartbeat,
         (now_us, max_gap_us): (u64, u64),
         outbox: &mut Outbox,
     ) {
-        let WatchHeartbeat { boot, sent_at_us, timeout_us, needs_confirmation, peers } = heartbeat;
+        let MonitorHeartbeat { boot, sent_at_us, timeout_us, needs_confirmation, peers } =
+            heartbeat;
         let create_arrivals = || Arrivals::new(boot, sent_at_us, now_us);
-        let watched = self.nodes.entry(sender).or_insert_with(|| WatchedNode {
+        let monitored = self.nodes.entry(sender).or_insert_with(|| MonitoredNode {
             arrivals: create_arrivals(),
             peers: Vec::new(),
             min_timeout_us: None,
 
             next_keepalive_us: 0,
         });
-        if watched.arrivals.get_boot() != boot {
-            watched.arrivals = create_arrivals();
+        if monitored.arrivals.get_boot() != boot {
+            monitored.arrivals = create_arrivals();
         }
-        // The gap after `Unwatch` is intended. That of a false report lengthens the timeout.
+        // The gap after `StopMonitoring` is intended. That of a false report lengthens the timeout.
         // An overloaded sender asks for a longer timeout than this node's own.
         let timeout_us = timeout_us.min(MAX_FACTOR * max_gap_us);
-        let is_expected = watched.min_timeout_us.replace(timeout_us).is_some();
+        let is_expected = monitored.min_timeout_us.replace(timeout_us).is_some();
         let max_gap_us = if is_expected { max_gap_us } else { 0 };
-        watched.arrivals.record_heartbeat(sent_at_us, now_us, max_gap_us);
-        if now_us >= watched.next_keepalive_us || peers != watched.peers {
-            watched.next_keepalive_us = now_us + KEEPALIVE_INTERVAL_US;
+        monitored.arrivals.record_heartbeat(sent_at_us, now_us, max_gap_us);
+        if now_us >= monitored.next_keepalive_us || peers != monitored.peers {
+            monitored.next_keepalive_us = now_us + KEEPALIVE_INTERVAL_US;
             outbox.extend(peers.iter().map(|&peer| (peer, DetectionMessage::Keepalive)));
         }
-        watched.peers = peers;
-        outbox.extend(needs_confirmation.then_some((sender, DetectionMessage::Watching)));
+        monitored.peers = peers;
+        outbox.extend(needs_confirmation.then_some((sender, DetectionMessage::Monitoring)));
     }
 
-    pub fn stop_watching(&mut self, node: NodeId) {
-        if let Some(watched) = self.nodes.get_mut(&node) {
-            watched.min_timeout_us = None;
+    pub fn stop_monitoring(&mut self, node: NodeId) {
+        if let Some(monitored) = self.nodes.get_mut(&node) {
+            monitored.min_timeout_us = None;
         }
     }
 
     pub fn discount_own_pause(&mut self, duration_us: u64, now_us: u64) {
-        for watched in self.nodes.values_mut() {
-            watched.arrivals.discount_own_pause(duration_us, now_us);
+        for monitored in self.nodes.values_mut() {
+            monitored.arrivals.discount_own_pause(duration_us, now_us);
         }
     }
 
     /// Reports, once, each node whose timeout had ended at `read_at_us`. Returns their count.
     pub fn report_silent_nodes(&mut self, read_at_us: u64, outbox: &mut Outbox) -> usize {
         let mut report_count = 0;
-        for (&node, watched) in &mut self.nodes {
-            let (arrivals, Some(timeout_us)) = (&watched.arrivals, watched.find_timeout_us())
+        for (&node, monitored) in &mut self.nodes {
+            let (arrivals, Some(timeout_us)) = (&monitored.arrivals, monitored.find_timeout_us())
             else {
                 continue;
             };
@@ -111,9 +112,9 @@ impl Watcher {
             }
             let stopped_by_us = arrivals.get_sent_at_us().saturating_add(timeout_us / 2);
             let report = SilenceReport { node, boot: arrivals.get_boot(), stopped_by_us };
-            let message = DetectionMessage::WatcherReport(report);
-            outbox.extend(watched.peers.iter().map(|&peer| (peer, message.clone())));
-            watched.arrivals.flag_silence();
+            let message = DetectionMessage::MonitorReport(report);
+            outbox.extend(monitored.peers.iter().map(|&peer| (peer, message.clone())));
+            monitored.arrivals.flag_silence();
             tracing::info!(
                 peer = node.0,
                 timeout_ms = timeout_us / 1000,

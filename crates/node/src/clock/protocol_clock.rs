@@ -44,7 +44,7 @@ impl ProtocolClock {
 /// A sample taken while the delay changes has a wrong difference but not an extreme round trip, so the median filters it
 /// where the usual minimum round trip would not.
 #[derive(Debug, Default)]
-pub(super) struct PathEstimate {
+pub(crate) struct PathEstimate {
     samples: VecDeque<(u64, i64)>,
     next_sample_us: u64,
     pub round_trip_us: Option<u64>,
