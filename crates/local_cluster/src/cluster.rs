@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use epochkv_api::NodeId;
-use epochkv_server::config::ListenAddresses;
-use epochkv_server::machine;
-use epochkv_server::security::{CertificateAuthority, create_token_files};
+use epochkv_platform::config::ListenAddresses;
+use epochkv_platform::machine;
+use epochkv_platform::security::{CertificateAuthority, create_token_files};
 use fs_err::{self as fs, File};
 use rustix::process::Signal;
 use tempfile::TempDir;

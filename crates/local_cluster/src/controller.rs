@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use epochkv_api::NodeId;
 use epochkv_client::{AdminClient, ClientOptions, ClusterFile, NodeClient, TlsOptions};
-use epochkv_server::FaultRules;
+use epochkv_platform::FaultRules;
 use fs_err::{self as fs, File};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustix::process::Signal;

@@ -49,5 +49,5 @@ pub enum Error {
     Client(#[from] epochkv_client::Error),
     /// The certificates or tokens cannot be created.
     #[error(transparent)]
-    Credential(#[from] epochkv_server::security::CredentialError),
+    Credential(#[from] epochkv_platform::security::CredentialError),
 }

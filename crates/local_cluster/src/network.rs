@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_api::NodeId;
-use epochkv_server::FaultRules;
+use epochkv_platform::FaultRules;
 use serde::{Deserialize, Serialize};
 
 use crate::Topology;

@@ -2,9 +2,9 @@
 
 use epochkv_api::NodeId;
 use epochkv_node::SIMULATED_HOST_PREFIX;
-use epochkv_server::config::{Seed, ServerConfig};
-use epochkv_server::machine;
-use epochkv_server::security::{TOKEN_FILE_NAME, TlsFiles};
+use epochkv_platform::config::{Seed, ServerConfig};
+use epochkv_platform::machine;
+use epochkv_platform::security::{TOKEN_FILE_NAME, TlsFiles};
 use serde::Serialize;
 use toml::{Table, Value};
 

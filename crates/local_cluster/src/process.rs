@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use epochkv_api::NodeId;
-use epochkv_server::machine::{CORE_COUNT_VARIABLE, get_core_count};
+use epochkv_platform::machine::{CORE_COUNT_VARIABLE, get_core_count};
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ impl Process {
             .arg(layout.get_supervisor_lock_path())
             .envs((node_count > MAX_HUGE_PAGE_NODE_COUNT).then_some(("MIMALLOC_ALLOW_THP", "0")))
             .env(CORE_COUNT_VARIABLE, get_core_count().div_ceil(node_count as usize).to_string())
-            .env_remove(epochkv_server::machine::STATE_HOME_VARIABLE)
+            .env_remove(epochkv_platform::machine::STATE_HOME_VARIABLE)
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(log.into_file())

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use epochkv_api::NodeId;
 use epochkv_client::{ClusterFile, ClusterNode};
-use epochkv_server::config::ListenAddresses;
-use epochkv_server::security::{CA_FILE_NAME, get_token_path};
-use epochkv_server::{FaultRules, Role};
+use epochkv_platform::config::ListenAddresses;
+use epochkv_platform::security::{CA_FILE_NAME, get_token_path};
+use epochkv_platform::{FaultRules, Role};
 use fs_err::{self as fs, File};
 use serde::{Deserialize, Serialize};
 

@@ -2,78 +2,28 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochkv_frontend::{FrontendContext, FrontendThreads};
+use epochkv_platform::config::ServerConfig;
+use epochkv_platform::descriptor_budget::DescriptorBudget;
+use epochkv_platform::machine;
+use epochkv_platform::security::Credentials;
+use epochkv_runtime::{NodeHandle, ServerError, start_runtime};
+use epochkv_transport::{bind_listener, bind_peer_listener};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::config::ServerConfig;
-use crate::descriptor_budget::DescriptorBudget;
-use crate::runtime::{bind_listener, bind_peer_listener, start_runtime};
-use crate::security::{CredentialError, Credentials};
 use crate::signals::{SignalRequest, Signals};
-use crate::{FrontendContext, NodeHandle, frontend, machine};
 
 /// The time between two checks of the handover.
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The time for the last responses and frames to reach their sockets.
 const LINGER_DURATION: Duration = Duration::from_millis(100);
-
-/// Why a node cannot start or has to stop.
-#[derive(Debug, thiserror::Error)]
-pub enum ServerError {
-    /// A listener's address is in use, or is not one of this machine.
-    #[error("cannot bind {field} {address}: {cause}")]
-    Bind {
-        /// The configuration field.
-        field: &'static str,
-        /// Its value.
-        address: SocketAddr,
-        /// The underlying error.
-        cause: io::Error,
-    },
-    /// A certificate, key or token file cannot be used.
-    #[error(transparent)]
-    Credential(#[from] CredentialError),
-    /// The marker would be rolled back together with the data.
-    #[error("marker_directory {0:?} must be outside data_directory")]
-    MarkerInsideData(PathBuf),
-    /// The configuration log would reject the node's start reports, and placement relies on the listed region.
-    #[error(
-        "region {actual:?} differs from region {expected:?} of this node's id in the node list; correct it, or use a new id and an empty data_directory"
-    )]
-    ChangedRegion {
-        /// The region in the node list.
-        expected: String,
-        /// The configured region.
-        actual: String,
-    },
-    /// A peer's frame shows that this process must not continue.
-    #[error(transparent)]
-    Frame(epochkv_node::FrameError),
-    /// The node cannot be recovered from its data directory.
-    #[error(transparent)]
-    Open(#[from] epochkv_node::OpenError),
-    /// A directory cannot be opened, or the log cannot be written or synced.
-    #[error(transparent)]
-    Storage(#[from] epochkv_storage::StorageError),
-    /// Another system call failed.
-    #[error("cannot {action}: {cause}")]
-    System {
-        /// The operation.
-        action: &'static str,
-        /// The underlying error.
-        cause: io::Error,
-    },
-    /// An assertion failed.
-    #[error("thread {0} panicked")]
-    ThreadPanicked(&'static str),
-}
 
 /// Runs a node until a signal or a failure. The caller must then exit the process, which ends the
 /// node's threads; everything that the node has acknowledged is already synced.
@@ -149,7 +99,7 @@ fn start_server(
         cluster_name: config.cluster_name.as_str().into(),
         data_directory: config.data_directory.as_path().into(),
         node,
-        threads: frontend::FrontendThreads::new(machine::get_core_count()),
+        threads: FrontendThreads::new(machine::get_core_count()),
         info: Arc::new(config.get_node_config().info),
         authenticator,
         tls,
@@ -162,14 +112,14 @@ fn start_server(
         shutdown: CancellationToken::new(),
     };
     let mut frontends = JoinSet::new();
-    let serve_resp = frontend::resp::serve(resp, context.clone());
+    let serve_resp = epochkv_resp::serve(resp, context.clone());
     frontends.spawn(async move {
         serve_resp.await;
         let _ = resp_closed.send(());
     });
-    frontends.spawn(frontend::grpc::serve(grpc, context.clone()));
-    frontends.spawn(frontend::http::serve(http, context.clone()));
-    frontends.spawn(crate::health::run_checks(context.clone()));
+    frontends.spawn(epochkv_grpc::serve(grpc, context.clone()));
+    frontends.spawn(epochkv_http::serve(http, context.clone()));
+    frontends.spawn(epochkv_frontend::health::run_checks(context.clone()));
     tracing::info!(
         id = config.id.0,
         region = config.region,

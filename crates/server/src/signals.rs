@@ -1,9 +1,8 @@
 //! The signals of a node's process.
 
+use epochkv_runtime::ServerError;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
-
-use crate::ServerError;
 
 /// What an operator asks of the process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

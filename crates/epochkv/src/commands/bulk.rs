@@ -178,7 +178,7 @@ async fn run_import(arguments: ImportArguments, connection: &ConnectionOptions) 
         overwrites: overwrite,
         max_rate,
         checkpoint_path,
-        state_directory: epochkv_server::machine::create_state_directory().ok(),
+        state_directory: epochkv_platform::machine::create_state_directory().ok(),
         uncertain_record_action: uncertain_records,
     };
     let admin = connection.connect_admin().await?;

@@ -4,8 +4,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use epochkv_server::Role;
-use epochkv_server::security::{
+use epochkv_platform::Role;
+use epochkv_platform::security::{
     CA_FILE_NAME, CertificateAuthority, TOKEN_FILE_NAME, create_token_files, get_token_path,
     revoke_old_authority, revoke_old_token, rotate_authority, rotate_token,
 };

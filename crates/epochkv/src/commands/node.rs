@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use epochkv_platform::config::{LogFormat, LogLevel, LogSettings, ServerConfig};
+use epochkv_platform::security::Credentials;
 use epochkv_server::Signals;
-use epochkv_server::config::{LogFormat, LogLevel, LogSettings, ServerConfig};
-use epochkv_server::security::Credentials;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;

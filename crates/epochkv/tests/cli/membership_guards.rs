@@ -8,7 +8,7 @@ use std::time::Duration;
 use epochkv_api::{ClusterVersion, DuplicateProcess, NodeId, NodeStatus, ReplicaState};
 use epochkv_client::Survey;
 use epochkv_local_cluster::{ClusterOptions, PortBlock};
-use epochkv_server::config::{ListenAddresses, ServerConfig};
+use epochkv_platform::config::{ListenAddresses, ServerConfig};
 
 use crate::common::{self, wait_until};
 use crate::runner::Runner;

@@ -18,7 +18,7 @@ impl MovedNode {
         std::fs::write(&path, config.replace(&listed_address, grpc_address)).unwrap();
         let mut command = common::create_command();
         command.args(["node", "--config"]).arg(path).stderr(Stdio::null());
-        Self(command.env_remove(epochkv_server::machine::STATE_HOME_VARIABLE).spawn().unwrap())
+        Self(command.env_remove(epochkv_platform::machine::STATE_HOME_VARIABLE).spawn().unwrap())
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochkv_client::{AdminClient, Client, ClientOptions, RefusalReason, TlsOptions};
 use epochkv_consensus::NodeId;
-use epochkv_server::security::CertificateAuthority;
+use epochkv_platform::security::CertificateAuthority;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 

@@ -6,7 +6,7 @@ use epochkv_client::{AdminClient, Client, ClientOptions, Error, Operation, Scan,
 use epochkv_consensus::{NodeId, RangeId};
 use epochkv_kv::RestoredRecord;
 use epochkv_local_cluster::{ClusterOptions, LocalCluster};
-use epochkv_server::security::{Role, TOKEN_FILE_NAME, get_token_path};
+use epochkv_platform::security::{Role, TOKEN_FILE_NAME, get_token_path};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
 use crate::assert_refused;

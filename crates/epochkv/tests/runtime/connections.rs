@@ -14,7 +14,7 @@ const PARTIAL_CLIENT_HELLO: &[u8] = &[22, 3, 1];
 /// Returns the gRPC, Redis, HTTP and peer addresses of node 1.
 fn list_addresses(cluster: &ClusterController) -> [std::net::SocketAddr; 4] {
     let path = cluster.get_layout().get_config_path(NodeId(1));
-    let config = epochkv_server::config::ServerConfig::load(&path).unwrap();
+    let config = epochkv_platform::config::ServerConfig::load(&path).unwrap();
     config.listen.get_fields().map(|(_, address)| address)
 }
 

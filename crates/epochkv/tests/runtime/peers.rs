@@ -3,7 +3,7 @@
 use std::fs;
 
 use epochkv_local_cluster::PortBlock;
-use epochkv_server::config::{ListenAddresses, ServerConfig};
+use epochkv_platform::config::{ListenAddresses, ServerConfig};
 
 use super::node::create_node_command;
 use super::*;

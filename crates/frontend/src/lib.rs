@@ -1,0 +1,17 @@
+//! What the client protocols share: the node's context and health, listeners, threads and read-ahead.
+
+pub mod accept;
+pub mod charged_body;
+pub mod connection_table;
+mod context;
+pub mod health;
+pub mod listing_budget;
+mod plaintext;
+pub mod read_ahead;
+mod threads;
+mod tls_socket;
+
+pub use connection_table::ConnectionActivity;
+pub use context::{ClientConnection, FrontendContext};
+pub use threads::{FrontendThreads, Placement};
+pub use tls_socket::TlsSocket;

@@ -1,0 +1,84 @@
+//! Decides whether a call may proceed: its token, its cluster and the node's shutdown.
+
+use std::sync::Arc;
+
+use epochkv_client::proto::{CLUSTER_ID_METADATA_KEY, CLUSTER_NAME_METADATA_KEY};
+use epochkv_client::{Refusal, RefusalReason};
+use epochkv_frontend::FrontendContext;
+use epochkv_platform::Role;
+use tonic::metadata::MetadataMap;
+
+/// The node's context, with the checks that precede every call.
+#[derive(Clone)]
+pub struct Gate {
+    pub context: Arc<FrontendContext>,
+}
+
+impl Gate {
+    pub fn new(context: FrontendContext) -> Self {
+        Self { context: Arc::new(context) }
+    }
+
+    /// Returns the caller's role if it includes `required` and the caller expects this cluster.
+    pub async fn admit_call(
+        &self,
+        metadata: &MetadataMap,
+        required: Role,
+    ) -> Result<Role, Refusal> {
+        // The cluster comes first: a client skips a node of another cluster, but a refused token is final.
+        let role = self.authenticate(metadata);
+        if let Some(expected) = metadata.get(CLUSTER_ID_METADATA_KEY) {
+            let actual = self.context.node.get_cluster_id().await;
+            let actual = actual.ok_or(epochkv_node::Refusal::Uninitialized)?.to_string();
+            if *expected != actual {
+                let message = match role {
+                    Ok(_) => format!("the node's cluster_id is {actual}, not {expected:?}"),
+                    Err(_) => format!("the node's cluster_id is not {expected:?}"),
+                };
+                return Err(Refusal::new(RefusalReason::Uninitialized, message));
+            }
+        }
+        // A copy of a cluster has the original's ID, and its directory lists the original's addresses.
+        if let Some(expected) = metadata.get_bin(CLUSTER_NAME_METADATA_KEY) {
+            let (expected, actual) =
+                (expected.to_bytes().unwrap_or_default(), &self.context.cluster_name);
+            if expected != actual.as_bytes() {
+                let expected = String::from_utf8_lossy(&expected);
+                let message = match (&role, self.context.node.get_cluster_id().await) {
+                    (Ok(_), Some(id)) => format!(
+                        "the node's cluster_name is {actual:?}, not {expected:?}; its cluster_id is {id}"
+                    ),
+                    (Ok(_), None) => {
+                        format!("the node's cluster_name is {actual:?}, not {expected:?}")
+                    }
+                    (Err(_), _) => format!("the node's cluster_name is not {expected:?}"),
+                };
+                return Err(Refusal::new(RefusalReason::Uninitialized, message));
+            }
+        }
+        let role = role?;
+        role.require_role(required)?;
+        Ok(role)
+    }
+
+    /// Returns the role of the bearer token in `metadata`.
+    pub fn authenticate(&self, metadata: &MetadataMap) -> Result<Role, Refusal> {
+        let header = metadata.get("authorization").map(|value| value.as_bytes());
+        let token = header.and_then(parse_bearer_token);
+        Ok(self.context.authenticator.authenticate(token)?)
+    }
+
+    /// Refuses new data requests during the shutdown, so that the exit leaves no outcome unknown.
+    pub fn check_serving(&self) -> Result<(), Refusal> {
+        if self.context.shutdown.is_cancelled() {
+            return Err(Refusal::new(RefusalReason::ShuttingDown, "the node is shutting down"));
+        }
+        Ok(())
+    }
+}
+
+/// Returns the token of an `authorization` header with the `Bearer` scheme.
+pub fn parse_bearer_token(header: &[u8]) -> Option<&[u8]> {
+    let (scheme, token) = header.split_at_checked("Bearer ".len())?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then_some(token)
+}

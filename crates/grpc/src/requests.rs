@@ -1,0 +1,115 @@
+//! The steps that unary and streamed data requests share.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use epochkv_client::proto::{self, request::Operation, response::Outcome};
+use epochkv_client::{Refusal, Reply};
+use epochkv_frontend::read_ahead::skip_empty_ranges;
+use epochkv_kv::{InvalidCommand, MAX_KEY_SIZE, Scan, ScanPage};
+use epochkv_node::{Request, Response};
+use epochkv_platform::Role;
+use epochkv_runtime::{Awaited, ClientMemory, NodeHandle};
+
+/// The size of a page from which it is not continued into the next range.
+const SCAN_FILL_BYTES: usize = 256 << 10;
+/// The age of a scan from which it is not continued into the next range.
+const SCAN_FILL_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// A valid, authorized request.
+pub struct PreparedRequest {
+    pub request: Request,
+    /// The request ID if this node made it, otherwise empty.
+    pub generated_id: Bytes,
+}
+
+/// Checks the role and the limits, and gives a write without a request ID a new one.
+pub fn prepare_request(
+    operation: Option<Operation>,
+    role: Role,
+    unix_ms: u64,
+) -> Result<PreparedRequest, Refusal> {
+    let operation = operation.ok_or_else(|| Refusal::invalid("operation is not set"))?;
+    role.require_role(match operation {
+        Operation::Get(_) | Operation::Scan(_) => Role::Read,
+        Operation::Put(_) | Operation::Delete(_) | Operation::Add(_) | Operation::Resolve(_) => {
+            Role::Write
+        }
+        Operation::Restore(_) => Role::Admin,
+    })?;
+    let mut request = epochkv_client::Request::try_from(operation)?;
+    let generated_id = request.assign_request_id(unix_ms).cloned().unwrap_or_default();
+    let refuse = |error: InvalidCommand| Refusal::invalid(error.to_string());
+    let request = match request {
+        epochkv_client::Request::Get(key) => {
+            epochkv_kv::validate_key(&key).map_err(refuse)?;
+            Request::Get(key)
+        }
+        epochkv_client::Request::Write(command) => {
+            command.validate_arguments().map_err(refuse)?;
+            Request::Write(command)
+        }
+        epochkv_client::Request::Scan(scan) => Request::Scan(validate_scan(scan)?),
+    };
+    Ok(PreparedRequest { request, generated_id })
+}
+
+fn validate_scan(scan: Scan) -> Result<Scan, Refusal> {
+    // The successor of a longest key is one byte longer.
+    let max_size = MAX_KEY_SIZE + 1;
+    let size = scan.start.len().max(scan.end.as_ref().map_or(0, Bytes::len));
+    if size > max_size {
+        return Err(Refusal::invalid(format!("scan bound_size {size} exceeds {max_size}")));
+    }
+    Ok(scan)
+}
+
+/// Reads one page, which continues across ranges until it is full or has taken long enough.
+pub async fn scan_ranges(node: &NodeHandle, memory: &ClientMemory, scan: Scan) -> Response {
+    let started_at = Instant::now();
+    let mut page = ScanPage { entries: Vec::new(), next_start: Some(scan.start.clone()) };
+    let mut page_charge = memory.create_charge(0, Awaited::Node);
+    while let Some(start) = page.next_start.clone() {
+        if scan.end.as_ref().is_some_and(|end| *end <= start) {
+            page.next_start = None;
+            break;
+        }
+        let limit = scan.limit.saturating_sub(page.entries.len() as u32);
+        let is_first_part = start == scan.start;
+        let is_late = !is_first_part && started_at.elapsed() >= SCAN_FILL_TIMEOUT;
+        if limit == 0 || page_charge.get_size() >= SCAN_FILL_BYTES || is_late {
+            break;
+        }
+        let response = node
+            .execute_for(memory, Request::Scan(Scan { start, limit, ..scan.clone() }), ())
+            .await;
+        page_charge.increase(response.get_size());
+        match response {
+            Response::Scan(part) => {
+                page.next_start = match part.next_start {
+                    Some(start) if part.entries.is_empty() => {
+                        skip_empty_ranges(node, memory, start, scan.end.clone()).await
+                    }
+                    next_start => next_start,
+                };
+                page.entries.extend(part.entries);
+            }
+            failure if is_first_part => return failure,
+            _ => break,
+        }
+    }
+    Response::Scan(page)
+}
+
+/// Converts the node's answer to a data request.
+pub fn encode_outcome(response: Response, generated_id: Bytes) -> Outcome {
+    match response {
+        Response::Get(result) => Reply::Get(result).into(),
+        Response::Write(result) => Reply::Write(result).into(),
+        Response::Scan(page) => Reply::Scan(page).into(),
+        Response::Refused(refusal) => refusal.into(),
+        Response::Unknown | Response::Configure(_) | Response::Query(_) | Response::Copy(_) => {
+            Outcome::Unknown(proto::UnknownOutcome { request_id: generated_id })
+        }
+    }
+}

@@ -1,0 +1,375 @@
+//! One `Execute` stream: batches in, batches out, with back-pressure.
+//!
+//! A task takes the node's responses whether or not the client reads them, and stops reading
+//! requests while the connection has too many unsent responses. However the input ends, every
+//! request that was read is answered before the stream ends.
+//!
+//! The stream frames its messages itself. tonic would keep a buffer of the largest message in each
+//! direction for as long as the stream is open, which for a client library is permanently.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::Poll;
+
+use bytes::{BufMut, Bytes};
+use epochkv_client::proto::{self, RequestBatch, ResponseBatch, response::Outcome};
+use epochkv_client::{Refusal, RefusalReason};
+use epochkv_frontend::Placement;
+use epochkv_node::{Request, Response, SMALL_PAYLOAD_BYTES};
+use epochkv_platform::Role;
+use epochkv_runtime::{
+    Awaited, Charge, NodeHandle, REQUEST_OVERHEAD, ResponseReceiver, ResponseSink,
+};
+use futures::StreamExt;
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use prost::Message as _;
+use slab::Slab;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Status;
+use tonic::body::Body;
+use tonic::codegen::http;
+use tonic::metadata::{GRPC_CONTENT_TYPE, MetadataMap};
+
+use super::STREAM_WINDOW_SIZE;
+use super::access::Gate;
+use super::budget::{ConnectionBudget, Reservation, create_memory_refusal, fit_response};
+use super::call_input::CallInput;
+use super::request_body::{Message, MessageReader, PREFIX_SIZE, ReadError};
+use super::requests::{PreparedRequest, encode_outcome, prepare_request};
+use super::scan_queue::ScanQueue;
+
+/// The path of the call.
+pub const EXECUTE_PATH: &str = "/epochkv.v1.KeyValue/Execute";
+
+const MAX_STREAMS_PER_CONNECTION: usize = 16;
+/// The payload size above which no further response joins a batch. Together with the largest
+/// response it stays below the 4 MiB that gRPC clients accept by default.
+const TARGET_BATCH_BYTES: usize = 512 << 10;
+/// What an unsent response counts for beside its keys and values.
+const RESPONSE_OVERHEAD: usize = 128;
+/// From this tag of the node, the rest of it is an index of `Session::callers`. A lower one is the client's own.
+const FIRST_INDEX_TAG: u64 = 1 << 63;
+/// With fewer unanswered requests a stream does not pause for a batch that might not fit, because a pause takes more
+/// memory than they would free.
+const MIN_PAUSING_REQUEST_COUNT: usize = 1_024;
+/// The count of slots that an idle stream keeps.
+const IDLE_CAPACITY: usize = 128;
+
+/// Starts the task that serves the stream, and returns the response that it writes to.
+pub async fn start_stream(
+    gate: Gate,
+    budget: ConnectionBudget,
+    placement: Placement,
+    request: http::Request<CallInput>,
+) -> Result<http::Response<Body>, Refusal> {
+    let (head, body) = request.into_parts();
+    let metadata = MetadataMap::from_headers(head.headers);
+    if budget.streams.get_total() >= MAX_STREAMS_PER_CONNECTION {
+        let message = format!("the connection's stream_count exceeds {MAX_STREAMS_PER_CONNECTION}");
+        return Err(Refusal::new(RefusalReason::Overloaded, message));
+    }
+    let stream = budget.streams.reserve(1);
+    gate.admit_call(&metadata, Role::Read).await?;
+    let memory = &budget.memory;
+    let input = MessageReader::new(body, memory.clone(), gate.context.limits.max_message_bytes);
+    let (sink, responses) = NodeHandle::create_response_channel(memory);
+    let (output, frames) = mpsc::channel(1);
+    let session = Session {
+        scans: ScanQueue::new(gate.context.node.clone(), memory.clone()),
+        gate,
+        metadata,
+        sink,
+        callers: Slab::new(),
+        unanswered_count: 0,
+        unsent: VecDeque::new(),
+        unsent_bytes: 0,
+        blocked_size: 0,
+        _stream: stream,
+        requests: budget.requests.reserve(0),
+        unanswered_charge: memory.create_charge(0, Awaited::Node),
+        unsent_charge: memory.create_charge(0, Awaited::Client),
+        window_charge: memory.create_charge(0, Awaited::Node),
+        budget,
+    };
+    placement.spawn_task(session.run(input, responses, output));
+    let frames = ReceiverStream::new(frames).map(Ok::<_, Status>);
+    let mut response = http::Response::new(Body::new(StreamBody::new(frames)));
+    response.headers_mut().insert(http::header::CONTENT_TYPE, GRPC_CONTENT_TYPE);
+    Ok(response)
+}
+
+/// What a response needs from its request.
+struct Caller {
+    tag: u64,
+    generated_id: Bytes,
+}
+
+struct Session {
+    gate: Gate,
+    metadata: MetadataMap,
+    sink: ResponseSink,
+    /// Only the requests whose tag is not enough, because each entry costs two cache misses.
+    callers: Slab<Caller>,
+    unanswered_count: usize,
+    scans: ScanQueue,
+    /// Responses with their payload sizes.
+    unsent: VecDeque<(proto::Response, usize)>,
+    unsent_bytes: usize,
+    /// The size of the next message if there was no room for it, otherwise 0.
+    blocked_size: usize,
+    budget: ConnectionBudget,
+    _stream: Reservation,
+    requests: Reservation,
+    unanswered_charge: Charge,
+    unsent_charge: Charge,
+    /// While the input is paused, the client can fill the stream's flow-control window.
+    window_charge: Charge,
+}
+
+impl Session {
+    async fn run(
+        mut self,
+        input: MessageReader,
+        mut responses: ResponseReceiver,
+        output: mpsc::Sender<Frame<Bytes>>,
+    ) {
+        // The status with which the stream ends replaces the input, which frees what that has buffered.
+        let mut input: Result<MessageReader, Status> = Ok(input);
+        while input.is_ok() || self.requests.get_amount() > 0 {
+            self.window_charge.set_size(0);
+            self.scans.start_scans(!self.unsent.is_empty());
+            let can_read = input.is_ok() && !self.pause_input();
+            let read_message = poll_fn(|context| match &mut input {
+                Ok(input) if can_read => input.poll_message(context),
+                Ok(input) => {
+                    input.buffer_input(context);
+                    Poll::Pending
+                }
+                Err(_) => Poll::Pending,
+            });
+            tokio::select! {
+                biased;
+                Ok(permit) = output.reserve(), if !self.unsent.is_empty() => {
+                    permit.send(Frame::data(self.encode_batch()));
+                }
+                responses = responses.receive() => self.handle_responses(responses),
+                Some(response) = self.scans.receive_response() => self.handle_responses([response]),
+                message = read_message => {
+                    if let Err(status) = self.handle_message(message) {
+                        input = Err(status);
+                    }
+                }
+                () = output.closed() => return,
+            }
+        }
+        let mut trailers = http::HeaderMap::new();
+        if input.is_err_and(|status| status.add_header(&mut trailers).is_ok()) {
+            let _ = output.send(Frame::trailers(trailers)).await;
+        }
+    }
+
+    /// Returns whether to stop reading, and then charges the window. Without memory for that, the stream reads on and
+    /// refuses what does not fit. A stream without requests always reads, because nothing else would wake it.
+    fn pause_input(&mut self) -> bool {
+        let (memory, limits) = (&self.budget.memory, &self.gate.context.limits);
+        let request_count = self.requests.get_amount();
+        let needed_size = match request_count < MIN_PAUSING_REQUEST_COUNT {
+            true => self.blocked_size,
+            false => self.blocked_size + limits.max_batch_requests * REQUEST_OVERHEAD,
+        };
+        let is_paused = request_count > 0
+            && (self.is_at_request_limit() || memory.get_room_bytes() < needed_size)
+            && memory.get_free_bytes() >= STREAM_WINDOW_SIZE as usize;
+        if is_paused {
+            self.window_charge.set_size(STREAM_WINDOW_SIZE as usize);
+        }
+        is_paused
+    }
+
+    fn is_at_request_limit(&self) -> bool {
+        self.budget.requests.get_total() >= self.gate.context.limits.max_requests_per_connection
+    }
+
+    /// Returns the status with which the stream ends if the input does.
+    fn handle_message(
+        &mut self,
+        message: Result<Option<Message>, ReadError>,
+    ) -> Result<(), Status> {
+        let Message { bytes, mut charge } = match message {
+            // The first failure is a chance to pause.
+            Err(ReadError::NoRoom(size)) if self.blocked_size == 0 => {
+                self.blocked_size = size;
+                return Ok(());
+            }
+            message => message?.ok_or_else(|| Status::ok(""))?,
+        };
+        self.blocked_size = 0;
+        // The requests are slices of the message, so the last of them to end frees it.
+        charge.set_awaited(Awaited::Node);
+        let batch = RequestBatch::decode(charge.attach_to(bytes).slice(PREFIX_SIZE..))
+            .map_err(|error| Refusal::invalid(error.to_string()))?;
+        Ok(self.handle_batch(batch)?)
+    }
+
+    /// Submits the batch. An error ends the input, and none of the batch's requests has an effect.
+    fn handle_batch(&mut self, batch: RequestBatch) -> Result<(), Refusal> {
+        // A token that a reload has revoked stops working on open streams too.
+        let role = self.gate.authenticate(&self.metadata)?;
+        let limit =
+            self.gate.context.limits.max_batch_requests.min(RequestBatch::MAX_DECODED_LENGTH);
+        let request_count = batch.requests.len() + batch.skipped_count;
+        if request_count > limit {
+            let message =
+                format!("request_count {request_count} exceeds max_batch_requests {limit}");
+            return Err(Refusal::invalid(message));
+        }
+        let (memory, size) = (&self.budget.memory, request_count * REQUEST_OVERHEAD);
+        let room_bytes = if memory.request_room(size) { size } else { memory.get_room_bytes() };
+        // Refusals above the budget would evict the connection, with the requests that it has in flight.
+        let refusal_size =
+            request_count.saturating_sub(room_bytes / REQUEST_OVERHEAD) * RESPONSE_OVERHEAD;
+        if refusal_size > 0
+            && self.unanswered_charge.increase_within_budget(refusal_size) < refusal_size
+        {
+            self.update_charges();
+            return Err(create_memory_refusal(size));
+        }
+        self.requests.increase(request_count);
+        let (serving, unix_ms) =
+            (self.gate.check_serving(), self.gate.context.node.get_request_id_time_ms());
+        let mut submissions = Vec::with_capacity(request_count);
+        for (position, proto::Request { tag, operation }) in (1..).zip(batch.requests) {
+            let admission = match position * REQUEST_OVERHEAD <= room_bytes {
+                true => serving.clone(),
+                false => Err(create_memory_refusal(size)),
+            };
+            match admission.and_then(|()| prepare_request(operation, role, unix_ms)) {
+                Err(refusal) => self.queue_response(tag, refusal.into(), 0),
+                Ok(PreparedRequest { request, generated_id }) => {
+                    let node_tag = self.register_caller(Caller { tag, generated_id });
+                    match request {
+                        Request::Scan(scan) => self.scans.push_scan(node_tag, scan),
+                        request => submissions.push((node_tag, request)),
+                    }
+                }
+            }
+        }
+        self.update_charges();
+        self.gate.context.node.submit(submissions, &self.sink);
+        Ok(())
+    }
+
+    /// Returns the tag that the node sees. It need not be unique.
+    fn register_caller(&mut self, caller: Caller) -> u64 {
+        self.unanswered_count += 1;
+        match caller.tag < FIRST_INDEX_TAG && caller.generated_id.is_empty() {
+            true => caller.tag,
+            false => FIRST_INDEX_TAG + self.callers.insert(caller) as u64,
+        }
+    }
+
+    fn remove_caller(&mut self, node_tag: u64) -> Caller {
+        self.unanswered_count -= 1;
+        match node_tag.checked_sub(FIRST_INDEX_TAG) {
+            Some(index) => self.callers.remove(index as usize),
+            None => Caller { tag: node_tag, generated_id: Bytes::new() },
+        }
+    }
+
+    fn handle_responses(&mut self, responses: impl IntoIterator<Item = (u64, Response)>) {
+        for (node_tag, response) in responses {
+            let Caller { tag, generated_id } = self.remove_caller(node_tag);
+            let (response, size) = fit_response(response, &self.budget.memory);
+            self.queue_response(tag, encode_outcome(response, generated_id), size);
+        }
+        self.update_charges();
+    }
+
+    fn queue_response(&mut self, tag: u64, outcome: Outcome, size: usize) {
+        self.unsent.push_back((proto::Response { tag, outcome: Some(outcome) }, size));
+        self.unsent_bytes += size;
+        // The next large response must see this one. Small ones are charged per batch.
+        if size > SMALL_PAYLOAD_BYTES {
+            self.update_charges();
+        }
+    }
+
+    fn encode_batch(&mut self) -> Bytes {
+        let max_length = self.unsent.len().min(proto::MAX_BATCH_LENGTH);
+        let (mut responses, mut batch_size) = (Vec::with_capacity(max_length), 0);
+        while responses.len() < max_length
+            && batch_size < TARGET_BATCH_BYTES
+            && let Some((response, size)) = self.unsent.pop_front()
+        {
+            responses.push(response);
+            batch_size += size;
+        }
+        self.requests.decrease(responses.len());
+        self.unsent_bytes -= batch_size;
+        self.update_charges();
+        if self.requests.get_amount() == 0
+            && self.callers.capacity() + self.unsent.capacity() > IDLE_CAPACITY
+        {
+            (self.callers, self.unsent) = Default::default();
+        }
+        let batch = ResponseBatch { responses };
+        let size = batch.encoded_len();
+        let mut bytes = Vec::with_capacity(PREFIX_SIZE + size);
+        bytes.put_u8(0);
+        bytes.put_u32(size as u32);
+        batch.encode_raw(&mut bytes);
+        self.budget.memory.create_charge(bytes.len(), Awaited::Client).attach_to(bytes)
+    }
+
+    fn update_charges(&mut self) {
+        self.unanswered_charge.set_size(self.unanswered_count * REQUEST_OVERHEAD);
+        self.unsent_charge.set_size(self.unsent_bytes + self.unsent.len() * RESPONSE_OVERHEAD);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_frontend::FrontendContext;
+    use epochkv_runtime::{ClientMemory, MemoryBudget};
+
+    use super::*;
+
+    fn create_session(memory: ClientMemory) -> Session {
+        let (context, budget) =
+            (FrontendContext::create_without_core(), ConnectionBudget::new(memory.clone()));
+        Session {
+            scans: ScanQueue::new(context.node.clone(), memory.clone()),
+            gate: Gate::new(context),
+            metadata: MetadataMap::new(),
+            sink: NodeHandle::create_response_channel(&memory).0,
+            callers: Slab::new(),
+            unanswered_count: 0,
+            unsent: VecDeque::new(),
+            unsent_bytes: 0,
+            blocked_size: 0,
+            _stream: budget.streams.reserve(1),
+            requests: budget.requests.reserve(0),
+            unanswered_charge: memory.create_charge(0, Awaited::Node),
+            unsent_charge: memory.create_charge(0, Awaited::Client),
+            window_charge: memory.create_charge(0, Awaited::Node),
+            budget,
+        }
+    }
+
+    #[tokio::test]
+    async fn refusals_of_concurrent_batches_cause_no_eviction() {
+        let budget = MemoryBudget::new(8 << 20);
+        let _charge = budget.create_account().create_charge(7 << 20, Awaited::Node);
+        let mut sessions = [(); 32].map(|()| create_session(budget.create_account()));
+        for session in &mut sessions {
+            let batch =
+                RequestBatch { requests: vec![Default::default(); 1_000], skipped_count: 0 };
+            let expected_count = if session.handle_batch(batch).is_ok() { 1_000 } else { 0 };
+            assert_eq!([session.unsent.len(), session.requests.get_amount()], [expected_count; 2]);
+            assert_eq!(session.budget.memory.run_until_evicted(async {}).await, Some(()));
+        }
+        assert!(!sessions[0].unsent.is_empty());
+    }
+}

@@ -1,0 +1,80 @@
+//! Parsers for single arguments, and the errors of a command that is not executed.
+
+use std::fmt;
+
+use epochkv_platform::AccessError;
+
+/// The longest command name or option.
+const MAX_KEYWORD_SIZE: usize = 24;
+/// The longest part of an argument that an error message repeats.
+const MAX_QUOTED_SIZE: usize = 128;
+
+/// Why a command is not executed. Where Redis has the same error, the text is that of Redis.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommandError {
+    #[error("ERR syntax error")]
+    Syntax,
+    #[error("ERR wrong number of arguments for '{0}' command")]
+    ArgumentCount(&'static str),
+    #[error("ERR {0} is not an integer or out of range")]
+    NotAnInteger(&'static str),
+    #[error("ERR {0} is not supported: {1}")]
+    Unsupported(String, &'static str),
+    #[error("ERR {0}")]
+    Invalid(String),
+    #[error("NOAUTH Authentication required.")]
+    Unauthenticated,
+    #[error("WRONGPASS invalid username-password pair or user is disabled.")]
+    InvalidToken,
+    #[error("NOPERM no permissions to run the '{0}' command: {1}")]
+    Forbidden(&'static str, AccessError),
+    #[error("NOPROTO unsupported protocol version")]
+    ProtocolVersion,
+}
+
+/// A command name or option in lower case, without an allocation.
+pub struct Keyword {
+    bytes: [u8; MAX_KEYWORD_SIZE],
+    size: usize,
+}
+
+impl Keyword {
+    /// Converts `argument`. One that is too long to be a keyword gives the empty string.
+    pub fn new(argument: &[u8]) -> Self {
+        let size = if argument.len() <= MAX_KEYWORD_SIZE { argument.len() } else { 0 };
+        let mut bytes = [0; MAX_KEYWORD_SIZE];
+        bytes[..size].copy_from_slice(&argument[..size]);
+        bytes.make_ascii_lowercase();
+        Self { bytes, size }
+    }
+
+    /// Returns the keyword, or the empty string if it is not UTF-8.
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.bytes[..self.size]).unwrap_or_default()
+    }
+
+    /// Returns the error that refuses this command or option by name.
+    pub fn to_unsupported_error(&self, reason: &'static str) -> CommandError {
+        CommandError::Unsupported(self.as_str().to_ascii_uppercase(), reason)
+    }
+}
+
+/// Parses a decimal integer as Redis does: no plus sign, leading zero, negative zero or space.
+pub fn parse_integer(text: &[u8]) -> Option<i64> {
+    match text {
+        b"0" | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => {
+            str::from_utf8(text).ok()?.parse().ok()
+        }
+        _ => None,
+    }
+}
+
+/// Parses an integer argument. The error message calls it `name`.
+pub fn parse_integer_argument(text: &[u8], name: &'static str) -> Result<i64, CommandError> {
+    parse_integer(text).ok_or(CommandError::NotAnInteger(name))
+}
+
+/// Formats the start of `argument` for an error message, in quotes and with control bytes escaped.
+pub fn quote_argument(argument: &[u8]) -> impl fmt::Display {
+    format!("'{}'", argument[..argument.len().min(MAX_QUOTED_SIZE)].escape_ascii())
+}

@@ -1,0 +1,67 @@
+//! The Redis protocol, versions 2 and 3.
+//!
+//! A connection's bytes pass through [`decoder`], [`session`] and [`pipeline`]. Pipelined commands
+//! run concurrently across keys and in order on one key, and the replies keep the commands' order.
+//! A command that Redis makes atomic across keys is refused by name, never approximated.
+
+mod arguments;
+mod catalog;
+mod connection;
+mod cursors;
+mod decoder;
+mod error_release;
+mod failed_keys;
+mod handshake;
+mod inline;
+mod output;
+mod pattern;
+mod pipeline;
+mod reads;
+mod refused_commands;
+mod reply;
+mod scan;
+mod session;
+mod task;
+mod unresolved_ids;
+mod writes;
+
+use std::sync::Arc;
+
+use epochkv_frontend::FrontendContext;
+use epochkv_platform::Interface;
+use tokio::net::TcpListener;
+use tokio_util::task::TaskTracker;
+
+/// What all Redis connections of a node share.
+struct ListenerState {
+    context: FrontendContext,
+    cursors: cursors::CursorTable,
+    client_ids: std::sync::atomic::AtomicI64,
+}
+
+/// Serves the Redis protocol on `listener` until the shutdown, and returns once its connections have closed.
+pub async fn serve(listener: TcpListener, context: FrontendContext) {
+    let listener_state = Arc::new(ListenerState {
+        context: context.clone(),
+        cursors: cursors::CursorTable::new(),
+        client_ids: 1.into(),
+    });
+    let connections = TaskTracker::new();
+    let tracker = connections.clone();
+    let serve_connection = move |stream, address, activity| {
+        let listener_state = listener_state.clone();
+        let placement = listener_state.context.threads.create_placement();
+        let serve = async move {
+            let memory = listener_state.context.node.get_memory_budget().create_account();
+            let connection =
+                connection::serve_connection(stream, &listener_state, activity, &memory);
+            if let Some(Err(error)) = memory.run_until_evicted(connection).await {
+                tracing::debug!(%address, %error, "a Redis connection failed");
+            }
+        };
+        tracker.track_future(async move { placement.run_task(serve).await })
+    };
+    context.accept_connections(listener, Interface::Resp, serve_connection).await;
+    connections.close();
+    connections.wait().await;
+}

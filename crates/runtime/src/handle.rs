@@ -1,0 +1,484 @@
+//! The queue from the other threads to the core thread.
+
+use std::any::Any;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use epochkv_node::{Intake, JobResult, Node, Refusal, Request, Response};
+use epochkv_platform::FaultInjector;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::{Notify, Semaphore, oneshot};
+
+use super::large_writes::LargeWrites;
+use super::responses::{self, Caller, ResponseReceiver, ResponseSink};
+use super::{ClientMemory, MemoryBudget};
+use crate::request_metrics::RequestMetrics;
+
+/// The time after which a core thread that does not answer counts as stalled.
+pub const CORE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A cycle takes large writes until they reach this size, so that it stays short.
+const MAX_WRITE_BYTES_PER_CYCLE: usize = 4 << 20;
+
+/// The most requests of one submission that count as a light client's.
+const MAX_LIGHT_REQUEST_COUNT: usize = 64;
+
+/// The most requests of light clients that pass the others. Further ones wait with those.
+const MAX_LIGHT_QUEUE_LENGTH: usize = 768;
+
+/// The largest count of calls that wait for the core thread. Further callers wait for a permit.
+const MAX_QUEUED_CALLS: usize = 64;
+
+const NO_OFFSET: i64 = i64::MIN;
+
+/// Runs on the node, and returns the step that sends its result after the following sync.
+type Call = Box<dyn FnOnce(&mut Node) -> Box<dyn FnOnce() + Send> + Send>;
+
+/// What the core thread takes from the queue in one cycle.
+#[derive(Default)]
+pub struct Inputs {
+    /// In submission order for each client, apart from large writes.
+    pub requests: Vec<(Request, Caller)>,
+    pub job_results: Vec<JobResult>,
+    pub calls: Vec<Call>,
+}
+
+#[derive(Default)]
+struct Queue {
+    requests: VecDeque<(Request, Caller)>,
+    /// The requests of clients that have few, which do not wait behind a greedy client's.
+    light_requests: VecDeque<(Request, Caller)>,
+    large_writes: LargeWrites,
+    job_results: Vec<JobResult>,
+    calls: Vec<Call>,
+    /// What the node last said that it takes.
+    intake: Intake,
+    /// Whether the log thread or the transport thread has something for the core thread.
+    has_event: bool,
+    /// Set while the core thread waits for input. Only then does a submission cost a system call.
+    is_core_waiting: bool,
+}
+
+impl Queue {
+    fn get_length(&self) -> usize {
+        self.requests.len() + self.light_requests.len()
+    }
+
+    /// Returns whether the core thread would take nothing.
+    fn is_empty(&self) -> bool {
+        let has_large_write = !self.large_writes.is_empty() && self.intake.large_write_bytes > 0;
+        (self.intake.request_count == 0 || (self.get_length() == 0 && !has_large_write))
+            && self.job_results.is_empty()
+            && self.calls.is_empty()
+            && !self.has_event
+    }
+
+    /// Returns whether `request_count` requests for `sink` may pass the others.
+    fn is_light_submission(&self, request_count: usize, sink: &ResponseSink) -> bool {
+        request_count <= MAX_LIGHT_REQUEST_COUNT
+            && self.light_requests.len() < MAX_LIGHT_QUEUE_LENGTH
+            && sink.is_light()
+    }
+
+    fn admit_request(&self, request: &Request, is_light: bool) -> bool {
+        is_light || self.intake.admits_to_queue(request, self.requests.len())
+    }
+
+    fn push_request(&mut self, request: Request, is_light: bool, caller: Caller) {
+        if LargeWrites::is_large_write(&request) {
+            return self.large_writes.push_write(request, caller);
+        }
+        if is_light {
+            return self.light_requests.push_back((request, caller));
+        }
+        self.requests.push_back((request, caller));
+    }
+
+    /// Moves large writes to `requests` until they reach the node's intake or a cycle's share, and returns their count.
+    fn take_large_writes(&mut self, requests: &mut Vec<(Request, Caller)>, now: Instant) -> usize {
+        let (mut size, mut count) = (0, 0);
+        while size < self.intake.large_write_bytes.min(MAX_WRITE_BYTES_PER_CYCLE)
+            && count < self.intake.request_count.div_ceil(2)
+            && let Some(write) = self.large_writes.take_write(now)
+        {
+            (size, count) = (size + write.0.get_size(), count + 1);
+            requests.push(write);
+        }
+        count
+    }
+
+    /// Moves up to `count` requests to `requests`, of which light clients get at least half. Abandoned reads end here.
+    fn take_requests(&mut self, requests: &mut Vec<(Request, Caller)>, count: usize) {
+        let light_count = self.light_requests.len().min(count - self.requests.len().min(count / 2));
+        let other_count = self.requests.len().min(count - light_count);
+        let taken =
+            self.light_requests.drain(..light_count).chain(self.requests.drain(..other_count));
+        requests.extend(
+            taken.filter(|(request, caller)| request.has_effect() || !caller.sink.is_abandoned()),
+        );
+    }
+}
+
+struct HandleState {
+    queue: Mutex<Queue>,
+    /// The core thread waits on one of these two.
+    waker: Arc<mio::Waker>,
+    input_arrival: Condvar,
+    faults: Option<FaultInjector>,
+    metrics: RequestMetrics,
+    transport_counters: Arc<epochkv_transport::TransportCounters>,
+    call_permits: Arc<Semaphore>,
+    stall_report: Notify,
+    /// Set by any call, such as the periodic health check, so that no request waits for a stalled disk to read it.
+    cluster_id: Arc<OnceLock<u64>>,
+    /// [`Node::get_request_id_offset_ms`], or [`NO_OFFSET`].
+    request_id_offset_ms: AtomicI64,
+    memory_budget: MemoryBudget,
+}
+
+/// The way to reach the node from any thread.
+#[derive(Clone)]
+pub struct NodeHandle(Arc<HandleState>);
+
+impl NodeHandle {
+    /// Creates the queue of the core thread that `waker` wakes.
+    pub(super) fn new(
+        waker: Arc<mio::Waker>,
+        faults: Option<FaultInjector>,
+        buffer_bytes: usize,
+    ) -> Self {
+        Self(Arc::new(HandleState {
+            queue: Mutex::default(),
+            waker,
+            input_arrival: Condvar::new(),
+            faults,
+            metrics: RequestMetrics::default(),
+            transport_counters: Arc::default(),
+            call_permits: Arc::new(Semaphore::new(MAX_QUEUED_CALLS)),
+            stall_report: Notify::new(),
+            cluster_id: Arc::default(),
+            request_id_offset_ms: AtomicI64::new(NO_OFFSET),
+            memory_budget: MemoryBudget::new(buffer_bytes),
+        }))
+    }
+
+    /// Returns the memory that all client connections share.
+    pub fn get_memory_budget(&self) -> &MemoryBudget {
+        &self.0.memory_budget
+    }
+
+    /// Creates a sink for [`Self::submit`] and its receiver, for the connection with the account `memory`.
+    pub fn create_response_channel(memory: &ClientMemory) -> (ResponseSink, ResponseReceiver) {
+        responses::create_channel(memory, ())
+    }
+
+    /// Queues `requests`. Each gets exactly one response in `sink`, under its tag; when the queue
+    /// is full that response is [`Refusal::Saturated`].
+    ///
+    /// The iterator runs under the queue's lock, so it must not do any slow work.
+    pub fn submit(
+        &self,
+        requests: impl IntoIterator<Item = (u64, Request), IntoIter: ExactSizeIterator>,
+        sink: &ResponseSink,
+    ) {
+        let (requests, submitted_at) = (requests.into_iter(), Instant::now());
+        self.update_queue(|queue| {
+            let is_light = queue.is_light_submission(requests.len(), sink);
+            for (tag, request) in requests {
+                let is_query = matches!(request, Request::Query(_));
+                let caller = Caller { sink: sink.clone(), tag, submitted_at, is_query };
+                match queue.admit_request(&request, is_light) {
+                    true => queue.push_request(request, is_light, caller),
+                    false => self.refuse_request(caller, Refusal::Saturated, submitted_at),
+                }
+            }
+        });
+    }
+
+    fn refuse_request(&self, caller: Caller, refusal: Refusal, now: Instant) {
+        caller.send_response(Response::Refused(refusal), now, &self.0.metrics);
+    }
+
+    /// For the core thread after a wait for its disk: refuses the requests that were queued before `cutoff`.
+    pub(super) fn expire_requests(&self, cutoff: Instant) {
+        let now = Instant::now();
+        let is_expired = |caller: &Caller| caller.submitted_at < cutoff;
+        let refuse = |caller| self.refuse_request(caller, Refusal::Unavailable, now);
+        let Queue { requests, light_requests, large_writes, .. } = &mut *self.0.queue.lock();
+        for requests in [requests, light_requests] {
+            while let Some((_, caller)) = requests.pop_front_if(|(_, caller)| is_expired(caller)) {
+                refuse(caller);
+            }
+        }
+        large_writes.remove_oldest(is_expired, refuse);
+    }
+
+    /// Like [`Self::submit`], but leaves the first request that it would refuse, and all later ones, in `requests`.
+    pub(super) fn submit_admitted(
+        &self,
+        requests: &mut VecDeque<(u64, Request)>,
+        sink: &ResponseSink,
+    ) {
+        let submitted_at = Instant::now();
+        self.update_queue(|queue| {
+            let is_light = queue.is_light_submission(requests.len(), sink);
+            while let Some((tag, request)) =
+                requests.pop_front_if(|(_, request)| queue.admit_request(request, is_light))
+            {
+                queue.push_request(
+                    request,
+                    is_light,
+                    Caller { sink: sink.clone(), tag, submitted_at, is_query: false },
+                );
+            }
+        });
+    }
+
+    /// Submits one request of an operator and waits for its response.
+    pub async fn execute(&self, request: Request) -> Response {
+        self.execute_for(&self.0.memory_budget.create_account(), request, ()).await
+    }
+
+    /// Submits one request of the connection with the account `memory`, and waits for its response.
+    ///
+    /// `request_memory` is dropped once the node has dropped the request, also if the caller stops waiting earlier.
+    pub async fn execute_for(
+        &self,
+        memory: &ClientMemory,
+        request: Request,
+        request_memory: impl Any + Send + Sync,
+    ) -> Response {
+        let (sink, mut receiver) = responses::create_channel(memory, request_memory);
+        self.submit([(0, request)], &sink);
+        receiver.receive().await.swap_remove(0).1
+    }
+
+    /// Runs `function` on the core thread, and returns once the state that it leaves is synced. It delays
+    /// every request of the node, so it must be quick.
+    ///
+    /// If the core thread has failed, the future never ends; the process is then exiting.
+    pub async fn call<R: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Node) -> R + Send + 'static,
+    ) -> R {
+        let permit = self.0.call_permits.clone().acquire_owned().await;
+        let (sender, receiver) = oneshot::channel();
+        let known_cluster_id = self.0.cluster_id.clone();
+        let call: Call = Box::new(move |node| {
+            let (result, cluster_id) = (function(node), node.get_cluster_id());
+            drop(permit);
+            Box::new(move || {
+                if let Some(cluster_id) = cluster_id {
+                    known_cluster_id.get_or_init(|| cluster_id);
+                }
+                drop(sender.send(result));
+            })
+        });
+        self.update_queue(|queue| queue.calls.push(call));
+        match receiver.await {
+            Ok(result) => result,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Like [`Self::read_status`], but returns `None` if the core thread or its disk has stalled. `function` may still run later.
+    pub async fn call_with_timeout<R: Send + 'static>(
+        &self,
+        function: impl FnOnce(&Node) -> R + Send + 'static,
+    ) -> Option<R> {
+        tokio::time::timeout(CORE_TIMEOUT, self.read_status(function)).await.ok()
+    }
+
+    /// Runs `future`, and returns `None` instead if the core thread reports meanwhile that its disk has stalled.
+    pub async fn run_unless_stalled<R>(&self, future: impl Future<Output = R>) -> Option<R> {
+        tokio::select! {
+            biased;
+            result = future => Some(result),
+            () = self.0.stall_report.notified() => None,
+        }
+    }
+
+    /// For the core thread, at intervals while it has waited for one sync for over [`CORE_TIMEOUT`].
+    pub(super) fn report_stall(&self) {
+        self.0.stall_report.notify_waiters();
+    }
+
+    /// Returns the cluster's identity, which never changes once the node has one.
+    pub async fn get_cluster_id(&self) -> Option<u64> {
+        if let Some(&cluster_id) = self.0.cluster_id.get() {
+            return Some(cluster_id);
+        }
+        self.call(|node| node.get_cluster_id()).await
+    }
+
+    pub(super) fn set_request_id_offset(&self, offset_ms: Option<i64>) {
+        self.0.request_id_offset_ms.store(offset_ms.unwrap_or(NO_OFFSET), Ordering::Relaxed);
+    }
+
+    /// Returns the Unix time for a new request ID that the cluster accepts, once the node knows it.
+    pub fn find_request_id_time_ms(&self) -> Option<u64> {
+        let offset_ms = self.0.request_id_offset_ms.load(Ordering::Relaxed);
+        (offset_ms != NO_OFFSET).then(|| {
+            (epochkv_platform::clock::get_monotonic_us() / 1000).saturating_add_signed(offset_ms)
+        })
+    }
+
+    /// Like [`Self::find_request_id_time_ms`], with this machine's time until then.
+    pub fn get_request_id_time_ms(&self) -> u64 {
+        self.find_request_id_time_ms().unwrap_or_else(epochkv_client::get_unix_ms)
+    }
+
+    /// Returns `None` unless the configuration enables fault injection.
+    pub fn get_faults(&self) -> Option<&FaultInjector> {
+        self.0.faults.as_ref()
+    }
+
+    /// Returns the latency and the outcomes of all submitted requests.
+    pub fn get_request_metrics(&self) -> &RequestMetrics {
+        &self.0.metrics
+    }
+
+    /// Returns the counts of the bytes and datagrams between this node and its peers.
+    pub fn get_transport_counters(&self) -> &Arc<epochkv_transport::TransportCounters> {
+        &self.0.transport_counters
+    }
+
+    pub(super) fn notify_event(&self) {
+        self.update_queue(|queue| queue.has_event = true);
+    }
+
+    pub(super) fn submit_job_result(&self, result: JobResult) {
+        self.update_queue(|queue| queue.job_results.push(result));
+    }
+
+    /// For the core thread: returns false if there is input; otherwise the next input wakes the poll.
+    pub(super) fn request_wake_up(&self, intake: Intake) -> bool {
+        let mut queue = self.0.queue.lock();
+        queue.intake = intake;
+        queue.is_core_waiting = queue.is_empty();
+        queue.is_core_waiting
+    }
+
+    /// For the core thread while it has no poll: waits for input, at most for `timeout`.
+    pub(super) fn wait_for_inputs(&self, timeout: Duration, intake: Intake) {
+        let mut queue = self.0.queue.lock();
+        queue.intake = intake;
+        if queue.is_empty() && !timeout.is_zero() {
+            self.0.input_arrival.wait_for(&mut queue, timeout);
+        }
+    }
+
+    pub(super) fn has_inputs(&self, intake: Intake) -> bool {
+        let mut queue = self.0.queue.lock();
+        queue.intake = intake;
+        !queue.is_empty()
+    }
+
+    /// For the core thread: moves what `intake` permits to `inputs`, which must be empty. Returns the count of the
+    /// requests that remain.
+    pub(super) fn take_inputs(&self, inputs: &mut Inputs, intake: Intake) -> usize {
+        let mut queue = self.0.queue.lock();
+        queue.intake = intake;
+        let mut count = intake.request_count;
+        if !queue.large_writes.is_empty() {
+            let now = Instant::now();
+            queue.large_writes.remove_expired(now, |caller| {
+                self.refuse_request(caller, Refusal::Overloaded, now)
+            });
+            count -= queue.take_large_writes(&mut inputs.requests, now);
+        }
+        queue.take_requests(&mut inputs.requests, count);
+        std::mem::swap(&mut queue.job_results, &mut inputs.job_results);
+        std::mem::swap(&mut queue.calls, &mut inputs.calls);
+        (queue.is_core_waiting, queue.has_event) = (false, false);
+        queue.get_length()
+    }
+
+    fn update_queue(&self, update: impl FnOnce(&mut Queue)) {
+        let mut queue = self.0.queue.lock();
+        update(&mut queue);
+        let is_core_waiting = !queue.is_empty() && std::mem::take(&mut queue.is_core_waiting);
+        drop(queue);
+        self.0.input_arrival.notify_one();
+        if is_core_waiting && let Err(error) = self.0.waker.wake() {
+            tracing::error!(%error, "cannot wake the core thread");
+        }
+    }
+}
+
+#[cfg(any(test, feature = "test-support"))]
+impl NodeHandle {
+    /// Creates the handle of an initialized node whose requests the test answers.
+    pub fn create_without_core() -> Self {
+        let poll = mio::Poll::new().unwrap();
+        let waker = mio::Waker::new(poll.registry(), mio::Token(0)).unwrap();
+        let handle = Self::new(Arc::new(waker), None, 1 << 30);
+        handle.0.cluster_id.set(1).unwrap();
+        handle
+    }
+
+    /// Returns the queued requests, each with its tag and its sink.
+    pub fn take_requests(&self) -> Vec<(Request, u64, ResponseSink)> {
+        let mut inputs = Inputs::default();
+        while self.take_inputs(&mut inputs, Intake::default()) > 0 {}
+        inputs
+            .requests
+            .into_iter()
+            .map(|(request, caller)| (request, caller.tag, caller.sink))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_channel() -> (ResponseSink, ResponseReceiver) {
+        NodeHandle::create_response_channel(&MemoryBudget::new(0).create_account())
+    }
+
+    const CYCLE_REQUEST_COUNT: usize = 768;
+
+    /// Returns a read, and a full queue with two cycles' shares of it.
+    fn create_backlog(sink: &ResponseSink, submitted_at: Instant) -> (Request, Queue) {
+        let intake = Intake { max_queue_length: 2 * CYCLE_REQUEST_COUNT, ..Intake::default() };
+        let (request, mut queue) =
+            (Request::Get("key".into()), Queue { intake, ..Queue::default() });
+        for tag in 0..2 * CYCLE_REQUEST_COUNT as u64 {
+            queue.push_request(
+                request.clone(),
+                false,
+                Caller { sink: sink.clone(), tag, submitted_at, is_query: false },
+            );
+        }
+        (request, queue)
+    }
+
+    #[test]
+    fn light_client_passes_a_full_queue() {
+        let (start, (sink, _receiver)) = (Instant::now(), create_channel());
+        let (request, mut queue) = create_backlog(&sink, start);
+        assert!(!queue.admit_request(&request, false));
+        assert!(queue.admit_request(&request, true));
+        queue.push_request(
+            request,
+            true,
+            Caller { sink, tag: u64::MAX, submitted_at: start, is_query: false },
+        );
+        let mut requests = Vec::new();
+        queue.take_requests(&mut requests, CYCLE_REQUEST_COUNT);
+        assert_eq!((requests[0].1.tag, requests.len()), (u64::MAX, CYCLE_REQUEST_COUNT));
+    }
+
+    #[test]
+    fn abandoned_reads_do_not_reach_the_node() {
+        let (sink, receiver) = create_channel();
+        let (_, mut queue) = create_backlog(&sink, Instant::now());
+        drop(receiver);
+        let mut requests = Vec::new();
+        queue.take_requests(&mut requests, CYCLE_REQUEST_COUNT);
+        assert_eq!((requests.len(), queue.requests.len()), (0, CYCLE_REQUEST_COUNT));
+    }
+}

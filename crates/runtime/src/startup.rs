@@ -1,0 +1,255 @@
+//! Recovers the node from its disk and starts its threads.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::thread::Thread;
+use std::time::Duration;
+
+use epochkv_consensus::BootId;
+use epochkv_node::{Node, PositionRecorder, SnapshotWorker, Storage};
+use epochkv_platform::config::ServerConfig;
+use epochkv_platform::security::Tls;
+use epochkv_platform::{FaultInjector, clock, machine};
+use epochkv_storage::OsFileSystem;
+use epochkv_transport::{Endpoint, Transport, WAKE_TOKEN, check_kernel_limits};
+use futures::FutureExt;
+use mio::net::TcpListener;
+use mio::{Poll, Registry, Waker};
+use tokio::sync::oneshot;
+
+use super::NodeHandle;
+use super::cluster_record::ClusterRecord;
+use super::core_driver::CoreDriver;
+use super::core_loop::CoreLoop;
+use super::disk_monitor::DiskMonitor;
+use super::executors::Executors;
+use super::log_writer::LogWriter;
+use super::machine_files::detect_moved_directory;
+use super::memory_prefaulter::MemoryPrefaulter;
+use super::memory_purger::MemoryPurger;
+use super::peer_sockets::PeerSockets;
+use super::schedule::Schedule;
+use super::state_directories::{create_state_directories, open_position_files};
+use super::thread_policy::ThreadPolicy;
+use crate::ServerError;
+
+/// The interval between two checks that `data_directory` still names the locked directory.
+const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The interval between two updates of the position files. A rollback to a copy from within it is not exposed by them.
+const POSITION_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The longest wait for the last update of the position files, so that a stalled state directory does not prevent an exit.
+const FINAL_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Updates the position files a last time when the server stops.
+struct FinalPositionUpdate(Arc<PositionRecorder<OsFileSystem>>);
+
+impl Drop for FinalPositionUpdate {
+    fn drop(&mut self) {
+        let recorder = self.0.clone();
+        run_final_update(move || recorder.update_files());
+    }
+}
+
+/// Runs `update` on a new thread, and waits for it for at most [`FINAL_UPDATE_TIMEOUT`].
+fn run_final_update(update: impl FnOnce() + Send + 'static) {
+    let (sender, receiver) = mpsc::channel();
+    _ = std::thread::Builder::new().spawn(move || {
+        update();
+        _ = sender.send(());
+    });
+    if receiver.recv_timeout(FINAL_UPDATE_TIMEOUT).is_err() {
+        tracing::warn!("the position files were not updated within {FINAL_UPDATE_TIMEOUT:?}");
+    }
+}
+
+type OpenedNode = (Node, Storage<OsFileSystem>, SnapshotWorker<OsFileSystem>, ClusterRecord);
+
+/// Returns the running node's handle, and a future that ends when one of its threads fails.
+pub fn start_runtime(
+    config: &ServerConfig,
+    listener: TcpListener,
+    tls: Option<Tls>,
+) -> Result<(NodeHandle, impl Future<Output = ServerError> + use<>), ServerError> {
+    let faults = config.fault_injection.clone().map(FaultInjector::new);
+    let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
+    let data = OsFileSystem::open(&config.data_directory)?.with_sync_delay(sync_delay.clone());
+    let (node, storage, mut worker, cluster_record) = recover_node(config, data.clone())?;
+    let (sockets, handle, peer_poll) = create_transport(config, listener, tls, faults)
+        .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
+    let (jobs, job_receiver) = mpsc::channel();
+    let settings = &config.runtime;
+    let position_recorder = storage.get_position_recorder();
+    let (log_writer, sync_batches) = LogWriter::new(storage, handle.clone());
+    let core = CoreLoop {
+        node,
+        cluster_record,
+        log_writer,
+        sync_delay,
+        sockets,
+        executors: Executors::default(),
+        thread_policy: ThreadPolicy::new(machine::get_core_count(), settings.thread_toggle_ms),
+        handle: handle.clone(),
+        jobs,
+        schedule: Schedule::new(settings.flush_interval_us),
+        cycle: Default::default(),
+        request_timeout: std::time::Duration::from_millis(config.settings.request_timeout_ms),
+        disk_monitor: DiskMonitor::new(config.data_directory.clone(), settings.min_free_disk_bytes),
+        memory_prefaulter: MemoryPrefaulter::new(config.settings.get_buffer_budget_bytes() / 2),
+        memory_purger: MemoryPurger::new(tokio::runtime::Handle::current()),
+    };
+    let worker_handle = handle.clone();
+    let (_, worker_failure) = spawn_thread("snapshots", move || {
+        job_receiver
+            .into_iter()
+            .for_each(|job| worker_handle.submit_job_result(worker.run(job, std::thread::sleep)));
+        Ok(())
+    })?;
+    let driver = Arc::new(CoreDriver::new(core));
+    let thread_driver = driver.clone();
+    let (core_thread, core_failure) =
+        spawn_thread("core", move || thread_driver.run_core_thread())?;
+    let task =
+        tokio::spawn(async move { driver.run_main_task(Arc::new(peer_poll), core_thread).await });
+    let task_failure = task.map(|result| match result {
+        Ok(Err(error)) => error,
+        Err(_) => ServerError::ThreadPanicked("core"),
+    });
+    let (_, log_failure) = spawn_thread("log", sync_batches)?;
+    // The next start would use the other directory, which lacks whatever this process still writes.
+    let (_, directory_failure) = spawn_thread("directory", move || {
+        loop {
+            data.check_path()?;
+            std::thread::sleep(DIRECTORY_CHECK_INTERVAL);
+        }
+    })?;
+    let final_update = FinalPositionUpdate(position_recorder.clone());
+    let (_, position_failure) = spawn_thread("position", move || {
+        loop {
+            std::thread::sleep(POSITION_UPDATE_INTERVAL);
+            position_recorder.update_files();
+        }
+    })?;
+    let failures = [
+        core_failure.boxed(),
+        task_failure.boxed(),
+        worker_failure.boxed(),
+        log_failure.boxed(),
+        directory_failure.boxed(),
+        position_failure.boxed(),
+    ];
+    let failure = futures::future::select_all(failures).map(move |(error, ..)| {
+        drop(final_update);
+        error
+    });
+    Ok((handle, failure))
+}
+
+fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode, ServerError> {
+    let convert_error = |cause| ServerError::System { action: "prepare the marker", cause };
+    let marker_directory = match &config.marker_directory {
+        Some(directory) => directory.clone(),
+        None => machine::create_default_marker_directory().map_err(convert_error)?,
+    };
+    let markers = OsFileSystem::open_unlocked(&marker_directory)?;
+    let data_directory = config.data_directory.canonicalize().map_err(convert_error)?;
+    let canonical_markers = marker_directory.canonicalize().map_err(convert_error)?;
+    if canonical_markers.starts_with(&data_directory) {
+        return Err(ServerError::MarkerInsideData(marker_directory));
+    }
+    let name = machine::get_previous_marker_name(&config.cluster_name, &data_directory);
+    let kernel_boot_id = machine::get_kernel_boot_id().map_err(convert_error)?;
+    let boot = BootId(rand::random_range(1..=u64::MAX));
+    let marker = (markers, name.as_str(), kernel_boot_id.as_str());
+    let state_directories = create_state_directories(config, &data_directory);
+    let position_files = open_position_files(config, &canonical_markers, &state_directories);
+    let (mut node, storage, worker) = epochkv_node::open_node_with_position_files(
+        config.get_node_config(),
+        boot,
+        data,
+        marker,
+        position_files,
+        clock::get_time(),
+    )?;
+    if detect_moved_directory(config, &data_directory, &canonical_markers, &state_directories)
+        .map_err(|cause| ServerError::System { action: "list the data directory", cause })?
+    {
+        tracing::warn!("the data directory has run on another machine; empty the original there");
+        node.report_moved_directory();
+    }
+    let has_cluster = node.get_status().cluster_id.is_some();
+    let read_record = |directory: &std::path::Path| {
+        ClusterRecord::read(directory, config.id, &name, has_cluster).map_err(convert_error)
+    };
+    let mut record = read_record(&marker_directory)?;
+    for directory in &state_directories {
+        record.add_durable_copy(read_record(directory)?);
+    }
+    node.set_previous_cluster_id(record.get_cluster_id());
+    Ok((node, storage, worker, record))
+}
+
+fn create_transport(
+    config: &ServerConfig,
+    listener: TcpListener,
+    tls: Option<Tls>,
+    faults: Option<FaultInjector>,
+) -> io::Result<(PeerSockets, NodeHandle, Registry)> {
+    // Loopback has no round-trip time for the kernel's limits to matter.
+    if !config.listen.peer.ip().is_loopback() {
+        for message in check_kernel_limits(&config.runtime)? {
+            tracing::warn!("{message}");
+        }
+    }
+    let poll = Poll::new()?;
+    let waker = Arc::new(Waker::new(poll.registry(), WAKE_TOKEN)?);
+    let handle = NodeHandle::new(waker.clone(), faults.clone(), config.get_client_buffer_bytes());
+    let endpoint = Endpoint {
+        cluster_name: config.cluster_name.clone(),
+        info: config.get_node_config().info,
+        settings: config.runtime.clone(),
+        tls,
+        registry: poll.registry().try_clone()?,
+        counters: handle.get_transport_counters().clone(),
+    };
+    let mut transport = Transport::new(endpoint, listener, waker.clone(), faults)?;
+    for seed in &config.seeds {
+        transport.set_seed_address(seed.id, seed.address.clone());
+    }
+    let registry = poll.registry().try_clone()?;
+    Ok((PeerSockets::new(transport, poll, waker, handle.clone())?, handle, registry))
+}
+
+/// Returns the thread, and a future that ends if `run` fails or panics.
+fn spawn_thread(
+    name: &'static str,
+    run: impl FnOnce() -> Result<(), ServerError> + Send + 'static,
+) -> Result<(Thread, impl Future<Output = ServerError>), ServerError> {
+    let (sender, receiver) = oneshot::channel();
+    let handle = std::thread::Builder::new()
+        .name(name.to_owned())
+        .stack_size(8 << 20)
+        .spawn(move || sender.send(run()))
+        .map_err(|cause| ServerError::System { action: "start a thread", cause })?;
+    let failure = async move {
+        match receiver.await {
+            Ok(Ok(())) => std::future::pending().await,
+            Ok(Err(error)) => error,
+            Err(_) => ServerError::ThreadPanicked(name),
+        }
+    };
+    Ok((handle.thread().clone(), failure))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stop_does_not_wait_for_a_stalled_update_of_the_position_files() {
+        let (sender, receiver) = mpsc::channel();
+        run_final_update(move || _ = receiver.recv_timeout(30 * FINAL_UPDATE_TIMEOUT));
+        sender.send(()).expect("the update is still blocked");
+    }
+}
