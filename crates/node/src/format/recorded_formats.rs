@@ -40,9 +40,14 @@ fn load_bytes(name: &str) -> Vec<Vec<u8>> {
     list_lines(COMMANDS, name).iter().map(|fields| decode_hex(fields[0])).collect()
 }
 
-/// Replaces the names of version 1 in `json` by the current ones. Names are no part of the binary encoding.
-fn translate_names(json: &str) -> String {
-    const NAMES: [(&str, &str); 7] = [
+/// Replaces the names of `version` in `json` by the current ones. Names are no part of the binary encoding.
+fn translate_names(json: &str, version: ClusterVersion) -> String {
+    const NAMES_UNTIL_V4: [(&str, &str); 3] = [
+        (r#""Unwatch""#, r#""StopMonitoring""#),
+        (r#""Watching""#, r#""Monitoring""#),
+        (r#""WatcherReport""#, r#""MonitorReport""#),
+    ];
+    const V1_NAMES: [(&str, &str); 7] = [
         (r#""label""#, r#""trust""#),
         (r#""LowerLabel""#, r#""LowerTrust""#),
         (r#""ticket""#, r#""request_number""#),
@@ -51,18 +56,15 @@ fn translate_names(json: &str) -> String {
         (r#""item":{"Image""#, r#""item":{"Snapshot""#),
         (r#"{"Image""#, r#"{"Replica""#),
     ];
-    NAMES.iter().fold(json.to_owned(), |json, (old, new)| json.replace(old, new))
+    let v1_names = V1_NAMES.iter().filter(|_| version == ClusterVersion::V1);
+    v1_names.chain(&NAMES_UNTIL_V4).fold(json.to_owned(), |json, (old, new)| json.replace(old, new))
 }
 
 /// Decodes the recorded values of a type, and checks that they encode to the same bytes. Their JSON forms must be equal
 /// too, which detects an exchange of two fields or variants of the same type.
 fn load_values<T: Serialize + DeserializeOwned>(name: &str) -> Vec<(ClusterVersion, T)> {
     let load_value = |version, fields: Vec<&str>| {
-        let json = if version == ClusterVersion::V1 {
-            translate_names(fields[1])
-        } else {
-            fields[1].into()
-        };
+        let json = translate_names(fields[1], version);
         let bytes = decode_hex(fields[0]);
         let value = decode_exact(&bytes).unwrap_or_else(|error| panic!("{name} {json}: {error}"));
         assert_eq!(encode_value(&value), bytes, "{name} {json}");
