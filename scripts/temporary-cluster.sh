@@ -27,8 +27,7 @@ delete_cluster() {
 trap delete_cluster EXIT
 
 start_cluster() {
-  # The documented figures are with lease reads. A later --set overrides this one.
-  "$binary" dev --data-dir "$run_directory/cluster" --base-port 0 --set reads=lease "${dev_arguments[@]}" >"$run_directory/dev.log" 2>&1 &
+  "$binary" dev --data-dir "$run_directory/cluster" --base-port 0 "${dev_arguments[@]}" >"$run_directory/dev.log" 2>&1 &
   dev_pid=$!
   until [[ -e $cluster_file ]]; do
     if ((SECONDS > startup_timeout_s)) || ! kill -0 "$dev_pid" 2>/dev/null; then
