@@ -15,9 +15,12 @@ impl ProgressReporter for SilentReporter {
 #[test]
 fn manifest_and_range_files_pass_their_checks() {
     let testdata = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testdata");
-    for (path, request_count) in
-        [("format-1/backup", 16), ("format-2/backup", 18), ("format-3/backup", 17)]
-    {
+    for (path, request_count) in [
+        ("format-1/backup", 16),
+        ("format-2/backup", 18),
+        ("format-3/backup", 17),
+        ("format-4/backup", 16),
+    ] {
         let summary = check_backup(&testdata.join(path), &SilentReporter).unwrap();
         assert_eq!(
             (summary.range_count, summary.key_count, summary.request_count),

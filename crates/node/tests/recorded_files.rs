@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 const RECORDED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testdata");
 /// A time shortly after the last recording.
-const WALL_MS: u64 = 1_799_376_650_000;
+const WALL_MS: u64 = 1_799_514_073_000;
 
 struct Process {
     node: Node,
@@ -117,6 +117,7 @@ fn data_directory_opens_whole_and_then_refuses_the_previous_release() {
     check_data_directory(ClusterVersion::V1, 12);
     check_data_directory(ClusterVersion::V2, 14);
     check_data_directory(ClusterVersion::V3, 13);
+    check_data_directory(ClusterVersion::V4, 12);
 }
 
 /// The recording of `version` has written the key `other` up to `other_version`.
@@ -129,7 +130,7 @@ fn check_data_directory(version: ClusterVersion, other_version: u64) {
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     drop(process);
 
-    for supported in [ClusterVersion::V2, ClusterVersion::V3] {
+    for supported in [ClusterVersion::V2, ClusterVersion::V3, ClusterVersion::V4] {
         let error = Process::start(directory.path(), supported, 2).err().unwrap().to_string();
         // The log's first record above the supported version is the one that is refused.
         let refused = if version > supported { version } else { ClusterVersion::LATEST };

@@ -146,7 +146,7 @@ impl Scenario {
             max_fault_us: random.choose_item(&[1_500_000, 4_000_000, 8_000_000]),
             duration_us,
             is_upgrade: random.draw_bool(0.15),
-            old_version: [ClusterVersion::V2, ClusterVersion::V3][(seed / 4 % 2) as usize],
+            old_version: [ClusterVersion::V3, ClusterVersion::V4][(seed / 4 % 2) as usize],
             upgrade_start_us: 0,
             script: Vec::new(),
         }

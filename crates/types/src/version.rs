@@ -18,10 +18,12 @@ impl ClusterVersion {
     pub const V3: Self = Self(3);
     /// The formats of release 0.3.0.
     pub const V4: Self = Self(4);
+    /// The formats of release 0.4.0. `docs/storage.md` lists their numbers.
+    pub const V5: Self = Self(5);
     /// The lowest version at which this release runs. A node raises older data to it when it starts.
     pub const OLDEST_RUNNING: Self = Self::V2;
     /// The highest version that this release supports.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 }
 
 /// Version 1 is the default, because its encodings have no field for the version.

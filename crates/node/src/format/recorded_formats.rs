@@ -14,10 +14,11 @@ use crate::state_machine::{
     Contents, Outcome, StateMachine, encode_configuration_entry, encode_horizon, encode_write,
 };
 
-const VALUES: [(ClusterVersion, &str); 3] = [
+const VALUES: [(ClusterVersion, &str); 4] = [
     (ClusterVersion::V1, include_str!("../../../../testdata/format-1/values.txt")),
     (ClusterVersion::V2, include_str!("../../../../testdata/format-2/values.txt")),
     (ClusterVersion::V3, include_str!("../../../../testdata/format-3/values.txt")),
+    (ClusterVersion::V4, include_str!("../../../../testdata/format-4/values.txt")),
 ];
 const COMMANDS: &str = include_str!("../../../../testdata/format-1/commands.txt");
 /// The horizon of the recorded commands.
