@@ -34,4 +34,4 @@ pub use log::*;
 pub use message::*;
 pub use payload::copy_payload;
 pub use replica::*;
-pub use voter::{get_quorum_value, may_use_streams};
+pub use voter::{ProposalRefusal, get_quorum_value, may_use_streams};

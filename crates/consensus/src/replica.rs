@@ -9,7 +9,7 @@ use crate::voter::Voter;
 use crate::{
     Ballot, BootId, Closing, CutoverMessage, CutoverPlan, DiskTrust, Entry, Epoch, EpochLog,
     Frontier, Host, Instance, InstanceId, LogPosition, MemberIndex, MemberSet, Message, Proposal,
-    ProtocolKind, Record, Status, SwitchMessage,
+    ProposalRefusal, ProtocolKind, Record, Status, SwitchMessage, Timestamp,
 };
 
 /// How far back a survivor shares a failed member's lane. The others have its earlier instances, unless packets were lost.
@@ -198,6 +198,20 @@ impl Replica {
                 host,
             );
         }
+    }
+
+    /// Proposes a command in the own lane: in timestamp order at exactly `timestamp`, and in the other protocols as usual.
+    ///
+    /// Several commands may have one `timestamp`, until [`crate::Environment::get_clock`] reaches it. They execute in the
+    /// order of the calls.
+    pub fn propose_at(
+        &mut self,
+        proposal: Proposal,
+        timestamp: Timestamp,
+        host: &mut dyn Host,
+    ) -> Result<(), ProposalRefusal> {
+        let voter = self.role.find_voter_mut().ok_or(ProposalRefusal::Unavailable)?;
+        voter.propose_at(proposal, timestamp, &mut self.log, host)
     }
 
     /// Starts a read of one key, or of all keys for `None`. The replica must be voting. A seal abandons the read.

@@ -30,6 +30,8 @@ pub enum Input {
     /// The sender stamps nothing more at or below this timestamp.
     Promise(Timestamp),
     Write(Command),
+    /// Proposes at exactly this timestamp, unless the replica refuses.
+    WriteAt(Command, Timestamp),
     Read,
     /// Advances the clock to this timestamp, and promises it.
     AdvanceClock(Timestamp),
@@ -129,6 +131,9 @@ impl Member {
             Input::Promise(timestamp) => host.links[usize::from(sender)].promise = timestamp,
             Input::Write(_) | Input::Read if !replica.is_voting() => {}
             Input::Write(command) => self.submit_command(command),
+            Input::WriteAt(command, timestamp) => {
+                _ = replica.propose_at(build_proposal(command, host.own_index), timestamp, host)
+            }
             Input::Read => {
                 replica.start_read(0, Some(READ_KEY_HASH), TIME_US, host);
                 host.outbox.push((peers, Input::Ping));
@@ -213,14 +218,13 @@ impl Member {
         members.subtract(MemberSet::from_member(self.host.own_index))
     }
 
-    fn submit_command(&mut self, Command { key_hash, request_number }: Command) {
+    fn submit_command(&mut self, command: Command) {
         let origin = self.host.own_index;
         let proposer = match self.replica.get_log().get_epoch().protocol {
             ProtocolKind::MultiPaxos { leader } => leader,
             ProtocolKind::Dependency | ProtocolKind::Timestamp { .. } => origin,
         };
-        let proposal = Proposal { key_hash, origin, request_number, payload: Default::default() };
-        self.replica.submit_command(proposal, proposer, &mut self.host);
+        self.replica.submit_command(build_proposal(command, origin), proposer, &mut self.host);
     }
 
     fn restart_replica(&mut self, trust: DiskTrust) {
@@ -232,4 +236,8 @@ impl Member {
         let trust = trust.max(self.replica.get_trust());
         self.replica = Replica::new(host.observation.log.clone(), Some(host.own_index), trust, 0);
     }
+}
+
+fn build_proposal(Command { key_hash, request_number }: Command, origin: MemberIndex) -> Proposal {
+    Proposal { key_hash, origin, request_number, payload: Default::default() }
 }

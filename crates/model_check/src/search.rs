@@ -60,10 +60,12 @@ impl State {
         let mut next = *self;
         next.idle_members.remove(member);
         match sites.envelopes[step.trigger].input {
-            Input::Write(command) if command.request_number != self.started_write_count.into() => {
+            Input::Write(command) | Input::WriteAt(command, _)
+                if command.request_number != self.started_write_count.into() =>
+            {
                 return None;
             }
-            Input::Write(_) => next.started_write_count += 1,
+            Input::Write(_) | Input::WriteAt(..) => next.started_write_count += 1,
             Input::Read => next.read_requirement = self.compute_read_requirement(sites),
             _ => {}
         }

@@ -67,3 +67,8 @@ fn no_closing_is_chosen_under_a_lease_while_echoes_overtake_held_messages() {
 fn closings_keep_every_command_that_stream_votes_have_committed() {
     assert_bounds_hold(&["stream-1-slow-opening", "stream-cutover"]);
 }
+
+#[test]
+fn equal_and_refused_timestamps_keep_one_order() {
+    assert_bounds_hold(&["exact-equal", "exact-ahead", "exact-promised", "exact-read"]);
+}

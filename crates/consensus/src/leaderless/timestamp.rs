@@ -40,6 +40,8 @@ pub(crate) struct TimestampOrder {
     blocked: FxHashMap<u64, KeyQueue>,
     /// Whether `stable_timestamp` stays, so that `blocked` empties.
     is_paused: bool,
+    /// The last timestamp that `reserve_timestamp` has accepted. It may be ahead of the clock.
+    reserved_timestamp: Timestamp,
 }
 
 impl TimestampOrder {
@@ -55,7 +57,17 @@ impl TimestampOrder {
             committed,
             blocked: FxHashMap::default(),
             is_paused: false,
+            reserved_timestamp: Timestamp(0),
         }
+    }
+
+    /// Returns whether the own lane's next instance may have `timestamp`. If so, no later one gets a lower timestamp.
+    pub fn reserve_timestamp(&mut self, timestamp: Timestamp, clock: Timestamp) -> bool {
+        let is_available = timestamp > clock && timestamp >= self.reserved_timestamp;
+        if is_available {
+            self.reserved_timestamp = timestamp;
+        }
+        is_available
     }
 
     pub fn prefetch_append(&self, lane: MemberIndex) {
@@ -137,7 +149,7 @@ impl TimestampOrder {
 
 impl Protocol for TimestampOrder {
     fn order_proposal(&mut self, _key_hash: u64, context: &mut Context) -> Order {
-        Order::Timestamp(context.host.take_timestamp())
+        Order::Timestamp(context.host.take_timestamp().max(self.reserved_timestamp))
     }
 
     fn vote_on_instance(

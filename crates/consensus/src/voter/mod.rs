@@ -1,5 +1,6 @@
 //! The volatile state of a replica that proposes and votes: what all protocols share.
 
+mod exact_timestamps;
 mod own_votes;
 mod progress;
 mod reads;
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 
 use epochkv_types::prefetch::prefetch_whole;
 
+pub use self::exact_timestamps::ProposalRefusal;
 use self::own_votes::OwnVotes;
 use self::progress::Progress;
 use self::reads::Reads;
@@ -105,12 +107,16 @@ impl Voter {
         self.reads.list_request_numbers()
     }
 
-    pub fn propose(&mut self, proposal: Proposal, log: &mut EpochLog, host: &mut dyn Host) {
+    fn must_defer_stamp(&self, host: &dyn Host) -> bool {
         // Promises overtake `Opened`, and a peer counts them from its arrival. A proposal that had waited with it can
         // arrive in a later frame, after the peer has executed commands with higher timestamps.
         let is_stamped = matches!(self.protocol, AnyProtocol::Timestamp(_));
         let must_wait = !self.is_opening_synced(host) || !self.unstamped.is_empty();
-        if is_stamped && must_wait {
+        is_stamped && must_wait
+    }
+
+    pub fn propose(&mut self, proposal: Proposal, log: &mut EpochLog, host: &mut dyn Host) {
+        if self.must_defer_stamp(host) {
             return self.unstamped.push(proposal);
         }
         let key_hash = proposal.key_hash;
@@ -127,12 +133,22 @@ impl Voter {
         if self.votes.is_lane_ended {
             return;
         }
-        let lane = self.votes.own_index;
-        let id = InstanceId { lane, index: log.get_end()[lane] + 1 };
         let order = self
             .protocol
             .get_mut()
             .order_proposal(proposal.key_hash, &mut Context { log, votes: &self.votes, host });
+        self.append_ordered_proposal(proposal, order, log, host);
+    }
+
+    fn append_ordered_proposal(
+        &mut self,
+        proposal: Proposal,
+        order: Order,
+        log: &mut EpochLog,
+        host: &mut dyn Host,
+    ) {
+        let lane = self.votes.own_index;
+        let id = InstanceId { lane, index: log.get_end()[lane] + 1 };
         let instance = Instance { proposal, horizon_s: host.get_horizon_s(), order };
         self.append_instance(id, instance.clone(), log, host);
         // The closing rule of dependency order counts on the origin's report to hold every command that it proposed.

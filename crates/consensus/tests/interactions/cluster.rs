@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `open PROTOCOL` | Every member opens the epoch and hears that the others have. Member 0 leads Multi-Paxos. |
 //! | `write MEMBER VALUE`, `read MEMBER` | Starts a request. |
+//! | `write-at MEMBER VALUE TIMESTAMP` | Proposes a write at that timestamp, or prints the refusal. |
 //! | `sync MEMBER` | Completes the member's sync. |
 //! | `deliver SENDER RECEIVER` | Delivers the messages that have left. |
 //! | `heartbeat SENDER RECEIVER` | The same, and then the sender's promise and its echo of the present time. |
@@ -44,6 +45,14 @@ impl Runner for Cluster {
         match (command.name.as_str(), arguments.as_slice()) {
             ("open", [protocol]) => self.open_epoch(protocol)?,
             ("write", [member, value]) => self.submit_write(member.parse()?, value),
+            ("write-at", [member, value, timestamp]) => {
+                let (member, timestamp) = (member.parse()?, Timestamp(timestamp.parse()?));
+                self.run_step(member, |replica, host| {
+                    let result =
+                        replica.propose_at(create_proposal(member, value), timestamp, host);
+                    host.events.extend(result.err().map(|refusal| format!("refuses: {refusal:?}")));
+                });
+            }
             ("read", [member]) => self.run_step(member.parse()?, |replica, host| {
                 replica.start_read(0, Some(0), host.time_us, host)
             }),

@@ -1,6 +1,7 @@
 //! The bounds that are exhausted.
 
 mod cutover;
+mod exact_timestamps;
 mod openings;
 mod streams;
 
@@ -136,6 +137,7 @@ pub fn list_bounds() -> Vec<Bound> {
         list_multi_paxos_bounds(),
         list_choice_bounds(),
         cutover::list_bounds(),
+        exact_timestamps::list_bounds(),
         openings::list_bounds(),
         streams::list_bounds(),
     ];

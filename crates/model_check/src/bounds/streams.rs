@@ -19,7 +19,7 @@ const SEALER: MemberIndex = 1;
 const VICTIM: MemberIndex = 2;
 
 /// Returns a bound in which the first `active_count` members promise after their `scripts`, and the others before the search.
-fn build_bound(
+pub(super) fn build_bound(
     name: &'static str,
     method: Method,
     active_count: MemberIndex,
@@ -89,7 +89,7 @@ pub(super) fn list_bounds() -> Vec<Bound> {
 }
 
 /// The network of a switch, in which the writer alone counts votes, and hears of no seal until it seals itself.
-fn select_writer_route(receiver: MemberIndex, input: &Input) -> Route {
+pub(super) fn select_writer_route(receiver: MemberIndex, input: &Input) -> Route {
     match input {
         Input::StreamVote(_) if receiver == WRITER => Route::Unordered,
         Input::StreamProposal(..) | Input::Message(Message::Cutover(_)) => Route::Ordered,
