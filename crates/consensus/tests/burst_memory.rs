@@ -1,13 +1,11 @@
 //! A replica frees the memory of a burst of reads.
 
-#[allow(dead_code)]
-#[path = "interactions/host.rs"]
-mod host;
-
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
 use epochkv_consensus::*;
+
+use crate::interactions::host;
 
 thread_local! {
     static ALLOCATED_BYTES: Cell<isize> = const { Cell::new(0) };

@@ -3,15 +3,8 @@
 //!
 //!     cargo bench -p epochkv --bench large_switch
 
-#[path = "../tests/common/mod.rs"]
-mod common;
-#[path = "../tests/large_switch/mod.rs"]
-mod large_switch;
-#[path = "../tests/scenario/mod.rs"]
-mod scenario;
-
-use large_switch::{Plan, run_large_switch};
-use scenario::Protocol;
+use epochkv_test_support::large_switch::{Plan, run_large_switch};
+use epochkv_test_support::scenario::Protocol;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {

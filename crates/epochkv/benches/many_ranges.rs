@@ -1,18 +1,11 @@
 //! Splits a cluster of five nodes into many ranges, rebuilds a wiped node and restarts all nodes, under checked
 //! requests. `scripts/benchmark-many-ranges` runs it, and lists its environment variables.
 
-#[path = "../tests/common/mod.rs"]
-mod common;
-#[path = "../tests/many_ranges/mod.rs"]
-mod many_ranges;
-#[path = "../tests/scenario/mod.rs"]
-mod scenario;
-
 use std::env;
 use std::time::Duration;
 
 use epochkv_local_cluster::Topology;
-use many_ranges::{ManyRanges, Outcome};
+use epochkv_test_support::many_ranges::{ManyRanges, Outcome};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
@@ -21,7 +14,7 @@ async fn main() {
             text.parse().unwrap_or_else(|error| panic!("{name} {text:?} is no count: {error}"))
         })
     };
-    let mut options = common::create_options(5);
+    let mut options = epochkv_test_support::create_options(5);
     options.binary = env::var_os("EPOCHKV_BINARY").map_or(options.binary, Into::into);
     if env::var_os("WIDE_AREA").is_some() {
         options.topology = Some(Topology::create_delmora());

@@ -1,7 +1,5 @@
 //! `bench`, `check` and the benchmark library against real processes.
 
-mod common;
-
 use std::fs;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -11,6 +9,8 @@ use epochkv_consensus::NodeId;
 use epochkv_history_checker::{Event, History, Outcome};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::Notify;
+
+use crate::common;
 
 const WORKLOAD: &str = r#"
 name = "test"

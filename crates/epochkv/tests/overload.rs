@@ -1,7 +1,5 @@
 //! Far more requests than the nodes admit: the rest is refused without effect, and memory stays bounded.
 
-mod common;
-
 use std::time::Duration;
 
 use epochkv_client::proto::{self, key_value_client::KeyValueClient};
@@ -11,6 +9,8 @@ use epochkv_client::{
 use epochkv_kv::{Command, Operation, WriteStatus};
 use epochkv_local_cluster::ClusterOptions;
 use tonic::transport::Channel;
+
+use crate::common;
 
 const BURST_REQUEST_COUNT: u64 = 60_000;
 const LARGE_READ_COUNT: u64 = 4_000;

@@ -1,14 +1,13 @@
 //! The removal of request records by an operator, and the answers afterwards.
 
-mod timed_commands;
-
 use epochkv_kv::WriteStatus::{Applied, Cancelled, ConditionFailed, IdExpired};
 use epochkv_kv::{
     Command, ExpiryChange, IdExemptions, IdSelection, Operation, RemovalStep, SelectionQuery,
     Store, WriteStatus, encode_command,
 };
 use epochkv_types::KeyInterval;
-use timed_commands::*;
+
+use crate::timed_commands::*;
 
 fn select_prefix(prefix: &str, cutoff_s: u32) -> IdSelection {
     let keys = KeyInterval::from_prefix(prefix.as_bytes());

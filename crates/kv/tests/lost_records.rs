@@ -1,10 +1,8 @@
 //! The replay of commands on the sound chunks of a damaged export.
 
-#[expect(dead_code, reason = "the other test targets use the remaining functions")]
-mod timed_commands;
-
 use epochkv_kv::{CommandPosition, Condition, LostRecords, Operation, Store, WriteStatus};
-use timed_commands::*;
+
+use crate::timed_commands::*;
 
 const ID_COUNT: u32 = 20_000;
 

@@ -1,11 +1,9 @@
 //! The commands that must wait until a removal of cluster version 2 has its whole trace.
 
-#[expect(dead_code, reason = "the other test targets use the remaining functions")]
-mod timed_commands;
-
 use epochkv_kv::{Command, Condition, Operation, RemovalStep, RemovedIdSet, Store};
 use epochkv_types::KeyInterval;
-use timed_commands::*;
+
+use crate::timed_commands::*;
 
 #[test]
 fn long_lived_id_needs_the_complete_trace_in_any_letter_case() {

@@ -1,11 +1,10 @@
 //! Which request records a store keeps: after clock jumps, with records of cluster version 1, and after a removal of
 //! cluster version 2.
 
-mod timed_commands;
-
 use epochkv_kv::WriteStatus::{Applied, ConditionFailed, IdExpired};
 use epochkv_kv::{Command, ExpiryChange, Operation, RestoredRecord, Store};
-use timed_commands::*;
+
+use crate::timed_commands::*;
 
 #[test]
 fn version_1_horizon_a_year_ahead_is_reopened_only_for_new_ids() {

@@ -25,7 +25,7 @@ use std::error::Error;
 use epochkv_consensus::*;
 use goldenscript::{Command, Context, Runner};
 
-use crate::host::ScriptHost;
+use super::host::ScriptHost;
 
 const MEMBER_COUNT: MemberIndex = 3;
 

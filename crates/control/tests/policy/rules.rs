@@ -4,7 +4,7 @@ use epochkv_consensus::ProtocolKind::{Dependency, MultiPaxos, Timestamp};
 use epochkv_consensus::*;
 use epochkv_control::*;
 
-use crate::range::*;
+use super::range::*;
 
 const ALL_PROPOSERS: ProtocolKind = Timestamp { proposers: MemberSet(0b11111) };
 

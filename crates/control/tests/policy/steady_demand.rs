@@ -2,7 +2,7 @@
 
 use epochkv_consensus::ProtocolKind::MultiPaxos;
 
-use crate::range::*;
+use super::range::*;
 
 const RANGE_COUNT: u64 = 10;
 const WARM_UP_S: f64 = 60.0;

@@ -6,7 +6,7 @@ use epochkv_consensus::ProtocolKind;
 use epochkv_control::PolicySettings;
 use serde::Deserialize;
 
-use crate::range::*;
+use super::range::*;
 
 /// Each of the two keysets has this many ranges and at most this many keys.
 const RANGES_PER_KEYSET: u64 = 450;

@@ -4,7 +4,7 @@ use epochkv_consensus::MemberSet;
 use epochkv_consensus::ProtocolKind::{Dependency, MultiPaxos, Timestamp};
 use epochkv_control::PolicySettings;
 
-use crate::trace::replay_workload;
+use super::trace::replay_workload;
 
 /// Returns the settings of a policy that leaves dependency order only when conflicts occur.
 fn make_reactive_settings(allows_timestamp_order: bool) -> PolicySettings {

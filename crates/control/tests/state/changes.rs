@@ -5,7 +5,7 @@ use epochkv_consensus::*;
 use epochkv_control::*;
 use rand::prelude::*;
 
-use crate::cluster::*;
+use super::cluster::*;
 
 const PIN: Pin =
     Pin { protocol: PinnedProtocol::Dependency, is_strict: false, expires_at_ms: None };

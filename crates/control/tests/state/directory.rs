@@ -3,7 +3,7 @@
 use epochkv_consensus::{KeyInterval, NodeId};
 use epochkv_control::*;
 
-use crate::cluster::*;
+use super::cluster::*;
 
 fn refresh_copy(copy: &mut Directory, source: &Directory) {
     copy.apply_delta(source.get_delta(copy.get_version()));

@@ -3,7 +3,7 @@
 use epochkv_consensus::*;
 use epochkv_control::*;
 
-use crate::cluster::*;
+use super::cluster::*;
 
 /// Returns five regions with one node each, in which node 6 is added and is the target of planned moves.
 fn create_cluster_with_moves(cluster_version: ClusterVersion) -> Cluster {

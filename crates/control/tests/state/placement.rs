@@ -6,7 +6,7 @@ use epochkv_consensus::{NodeId, RangeId};
 use epochkv_control::*;
 use proptest::prelude::*;
 
-use crate::cluster::*;
+use super::cluster::*;
 
 fn print_figures(label: &str, cluster: &Cluster) {
     let (imbalance, peer_count) = (cluster.get_imbalance(), cluster.get_max_peer_count());

@@ -4,7 +4,7 @@ use epochkv_consensus::NodeId;
 use epochkv_control::NodeState::{Active, Draining};
 use epochkv_control::*;
 
-use crate::cluster::*;
+use super::cluster::*;
 
 fn create_attempt(cluster: &Cluster, id: u64, state: NodeState) -> ConfigCommand {
     let ticket = CommandTicket { id, entry_count: cluster.get_summary().entry_count };

@@ -4,8 +4,8 @@ use std::fs;
 
 use epochkv_client::{Command, Condition, Operation, Request};
 
+use super::runner::{Runner, create_counter_csv};
 use crate::common;
-use crate::runner::{Runner, create_counter_csv};
 
 #[tokio::test]
 async fn restore_keeps_values_and_request_ids_and_reuses_no_version() {

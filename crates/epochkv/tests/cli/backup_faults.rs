@@ -7,8 +7,8 @@ use epochkv_client::{AdminClient, Client, ClientOptions};
 use epochkv_consensus::NodeId;
 use epochkv_kv::{Operation, RestoredRecord};
 
+use super::runner::{Runner, create_counter_csv};
 use crate::common::{TIMEOUT, wait_until};
-use crate::runner::{Runner, create_counter_csv};
 
 fn get_address(runner: &Runner, node: usize) -> String {
     runner.cluster.load_cluster_file().unwrap().nodes[node - 1].grpc.clone()

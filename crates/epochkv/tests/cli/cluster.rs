@@ -3,8 +3,8 @@
 use epochkv_api::Problem;
 use serde_json::{Value, json};
 
+use super::runner::Runner;
 use crate::common::wait_until;
-use crate::runner::Runner;
 
 #[tokio::test]
 async fn status_can_stop_and_verify_follow_failures() {

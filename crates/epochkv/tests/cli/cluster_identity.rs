@@ -6,7 +6,7 @@ use std::process::Command;
 
 use epochkv_client::{AdminClient, ClientOptions, NodeClient};
 
-use crate::runner::{Runner, run_command};
+use super::runner::{Runner, run_command};
 
 fn list_addresses(runner: &Runner) -> Vec<String> {
     runner.cluster.load_cluster_file().unwrap().list_endpoints(None)

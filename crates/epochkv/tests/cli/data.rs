@@ -10,8 +10,8 @@ use std::process::{Command, Output, Stdio};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
+use super::runner::{Runner, run_command};
 use crate::common;
-use crate::runner::{Runner, run_command};
 
 #[tokio::test]
 async fn conditions_decide_the_exit_status() {

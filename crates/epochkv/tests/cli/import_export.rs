@@ -10,8 +10,8 @@ use epochkv_bulk_data::{ImportOptions, ImportSource, ProgressReporter, import_re
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::runner::{Runner, create_counter_csv, run_command};
 use crate::common;
-use crate::runner::{Runner, create_counter_csv, run_command};
 
 const EXPIRED_ID: &str = "01700000-0000-7000-8000-000000000000/600";
 

@@ -5,8 +5,8 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
+use super::runner::{Runner, create_counter_csv, run_command};
 use crate::common;
-use crate::runner::{Runner, create_counter_csv, run_command};
 
 /// At 10 records per second, the import lasts far longer than `common::TIMEOUT`.
 const RECORD_COUNT: usize = 5_000;

@@ -10,8 +10,8 @@ use epochkv_client::Survey;
 use epochkv_local_cluster::{ClusterOptions, PortBlock};
 use epochkv_platform::config::{ListenAddresses, ServerConfig};
 
+use super::runner::Runner;
 use crate::common::{self, wait_until};
-use crate::runner::Runner;
 
 /// A process outside the local cluster's control, which is killed when the test ends.
 pub struct NodeCopy {

@@ -6,8 +6,8 @@ use epochkv_api::{NodeId, ProblemKind};
 use epochkv_client::NodeClient;
 use epochkv_local_cluster::ClusterOptions;
 
+use super::runner::Runner;
 use crate::common::{self, wait_until};
-use crate::runner::Runner;
 
 async fn has_problem(node: &NodeClient, kind: ProblemKind) -> bool {
     let status = node.get_status().await;

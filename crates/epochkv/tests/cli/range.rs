@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 
+use super::runner::Runner;
 use crate::common;
-use crate::runner::Runner;
 
 fn collect_field(array: &Value, name: &str) -> Value {
     array.as_array().unwrap().iter().map(|object| object[name].clone()).collect()

@@ -9,8 +9,8 @@ use epochkv_local_cluster::ClusterOptions;
 use epochkv_storage::{Log, OsFileSystem};
 use serde_json::json;
 
+use super::runner::{Runner, create_counter_csv};
 use crate::common;
-use crate::runner::{Runner, create_counter_csv};
 
 const RECORD_COUNT: usize = 5_000;
 /// Offsets in a log segment.

@@ -26,7 +26,7 @@ fn create_options() -> (ClusterOptions, TempDir) {
     assert!(compiler.arg(sources.join("disk_faults.c")).arg("-ldl").status().unwrap().success());
     let binary = directory.path().join("disk_faults.sh");
     symlink(sources.join("disk_faults.sh"), &binary).unwrap();
-    symlink(common::BINARY, directory.path().join("epochkv")).unwrap();
+    symlink(common::get_binary_path(), directory.path().join("epochkv")).unwrap();
     (ClusterOptions { binary, ..common::create_options(5) }, directory)
 }
 

@@ -5,8 +5,8 @@ use std::process::Output;
 use epochkv_client::{Command, WriteStatus};
 use epochkv_consensus::{DiskTrust, NodeId};
 
+use super::markers::{DirectorySnapshot, check_value, list_files, start_with_value, write_value};
 use crate::common;
-use crate::markers::{DirectorySnapshot, check_value, list_files, start_with_value, write_value};
 use crate::scenario::load::create_put;
 use crate::scenario::recorder::Recorder;
 use crate::scenario::{NODES, Protocol, TestCluster};

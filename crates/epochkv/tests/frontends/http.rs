@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::node::{ADMIN_TOKEN, READ_TOKEN, REQUIRE_TOKENS, TestNode, WRITE_TOKEN};
+use super::node::{ADMIN_TOKEN, READ_TOKEN, REQUIRE_TOKENS, TestNode, WRITE_TOKEN};
 
 #[test]
 fn node_is_healthy_at_once_and_ready_after_initialization() {

@@ -3,7 +3,7 @@
 use std::net::Shutdown;
 use std::process::Command;
 
-use crate::node::{ADMIN_TOKEN, READ_TOKEN, REQUIRE_TOKENS, TestNode, WRITE_TOKEN, wait_until};
+use super::node::{ADMIN_TOKEN, READ_TOKEN, REQUIRE_TOKENS, TestNode, WRITE_TOKEN, wait_until};
 
 const ALLOW_COUNTERS: &str = "allow_counters_without_id = true";
 

@@ -1,6 +1,6 @@
 //! Oversized, malformed and slow Redis clients.
 
-use crate::node::{REQUIRE_TOKENS, TestNode, wait_until};
+use super::node::{REQUIRE_TOKENS, TestNode, wait_until};
 
 const MAX_VALUE_SIZE: usize = 1 << 20;
 

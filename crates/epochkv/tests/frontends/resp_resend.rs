@@ -2,8 +2,8 @@
 
 use epochkv_consensus::NodeId;
 
+use super::node::{RespClient, wait_until};
 use crate::common::start_cluster;
-use crate::node::{RespClient, wait_until};
 
 const WRITE: &str = "ONCE booking-1 DECRBY seats 2";
 

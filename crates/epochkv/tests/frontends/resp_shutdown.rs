@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::node::{TestNode, wait_until};
+use super::node::{TestNode, wait_until};
 
 /// The timeouts outlast the tests, so only the clients decide when the node exits.
 const CONFIG: &str =

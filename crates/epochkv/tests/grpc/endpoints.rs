@@ -7,7 +7,7 @@ use epochkv_consensus::NodeId;
 use epochkv_local_cluster::ClusterOptions;
 use tokio::net::TcpListener;
 
-use crate::assert_refused;
+use super::assert_refused;
 use crate::common::{TIMEOUT, connect_client, create_options, start_cluster, start_cluster_with};
 
 #[tokio::test]

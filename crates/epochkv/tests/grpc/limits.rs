@@ -10,10 +10,10 @@ use epochkv_kv::{MAX_KEY_SIZE, MAX_VALUE_SIZE};
 use epochkv_local_cluster::ClusterOptions;
 use futures::{StreamExt, future, stream};
 
+use super::{assert_refused, connect_channel, connect_stub, create_read_batch};
 use crate::common::{
     connect_client, create_options, start_cluster, start_cluster_with, wait_until,
 };
-use crate::{assert_refused, connect_channel, connect_stub, create_read_batch};
 
 #[tokio::test]
 async fn requests_at_a_limit_succeed_and_those_above_it_are_refused() {

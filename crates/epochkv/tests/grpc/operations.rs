@@ -11,8 +11,8 @@ use epochkv_client::{
 };
 use futures::TryStreamExt;
 
+use super::connect_stub;
 use crate::common::{connect_client, start_cluster, wait_until};
-use crate::connect_stub;
 
 #[tokio::test]
 async fn conditions_counters_and_request_ids_give_typed_results() {

@@ -11,8 +11,8 @@ use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
+use super::{assert_refused, connect_channel, connect_stub};
 use crate::common::{TIMEOUT, connect_client, create_options, start_cluster_with, wait_until};
-use crate::{assert_refused, connect_channel, connect_stub};
 
 const PEERS: [NodeId; 2] = [NodeId(2), NodeId(3)];
 

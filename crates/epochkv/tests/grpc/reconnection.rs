@@ -8,7 +8,7 @@ use epochkv_platform::security::CertificateAuthority;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
-use crate::assert_refused;
+use super::assert_refused;
 use crate::common::{TIMEOUT, start_cluster, wait_until};
 
 /// Forwards connections to `target`. Those that are open at `black_hole` stay open, and carry nothing more.

@@ -9,7 +9,7 @@ use epochkv_local_cluster::{ClusterOptions, LocalCluster};
 use epochkv_platform::security::{Role, TOKEN_FILE_NAME, get_token_path};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
-use crate::assert_refused;
+use super::assert_refused;
 use crate::common::{create_options, start_cluster_with, wait_until};
 
 async fn start_secure_cluster() -> LocalCluster {

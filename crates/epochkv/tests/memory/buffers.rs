@@ -6,12 +6,12 @@ use epochkv_client::proto::{self, response::Outcome};
 use epochkv_kv::MAX_VALUE_SIZE;
 use futures::{StreamExt, future};
 
-use crate::common::{connect_client, wait_until};
-use crate::load::{create_batch, create_get, create_scan, send_batch};
-use crate::{
+use super::load::{create_batch, create_get, create_scan, send_batch};
+use super::{
     MAX_DATA_BYTES, MAX_READ_ONLY_BYTES, MAX_RESIDENT_BYTES, assert_memory_bound, connect_stub,
     create_value, list_nodes, start_cluster, store_values,
 };
+use crate::common::{connect_client, wait_until};
 
 #[tokio::test]
 async fn batch_of_scans_is_answered_within_the_bound() {

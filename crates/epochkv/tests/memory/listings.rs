@@ -4,8 +4,8 @@ use epochkv_api::OperatorCommand;
 use epochkv_client::{ClientOptions, NodeClient};
 use futures::future::join_all;
 
+use super::{MAX_DATA_BYTES, MAX_READ_ONLY_BYTES, assert_memory_bound, list_nodes, start_cluster};
 use crate::common::{fetch_metrics, wait_until};
-use crate::{MAX_DATA_BYTES, MAX_READ_ONLY_BYTES, assert_memory_bound, list_nodes, start_cluster};
 
 const SPLIT_KEY_COUNT: usize = 8_000;
 const CLIENT_COUNT: usize = 128;

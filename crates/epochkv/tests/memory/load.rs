@@ -10,7 +10,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tonic::Streaming;
 
-use crate::connect_stub;
+use super::connect_stub;
 
 pub fn create_batch(operations: impl IntoIterator<Item = Operation>) -> RequestBatch {
     let create_request = |(tag, operation)| proto::Request { tag, operation: Some(operation) };

@@ -10,15 +10,15 @@ use epochkv_kv::MAX_VALUE_SIZE;
 use futures::{StreamExt, stream};
 use tokio::task::JoinSet;
 
-use crate::common::{connect_client, wait_until};
-use crate::load::{
+use super::load::{
     create_batch, create_failing_put, create_get, create_id, create_long_key, create_scan,
     send_pipeline,
 };
-use crate::{
+use super::{
     MAX_DATA_BYTES, MAX_RESIDENT_BYTES, assert_memory_bound, connect_stub, create_value,
     list_nodes, start_cluster, store_values,
 };
+use crate::common::{connect_client, wait_until};
 
 /// The shortest time under load. It is long enough for evictions and snapshots.
 const LOAD_DURATION: Duration = Duration::from_secs(8);

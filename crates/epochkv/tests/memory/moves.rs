@@ -4,8 +4,8 @@ use epochkv_api::{NodeState, OperatorCommand};
 use epochkv_consensus::NodeId;
 use epochkv_kv::MAX_VALUE_SIZE;
 
+use super::{MIB, create_value, list_nodes, start_cluster};
 use crate::common::{TIMEOUT, connect_client, wait_until};
-use crate::{MIB, create_value, list_nodes, start_cluster};
 
 const RANGE_COUNT: u64 = 40;
 /// Nodes 1 and 6 share a region, so each holds half of the ranges, and neither has room for all.

@@ -8,11 +8,11 @@ use epochkv_kv::MAX_VALUE_SIZE;
 use epochkv_local_cluster::LocalCluster;
 use futures::{StreamExt, future};
 
-use crate::common::{connect_client, wait_until};
-use crate::load::{create_batch, create_failing_put, create_id, create_long_key, send_batch};
-use crate::{
+use super::load::{create_batch, create_failing_put, create_id, create_long_key, send_batch};
+use super::{
     MAX_RESIDENT_BYTES, MIB, assert_memory_bound, create_value, list_nodes, start_cluster,
 };
+use crate::common::{connect_client, wait_until};
 
 const FAST_HORIZON: &str = "horizon_interval_ms=200";
 /// A new cluster keeps its first request records until its clocks have settled.

@@ -6,7 +6,7 @@ use epochkv_client::get_unix_ms;
 use futures::future::try_join_all;
 use serde_json::Value;
 
-use crate::cluster::{TestCluster, YEAR_S, create_request_id};
+use super::cluster::{TestCluster, YEAR_S, create_request_id};
 use crate::common::{connect_client, wait_until, wait_until_ready};
 
 /// How long the clocks stay wrong: enough for every node to hear of them, and for several advances of the horizon.

@@ -40,7 +40,7 @@ fn write_offset(directory: &Path, name: &str, offset_s: i64) {
 impl TestCluster {
     /// Starts a cluster with right clocks, whose horizons advance five times per second.
     pub async fn start(node_count: u32, overrides: &[&str]) -> Self {
-        Self::start_binary(Path::new(common::BINARY), node_count, overrides).await
+        Self::start_binary(Path::new(common::get_binary_path()), node_count, overrides).await
     }
 
     /// Like [`Self::start`], with the executable of any release.
@@ -55,7 +55,7 @@ impl TestCluster {
         let binary = directory.path().join("clock_faults.sh");
         symlink(sources.join("clock_faults.sh"), &binary).unwrap();
         symlink(executable, directory.path().join("epochkv")).unwrap();
-        if executable != common::BINARY {
+        if executable != common::get_binary_path() {
             fs::write(directory.path().join("redirects-vdso"), "").unwrap();
         }
         let nodes: Vec<_> = (1..=node_count).map(NodeId).collect();

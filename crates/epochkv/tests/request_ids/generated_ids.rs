@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochkv_client::{AdminClient, Client, ClientOptions, get_unix_ms};
 use epochkv_kv::get_request_expiry_s;
 
-use crate::cluster::{TestCluster, YEAR_S, create_request_id};
+use super::cluster::{TestCluster, YEAR_S, create_request_id};
 use crate::common::{connect_client, wait_until, wait_until_ready};
 
 /// How far [`start_aged_cluster`] advances every clock.

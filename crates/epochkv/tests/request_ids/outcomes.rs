@@ -6,7 +6,7 @@ use epochkv_client::{Error, Operation};
 use epochkv_kv::RestoredRecord;
 use futures::future::try_join_all;
 
-use crate::cluster::{TestCluster, create_request_id};
+use super::cluster::{TestCluster, create_request_id};
 use crate::common::{connect_client, start_cluster, wait_until};
 
 const REFUSED: i32 = 3;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochkv_client::get_unix_ms;
 use tempfile::TempDir;
 
-use crate::cluster::{TestCluster, YEAR_S, create_request_id};
+use super::cluster::{TestCluster, YEAR_S, create_request_id};
 use crate::common::{connect_client, wait_until};
 
 const USAGE: i32 = 2;

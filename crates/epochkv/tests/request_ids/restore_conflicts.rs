@@ -7,7 +7,7 @@ use epochkv_bulk_data::{ProgressReporter, restore_backup};
 use epochkv_client::{Operation, WriteResult, WriteStatus};
 use epochkv_kv::RestoredRecord;
 
-use crate::cluster::{TestCluster, create_request_id};
+use super::cluster::{TestCluster, create_request_id};
 use crate::common::{connect_client, wait_until};
 
 const REFUSED: i32 = 3;

@@ -6,7 +6,7 @@ use epochkv_client::get_unix_ms;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::cluster::{TestCluster, YEAR_S, create_request_id, find_booking_record};
+use super::cluster::{TestCluster, YEAR_S, create_request_id, find_booking_record};
 use crate::common::wait_until;
 
 /// Restores the backup at `path` into a new cluster, and checks that new IDs work there.

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::cluster::{TestCluster, find_booking_record};
+use super::cluster::{TestCluster, find_booking_record};
 use crate::common::wait_until_ready;
 
 /// Salvages a directory that has lost the record of `permanent-booking`, together with an intact copy of an earlier

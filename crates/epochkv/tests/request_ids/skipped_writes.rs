@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use crate::cluster::{TestCluster, create_request_id, find_booking_record};
+use super::cluster::{TestCluster, create_request_id, find_booking_record};
 use crate::common::{wait_until, wait_until_ready};
 
 /// Starts a cluster in which the snapshot of node 1 has the record of `permanent-booking`. Later writes stay in the log.

@@ -38,7 +38,7 @@ async fn check_service_beside_silent_connections(has_tls: bool, first_bytes: &[u
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     let directory = tempfile::tempdir().unwrap();
-    let script = format!("ulimit -n 128\nexec '{}' \"$@\"", common::BINARY);
+    let script = format!("ulimit -n 128\nexec '{}' \"$@\"", common::get_binary_path());
     let binary = create_wrapper_script(directory.path(), &script);
     let options = ClusterOptions { binary, has_tls, ..common::create_options(3) };
     let cluster = common::start_cluster_with(options).await;

@@ -12,7 +12,7 @@ use super::*;
 
 fn create_command_without_umask() -> Command {
     let mut command = Command::new("sh");
-    command.args(["-c", "umask 0; exec \"$@\"", "sh", common::BINARY]);
+    command.args(["-c", "umask 0; exec \"$@\"", "sh", common::get_binary_path()]);
     command
 }
 

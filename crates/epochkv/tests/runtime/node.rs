@@ -206,7 +206,7 @@ async fn failed_log_write_stops_the_node_and_loses_no_acknowledged_write() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
     let mut command = create_node_command(directory.path(), ports.get_base_port(), "");
     let mut limited_command = Command::new("sh");
-    limited_command.args(["-c", "trap '' XFSZ; exec \"$@\"", "sh", common::BINARY]);
+    limited_command.args(["-c", "trap '' XFSZ; exec \"$@\"", "sh", common::get_binary_path()]);
     let mut node = Process::spawn(limited_command.args(command.get_args()).stderr(Stdio::piped()));
     let options = create_client_options(ports.get_base_port());
     let admin = AdminClient::new(options.clone()).unwrap();

@@ -2,10 +2,6 @@
 
 #[path = "../request_ids/cluster.rs"]
 mod clock_cluster;
-#[path = "../common/mod.rs"]
-mod common;
-#[path = "../scenario/mod.rs"]
-mod scenario;
 
 mod earlier_commands;
 #[cfg(target_arch = "x86_64")]
@@ -18,3 +14,5 @@ mod removed_ids;
 mod restores;
 mod rolling;
 mod stored_data;
+
+use epochkv_test_support::{self as common, scenario};

@@ -27,7 +27,7 @@ impl Release {
             Self::First => "EPOCHKV_FIRST_BINARY",
             Self::Second => "EPOCHKV_SECOND_BINARY",
             Self::Previous => "EPOCHKV_PREVIOUS_BINARY",
-            Self::Current => return common::BINARY.into(),
+            Self::Current => return common::get_binary_path().into(),
         };
         let path = std::env::var_os(name);
         path.unwrap_or_else(|| panic!("{name} is not set; run .ci/suites/upgrade")).into()

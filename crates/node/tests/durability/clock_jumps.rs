@@ -3,7 +3,7 @@
 use epochkv_control::ClusterVersion;
 use epochkv_storage::MemoryFileSystem;
 
-use crate::{CREATED_AT_MS, Process};
+use super::{CREATED_AT_MS, Process};
 
 #[test]
 fn upgraded_node_lacks_the_clock_jumps_before_the_rise() {

@@ -8,7 +8,7 @@ use epochkv_storage::{
     Caching, FileHandle, FileSystem, MemoryFileSystem, ReadFault, SnapshotHeader, Snapshots,
 };
 
-use crate::{Process, create_put};
+use super::{Process, create_put};
 
 /// A node with the ranges 2 and 3, which are split at `m` and have snapshots.
 struct Fixture {

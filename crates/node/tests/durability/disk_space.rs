@@ -5,7 +5,7 @@ use epochkv_node::{Refusal, Request, Response};
 use epochkv_storage::OsFileSystem;
 use tempfile::TempDir;
 
-use crate::{CREATED_AT_MS, Process};
+use super::{CREATED_AT_MS, Process};
 
 const MIB: u64 = 1 << 20;
 const KEY_COUNT: u64 = 60;

@@ -4,7 +4,7 @@ use epochkv_consensus::{BootId, DiskTrust};
 use epochkv_control::ClusterVersion;
 use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem, read_log};
 
-use crate::{Process, create_put};
+use super::{Process, create_put};
 
 /// Returns a directory whose last frame has a write. With `is_damaged`, the last bit of that frame is inverted.
 fn create_directory(is_damaged: bool) -> MemoryFileSystem {

@@ -5,7 +5,7 @@ use epochkv_control::{ClusterVersion, NodeInfo};
 use epochkv_node::{NodeConfig, PositionFiles, Time, open_node, open_node_with_position_files};
 use epochkv_storage::{FileSystem, MemoryFileSystem};
 
-use crate::{CREATED_AT_MS, Process, create_node_info, create_put};
+use super::{CREATED_AT_MS, Process, create_node_info, create_put};
 
 fn write_values(mut process: Process, write_count: u64) {
     (0..write_count).for_each(|number| drop(process.run_step([create_put(number)])));

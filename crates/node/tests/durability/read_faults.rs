@@ -4,7 +4,7 @@ use epochkv_consensus::DiskTrust;
 use epochkv_node::{OpenError, Request, Response};
 use epochkv_storage::{FileSystem, Log, MemoryFileSystem, ReadFault, read_log};
 
-use crate::{Process, create_put};
+use super::{Process, create_put};
 
 const WRITE_COUNT: u64 = 40;
 

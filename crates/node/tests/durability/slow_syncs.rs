@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochkv_storage::MemoryFileSystem;
 
-use crate::{Process, create_put};
+use super::{Process, create_put};
 
 #[test]
 fn node_stops_its_input_after_one_second_of_a_sync_and_not_of_a_batch() {

@@ -5,7 +5,7 @@ use epochkv_control::{ConfigCommand, NodeState};
 use epochkv_node::ClusterVersion;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 fn set_node_state(time_ms: u64, node: u32, state: NodeState) -> Script {
     send_command(time_ms, 2, ConfigCommand::SetNodeState { node: NodeId(node), state })

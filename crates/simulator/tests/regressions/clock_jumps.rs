@@ -5,7 +5,7 @@ use epochkv_kv::{Command, Operation, format_request_id_with_lifetime};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 const KEY: &str = "key-00/removed";
 const INCREMENT: Operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };

@@ -3,7 +3,7 @@
 use epochkv_consensus::NodeId;
 use epochkv_simulator::{Action, FileChange, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 /// Drains `drained_node` to an added node. `stale_node` receives nothing of that move, which ends within the failure timeout,
 /// and then stops until 18 s. The write after the move is not in the backup with which `restored_node` starts at 18 s.

@@ -3,7 +3,7 @@
 use epochkv_consensus::PinnedProtocol;
 use epochkv_simulator::{NodeFault, Scenario, run_scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 /// Each slow-path decision depends on commands that were proposed after it. Unless the origins pause, none ever executes.
 #[test]

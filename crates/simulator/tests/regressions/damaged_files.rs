@@ -4,7 +4,7 @@ use epochkv_consensus::NodeId;
 use epochkv_control::ConfigCommand;
 use epochkv_simulator::{Action, Counters, FileChange, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 fn damage_file(time_ms: u64, node: u32, change: FileChange) -> Script {
     create_script(time_ms, Action::DamageFile(NodeId(node), change))

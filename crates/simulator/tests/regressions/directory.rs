@@ -5,7 +5,7 @@ use epochkv_control::ConfigCommand;
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 #[test]
 fn nodes_find_a_configuration_log_that_has_left_all_their_seeds() {

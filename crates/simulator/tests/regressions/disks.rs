@@ -3,7 +3,7 @@
 use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_simulator::{Action, Counters, FileChange, NodeFault, RunReport, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 /// The keys are on nodes 6 to 10, and the configuration log on nodes 1 to 5.
 #[test]

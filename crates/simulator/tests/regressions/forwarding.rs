@@ -4,7 +4,7 @@ use epochkv_consensus::NodeId;
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 /// The two ranges have one replica each, on different nodes. Every node takes as many reads of one of them as it may hold.
 #[test]

@@ -3,7 +3,7 @@
 use epochkv_consensus::PinnedProtocol;
 use epochkv_simulator::{Action, Scenario, run_scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 /// Node 1 forwards its waiting reads to node 6 at once, and sends the closing after a sync.
 #[test]

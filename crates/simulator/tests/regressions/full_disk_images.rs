@@ -6,7 +6,7 @@ use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, FileChange, NodeFault, RunReport, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 const KEYS: [&str; 12] = ["m", "n", "o", "p", "q", "r", "s", "t", "u", "v", "w", "x"];
 

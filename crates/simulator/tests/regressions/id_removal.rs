@@ -5,7 +5,7 @@ use epochkv_kv::{Command, IdExemptions, IdSelection, Operation, RemovalStep};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 const START_WALL_S: u32 = (START_WALL_MS / 1000) as u32;
 const HOUR_MS: i64 = 3_600_000;

@@ -7,7 +7,7 @@ use epochkv_consensus::NodeId;
 use epochkv_control::ConfigCommand;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 /// The time at which node 3 loses the leader.
 const CUT_MS: u64 = 3_900;

@@ -6,7 +6,7 @@ use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::{Request, Settings};
 use epochkv_simulator::{Action, NodeFault, Scenario, run_scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 #[test]
 fn leader_frozen_with_its_clock_stopped_answers_no_stale_read() {

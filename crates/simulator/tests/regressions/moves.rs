@@ -5,7 +5,7 @@ use epochkv_control::{ConfigCommand, NodeInfo, NodeState};
 use epochkv_node::ClusterVersion;
 use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 #[test]
 fn replica_that_moved_away_during_a_partition_is_deleted() {

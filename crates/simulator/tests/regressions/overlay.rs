@@ -4,7 +4,7 @@ use epochkv_consensus::PinnedProtocol;
 use epochkv_node::{ReadMode, Settings};
 use epochkv_simulator::{NodeFault, Scenario, run_scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 /// Returns a scenario whose regions are square grids of `node_count` nodes.
 fn create_grid_scenario(node_count: usize, scenario: Scenario) -> Scenario {

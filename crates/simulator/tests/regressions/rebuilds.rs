@@ -3,7 +3,7 @@
 use epochkv_consensus::NodeId;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 const WIPE_MS: u64 = 5_000;
 /// The monitor reports a silence of 3/16 of this timeout. The other detectors need at least half of it.

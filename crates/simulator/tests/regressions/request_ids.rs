@@ -5,7 +5,7 @@ use epochkv_kv::{Command, Operation, format_request_id};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, FaultKind, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 #[test]
 fn two_fast_clocks_expire_no_request_id_while_two_members_are_down() {

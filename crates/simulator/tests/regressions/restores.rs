@@ -6,7 +6,7 @@ use epochkv_kv::{Command, Condition, Operation, RestoredRecord};
 use epochkv_node::{CopyRequest, Request};
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 fn send_write(time_ms: u64, operation: Operation) -> Script {
     let command = Command { key: "key-00".into(), request_id: "late".into(), operation };

@@ -4,7 +4,7 @@ use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_simulator::{Action, FileChange, NodeFault};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 fn salvage_nodes(time_ms: u64, nodes: &[u32]) -> Script {
     create_script(time_ms, Action::Salvage(nodes.iter().copied().map(NodeId).collect()))

@@ -4,7 +4,7 @@ use epochkv_consensus::{Cause, NodeId};
 use epochkv_control::ConfigCommand;
 use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 /// Stops `node` for 250 of every 500 ms, under writes through that node.
 fn throttle_node(times_ms: std::ops::Range<u64>, node: u32) -> Script {

@@ -4,7 +4,7 @@ use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_simulator::{Action, Counters, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 #[test]
 fn once_emptied_members_that_miss_a_split_help_to_close_its_parts() {

@@ -4,7 +4,7 @@ use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 #[test]
 fn voter_recovers_after_dropping_the_messages_that_preceded_its_opening() {

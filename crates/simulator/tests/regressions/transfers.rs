@@ -4,7 +4,7 @@ use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
-use crate::scripts::*;
+use super::scripts::*;
 
 #[test]
 fn snapshot_above_max_link_buffer_bytes_does_not_reset_the_link() {

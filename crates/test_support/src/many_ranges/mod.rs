@@ -1,8 +1,5 @@
 //! Five nodes with many ranges, under checked requests to random ranges: a split, a wiped node and a restart of all.
 
-// Each executable uses a different subset.
-#![allow(dead_code)]
-
 use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::time::{Duration, Instant};
@@ -60,6 +57,7 @@ impl fmt::Display for Outcome {
 
 /// A cluster, and the history of all phases.
 pub struct ManyRanges {
+    /// The running cluster.
     pub cluster: TestCluster,
     range_count: usize,
     /// The longest that one phase may take.

@@ -1,10 +1,5 @@
 //! The main promises, on real processes under checked load. `tests/fault_suite` has the slower tests.
 
-#[path = "../common/mod.rs"]
-mod common;
-#[path = "../scenario/mod.rs"]
-mod scenario;
-
 mod confirm_disks;
 mod degraded_drain;
 mod markers;
@@ -15,8 +10,10 @@ mod second_clock;
 mod unverified_disks;
 
 use epochkv_consensus::Cause;
-use scenario::load::{GROUP_COUNT, format_group_start};
-use scenario::{NODES, Protocol, REGIONS, TestCluster, test_each_protocol};
+
+use crate::common;
+use crate::scenario::load::{GROUP_COUNT, format_group_start};
+use crate::scenario::{NODES, Protocol, REGIONS, TestCluster, test_each_protocol};
 
 #[tokio::test]
 async fn bookings_from_five_regions_are_linearizable_through_100_forced_switches() {

@@ -13,6 +13,12 @@ pub struct Recorder {
     history: Mutex<History>,
 }
 
+impl Default for Recorder {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl Recorder {
     /// Creates an empty history.
     pub fn new() -> Self {

@@ -4,8 +4,6 @@ mod backup;
 mod backup_faults;
 mod cluster;
 mod cluster_identity;
-#[path = "../common/mod.rs"]
-mod common;
 mod data;
 mod import_export;
 mod import_rollback;

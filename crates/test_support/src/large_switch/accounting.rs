@@ -8,7 +8,6 @@ use epochkv_consensus::NodeId;
 use epochkv_kv::RestoredRecord;
 use futures::future::join_all;
 
-use crate::common;
 use crate::scenario::recorder::Recorder;
 use crate::scenario::{NODES, TestCluster};
 
@@ -47,7 +46,7 @@ pub async fn check_commands(
     let commands: Vec<_> = attempts.iter().map(|(command, _)| command.clone()).collect();
     // Every retry must get a result, so this client repeats refused attempts until its timeout.
     let options = ClientOptions {
-        timeout: common::TIMEOUT,
+        timeout: crate::TIMEOUT,
         sheds_load: false,
         ..cluster.get_client_options(None).unwrap()
     };
@@ -84,7 +83,7 @@ fn check_counters(content: &ReplicaContent, attempts: &Attempts) {
 /// Waits until `nodes` have no request in flight, and returns the state that all of them must have.
 async fn read_equal_replicas(cluster: &TestCluster, nodes: &[NodeId]) -> ReplicaContent {
     for &node in nodes {
-        common::wait_until(&format!("node {node} has no request in flight"), async || {
+        crate::wait_until(&format!("node {node} has no request in flight"), async || {
             cluster.get_node(node).get_status().await.unwrap().pending_request_count == 0
         })
         .await;
@@ -100,7 +99,7 @@ async fn read_replica(cluster: &TestCluster, node: NodeId) -> ReplicaContent {
     let range = cluster.find_replica(node).await.unwrap().epoch.range;
     let mut backup = None;
     // A replica gives no copy during a switch.
-    common::wait_until(&format!("node {node} gives a copy of its replica"), async || {
+    crate::wait_until(&format!("node {node} gives a copy of its replica"), async || {
         backup = cluster.get_node(node).open_backup(range).await.ok();
         backup.is_some()
     })

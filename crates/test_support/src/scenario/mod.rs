@@ -2,9 +2,6 @@
 //!
 //! A test waits for conditions and never asserts a duration.
 
-// Each test executable uses a different subset.
-#![allow(dead_code)]
-
 pub mod direct_client;
 pub mod load;
 pub mod recorder;
@@ -18,7 +15,7 @@ use epochkv_node::ReplicaStatus;
 
 use self::direct_client::DirectClient;
 use self::load::{GROUP_COUNT, Load, format_group_start};
-use crate::common::{self, TIMEOUT};
+use crate::TIMEOUT;
 
 /// Node `n` is in the region with index `(n - 1) % 5`.
 pub const REGIONS: [&str; 5] = ["virginia", "frankfurt", "singapore", "sao-paulo", "sydney"];
@@ -69,7 +66,7 @@ impl Protocol {
 /// Returns the options of a cluster without delay, with these `KEY=VALUE` settings.
 pub fn create_options(node_count: u32, overrides: &[&str]) -> ClusterOptions {
     let overrides = overrides.iter().map(|&assignment| assignment.into()).collect();
-    ClusterOptions { overrides, ..common::create_options(node_count) }
+    ClusterOptions { overrides, ..crate::create_options(node_count) }
 }
 
 /// Returns the nodes of the members of `epoch`.
@@ -87,7 +84,7 @@ pub struct TestCluster {
 impl TestCluster {
     /// Starts a cluster, and returns once every node is ready.
     pub async fn start(options: ClusterOptions) -> Self {
-        let cluster = common::start_cluster_with(options).await;
+        let cluster = crate::start_cluster_with(options).await;
         let mut options = cluster.get_client_options(None).unwrap();
         options.timeout = TIMEOUT;
         Self { admin: AdminClient::new(options).unwrap(), cluster }
@@ -152,7 +149,7 @@ impl TestCluster {
 
     /// Waits until the latest recorded epoch of every range has `protocol`.
     pub async fn wait_for_protocol(&self, protocol: Protocol) {
-        common::wait_until(&format!("every range runs {protocol:?}"), async || {
+        crate::wait_until(&format!("every range runs {protocol:?}"), async || {
             let ranges = self.admin.list_ranges().await.unwrap();
             ranges.iter().all(|epoch| epoch.protocol.get_name() == protocol.get_name())
         })
@@ -167,7 +164,7 @@ impl TestCluster {
     /// Starts a load whose keys all start with `key_prefix`.
     pub async fn start_load_with_prefix(&self, key_prefix: &str) -> Load {
         let nodes = self.list_nodes().into_iter().map(|node| self.connect_node(node)).collect();
-        let clients = REGIONS.map(|region| common::connect_client(self, Some(region)));
+        let clients = REGIONS.map(|region| crate::connect_client(self, Some(region)));
         let load = Load::start(key_prefix, futures::future::join_all(clients).await, nodes).await;
         load.wait_for_progress().await;
         load
@@ -176,7 +173,7 @@ impl TestCluster {
     /// Starts `nodes`, and waits until all nodes vote in all of their ranges.
     pub async fn restart_nodes(&self, nodes: &[NodeId]) {
         self.start_nodes(nodes).await.unwrap();
-        common::wait_until_ready(self).await;
+        crate::wait_until_ready(self).await;
     }
 
     /// Asserts that all replicas of every range are present and equal, as `cluster verify` does.
@@ -217,11 +214,11 @@ impl Drop for TestCluster {
 }
 
 /// Defines a module `$name` with one test per protocol, each of which calls `$name(protocol)`.
-#[allow(unused_macros)]
+#[macro_export]
 macro_rules! test_each_protocol {
     ($name:ident) => {
         mod $name {
-            use crate::scenario::Protocol;
+            use $crate::scenario::Protocol;
 
             #[tokio::test]
             async fn multi_paxos() {
@@ -240,5 +237,4 @@ macro_rules! test_each_protocol {
         }
     };
 }
-#[allow(unused_imports)]
-pub(crate) use test_each_protocol;
+pub use test_each_protocol;

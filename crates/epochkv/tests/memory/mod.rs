@@ -1,8 +1,5 @@
 //! Legal requests that press on the memory of node processes. See `docs/memory.md`.
 
-#[path = "../common/mod.rs"]
-mod common;
-
 mod buffers;
 mod listings;
 mod load;
@@ -17,6 +14,8 @@ use epochkv_kv::MAX_VALUE_SIZE;
 use epochkv_local_cluster::{ClusterOptions, LocalCluster};
 use futures::future;
 use tonic::transport::Channel;
+
+use crate::common;
 
 const MIB: u64 = 1 << 20;
 const MAX_DATA_BYTES: u64 = 256 * MIB;

@@ -2,8 +2,6 @@
 
 mod clock_jumps;
 mod cluster;
-#[path = "../common/mod.rs"]
-mod common;
 mod generated_ids;
 mod outcomes;
 mod removal;

@@ -1,10 +1,12 @@
 //! Temporary clusters of real processes. Each has its own ports and directory, so tests can run in
 //! parallel, and its nodes end when it is dropped or the test process dies.
 
-// Each test executable uses a different subset.
-#![allow(dead_code)]
+pub mod large_switch;
+pub mod many_ranges;
+pub mod scenario;
 
 use std::process::Command;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use epochkv_client::Client;
@@ -12,16 +14,23 @@ use epochkv_local_cluster::{ClusterController, ClusterOptions, LocalCluster, Top
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-/// The path of the `epochkv` executable.
-pub const BINARY: &str = env!("CARGO_BIN_EXE_epochkv");
-
 /// The time after which a test stops waiting. It is long enough for an overloaded machine.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns the path of the `epochkv` executable that Cargo built for the running test or benchmark.
+pub fn get_binary_path() -> &'static str {
+    static PATH: LazyLock<String> = LazyLock::new(|| {
+        // Cargo writes tests to `PROFILE/deps/`, and the package's executable to `PROFILE/`.
+        let test_path = std::env::current_exe().unwrap();
+        test_path.parent().unwrap().with_file_name("epochkv").to_str().unwrap().into()
+    });
+    &PATH
+}
 
 /// Returns the options of a temporary cluster in Delmora's five regions, without delay.
 pub fn create_options(node_count: u32) -> ClusterOptions {
     ClusterOptions {
-        binary: BINARY.into(),
+        binary: get_binary_path().into(),
         node_count: Some(node_count),
         topology: Some(Topology::create_without_delay()),
         ..ClusterOptions::default()
@@ -53,7 +62,7 @@ pub async fn wait_until_ready(cluster: &ClusterController) {
 
 /// Returns an `epochkv` command that no `EPOCHKV_*` variable of the test's environment affects.
 pub fn create_command() -> Command {
-    let mut command = Command::new(BINARY);
+    let mut command = Command::new(get_binary_path());
     for (name, _) in std::env::vars_os() {
         if name.as_encoded_bytes().starts_with(b"EPOCHKV_") {
             command.env_remove(name);

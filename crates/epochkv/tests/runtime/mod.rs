@@ -1,7 +1,5 @@
 //! Process tests of `epochkv dev`, `epochkv fault`, `epochkv node` and `epochkv certs`.
 
-#[path = "../common/mod.rs"]
-mod common;
 mod connections;
 mod dev;
 mod faults;
@@ -19,6 +17,8 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use epochkv_consensus::NodeId;
 use epochkv_local_cluster::ClusterController;
 use rustix::process::{Pid, Signal, kill_process};
+
+use crate::common;
 
 /// A child process that is killed when the test ends.
 struct Process(Child);

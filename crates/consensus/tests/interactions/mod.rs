@@ -1,9 +1,9 @@
 //! Scripted interleavings of one epoch's replicas. Each file in `scripts` lists commands and their expected output.
 //!
-//! `UPDATE_GOLDENFILES=1 cargo test -p epochkv-consensus --test interactions` rewrites the outputs. Review every difference.
+//! `UPDATE_GOLDENFILES=1 cargo test -p epochkv-consensus --test integration interactions::` rewrites the outputs. Review every difference.
 
 mod cluster;
-mod host;
+pub mod host;
 
 #[test]
 fn scripts_give_their_recorded_output() {

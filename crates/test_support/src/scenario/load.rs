@@ -19,7 +19,6 @@ use tokio::task::JoinHandle;
 
 use super::direct_client::DirectClient;
 use super::recorder::Recorder;
-use crate::common;
 
 /// The count of key groups. Each has one counter and some records, and can be a range.
 pub const GROUP_COUNT: usize = 10;
@@ -127,7 +126,7 @@ impl Load {
         for (region_index, count) in self.load_state.write_counts.iter().enumerate() {
             let expected = count.load(Ordering::Relaxed) + PROGRESS_WRITE_COUNT;
             let description = format!("the clients of region index {region_index} complete writes");
-            common::wait_until(&description, async || count.load(Ordering::Relaxed) >= expected)
+            crate::wait_until(&description, async || count.load(Ordering::Relaxed) >= expected)
                 .await;
         }
         self.read_keys(self.load_state.iter_counter_keys()).await;

@@ -1,7 +1,5 @@
 //! The Redis protocol and HTTP of a real node, tested over sockets.
 
-#[path = "../common/mod.rs"]
-mod common;
 mod http;
 mod node;
 mod resp;

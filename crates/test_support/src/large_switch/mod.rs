@@ -28,7 +28,6 @@ use futures::future::join_all;
 use tokio::task::JoinHandle;
 
 use self::accounting::Attempts;
-use crate::common;
 use crate::scenario::load::create_add;
 use crate::scenario::recorder::Recorder;
 use crate::scenario::{self, NODES, Protocol, TestCluster};
@@ -235,7 +234,7 @@ impl Run {
         self.wait_for_backlog(sealer, 4).await;
         self.wait_for_backlog(victim, 2 * leaderless_count).await;
         // The sealer's backlog has neither of the victim's groups.
-        common::wait_until("the victim has admitted both of its groups", async || {
+        crate::wait_until("the victim has admitted both of its groups", async || {
             let status = self.cluster.get_node(victim).get_status().await.unwrap();
             status.pending_request_count as usize >= 2 * GROUP_LENGTH
                 || self.is_sealed(victim).await
@@ -270,7 +269,7 @@ impl Run {
 
     /// Waits until `node` holds `group_count` unexecuted groups, or a recovery has sealed the epoch.
     async fn wait_for_backlog(&self, node: NodeId, group_count: usize) {
-        common::wait_until(&format!("node {node} holds {group_count} groups"), async || {
+        crate::wait_until(&format!("node {node} holds {group_count} groups"), async || {
             let replica = self.cluster.find_replica(node).await.unwrap();
             replica.backlog_count as usize >= group_count * GROUP_LENGTH
                 || self.is_sealed(node).await
@@ -289,7 +288,7 @@ impl Run {
         let command = OperatorCommand::Pin { interval: KeyInterval::default(), pin };
         let admin = self.cluster.admin.clone();
         tokio::spawn(async move { admin.configure(&command).await.unwrap() });
-        common::wait_until("the reporter has sealed", async || {
+        crate::wait_until("the reporter has sealed", async || {
             self.is_sealed(self.roles.reporter).await
         })
         .await;
@@ -299,7 +298,7 @@ impl Run {
     async fn wait_until_serving(&self, node: NodeId) -> (Command, Option<WriteResult>) {
         let command = create_add(format_hot_key(0), format!("probe-{node}"), 1);
         let (client, mut result) = (self.cluster.connect_node(node), None);
-        common::wait_until(&format!("node {node} serves"), async || {
+        crate::wait_until(&format!("node {node} serves"), async || {
             result = client.write(&self.recorder, &command).await;
             result.is_some()
         })

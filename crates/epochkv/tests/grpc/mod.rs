@@ -1,8 +1,5 @@
 //! Tests the gRPC API and the Rust client against node processes.
 
-#[path = "../common/mod.rs"]
-mod common;
-
 mod endpoints;
 mod failover;
 mod limits;

@@ -1,0 +1,4 @@
+//! The crate's integration tests. They share one executable, so they run concurrently.
+
+mod policy;
+mod state;

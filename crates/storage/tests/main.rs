@@ -1,0 +1,6 @@
+//! The crate's integration tests. They share one executable, so they run concurrently.
+
+mod directory;
+mod log;
+mod page_cache;
+mod snapshots;
