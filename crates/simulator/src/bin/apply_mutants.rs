@@ -1,8 +1,9 @@
-//! Inserts the bugs of `mutants/*.toml` into a temporary copy of the workspace, and prints their names, each with its
-//! seed family and the simulator's argument for it.
+//! Inserts the bugs of `mutants/*.toml` and `model_check/mutants.toml` into a temporary copy of the workspace. Prints
+//! the names of the former, each with its seed family and the simulator's argument for it.
 //!
 //! Each bug is compiled in behind a run-time switch, `EPOCHKV_MUTANT=NAME`, so that one build serves all of them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -62,10 +63,56 @@ impl Mutant {
             .concat())
     }
 
-    fn apply_in(&self, directory: &Path) -> anyhow::Result<()> {
-        let path = directory.join("crates").join(&self.file);
-        Ok(fs::write(&path, self.apply_to(&fs::read_to_string(&path)?)?)?)
+    /// Applies the mutant to its file in `sources`, and first reads that file if `sources` lacks it.
+    fn apply_in(&self, crates_directory: &Path, sources: &mut Sources) -> anyhow::Result<()> {
+        let path = crates_directory.join(&self.file);
+        let source = sources.get(&path).cloned().map_or_else(|| fs::read_to_string(&path), Ok)?;
+        sources.insert(path, self.apply_to(&source)?);
+        Ok(())
     }
+}
+
+/// The text of each mutated file, by its path.
+type Sources = BTreeMap<PathBuf, String>;
+
+/// The mutants of a workspace, by the tool that must catch them.
+struct Catalog {
+    crates_directory: PathBuf,
+    simulator: Vec<Mutant>,
+    model_check: Vec<Mutant>,
+}
+
+impl Catalog {
+    fn load(crates_directory: PathBuf) -> anyhow::Result<Self> {
+        let entries = fs::read_dir(crates_directory.join("simulator/mutants"))?;
+        let mut paths =
+            entries.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
+        paths.sort();
+        let mut simulator = Vec::new();
+        for path in paths {
+            simulator.extend(read_mutants(&path)?);
+        }
+        let model_check = read_mutants(&crates_directory.join("model_check/mutants.toml"))?;
+        Ok(Self { crates_directory, simulator, model_check })
+    }
+
+    /// Applies all mutants in memory. The error names every mutant that cannot be applied.
+    fn mutate_sources(&self) -> anyhow::Result<Sources> {
+        let (mut sources, mut errors) = (Sources::new(), Vec::new());
+        for mutant in self.simulator.iter().chain(&self.model_check) {
+            if let Err(error) = mutant.apply_in(&self.crates_directory, &mut sources) {
+                errors.push(format!("mutant {} in {:?}: {error}", mutant.name, mutant.file));
+            }
+        }
+        ensure!(errors.is_empty(), errors.join("\n"));
+        Ok(sources)
+    }
+}
+
+fn read_mutants(path: &Path) -> anyhow::Result<Vec<Mutant>> {
+    let suite: Suite = toml::from_str(&fs::read_to_string(path)?)
+        .with_context(|| format!("cannot parse {path:?}"))?;
+    Ok(suite.mutants)
 }
 
 fn main() -> anyhow::Result<()> {
@@ -74,25 +121,26 @@ fn main() -> anyhow::Result<()> {
         !directory.join(".git").exists(),
         "directory {directory:?} is a Git checkout, expected a temporary copy"
     );
-    let entries = fs::read_dir(directory.join("crates/simulator/mutants"))?;
-    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
-    paths.sort();
-    let mut mutants = Vec::new();
-    for path in paths {
-        let suite: Suite = toml::from_str(&fs::read_to_string(&path)?)
-            .with_context(|| format!("cannot parse {path:?}"))?;
-        mutants.extend(suite.mutants);
+    let catalog = Catalog::load(directory.join("crates"))?;
+    for (path, source) in catalog.mutate_sources()? {
+        fs::write(path, source)?;
     }
-    let mut previous_name = None;
-    for mutant in &mutants {
-        mutant
-            .apply_in(&directory)
-            .with_context(|| format!("mutant {} in {:?}", mutant.name, mutant.file))?;
-        if previous_name.replace(&mutant.name) == Some(&mutant.name) {
-            continue;
-        }
+    for entries in catalog.simulator.chunk_by(|first, second| first.name == second.name) {
+        let mutant = &entries[0];
         let family = mutant.family.as_deref().unwrap_or("default");
         println!("{} {family} {}", mutant.name, if mutant.is_stall { "" } else { "--safety-only" });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_text_of_every_mutant_occurs_once() -> anyhow::Result<()> {
+        let catalog = Catalog::load(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
+        assert!(!catalog.mutate_sources()?.is_empty());
+        Ok(())
+    }
 }
