@@ -33,11 +33,6 @@ const EXCLUSION_DURATION_US: u64 = 60_000_000;
 pub const SIMULATED_HOST_PREFIX: &str = "simulated:";
 
 impl ClockSource {
-    pub(crate) fn new(host: &str, kernel_boot_id: &str) -> Self {
-        let kernel = if host.starts_with(SIMULATED_HOST_PREFIX) { host } else { kernel_boot_id };
-        Self { host_hash: xxh3_64(host.as_bytes()), kernel_hash: xxh3_64(kernel.as_bytes()) }
-    }
-
     fn is_independent_of(self, other: Self) -> bool {
         self.host_hash != other.host_hash && self.kernel_hash != other.kernel_hash
     }
@@ -60,6 +55,13 @@ pub(crate) struct SecondClock {
 }
 
 impl SecondClock {
+    /// Records what this node's monotonic clock stops together with.
+    pub fn set_own_source(&mut self, host: &str, kernel_boot_id: &str) {
+        let kernel = if host.starts_with(SIMULATED_HOST_PREFIX) { host } else { kernel_boot_id };
+        let [host_hash, kernel_hash] = [host, kernel].map(|name| xxh3_64(name.as_bytes()));
+        self.own_source = ClockSource { host_hash, kernel_hash };
+    }
+
     pub fn get_lease(&self) -> Option<Lease> {
         self.lease
     }

@@ -5,7 +5,7 @@ use epochkv_consensus::{BootId, Lease, NodeId};
 use epochkv_control::{ClusterVersion, Directory, NodeInfo, NodeState};
 
 use super::{Links, build_frame};
-use crate::format::{ClockSource, FrameHeader, FrameKind};
+use crate::format::{FrameHeader, FrameKind};
 use crate::{Channel, OutgoingFrame};
 
 /// How long after a clock probe another one is expected.
@@ -14,7 +14,7 @@ const PROBING_DURATION_US: u64 = 50_000;
 impl Links {
     /// Sets what this node's own monotonic clock stops together with.
     pub fn set_clock_source(&mut self, host: &str, kernel_boot_id: &str) {
-        self.second_clock.own_source = ClockSource::new(host, kernel_boot_id);
+        self.second_clock.set_own_source(host, kernel_boot_id);
     }
 
     pub fn get_lease(&self) -> Option<Lease> {
