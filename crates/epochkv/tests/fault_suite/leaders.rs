@@ -36,7 +36,7 @@ async fn check_reads_of_replaced_leader(fault: LeaderFault, overrides: &[&str]) 
     let (recorder, key, leader) =
         (load.get_recorder(), Bytes::from("key"), cluster.connect_node(LEADER));
     for round in 0..3 {
-        cluster.wait_for_leader(LEADER).await;
+        wait_for_leader(&cluster, LEADER).await;
         // The read opens the connection, and makes the leader keep its lease confirmed.
         common::wait_until("the leader reads", async || {
             leader.read(recorder, &key).await.is_some()
@@ -103,13 +103,13 @@ async fn leader_follows_the_writers_and_returns_after_a_restart() {
     for index in [2, 3] {
         let node = NODES[index];
         let follow_writers = async {
-            cluster.wait_for_leader(node).await;
+            wait_for_leader(&cluster, node).await;
             cluster.kill_nodes(&[node]).await.unwrap();
             cluster.restart_nodes(&[node]).await;
-            cluster.wait_for_leader(node).await;
+            wait_for_leader(&cluster, node).await;
             let improvement_count = count_improvements(&cluster).await;
             tokio::time::sleep(Duration::from_secs(15)).await;
-            cluster.wait_for_leader(node).await;
+            wait_for_leader(&cluster, node).await;
             // One may undo a recovery that an overloaded machine has caused.
             assert!(
                 count_improvements(&cluster).await <= improvement_count + 1,
@@ -144,15 +144,13 @@ async fn send_regional_traffic(cluster: &TestCluster, recorder: &Recorder, regio
     join_all((0..50).map(run_session)).await;
 }
 
-impl TestCluster {
-    /// Waits until `node` leads every range with its running boot.
-    async fn wait_for_leader(&self, node: NodeId) {
-        common::wait_until(&format!("node {node} leads"), async || {
-            let boot = Some(self.get_node(node).get_status().await.unwrap().boot);
-            self.admin.list_ranges().await.unwrap().iter().all(|epoch| {
-                matches!(epoch.protocol, ProtocolKind::MultiPaxos { leader } if epoch.get_member(leader).boot == boot)
-            })
+/// Waits until `node` leads every range with its running boot.
+async fn wait_for_leader(cluster: &TestCluster, node: NodeId) {
+    common::wait_until(&format!("node {node} leads"), async || {
+        let boot = Some(cluster.get_node(node).get_status().await.unwrap().boot);
+        cluster.admin.list_ranges().await.unwrap().iter().all(|epoch| {
+            matches!(epoch.protocol, ProtocolKind::MultiPaxos { leader } if epoch.get_member(leader).boot == boot)
         })
-        .await;
-    }
+    })
+    .await;
 }
