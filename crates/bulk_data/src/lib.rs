@@ -13,8 +13,9 @@ mod load;
 mod temporary_copy;
 
 pub use backup::{
-    BackupSummary, IdRemovalOptions, IdRemovalPlan, RestoreSummary, SalvageReport,
-    SalvagedInterval, check_backup, create_backup, restore_backup, salvage_backup,
+    BackupGaps, BackupSummary, IdRemovalOptions, IdRemovalPlan, RestoreOptions, RestoreSummary,
+    SalvageReport, SalvagedInterval, check_backup, create_backup, read_fenced_keys, reopen_keys,
+    restore_backup, salvage_backup,
 };
 pub use error::{Error, Result};
 pub use export::export_records;

@@ -284,6 +284,7 @@ impl NodeClient {
             epoch: decode_json(&header.epoch)?,
             version_floor: header.version_floor,
             removed_ids: proto::decode_optional_json(&header.removed_ids)?.unwrap_or_default(),
+            reopened_keys: proto::decode_optional_json(&header.reopened_keys)?.unwrap_or_default(),
             expired_ids: proto::decode_optional_json(&header.expired_ids)?,
             selection_stats: proto::decode_optional_json(&header.selection_stats)?,
             chunks,
@@ -325,6 +326,8 @@ pub struct BackupStream {
     pub version_floor: u64,
     /// The request IDs whose records an operator may have removed.
     pub removed_ids: RemovedIdSet,
+    /// The keys that accept new permanent request IDs despite `removed_ids`.
+    pub reopened_keys: epochkv_api::KeySet,
     /// The request IDs whose records expiry may have deleted, if the node knows them.
     pub expired_ids: Option<ExpiredIdSet>,
     /// What the range holds of the selection of [`NodeClient::open_copy`].

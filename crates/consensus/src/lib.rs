@@ -24,7 +24,7 @@ mod voter;
 
 pub use epoch::{Ballot, Closing, CutoverMessage, CutoverPlan, Report, ReportEntry};
 pub use epochkv_types::{
-    BootId, Cause, ClosingSummary, DiskTrust, Epoch, EpochNumber, KeyInterval, LogPosition,
+    BootId, Cause, ClosingSummary, DiskTrust, Epoch, EpochNumber, KeyInterval, KeySet, LogPosition,
     MAX_MEMBERS, Member, MemberIndex, MemberSet, NodeId, Pin, PinnedProtocol, ProtocolKind,
     RangeId, Timestamp,
 };

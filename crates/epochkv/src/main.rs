@@ -8,6 +8,7 @@ mod exit_status;
 mod log_output;
 mod output;
 mod output_file;
+mod path_arguments;
 mod progress;
 mod signals;
 

@@ -69,7 +69,8 @@ pub async fn start_backup(
     if let Some(query) = selection {
         tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            let selection_stats = encode_json(&copy.store.measure_query(&query));
+            let selection_stats =
+                encode_json(&copy.store.measure_selection(&query.selection, query.exemptions));
             let header = create_header(&copy);
             _ = sender.try_send(Ok(BackupChunk { selection_stats, is_last: true, ..header }));
         });
@@ -117,6 +118,7 @@ fn create_header(RangeCopy { epoch, store, horizon_s }: &RangeCopy) -> BackupChu
         version_floor: store.get_version_floor(),
         is_confirmed: true,
         removed_ids: removed_ids.as_ref().map(encode_json).unwrap_or_default(),
+        reopened_keys: encode_json(&store.export_reopened_keys(&epoch.interval)),
         expired_ids: store
             .find_expired_ids(*horizon_s)
             .as_ref()

@@ -31,8 +31,8 @@ pub use request_id::{
     get_request_expiry_s, is_permanent_id, normalize_request_id,
 };
 pub use store::{
-    ACCESS_GROUP_SIZE, Access, CommandPosition, ExpiryChange, IdFingerprint, KeyChange,
-    LostRecords, MAX_COPIED_VALUE_SIZE, MemoryUse, PermanentRequestStats, Store, StoreChunks,
-    StoreStats, compute_id_fingerprint, is_id_in_sets, prefetch_accesses,
+    ACCESS_GROUP_SIZE, Access, ExpiryChange, IdFingerprint, KeyChange, LostRecords,
+    MAX_COPIED_VALUE_SIZE, MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats,
+    compute_id_fingerprint, is_id_in_sets, prefetch_accesses,
 };
 pub use validation::{InvalidCommand, validate_key, validate_lifetime};

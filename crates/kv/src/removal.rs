@@ -3,7 +3,7 @@
 //! A removal has two steps. The first makes every later record younger than the cutoff, and the second removes the records
 //! before it. Both name the same fixed cutoff, so neither a duplicate nor a wrong clock can reach a later record.
 
-use epochkv_types::KeyInterval;
+use epochkv_types::{KeyInterval, KeySet};
 use serde::{Deserialize, Serialize};
 
 use crate::ExpiredIdSet;
@@ -46,9 +46,6 @@ pub struct SelectionQuery {
     /// Those of them that stay.
     #[serde(default)]
     pub exemptions: IdExemptions,
-    /// Whether the fingerprints of earlier removals count as records.
-    #[serde(default)]
-    pub drops_fingerprints: bool,
 }
 
 impl SelectionQuery {
@@ -70,7 +67,7 @@ pub enum RemovalStep {
     /// Adopts the removals of a backup's source. The status is `ConditionFailed` until that is in effect.
     AdoptRemovedIds(RemovedIdSet),
     /// Since cluster version 4: like [`Self::RemoveRecords`], without the exempt records. It also removes the blocks of
-    /// fingerprints whose IDs are all selected.
+    /// fingerprints whose IDs are all selected, and so fences the keys. Only the command line of release 0.3.0 sends it.
     RemoveUnlessExempt(IdSelection, IdExemptions),
     /// Since cluster version 4: adopts the expired IDs of a backup's source. Those without a record are answered as
     /// expired. The status is `ConditionFailed` until that is in effect.
@@ -78,6 +75,8 @@ pub enum RemovalStep {
     /// Since cluster version 4: removes the records that [`Self::RemoveUnlessExempt`] does, and keeps a fingerprint of each
     /// permanent ID, which is then answered as expired.
     ReplaceWithFingerprints(IdSelection, IdExemptions),
+    /// Since cluster version 5: ends [`Store::is_fenced`](crate::Store::is_fenced) for these keys.
+    ReopenPermanentIds(KeySet),
 }
 
 impl RemovalStep {
@@ -92,6 +91,7 @@ impl RemovalStep {
             | Self::ReplaceWithFingerprints(selection, _) => get_size(&selection.keys),
             Self::AdoptRemovedIds(set) => set.0.iter().map(|ids| get_size(&ids.keys)).sum(),
             Self::AdoptExpiredIds(set) => set.get_size(),
+            Self::ReopenPermanentIds(keys) => keys.get_size(),
         }
     }
 }
@@ -159,6 +159,11 @@ impl RemovedIdSet {
                 && !self.contains_ids(&set_cutoff(ids, OPEN_CUTOFF_S + 1))
         });
         Self(open.map(|ids| set_cutoff(ids, created_before_s)).collect())
+    }
+
+    /// Returns the keys on which a used permanent ID may have neither a record nor a fingerprint.
+    pub fn collect_keys_of_permanent_ids(&self) -> KeySet {
+        self.0.iter().filter(|ids| ids.has_permanent_ids).map(|ids| ids.keys.clone()).collect()
     }
 
     /// Returns whether nothing was removed.

@@ -2,8 +2,8 @@
 
 use epochkv_kv::WriteStatus::{Applied, Cancelled, ConditionFailed, IdExpired};
 use epochkv_kv::{
-    Command, ExpiryChange, IdExemptions, IdSelection, Operation, RemovalStep, SelectionQuery,
-    Store, WriteStatus, encode_command,
+    Command, ExpiryChange, IdExemptions, IdSelection, Operation, RemovalStep, Store, WriteStatus,
+    encode_command,
 };
 use epochkv_types::KeyInterval;
 
@@ -305,14 +305,11 @@ fn fingerprints_count_as_data_until_a_removal_drops_them() {
     for size in [store.get_stats().data_bytes, store.get_memory_use().stored_bytes] {
         assert!((8 * id_count..9 * id_count).contains(&size), "size {size}");
     }
-    let (selection, exemptions) = (select_prefix("", NOW_S + 1), IdExemptions::default());
-    let query = SelectionQuery { selection, exemptions, drops_fingerprints: true };
-    assert_eq!(store.measure_query(&query).record_count, id_count);
 
     // The ID is later than the cutoff, so its fingerprint stays.
     increment_key(&mut store, "later", "booking");
     replace_with_fingerprints(&mut store, "", NOW_S + 2);
-    store = remove_unless_exempt(store, NOW_S + 1, exemptions);
+    store = remove_unless_exempt(store, NOW_S + 1, IdExemptions::default());
     assert!(store.get_stats().data_bytes < 100);
     assert_eq!(resolve_id(&mut store, "counter", "booking-0"), IdExpired);
     assert_eq!(increment_key(&mut store, "later", "booking"), IdExpired);
@@ -384,14 +381,35 @@ fn age_counts_from_the_first_use_and_from_the_horizon_whichever_is_later() {
     assert_eq!(statuses, [IdExpired, IdExpired, Applied, Applied]);
 }
 
-/// An expected failure: a removal below cluster version 4, or with `--drop-fingerprints`, keeps nothing of the ID.
+fn list_fenced_keys(store: &Store, request_id: &str, operation: Operation) -> Vec<&'static str> {
+    let is_fenced = |key: &&'static str| {
+        let (key, request_id) = ((*key).into(), request_id.to_owned().into());
+        store.is_fenced(&Command { key, request_id, operation: operation.clone() })
+    };
+    ["a/1", "a/2", "b"].into_iter().filter(is_fenced).collect()
+}
+
 #[test]
-#[should_panic(expected = "the retry applies again")]
-fn retry_of_a_permanent_id_does_not_execute_after_a_removal_without_fingerprints() {
+fn removal_without_fingerprints_fences_its_keys_until_they_are_reopened() {
     let mut store = Store::create_first(NOW_S);
-    assert_eq!(increment_key(&mut store, "counter", "booking"), Applied);
-    remove_ids(&mut store, &select_prefix("", NOW_S + 1));
-    assert_ne!(increment_key(&mut store, "counter", "booking"), Applied, "the retry applies again");
+    assert_eq!(increment_key(&mut store, "a/1", "booking"), Applied);
+    remove_ids(&mut store, &select_prefix("a/", NOW_S + 1));
+    assert_eq!(list_fenced_keys(&store, "booking", INCREMENT), ["a/1", "a/2"]);
+    assert!(list_fenced_keys(&store, &create_id(NOW_S, 60), INCREMENT).is_empty());
+    assert!(list_fenced_keys(&store, "booking", Operation::Resolve).is_empty());
+
+    let keys = KeyInterval::from_prefix(b"a/1");
+    execute_step(&mut store, RemovalStep::ReopenPermanentIds((&keys).into()));
+    store = copy_store(&store);
+    assert!(store.has_fenced_keys(&keys), "before the closing");
+    close_epoch(&mut store, NOW_S);
+    store = copy_store(&store);
+    assert!(!store.has_fenced_keys(&keys));
+    assert_eq!(list_fenced_keys(&store, "booking", INCREMENT), ["a/2"]);
+    assert_eq!(resolve_id(&mut store, "a/1", "booking"), IdExpired);
+
+    remove_ids(&mut store, &select_prefix("a/", NOW_S + 2));
+    assert_eq!(list_fenced_keys(&store, "booking", INCREMENT), ["a/1", "a/2"]);
 }
 
 /// An expected failure: above 64 intervals, the trace of the removals joins neighbors.

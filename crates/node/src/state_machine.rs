@@ -3,11 +3,9 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use epochkv_consensus::{EpochNumber, Instance, InstanceId, Proposal, RangeId, copy_payload};
+use epochkv_consensus::{Instance, Proposal, RangeId, copy_payload};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
-use epochkv_kv::{
-    Command, CommandPosition, ExpiryChange, KeyChange, MemoryUse, Store, StoreStats, WriteResult,
-};
+use epochkv_kv::{Command, ExpiryChange, KeyChange, MemoryUse, Store, StoreStats, WriteResult};
 
 use crate::ClusterVersion;
 use crate::encoding::{decode_exact, encode_into};
@@ -165,14 +163,6 @@ impl StateMachine {
             )
         });
         sink.push_outcome(&instance.proposal, outcome);
-    }
-
-    /// Tells a store with lost request records that its next command is the instance `id` of epoch `number`.
-    pub fn set_replay_position(&mut self, number: EpochNumber, id: InstanceId) {
-        if let Some(store) = self.find_store_mut() {
-            let InstanceId { lane, index } = id;
-            store.set_replay_position(CommandPosition { epoch_number: number.0, lane, index });
-        }
     }
 
     fn execute_payload(

@@ -30,7 +30,8 @@ pub async fn create_backup(
     })
     .await?;
     let finished_at_ms = admin.get_cluster_time_ms().await?;
-    let manifest = Manifest { cluster_id, started_at_ms, finished_at_ms, ranges };
+    let manifest =
+        Manifest { cluster_id, started_at_ms, finished_at_ms, ranges, incomplete_keys: Vec::new() };
     manifest.save(directory)?;
     Ok(manifest.get_summary())
 }
@@ -58,6 +59,7 @@ async fn save_stream(
         epoch_number: stream.epoch.number,
         max_version: stream.version_floor,
         removed_ids: stream.removed_ids.clone(),
+        reopened_keys: stream.reopened_keys.compute_intersection(&keys.into()),
         expired_ids: stream.expired_ids.clone(),
         ..RangeEntry::default()
     };

@@ -11,10 +11,9 @@ use epochkv_client::{AdminClient, Client, Operation, Refusal, RefusalReason, Sur
 use epochkv_kv::{
     IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,
 };
-use futures::{StreamExt, TryStreamExt, stream};
 
 use super::range_copies::read_interval_copies;
-use super::target::MAX_CONCURRENT_REQUEST_COUNT;
+use super::target::{LOWEST_KEY, check_cluster_version, write_operations};
 use crate::load::connect_bulk_client;
 use crate::{Error, ProgressReporter, Result};
 
@@ -42,8 +41,6 @@ pub struct IdRemovalOptions {
     pub min_age_s: Option<u32>,
     /// Whether the permanent IDs that were answered as cancelled or expired are selected too.
     pub includes_cancellations: bool,
-    /// Whether it keeps no fingerprint of a permanent ID, and removes the selected ones of earlier removals.
-    pub drops_fingerprints: bool,
     /// Whether it repeats a removal of cluster version 2, which left no trace of the records that it deleted.
     pub is_repetition: bool,
     /// Whether the ages count although some node's jumps of the clocks are missing.
@@ -74,7 +71,6 @@ impl IdRemovalPlan {
             started_at_s,
             min_age_s,
             includes_cancellations,
-            drops_fingerprints,
             is_repetition,
             trusts_past_clocks,
         } = options;
@@ -97,7 +93,7 @@ impl IdRemovalPlan {
             time_s: Some(now_s),
         };
         let mut plan = Self {
-            query: SelectionQuery { selection, exemptions, drops_fingerprints },
+            query: SelectionQuery { selection, exemptions },
             removed_ids: match is_repetition {
                 true => RemovedIdSet::from_interval(keys.clone(), cutoff_s.min(now_s)),
                 false => RemovedIdSet::default(),
@@ -163,14 +159,11 @@ impl IdRemovalPlan {
                 );
             }
             let writes = parts.iter().flat_map(|part| {
-                self.iter_next_steps(part).map(|step| {
-                    let key = part.keys.start.clone().max(Bytes::from_static(b"\0"));
-                    let operation = Operation::Removal(Box::new(step));
-                    client.write(key, operation).with_request_id("removal").into_future()
-                })
+                let key = part.keys.start.clone().max(LOWEST_KEY);
+                self.iter_next_steps(part)
+                    .map(move |step| (key.clone(), Operation::Removal(Box::new(step))))
             });
-            let results = stream::iter(writes).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
-            results.try_collect::<Vec<_>>().await?;
+            write_operations(client, writes, "removal").await?;
             tokio::time::sleep(ROUND_INTERVAL).await;
             let intervals = parts.iter().map(|part| part.keys.clone()).collect();
             let remaining = self.measure_parts(admin, intervals, progress).await?;
@@ -183,16 +176,13 @@ impl IdRemovalPlan {
 
     /// The records are removed only after the stamp floor was seen, so no delay of that step lets it reach a later record.
     fn iter_next_steps(&self, part: &Part) -> impl Iterator<Item = RemovalStep> {
-        let SelectionQuery { selection, exemptions, drops_fingerprints } = &self.query;
+        let SelectionQuery { selection, exemptions } = &self.query;
         let cutoff_s = selection.stamped_before_s;
         let adoption =
             (!part.has_removed_ids).then(|| RemovalStep::AdoptRemovedIds(self.removed_ids.clone()));
         let removal =
             (part.stats.record_count > 0).then(|| match part.stats.stamp_floor_s < cutoff_s {
                 true => RemovalStep::RaiseStampFloor(cutoff_s),
-                false if *drops_fingerprints => {
-                    RemovalStep::RemoveUnlessExempt(selection.clone(), *exemptions)
-                }
                 false => RemovalStep::ReplaceWithFingerprints(selection.clone(), *exemptions),
             });
         adoption.into_iter().chain(removal).filter(|_| !part.stats.has_pending_steps)
@@ -252,13 +242,7 @@ fn check_clock_jumps(survey: &Survey, stamp_s: u32) -> Result<()> {
 /// Returns the earliest of the times that the nodes trust, so that no fast clock ages an ID.
 fn get_earliest_time_s(survey: &Survey) -> Result<u32> {
     let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
-    let version = statuses.clone().map(|status| status.cluster_version).max();
-    if let Some(version) = version.filter(|&version| version < ClusterVersion::V4) {
-        let message = format!(
-            "a removal needs cluster version 4, and the cluster has version {version}; upgrade every node"
-        );
-        return Err(create_refusal(RefusalReason::Invalid, &message));
-    }
+    check_cluster_version(survey, ClusterVersion::V4)?;
     let message =
         "no node reports the time of a majority of the clocks; wait until a majority runs";
     (statuses.filter_map(|status| status.trusted_time_s).min())

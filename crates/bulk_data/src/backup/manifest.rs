@@ -3,18 +3,19 @@
 use std::io;
 use std::path::Path;
 
-use epochkv_api::EpochNumber;
+use epochkv_api::{EpochNumber, KeyInterval, KeySet};
 use epochkv_kv::{ExpiredIdSet, RemovedIdSet};
 use fs_err::File;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::BackupSummary;
+use super::{BackupGaps, BackupSummary};
 use crate::{Error, Result};
 
 const FILE_NAME: &str = "manifest.json";
-/// Version 2 has added [`RangeEntry::expired_ids`] and [`RangeEntry::may_lack_requests`].
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 has added [`RangeEntry::expired_ids`] and [`RangeEntry::may_lack_requests`], and version 3
+/// [`RangeEntry::reopened_keys`] and [`Manifest::incomplete_keys`].
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -23,8 +24,11 @@ pub(super) struct Manifest {
     pub started_at_ms: u64,
     /// The time of the source's clocks at the end, which may have been wrong.
     pub finished_at_ms: u64,
-    /// In key order. Together they cover every key.
+    /// In key order. They cover every key outside `incomplete_keys`.
     pub ranges: Vec<RangeEntry>,
+    /// The keys for which a salvage may lack acknowledged writes, in key order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub incomplete_keys: Vec<KeyInterval>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +42,8 @@ pub(super) struct RangeEntry {
     pub max_version: u64,
     #[serde(default, skip_serializing_if = "RemovedIdSet::is_empty")]
     pub removed_ids: RemovedIdSet,
+    #[serde(default, skip_serializing_if = "KeySet::is_empty")]
+    pub reopened_keys: KeySet,
     /// `None` if they are unknown.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expired_ids: Option<ExpiredIdSet>,
@@ -87,14 +93,50 @@ impl Manifest {
     /// Writes the manifest atomically, after the directory entries of the synced range files.
     pub fn save(&self, directory: &Path) -> Result<()> {
         let checksum = self.compute_checksum();
-        // The release of nodes that send no expired IDs must be able to restore their backup.
-        let has_expired_ids = self.ranges.iter().any(|range| range.expired_ids.is_some());
-        let format_version = if has_expired_ids { FORMAT_VERSION } else { 1 };
-        let envelope = Envelope { format_version, checksum, manifest: self };
+        let envelope =
+            Envelope { format_version: self.compute_min_version(), checksum, manifest: self };
         let text = serde_json::to_string_pretty(&envelope).expect("a manifest has only JSON types");
         File::open(directory)?.sync_all()?;
         epochkv_storage::replace_file(&directory.join(FILE_NAME), (text + "\n").as_bytes())?;
         Ok(File::open(directory.join(".."))?.sync_all()?)
+    }
+
+    /// Returns the lowest `format_version` with this content, so that the release of the source's nodes can restore it.
+    fn compute_min_version(&self) -> u32 {
+        if !self.incomplete_keys.is_empty() || !self.collect_reopened_keys().is_empty() {
+            3
+        } else if self.ranges.iter().any(|range| range.expired_ids.is_some()) {
+            2
+        } else {
+            1
+        }
+    }
+
+    pub fn collect_reopened_keys(&self) -> KeySet {
+        self.ranges.iter().flat_map(|range| range.reopened_keys.iter_intervals()).collect()
+    }
+
+    /// Returns the IDs whose records the source may have removed or lost. A backup without expired IDs may be from a
+    /// release that kept no trace of removals, so any permanent ID may be one.
+    pub fn collect_removed_ids(&self) -> RemovedIdSet {
+        let mut removed_ids = RemovedIdSet::default();
+        for range in &self.ranges {
+            removed_ids.insert_set(&range.removed_ids);
+            if range.expired_ids.is_none() {
+                removed_ids.insert_set(&RemovedIdSet::from_interval(KeyInterval::default(), 0));
+            }
+        }
+        removed_ids
+    }
+
+    pub fn get_gaps(&self) -> BackupGaps {
+        let removed_keys = self.collect_removed_ids().collect_keys_of_permanent_ids();
+        BackupGaps {
+            incomplete_keys: self.incomplete_keys.clone(),
+            needs_cutoff: (self.ranges.iter())
+                .any(|range| range.expired_ids.is_none() || range.may_lack_requests),
+            fenced_keys: removed_keys.compute_difference(&self.collect_reopened_keys()),
+        }
     }
 
     pub fn get_summary(&self) -> BackupSummary {

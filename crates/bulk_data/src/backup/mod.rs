@@ -2,6 +2,7 @@
 
 mod create;
 mod id_removal;
+mod id_reopening;
 mod manifest;
 mod output_directory;
 mod range_copies;
@@ -11,11 +12,13 @@ mod salvage;
 mod target;
 mod verification;
 
+use epochkv_api::{KeyInterval, KeySet};
 use serde::Serialize;
 
 pub use self::create::create_backup;
 pub use self::id_removal::{IdRemovalOptions, IdRemovalPlan};
-pub use self::restore::{RestoreSummary, check_backup, restore_backup};
+pub use self::id_reopening::{read_fenced_keys, reopen_keys};
+pub use self::restore::{RestoreOptions, RestoreSummary, check_backup, restore_backup};
 pub use self::salvage::{SalvageReport, SalvagedInterval, salvage_backup};
 
 /// The content of a backup.
@@ -31,4 +34,23 @@ pub struct BackupSummary {
     pub request_count: u64,
     /// The total size of the range files.
     pub byte_count: u64,
+}
+
+/// What a backup may lack.
+#[derive(Clone, Debug)]
+pub struct BackupGaps {
+    /// The keys that may lack acknowledged writes. A restore then needs [`RestoreOptions::accepts_data_loss`].
+    pub incomplete_keys: Vec<KeyInterval>,
+    /// Whether the backup may neither have nor list a used ID with a lifetime. A restore then needs
+    /// [`RestoreOptions::expire_ids_before_ms`].
+    pub needs_cutoff: bool,
+    /// The keys on which the restored cluster refuses writes with unknown permanent IDs, until [`reopen_keys`].
+    pub fenced_keys: KeySet,
+}
+
+impl BackupGaps {
+    /// Reads the manifest of the backup in `directory`.
+    pub fn read_manifest(directory: &std::path::Path) -> crate::Result<Self> {
+        Ok(manifest::Manifest::load(directory)?.get_gaps())
+    }
 }

@@ -2,18 +2,48 @@
 
 use std::path::{Path, PathBuf};
 
+use epochkv_api::format_count;
 use epochkv_client::{AdminClient, Command, WriteResult, WriteStatus};
 use epochkv_kv::{BackupItem, RestoredRecord, get_request_expiry_s, normalize_request_id};
 use serde::Serialize;
 
-use super::BackupSummary;
 use super::create::connect_all_nodes;
 use super::manifest::{Manifest, RangeEntry};
 use super::range_file::read_items;
 use super::target::Target;
 use super::verification::{create_conflict_error, verify_restore};
+use super::{BackupGaps, BackupSummary};
 use crate::load::{KeySample, LoadObserver, connect_load_clients, split_ranges, write_commands};
 use crate::{Error, ProgressReporter, Result};
+
+/// The operator's decisions about the [`BackupGaps`] of a backup.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoreOptions {
+    /// A Unix time after the creation of every ID that the source has executed. Earlier IDs without a record expire.
+    pub expire_ids_before_ms: Option<u64>,
+    /// Whether a backup with incomplete keys is restored.
+    pub accepts_data_loss: bool,
+}
+
+impl RestoreOptions {
+    /// Refuses a backup whose `gaps` need an option that is absent. The error names every such option.
+    pub fn check_gaps(&self, gaps: &BackupGaps) -> Result<()> {
+        let mut causes = Vec::new();
+        if !gaps.incomplete_keys.is_empty() && !self.accepts_data_loss {
+            causes.push(format!(
+                "the backup may lack acknowledged writes in {} that `restore --dry-run` lists: salvage again with more directories, or pass --accept-data-loss",
+                format_count(gaps.incomplete_keys.len(), "key interval")
+            ));
+        }
+        // Any clock may be wrong: an early cutoff lets an ID execute again, and one in the future expires new IDs.
+        if gaps.needs_cutoff && self.expire_ids_before_ms.is_none() {
+            causes.push(
+                "the backup may lack request records: pass --expire-ids-before with a UTC time between the source's last write and now".into(),
+            );
+        }
+        if causes.is_empty() { Ok(()) } else { Err(Error::Precondition(causes.join("; "))) }
+    }
+}
 
 /// What a restore has written.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -46,21 +76,19 @@ pub(super) fn visit_items(
 }
 
 /// Writes the keys and request records of the backup in `directory` to an empty cluster.
-///
-/// If the backup does not list its expired IDs or may lack records, the IDs with a lifetime from before the Unix time
-/// `cutoff_ms` expire. The default is the cluster's time, provided that the clocks agree.
 pub async fn restore_backup(
     admin: &AdminClient,
     directory: &Path,
-    cutoff_ms: Option<u64>,
+    options: RestoreOptions,
     progress: &dyn ProgressReporter,
 ) -> Result<RestoreSummary> {
     let manifest = Manifest::load(directory)?;
+    options.check_gaps(&manifest.get_gaps())?;
     // A damaged backup is reported before a wrong target.
     let connection = async { connect_all_nodes(admin, admin.get_cluster_id().await?).await }.await;
     let admin = &connection.as_ref().unwrap_or(admin).clone();
     let target = match connection {
-        Ok(_) => Target::open(admin, &manifest, cutoff_ms, progress).await,
+        Ok(_) => Target::open(admin, &manifest, options.expire_ids_before_ms, progress).await,
         Err(error) => Err(error),
     };
     let horizon_ms = target.as_ref().map_or(0, |target| target.horizon_ms);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use epochkv_api::KeyInterval;
+use epochkv_api::{KeyInterval, KeySet};
 use epochkv_client::get_unix_ms;
 use epochkv_kv::RemovedIdSet;
 use epochkv_node::{DirectorySurvey, SalvageDescription, SalvageStep, SalvagedRange, run_salvage};
@@ -23,7 +23,7 @@ const WRITE_ITEM_COUNT: usize = 1024;
 pub struct SalvagedInterval {
     /// The keys.
     pub keys: KeyInterval,
-    /// The data directory to whose state the commands of all directories were applied.
+    /// The data directory with the latest state. Others may have added commands, keys and request records.
     pub data_directory: PathBuf,
     /// The result.
     pub description: SalvageDescription,
@@ -43,7 +43,7 @@ pub struct SalvageReport {
 }
 
 impl SalvageReport {
-    /// Returns whether the backup has every acknowledged write, provided that no directory was an older copy.
+    /// Returns whether the backup has every acknowledged write.
     pub fn is_complete(&self) -> bool {
         self.missing_keys.is_empty()
             && self.intervals.iter().all(|interval| interval.description.defect.is_none())
@@ -90,9 +90,10 @@ fn list_damages(paths: &[PathBuf], surveys: &[DirectorySurvey]) -> Vec<(PathBuf,
 }
 
 /// Writes the latest state of each key in `data_directories` as a backup to `output_directory`, which must be empty
-/// or absent. The data directories are only read.
+/// or absent. The data directories are only read. With `are_latest`, the operator states that none of them is an older copy.
 pub fn salvage_backup(
     data_directories: &[PathBuf],
+    are_latest: bool,
     output_directory: &Path,
     progress: &dyn ProgressReporter,
 ) -> Result<SalvageReport> {
@@ -104,7 +105,7 @@ pub fn salvage_backup(
     let mut files = Vec::new();
     let convert_error =
         |index: usize, error| create_directory_error(&data_directories[index], error);
-    run_salvage(&directories, convert_error, |step| {
+    run_salvage(&directories, are_latest, convert_error, |step| {
         match step {
             SalvageStep::Surveyed(count) => {
                 progress.report_progress("reading directories", count as u64, directory_count);
@@ -116,13 +117,13 @@ pub fn salvage_backup(
                 missing_keys = plan.get_missing_keys().to_vec();
             }
             SalvageStep::Read(index, ranges) => {
-                for range in ranges {
+                for (source_index, range) in ranges {
                     for keys in &range.description.intervals {
                         let file_number = files.len() as u64 + 1;
                         let entry = write_range_file(&range, keys, output_directory, file_number)?;
                         let interval = SalvagedInterval {
                             keys: keys.clone(),
-                            data_directory: data_directories[index].clone(),
+                            data_directory: data_directories[source_index].clone(),
                             description: range.description.clone(),
                         };
                         files.push((entry, interval));
@@ -144,7 +145,7 @@ pub fn salvage_backup(
     let (mut entries, intervals): (Vec<_>, Vec<_>) = files.into_iter().unzip();
     // Missing keys have no entry of their own, and a restore adopts the IDs of all entries in every range.
     missing_keys.iter().for_each(|keys| add_lost_requests(&mut entries[0], keys));
-    let manifest = create_manifest(cluster_id, entries, &intervals);
+    let manifest = create_manifest(cluster_id, entries, &intervals, &missing_keys);
     manifest.save(output_directory)?;
     Ok(SalvageReport { backup: manifest.get_summary(), intervals, missing_keys, damages })
 }
@@ -153,22 +154,25 @@ fn create_manifest(
     cluster_id: u64,
     ranges: Vec<RangeEntry>,
     intervals: &[SalvagedInterval],
+    missing_keys: &[KeyInterval],
 ) -> Manifest {
     // A restore raises the versions by the time since `started_at_ms`, in which lost writes may have used some.
     let horizons_s = intervals.iter().map(|interval| interval.description.horizon_s);
     let oldest_s = horizons_s.filter(|&horizon_s| horizon_s > 0).min();
     let finished_at_ms = get_unix_ms();
     let started_at_ms = oldest_s.map_or(finished_at_ms, |horizon_s| u64::from(horizon_s) * 1000);
-    Manifest { cluster_id, started_at_ms, finished_at_ms, ranges }
+    let defective = intervals.iter().filter(|interval| interval.description.defect.is_some());
+    let incomplete_keys = defective.map(|interval| &interval.keys).chain(missing_keys).cloned();
+    let incomplete_keys = KeySet::from_iter(incomplete_keys).iter_intervals().collect();
+    Manifest { cluster_id, started_at_ms, finished_at_ms, ranges, incomplete_keys }
 }
 
-/// Records in `entry` that any request record of `keys` may be lost. An entry without expired IDs implies that already.
+/// Records in `entry` that any request record of `keys` may be lost, so that a restore fences them.
 fn add_lost_requests(entry: &mut RangeEntry, keys: &KeyInterval) {
-    if entry.expired_ids.is_some() {
-        entry.may_lack_requests = true;
-        // `resolve` must not cancel a permanent ID whose record was lost.
-        entry.removed_ids.insert_set(&RemovedIdSet::from_interval(keys.clone(), 0));
-    }
+    entry.may_lack_requests = true;
+    entry.expired_ids.get_or_insert_default();
+    entry.removed_ids.insert_set(&RemovedIdSet::from_interval(keys.clone(), 0));
+    entry.reopened_keys = entry.reopened_keys.compute_difference(&keys.into());
 }
 
 fn write_range_file(
@@ -183,10 +187,11 @@ fn write_range_file(
         epoch_number: description.epoch_number,
         max_version: store.get_version_floor(),
         removed_ids: store.export_removed_ids(keys),
+        reopened_keys: store.export_reopened_keys(keys),
         expired_ids: store.find_expired_ids(description.horizon_s),
         ..RangeEntry::default()
     };
-    if description.horizon_s == 0 {
+    if description.horizon_s == 0 || entry.expired_ids.is_none() {
         add_lost_requests(&mut entry, keys);
     }
     let mut writer = RangeWriter::create(directory, entry)?;

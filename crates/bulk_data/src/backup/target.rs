@@ -9,8 +9,8 @@ use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
-use epochkv_api::{ClusterVersion, KeyInterval, OperatorCommand};
-use epochkv_client::{AdminClient, Client, Operation, WriteResult, WriteStatus, get_unix_ms};
+use epochkv_api::{ClusterVersion, OperatorCommand};
+use epochkv_client::{AdminClient, Client, Operation, Survey, WriteResult, WriteStatus};
 use epochkv_kv::{
     BackupItem, ExpiredIdSet, IdFingerprint, RemovalStep, RemovedIdSet, RestoredRecord,
     compute_id_fingerprint, get_request_expiry_s, is_id_in_sets, is_permanent_id,
@@ -18,6 +18,7 @@ use epochkv_kv::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::id_reopening::reopen_keys;
 use super::manifest::Manifest;
 use super::range_copies::read_range_copies;
 use super::restore::visit_items;
@@ -29,14 +30,14 @@ const VERSIONS_PER_MS: u64 = 1_000;
 /// Covers the source's further changes, and the difference between the clocks of backup and restore.
 const VERSION_MARGIN: u64 = 1 << 40;
 
-/// The largest difference between two clocks that does not count as a disagreement.
-const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
+/// How far a cutoff may be ahead of the cluster's time.
+const MAX_CUTOFF_LEAD_MS: u64 = 30_000;
 
-pub(super) const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 /// Keys are not empty.
-const LOWEST_KEY: Bytes = Bytes::from_static(b"\0");
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const LOWEST_KEY: Bytes = Bytes::from_static(b"\0");
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A cluster without keys, and what earlier clients have left in it.
 pub(super) struct Target<'a> {
@@ -44,9 +45,8 @@ pub(super) struct Target<'a> {
     client: Client,
     progress: &'a dyn ProgressReporter,
     contents: TargetContents,
-    cluster_version: ClusterVersion,
-    /// The Unix time before which every request ID expires. It is the earlier of the backup's end and the cluster's time,
-    /// because a clock that is ahead would expire the IDs that clients are yet to create.
+    /// The Unix time before which every request ID expires. It is the earliest of the backup's end, the cluster's time and
+    /// the cutoff, because a clock that is ahead would expire the IDs that clients are yet to create.
     pub horizon_ms: u64,
     /// The IDs that the source may have executed although the backup has no record of them. Every range adopts them.
     expired_ids: Option<ExpiredIdSet>,
@@ -94,35 +94,34 @@ impl<'a> Target<'a> {
                 "the backup is of this cluster, {cluster_id}"
             )));
         }
-        let cluster_version = get_cluster_version(admin).await?;
-        // An earlier version adopts no cutoff, and its nodes may report no time.
-        let now_ms = match cluster_version >= ClusterVersion::V4 {
-            true => admin.wait_for_cluster_time_ms().await?,
-            false => admin.get_cluster_time_ms().await?,
-        };
-        let cutoff_ms = choose_cutoff_ms(manifest, cutoff_ms, now_ms, get_unix_ms())?;
-        let horizon_ms = manifest.finished_at_ms.min(now_ms);
-        let expired_ids = find_expired_ids(
-            manifest,
-            convert_to_floor_s(horizon_ms),
-            convert_to_floor_s(cutoff_ms),
-        );
-        let removed_ids = find_removed_ids(manifest);
-        check_cluster_version(
-            cluster_version,
-            compute_min_version(expired_ids.as_ref(), removed_ids.as_ref()),
-        )?;
+        let removed_ids = Some(manifest.collect_removed_ids()).filter(|ids| !ids.is_empty());
+        // The nodes of an earlier version fence no key.
+        let needs_fence =
+            removed_ids.iter().any(|ids| !ids.collect_keys_of_permanent_ids().is_empty());
+        let min_version = if needs_fence { ClusterVersion::V5 } else { ClusterVersion::V4 };
+        check_cluster_version(&admin.survey_cluster().await?, min_version)?;
+        let now_ms = admin.wait_for_cluster_time_ms().await?;
+        cutoff_ms.map_or(Ok(()), |cutoff_ms| check_cutoff(cutoff_ms, now_ms))?;
+        let cutoff_ms = cutoff_ms.filter(|_| manifest.get_gaps().needs_cutoff);
+        let horizon_ms = manifest.finished_at_ms.min(now_ms).min(cutoff_ms.unwrap_or(u64::MAX));
+        let listed_ids = collect_listed_ids(manifest);
+        let mut expired_ids = listed_ids.1.clone();
+        if let Some(cutoff_ms) = cutoff_ms {
+            let cutoff_s = convert_to_floor_s(cutoff_ms.next_multiple_of(1000));
+            expired_ids.insert_set(&ExpiredIdSet::from_creation_time(cutoff_s));
+        }
+        let expired_ids =
+            Some(expired_ids).filter(|ids| ids.has_expiry_from(convert_to_floor_s(horizon_ms)));
         let contents = read_contents(admin, progress).await?;
         let target = Self {
             admin,
             client: connect_bulk_client(admin).await?,
             progress,
             contents,
-            cluster_version,
             horizon_ms,
             expired_ids,
             removed_ids,
-            listed_ids: collect_listed_ids(manifest),
+            listed_ids,
         };
         target.check_adopted_ids(&target.contents)?;
         Ok(target)
@@ -174,17 +173,13 @@ impl<'a> Target<'a> {
             if self.contents.requests.contains(&(key.clone(), normalize_request_id(request_id))))
     }
 
-    /// Refuses a request record or a fingerprint whose ID the cluster has too: a retry would get the cluster's result. Also refuses a
-    /// record that the cluster cannot decode.
+    /// Refuses a request record or a fingerprint whose ID the cluster has too: a retry would get the cluster's result.
     pub fn check_item(&self, item: &BackupItem) -> Result<()> {
         match &item.record {
             RestoredRecord::Request { request_id, .. } if self.has_request_record(item) => {
                 Err(create_used_id_error(&item.key, &normalize_request_id(request_id)))
             }
-            RestoredRecord::Fingerprints(_) => {
-                check_cluster_version(self.cluster_version, ClusterVersion::V4)?;
-                self.contents.check_fingerprints(item)
-            }
+            RestoredRecord::Fingerprints(_) => self.contents.check_fingerprints(item),
             _ => Ok(()),
         }
     }
@@ -199,7 +194,7 @@ impl<'a> Target<'a> {
         let tombstone = RestoredRecord::Key { value: None, version: version_floor };
         let operation = Operation::Restore(Box::new(tombstone));
         let deleted_keys = std::mem::take(&mut self.contents.deleted_keys);
-        write_keys(&self.client, deleted_keys, &operation, "restore".into()).await?;
+        write_keys(&self.client, deleted_keys, &operation).await?;
         let floor_s = convert_to_floor_s(self.horizon_ms);
         raise_expiry_floor(self.admin, &self.client, floor_s).await?;
         if let Some(ids) = self.expired_ids.clone() {
@@ -211,6 +206,10 @@ impl<'a> Target<'a> {
             if is_open {
                 self.wait_for_cutoffs().await?;
             }
+        }
+        let reopened_keys = manifest.collect_reopened_keys();
+        if !reopened_keys.is_empty() {
+            reopen_keys(self.admin, &reopened_keys, &NoProgress).await?;
         }
         Ok(version_floor)
     }
@@ -251,7 +250,7 @@ impl<'a> Target<'a> {
                 return Err(create_target_error(cause));
             }
             let keys = list_lowest_keys(self.admin).await?;
-            write_keys(&self.client, keys, &operation, "restore".into()).await?;
+            write_keys(&self.client, keys, &operation).await?;
             self.admin.configure(&OperatorCommand::Verify).await?;
             self.admin.wait_until_settled(TIMEOUT).await?;
             let TargetContents { version_floor, deleted_keys, .. } =
@@ -330,35 +329,17 @@ fn create_used_id_error(key: &[u8], request_id: &[u8]) -> Error {
     create_target_error(format!("request ID {id:?} was used on key {key:?}"))
 }
 
-async fn get_cluster_version(admin: &AdminClient) -> Result<ClusterVersion> {
-    let survey = admin.survey_cluster().await?;
+/// Refuses a cluster whose `survey` shows a cluster version below `min_version`.
+pub(super) fn check_cluster_version(survey: &Survey, min_version: ClusterVersion) -> Result<()> {
     let statuses = survey.nodes.iter().flat_map(|node| &node.status);
     let joined = statuses.filter(|status| status.cluster_id.is_some());
-    (joined.map(|status| status.cluster_version).max())
-        .ok_or_else(|| Error::Precondition("no node reports the cluster version".into()))
-}
-
-/// Returns the lowest cluster version that executes the commands of [`Target::prepare_ranges`] correctly.
-fn compute_min_version(
-    expired_ids: Option<&ExpiredIdSet>,
-    removed_ids: Option<&RemovedIdSet>,
-) -> ClusterVersion {
-    match (expired_ids, removed_ids) {
-        (Some(_), _) => ClusterVersion::V4,
-        // Version 3 would take an open cutoff for a time before every ID.
-        (None, Some(ids)) if has_open_cutoff(ids) => ClusterVersion::V4,
-        (None, Some(_)) => ClusterVersion::V3,
-        (None, None) => ClusterVersion::V2,
+    match joined.map(|status| status.cluster_version).max() {
+        Some(version) if version >= min_version => Ok(()),
+        Some(version) => Err(Error::Precondition(format!(
+            "the command needs cluster version {min_version}, and the cluster has version {version}; upgrade every node"
+        ))),
+        None => Err(Error::Precondition("no node reports the cluster version".into())),
     }
-}
-
-fn check_cluster_version(version: ClusterVersion, min_version: ClusterVersion) -> Result<()> {
-    if version < min_version {
-        return Err(Error::Precondition(format!(
-            "the restore of this backup needs cluster version {min_version}, and the cluster has version {version}; upgrade every node"
-        )));
-    }
-    Ok(())
 }
 
 fn convert_to_floor_s(horizon_ms: u64) -> u32 {
@@ -382,35 +363,15 @@ async fn raise_expiry_floor(admin: &AdminClient, client: &Client, floor_s: u32) 
     apply_to_every_range(admin, client, &operation, &format!("expiry floor {floor_s}")).await
 }
 
-/// Returns the Unix time before which the IDs were created that the backup may neither have nor list.
-///
-/// The end of such a backup is from one machine's clock, which may have been behind, so the target's time counts. A cutoff
-/// that is too early lets an ID execute again, and one in the future expires every new ID, so the clocks must agree.
-fn choose_cutoff_ms(
-    manifest: &Manifest,
-    requested_ms: Option<u64>,
-    target_ms: u64,
-    local_ms: u64,
-) -> Result<u64> {
-    let (end_ms, max_cutoff_ms) = (manifest.finished_at_ms, target_ms + MAX_CLOCK_DIFFERENCE_MS);
-    let is_used =
-        manifest.ranges.iter().any(|range| range.expired_ids.is_none() || range.may_lack_requests);
-    let clocks_agree =
-        end_ms <= max_cutoff_ms && target_ms.abs_diff(local_ms) <= MAX_CLOCK_DIFFERENCE_MS;
-    let [end, target, local] = [end_ms, target_ms, local_ms].map(format_time);
-    match requested_ms {
-        Some(cutoff_ms) if cutoff_ms > max_cutoff_ms => Err(Error::Precondition(format!(
-            "--expire-ids-before {} is after the cluster's time, {target}; correct the option or the cluster's clocks",
-            format_time(cutoff_ms)
-        ))),
-        Some(cutoff_ms) => Ok(cutoff_ms),
-        None if clocks_agree || !is_used => Ok(end_ms.max(target_ms)),
-        None => Err(Error::Precondition(format!(
-            "the restore of this backup must expire the request IDs from before its end, but the clocks disagree: \
-             the backup ended at {end}, the cluster's time is {target}, and this machine's is {local}; \
-             correct the wrong clock, or, if the backup's was ahead, pass --expire-ids-before with a time between the backup's true end and now"
-        ))),
+/// Refuses a `cutoff_ms` after the cluster's time `now_ms`, which would expire every new ID until then.
+fn check_cutoff(cutoff_ms: u64, now_ms: u64) -> Result<()> {
+    if cutoff_ms > now_ms + MAX_CUTOFF_LEAD_MS {
+        let [cutoff, now] = [cutoff_ms, now_ms].map(format_time);
+        return Err(Error::Precondition(format!(
+            "--expire-ids-before {cutoff} is after the cluster's time, {now}; correct the option or the cluster's clocks"
+        )));
     }
+    Ok(())
 }
 
 fn format_time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
@@ -427,31 +388,6 @@ fn collect_listed_ids(manifest: &Manifest) -> (RemovedIdSet, ExpiredIdSet) {
     (removed_ids, expired_ids)
 }
 
-/// Returns the IDs whose records expiry has deleted in the source, unless all of them expire before `floor_s`. If the
-/// backup does not say which those are, or may lack other records, any ID from before `cutoff_s` may be one.
-fn find_expired_ids(manifest: &Manifest, floor_s: u32, cutoff_s: u32) -> Option<ExpiredIdSet> {
-    let (mut expired_ids, earlier_ids) =
-        (ExpiredIdSet::default(), ExpiredIdSet::from_creation_time(cutoff_s));
-    for range in &manifest.ranges {
-        expired_ids.insert_set(range.expired_ids.as_ref().unwrap_or(&earlier_ids));
-        if range.may_lack_requests {
-            expired_ids.insert_set(&earlier_ids);
-        }
-    }
-    expired_ids.has_expiry_from(floor_s).then_some(expired_ids)
-}
-
-/// Returns the IDs whose records the source may have removed, if there are any. A backup without expired IDs may be
-/// from a release that kept no trace of removals, so any permanent ID may be one.
-fn find_removed_ids(manifest: &Manifest) -> Option<RemovedIdSet> {
-    let (mut removed_ids, _) = collect_listed_ids(manifest);
-    if manifest.ranges.iter().any(|range| range.expired_ids.is_none()) {
-        let keys = KeyInterval { start: Bytes::new(), end: None };
-        removed_ids.insert_set(&RemovedIdSet::from_interval(keys, 0));
-    }
-    (!removed_ids.is_empty()).then_some(removed_ids)
-}
-
 /// Repeats `operation`, which takes effect at a closing, until every range answers that it has.
 async fn apply_to_every_range(
     admin: &AdminClient,
@@ -462,7 +398,7 @@ async fn apply_to_every_range(
     let started_at = Instant::now();
     while started_at.elapsed() < TIMEOUT {
         let keys = list_lowest_keys(admin).await?;
-        let results = write_keys(client, keys.clone(), operation, "restore".into()).await?;
+        let results = write_keys(client, keys.clone(), operation).await?;
         // A part that was split off before the write has not received it.
         if results.iter().all(|result| result.status == WriteStatus::Applied)
             && list_lowest_keys(admin).await? == keys
@@ -494,10 +430,18 @@ async fn write_keys(
     client: &Client,
     keys: impl IntoIterator<Item = Bytes>,
     operation: &Operation,
-    request_id: Bytes,
 ) -> Result<Vec<WriteResult>> {
-    let writes = keys.into_iter().map(|key| {
-        client.write(key, operation.clone()).with_request_id(request_id.clone()).into_future()
+    write_operations(client, keys.into_iter().map(|key| (key, operation.clone())), "restore").await
+}
+
+/// Sends each of the idempotent `operations` to its key. The results are in no particular order.
+pub(super) async fn write_operations(
+    client: &Client,
+    operations: impl Iterator<Item = (Bytes, Operation)>,
+    request_id: &'static str,
+) -> Result<Vec<WriteResult>> {
+    let writes = operations.map(|(key, operation)| {
+        client.write(key, operation).with_request_id(request_id).into_future()
     });
     Ok(stream::iter(writes).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await?)
 }

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io::{self, IsTerminal, Write};
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use epochkv_bulk_data::format::{Charset, Format};
@@ -20,6 +19,7 @@ use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 use crate::output::{escape_control_characters, format_count, note_output_error, print_outcome};
 use crate::output_file::{is_redirected_stdout, resolve_links};
+use crate::path_arguments::create_directory_parser;
 use crate::progress::Progress;
 
 /// The threads for the clients and their connections. One thread limits an import to about 500,000 records/s.
@@ -35,21 +35,11 @@ pub enum BulkCommand {
     /// Copy every key and request record of a live cluster to a directory
     Backup {
         /// An empty or new directory
-        #[arg(value_name = "DIR")]
+        #[arg(value_name = "DIR", value_parser = create_directory_parser())]
         directory: PathBuf,
     },
     /// Load a backup into a new, empty cluster of any size
-    Restore {
-        /// The directory of the backup
-        #[arg(value_name = "DIR")]
-        directory: PathBuf,
-        /// Only check the backup's files; needs no cluster
-        #[arg(long)]
-        dry_run: bool,
-        /// For a backup by release 0.2.0 or earlier, or an incomplete salvage: a UTC time after its true end, such as 2027-01-31T12:00:00Z [default: the cluster's time]
-        #[arg(long, value_name = "TIME", value_parser = parse_unix_ms)]
-        expire_ids_before: Option<u64>,
-    },
+    Restore(super::restore::RestoreArguments),
     /// Write a backup from the data directories of stopped nodes, also damaged ones; needs no cluster
     Salvage(super::salvage::SalvageArguments),
 }
@@ -96,10 +86,6 @@ fn parse_charset(name: &str) -> Result<&'static Charset, String> {
     Charset::for_label_no_replacement(name.as_bytes()).ok_or("unknown character set".into())
 }
 
-fn parse_unix_ms(text: &str) -> Result<u64> {
-    Ok(humantime::parse_rfc3339(text)?.duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
-}
-
 /// Runs one bulk command.
 pub fn run_bulk_command(
     command: BulkCommand,
@@ -131,25 +117,8 @@ async fn execute_command(
             let text = format!("backed up {}", describe_backup(&summary));
             note_output_error(print_outcome(connection.json, to_value(summary)?, text));
         }
-        BulkCommand::Restore { directory, dry_run: true, .. } => {
-            let summary =
-                bulk_data::check_backup(&directory, &Progress::start()).map_err(convert_error)?;
-            let text = format!("the backup is intact: {}", describe_backup(&summary));
-            print_outcome(connection.json, to_value(summary)?, text)?;
-        }
-        BulkCommand::Restore { directory, dry_run: false, expire_ids_before } => {
-            let admin = connection.connect_admin().await?;
-            let outcome = bulk_data::restore_backup(
-                &admin,
-                &directory,
-                expire_ids_before,
-                &Progress::start(),
-            )
-            .await;
-            let summary = outcome.map_err(convert_error)?;
-            let (content, floor) = (describe_backup(&summary.backup), summary.version_floor);
-            let text = format!("restored {content}; versions continue above {floor}");
-            note_output_error(print_outcome(connection.json, to_value(summary)?, text));
+        BulkCommand::Restore(arguments) => {
+            super::restore::run_restore(arguments, connection).await?
         }
     }
     Ok(ExitStatus::Success)

@@ -20,6 +20,7 @@ pub struct Arguments {
     action: Action,
     /// Where the files go; an authority and tokens that are already there are kept
     #[arg(long, value_name = "DIR", default_value = "credentials")]
+    #[arg(value_parser = crate::path_arguments::create_directory_parser())]
     output_dir: PathBuf,
 }
 

@@ -24,6 +24,7 @@ pub struct Arguments {
     topology: Option<String>,
     /// The cluster's directory; the same directory resumes the same cluster
     #[arg(long, value_name = "DIR", default_value = ClusterFile::DEFAULT_DIRECTORY)]
+    #[arg(value_parser = crate::path_arguments::create_directory_parser())]
     data_dir: PathBuf,
     /// The first of four ports per node; 0 selects free ports [default: 7000]
     #[arg(long, value_name = "PORT")]

@@ -12,6 +12,7 @@ mod fault;
 mod node;
 mod range;
 mod request_id;
+mod restore;
 mod salvage;
 
 use anyhow::{Context, Result};

@@ -1,17 +1,19 @@
-//! `request-id`: creates request IDs that expire, and removes those that are permanent or long-lived.
+//! `request-id`: creates request IDs that expire, removes those that are permanent or long-lived, and reopens fenced keys.
 
 use std::ffi::OsString;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use epochkv_bulk_data::{Error, IdRemovalOptions, IdRemovalPlan};
+use epochkv_api::{KeyInterval, KeySet};
+use epochkv_bulk_data::{Error, IdRemovalOptions, IdRemovalPlan, read_fenced_keys, reopen_keys};
 use epochkv_client::{Survey, get_unix_ms};
 use epochkv_kv::{format_request_id_with_lifetime, validate_lifetime};
 use epochkv_node::ReplicaStatus;
 use serde_json::json;
 
 use super::bulk::convert_error;
+use super::salvage::{create_intervals_json, format_interval_lines, print_lines};
 use crate::byte_arguments::EncodingArguments;
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
@@ -31,19 +33,46 @@ pub enum RequestIdCommand {
     },
     /// Remove request IDs that are permanent or live for over an hour; a write that is retried with a removed ID is answered as expired
     Remove(RemoveArguments),
+    /// Accept new permanent request IDs on keys whose request records may be lost; a retry of a write whose record is lost then applies again
+    Reopen(ReopenArguments),
 }
 
-/// The arguments of `request-id remove`.
+/// The keys of `request-id remove` and `request-id reopen`.
 #[derive(Debug, clap::Args)]
 #[command(group(clap::ArgGroup::new("selection").required(true)))]
-#[command(group(clap::ArgGroup::new("age").required(true)))]
-pub struct RemoveArguments {
+struct KeyArguments {
     /// The IDs of the writes to keys with this prefix
     #[arg(long, group = "selection")]
     prefix: Option<OsString>,
     /// The IDs of the writes to all keys
     #[arg(long, group = "selection")]
     all: bool,
+    #[command(flatten)]
+    encoding: EncodingArguments,
+}
+
+impl KeyArguments {
+    fn decode_keys(&self) -> Result<KeyInterval> {
+        self.encoding.decode_prefix(self.prefix.as_deref())
+    }
+}
+
+/// The arguments of `request-id reopen`.
+#[derive(Debug, clap::Args)]
+pub struct ReopenArguments {
+    #[command(flatten)]
+    keys: KeyArguments,
+    /// List the fenced keys, and reopen nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+/// The arguments of `request-id remove`.
+#[derive(Debug, clap::Args)]
+#[command(group(clap::ArgGroup::new("age").required(true)))]
+pub struct RemoveArguments {
+    #[command(flatten)]
+    keys: KeyArguments,
     /// Only the IDs that were first used at least this long ago, for example 30days; 0s selects those of the present second too
     #[arg(long, group = "age", value_name = "DURATION", value_parser = parse_duration_s)]
     older_than: Option<u32>,
@@ -53,9 +82,6 @@ pub struct RemoveArguments {
     /// Also the IDs that were answered as cancelled or expired
     #[arg(long)]
     include_cancelled: bool,
-    /// Keep no 8-byte fingerprint of a permanent ID, and remove those of earlier removals; a retried write then executes again
-    #[arg(long)]
-    drop_fingerprints: bool,
     /// Repeat a removal of cluster version 2: treat every ID before the cutoff as removed, even if no record is selected
     #[arg(long)]
     repeat_version_2: bool,
@@ -69,8 +95,6 @@ pub struct RemoveArguments {
     #[arg(long, default_value = "60s", value_name = "DURATION")]
     #[arg(value_parser = humantime::parse_duration)]
     stall_timeout: Duration,
-    #[command(flatten)]
-    encoding: EncodingArguments,
 }
 
 fn parse_duration_s(text: &str) -> Result<u32> {
@@ -101,8 +125,30 @@ pub async fn run_request_id_command(
             }
         }
         RequestIdCommand::Remove(arguments) => run_remove(arguments, connection).await?,
+        RequestIdCommand::Reopen(arguments) => run_reopen(arguments, connection).await?,
     }
     Ok(ExitStatus::Success)
+}
+
+async fn run_reopen(arguments: ReopenArguments, connection: &ConnectionOptions) -> Result<()> {
+    let keys = KeySet::from(&arguments.keys.decode_keys()?);
+    let admin = connection.connect_admin().await?;
+    let (label, outcome) = match arguments.dry_run {
+        true => ("fenced", read_fenced_keys(&admin, &keys, &Progress::start()).await),
+        false => ("reopened", reopen_keys(&admin, &keys, &Progress::start()).await),
+    };
+    let intervals = Vec::from_iter(outcome.map_err(convert_error)?.iter_intervals());
+    let lines = match intervals.is_empty() {
+        true => vec!["no selected key is fenced".into()],
+        false => format_interval_lines(label, &intervals),
+    };
+    let document = json!({"is_dry_run": arguments.dry_run, "selected_keys": create_intervals_json(&intervals)});
+    let printed = print_lines(connection.json, &document, &lines);
+    if arguments.dry_run {
+        return Ok(printed?);
+    }
+    note_output_error(printed);
+    Ok(())
 }
 
 /// Uses the cluster's time if a node answers promptly, and otherwise this machine's, since the command needs no cluster.
@@ -119,11 +165,10 @@ async fn create_request_id(lifetime_s: u32, connection: &ConnectionOptions) -> B
 
 async fn run_remove(arguments: RemoveArguments, connection: &ConnectionOptions) -> Result<()> {
     let options = IdRemovalOptions {
-        keys: arguments.encoding.decode_prefix(arguments.prefix.as_deref())?,
+        keys: arguments.keys.decode_keys()?,
         started_at_s: u32::try_from(get_unix_ms() / 1000).unwrap_or(u32::MAX),
         min_age_s: arguments.older_than,
         includes_cancellations: arguments.include_cancelled,
-        drops_fingerprints: arguments.drop_fingerprints,
         is_repetition: arguments.repeat_version_2,
         trusts_past_clocks: arguments.trust_past_clocks,
     };

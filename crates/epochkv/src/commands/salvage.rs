@@ -12,26 +12,31 @@ use crate::exit_status::ExitStatus;
 use crate::output::{
     escape_bytes, format_time, insert_bytes, note_output_error, print_json, print_line,
 };
+use crate::path_arguments::create_directory_parser;
 use crate::progress::Progress;
 
 const COMPLETE_NOTICE: &str = "The backup has every acknowledged write, provided that the directories are the nodes' latest ones.";
-const INCOMPLETE_NOTICE: &str = "The backup may lack acknowledged writes to the keys that are incomplete or missing. \
-    It can be restored. Intact directories of a majority of a range's replicas hold all of its writes.";
+const INCOMPLETE_NOTICE: &str = "The backup may lack acknowledged writes to the keys that are incomplete or missing, \
+    so `restore` needs --accept-data-loss. The intact, latest directories of a majority of a range's replicas hold all of its writes.";
 
 /// The arguments of `salvage`.
 #[derive(Debug, clap::Args)]
 pub struct SalvageArguments {
     /// Data directories of one cluster; give all that remain, also damaged ones
-    #[arg(value_name = "DATA_DIR", required = true)]
+    #[arg(value_name = "DATA_DIR", required = true, value_parser = create_directory_parser())]
     data_directories: Vec<PathBuf>,
     /// An empty or new directory for the backup
-    #[arg(long, short, value_name = "DIR")]
+    #[arg(long, short, value_name = "DIR", value_parser = create_directory_parser())]
     output: PathBuf,
+    /// State that each directory is the one on which its node last ran, and no older copy; a majority of each range then suffices
+    #[arg(long)]
+    latest_directories: bool,
 }
 
 /// Writes the backup. The status is a failure if it may lack an acknowledged write.
 pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitStatus> {
-    let report = salvage_backup(&arguments.data_directories, &arguments.output, &Progress::start())
+    let SalvageArguments { data_directories, output, latest_directories } = arguments;
+    let report = salvage_backup(&data_directories, latest_directories, &output, &Progress::start())
         .map_err(|error| match error {
             // Status 1 means that there is a backup.
             Error::Io(_) => {
@@ -39,11 +44,17 @@ pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitSta
             }
             error => convert_error(error),
         })?;
-    note_output_error(match is_json {
-        true => print_json(&create_json(&report)?),
-        false => format_report(&report).into_iter().try_for_each(print_line),
-    });
+    note_output_error(print_lines(is_json, &create_json(&report)?, &format_report(&report)));
     Ok(ExitStatus::from_check(report.is_complete()))
+}
+
+/// Prints `document` if `is_json`, and otherwise `lines`.
+pub(super) fn print_lines(
+    is_json: bool,
+    document: &Value,
+    lines: &[String],
+) -> std::io::Result<()> {
+    if is_json { print_json(document) } else { lines.iter().try_for_each(print_line) }
 }
 
 fn get_notice(report: &SalvageReport) -> &'static str {
@@ -54,6 +65,15 @@ fn format_keys(KeyInterval { start, end }: &KeyInterval) -> String {
     let end =
         end.as_ref().map_or("the end".into(), |end| format!("before \"{}\"", escape_bytes(end)));
     format!("keys from \"{}\" to {end}", escape_bytes(start))
+}
+
+/// Returns one line with `label` for each of `intervals`.
+pub(super) fn format_interval_lines(label: &str, intervals: &[KeyInterval]) -> Vec<String> {
+    intervals.iter().map(|keys| format!("{label}: {}", format_keys(keys))).collect()
+}
+
+pub(super) fn create_intervals_json(intervals: &[KeyInterval]) -> Value {
+    intervals.iter().map(|keys| add_keys(json!({}), keys)).collect()
 }
 
 fn format_report(report: &SalvageReport) -> Vec<String> {
@@ -74,7 +94,7 @@ fn format_report(report: &SalvageReport) -> Vec<String> {
             ));
         }
     }
-    lines.extend(report.missing_keys.iter().map(|keys| format!("missing: {}", format_keys(keys))));
+    lines.extend(format_interval_lines("missing", &report.missing_keys));
     lines.push(get_notice(report).into());
     lines
 }
@@ -99,8 +119,7 @@ fn create_json(report: &SalvageReport) -> Result<Value> {
     let describe_damage = |(path, text): &(PathBuf, String)| json!({"data_directory": path.to_string_lossy(), "damage": text});
     let mut json = to_value(report.backup)?;
     json["intervals"] = report.intervals.iter().map(describe_interval).collect();
-    json["missing_keys"] =
-        report.missing_keys.iter().map(|keys| add_keys(json!({}), keys)).collect();
+    json["missing_keys"] = create_intervals_json(&report.missing_keys);
     json["damages"] = report.damages.iter().map(describe_damage).collect();
     json["is_complete"] = report.is_complete().into();
     json["notice"] = get_notice(report).into();

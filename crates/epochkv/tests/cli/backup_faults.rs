@@ -129,8 +129,9 @@ async fn restore_fails_after_one_client_write_to_a_key_that_it_has_not_loaded() 
             }
         });
         let admin = target.cluster.create_admin_client().unwrap();
-        let error =
-            restore_backup(&admin, &source.get_path("backup"), None, &hook).await.unwrap_err();
+        let error = restore_backup(&admin, &source.get_path("backup"), Default::default(), &hook)
+            .await
+            .unwrap_err();
         assert!(error.to_string().contains("key \"counter\""), "{error}");
     }
 }
@@ -169,7 +170,7 @@ async fn directory_that_has_no_range_file_yet_is_refused_to_a_second_command() {
     let hook = ProgressHook(|| {
         runner.run_line("backup backup", 2).assert_error_contains("another backup");
     });
-    salvage_backup(&[data], &runner.get_path("backup"), &hook).unwrap();
+    salvage_backup(&[data], false, &runner.get_path("backup"), &hook).unwrap();
     runner.run_line("restore --dry-run backup", 0);
 }
 
@@ -193,6 +194,6 @@ async fn restore_continues_through_other_nodes_after_its_only_endpoint_stops() {
     let (target, kill) = (Runner::start(3).await, Once::new());
     let hook = ProgressHook(|| kill.call_once(|| drop(target.run_line("fault kill 1", 0))));
     let admin = AdminClient::new(ClientOptions::new([get_address(&target, 1)])).unwrap();
-    restore_backup(&admin, &source.get_path("backup"), None, &hook).await.unwrap();
+    restore_backup(&admin, &source.get_path("backup"), Default::default(), &hook).await.unwrap();
     assert_eq!(target.run_line("get key", 0).get_text(), "value");
 }

@@ -47,11 +47,60 @@ fn damage_log(runner: &Runner, node: u32, offset: usize) -> PathBuf {
     directory
 }
 
-/// Restores the backup `name` of `source` into a new cluster.
-async fn restore_backup(source: &Runner, name: &str) -> Runner {
+/// Restores the backup `name` of `source` into a new cluster, with `options`.
+async fn restore_backup(source: &Runner, name: &str, options: &str) -> Runner {
     let target = Runner::start(1).await;
-    target.run_line(format!("restore {}", source.get_path(name).display()), 0);
+    target.run_line(format!("restore {} {options}", source.get_path(name).display()), 0);
     target
+}
+
+/// Nodes 1 and 2 acknowledge a write, and the salvage gets node 3 and a copy of node 2 from before it.
+#[tokio::test]
+async fn salvage_of_a_majority_with_an_older_copy_is_incomplete() {
+    let source = Runner::start(3).await;
+    source.run_line("put key old", 0);
+    source.run_line("cluster verify", 0);
+    source.run_line("fault kill 1 2 3", 0);
+    let paths = [1, 2, 3].map(|id| source.cluster.get_layout().get_data_directory(NodeId(id)));
+    fs::create_dir(source.get_path("copy")).unwrap();
+    for (path, content) in read_files(&paths[1]) {
+        fs::write(source.get_path("copy").join(path.file_name().unwrap()), content).unwrap();
+    }
+    source.run_line("fault start 1 2", 0);
+    source.run_line("put key acknowledged --timeout 30s", 0);
+    source.run_line("fault kill 1 2", 0);
+
+    let [first, second, third] = paths.each_ref().map(|path| path.display());
+    let output = source.run_line(format!("salvage copy {third} -o older"), 1);
+    let expected = "nodes 1, or pass --latest-directories";
+    assert!(output.get_text().contains(expected), "{}", output.get_text());
+    let target = Runner::start(1).await;
+    let line = format!("restore {}", source.get_path("older").display());
+    target.run_line(line, 3).assert_error_contains("--accept-data-loss");
+    source.run_line(format!("salvage {first} {second} {third} -o all"), 0);
+    source.run_line(format!("salvage {second} {third} -o latest --latest-directories"), 0);
+    target.run_line(format!("restore {}", source.get_path("latest").display()), 0);
+    assert_eq!(target.run_line("get key", 0).get_text(), "acknowledged");
+}
+
+#[tokio::test]
+async fn url_or_standard_stream_is_refused_as_a_directory() {
+    let runner = Runner::start(1).await;
+    for path in ["-", "s3://bucket/monday"] {
+        for command in [
+            "backup",
+            "restore",
+            "salvage -o output",
+            "salvage data -o",
+            "certs --output-dir",
+            "dev --data-dir",
+        ] {
+            runner.run_line(format!("{command} {path}"), 2).assert_error_contains("not supported");
+        }
+    }
+    assert!(["-", "s3:", "output"].iter().all(|name| !runner.get_path(name).exists()));
+    runner.run_line("backup ./-", 0);
+    runner.run_line("backup monday-12:00", 0);
 }
 
 #[tokio::test]
@@ -71,12 +120,13 @@ async fn salvage_combines_directories_and_takes_the_newest_state_of_each_range()
     source.cluster.kill_nodes(&[NodeId(2), NodeId(3)]).await.unwrap();
 
     let files = directories.each_ref().map(|path| read_files(path));
-    let output = source.run_line(format!("salvage {current} {stale} -o backup"), 0);
+    let output =
+        source.run_line(format!("salvage {current} {stale} -o backup --latest-directories"), 0);
     assert!(output.get_text().contains("\nThe backup has every"), "{}", output.get_text());
     let output = source.run_line(format!("salvage {current} -o minority"), 1);
     assert!(output.get_text().contains("1 more of the nodes 1, 3"), "{}", output.get_text());
     assert_eq!(
-        source.run_json(format!("salvage {stale} {current} -o reversed"), 0)["key_count"],
+        source.run_json(format!("salvage {stale} {current} -o reversed --latest-directories"), 0)["key_count"],
         999
     );
     assert!(files == directories.each_ref().map(|path| read_files(path)));
@@ -86,7 +136,7 @@ async fn salvage_combines_directories_and_takes_the_newest_state_of_each_range()
     source.run_line("salvage absent -o empty", 2).assert_error_contains("absent");
     source.run_line("salvage backup -o empty", 3).assert_error_contains("no readable key range");
 
-    let target = restore_backup(&source, "backup").await;
+    let target = restore_backup(&source, "backup", "").await;
     assert_eq!(target.run_line("export", 0).get_text(), expected.trim_end());
     assert_eq!(target.run_json("reserve cap/000007 2 --request-id booking", 0), booking);
     target.cluster.kill_nodes(&[NodeId(1)]).await.unwrap();
@@ -143,8 +193,10 @@ async fn salvage_names_the_keys_of_a_damaged_chunk_before_and_after_a_restart() 
     let later_report = source.run_json(format!("salvage {} -o after", directory.display()), 1);
     assert_eq!(later_report["missing_keys"], report["missing_keys"]);
     assert_ne!(later_report["intervals"][0]["defect"], json!(null));
+    let cutoff = humantime::format_rfc3339(std::time::SystemTime::now());
+    let options = format!("--accept-data-loss --expire-ids-before {cutoff}");
     for name in ["before", "after"] {
-        let target = restore_backup(&source, name).await;
+        let target = restore_backup(&source, name, &options).await;
         assert!(
             target.run_line("export", 0).get_text().lines().eq(expected.iter().copied()),
             "{name}"
@@ -204,7 +256,7 @@ async fn salvage_combines_the_tails_of_leaderless_replicas() {
     source.cluster.kill_nodes(&nodes).await.unwrap();
     let directories = nodes
         .map(|node| source.cluster.get_layout().get_data_directory(node).display().to_string());
-    for (name, count) in [("all", 5), ("majority", 3)] {
+    for (name, count) in [("all", 5), ("majority --latest-directories", 3)] {
         let line = format!("salvage {} -o {name}", directories[..count].join(" "));
         assert_eq!(source.run_json(line, 0)["key_count"], 5, "{name}");
     }
@@ -220,7 +272,13 @@ async fn salvage_reads_a_segment_whose_header_is_damaged() {
     let directory = damage_log(&source, 1, HEADER_OFFSET);
     let report = source.run_json(format!("salvage {} -o backup", directory.display()), 1);
     assert_eq!(report["damages"].as_array().unwrap().len(), 1, "{report}");
-    assert_eq!(restore_backup(&source, "backup").await.run_line("get a", 0).get_text(), "1");
+    assert_eq!(
+        restore_backup(&source, "backup", "--accept-data-loss")
+            .await
+            .run_line("get a", 0)
+            .get_text(),
+        "1"
+    );
 }
 
 /// As after an interrupted copy of the directory.
@@ -257,7 +315,8 @@ async fn salvage_needs_one_more_directory_beside_an_invalid_last_frame() {
     let content = fs::read(paths[0].join("0.segment")).unwrap();
     damage_log(&source, 1, content.windows(64).rposition(|bytes| bytes == [0xee; 64]).unwrap());
     let [first, second, third] = paths.each_ref().map(|path| path.display());
-    let output = source.run_line(format!("salvage {first} {second} -o majority"), 1);
+    let output =
+        source.run_line(format!("salvage {first} {second} -o majority --latest-directories"), 1);
     assert!(output.get_text().contains("node 1 may have lost its end"), "{}", output.get_text());
     source.run_line(format!("salvage {first} {second} {third} -o all"), 0);
 }

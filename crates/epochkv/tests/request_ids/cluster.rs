@@ -10,6 +10,7 @@ use std::process::Command;
 
 use epochkv_client::get_unix_ms;
 use epochkv_consensus::NodeId;
+use epochkv_kv::{IdExemptions, IdSelection, Operation, RemovalStep};
 use epochkv_local_cluster::{ClusterOptions, LocalCluster};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -124,6 +125,30 @@ impl TestCluster {
         output
     }
 
+    /// Removes every permanent ID and every fingerprint, as `--drop-fingerprints` of release 0.3.0 does.
+    pub async fn drop_fingerprints(&self) {
+        let client = common::connect_client(&self.local, None).await;
+        let cutoff_s = (get_unix_ms() / 1000) as u32 + 2;
+        let selection = IdSelection {
+            keys: Default::default(),
+            stamped_before_s: cutoff_s,
+            created_before_s: 0,
+        };
+        let exemptions = IdExemptions { keeps_cancellations: true, ..Default::default() };
+        let steps = [
+            RemovalStep::RaiseStampFloor(cutoff_s),
+            RemovalStep::RemoveUnlessExempt(selection, exemptions),
+        ];
+        common::wait_until("the keys are fenced", async || {
+            for step in steps.clone() {
+                client.write("key", Operation::Removal(Box::new(step))).await.unwrap();
+            }
+            self.run_successfully("request-id reopen --all --dry-run")["selected_keys"][0]
+                .is_object()
+        })
+        .await;
+    }
+
     /// Returns the count of request records, from a backup.
     pub fn count_request_records(&self) -> u64 {
         let directory = TempDir::new().unwrap();
@@ -182,8 +207,15 @@ impl TestCluster {
         let (status, report) =
             self.run_line(&format!("salvage {} -o {}", data.display(), backup.display()));
         assert_eq!(status, 1, "{report}");
+        Self::restore_with_loss(&backup).await
+    }
+
+    /// Restores the incomplete salvage at `path` into a new cluster, and checks that new IDs work there.
+    pub async fn restore_with_loss(path: &Path) -> Self {
+        let cutoff = humantime::format_rfc3339(std::time::SystemTime::now());
         let target = Self::start(1, &[]).await;
-        target.run_successfully(&format!("restore {}", backup.display()));
+        let options = format!("--accept-data-loss --expire-ids-before {cutoff}");
+        target.run_successfully(&format!("restore {} {options}", path.display()));
         target.run_successfully("add generated 1");
         target.run_successfully(&format!("add own 1 --request-id {}", create_request_id(0, 600)));
         target

@@ -127,7 +127,7 @@ async fn id_that_a_full_node_answered_as_expired_never_executes_without_its_fing
         );
     }
 
-    cluster.run_successfully("request-id remove --all --older-than 0s --drop-fingerprints");
+    cluster.drop_fingerprints().await;
     cluster.run_successfully("del filler");
     wait_until("puts work", async || cluster.run_line("put key value").0 == 0).await;
     assert_eq!(cluster.run_line(&create_booking("retried")).1["status"], "id_expired");

@@ -81,8 +81,36 @@ async fn retry_of_a_removed_permanent_id_never_executes_also_after_a_restart_or_
             assert_eq!(cluster.run_successfully(&format!("get {key}"))["value"], "2");
         }
     }
-    let line = "request-id remove --all --any-age --include-cancelled --drop-fingerprints";
-    assert_eq!(target.run_successfully(line)["permanent_id_bytes"], 0);
+    assert_eq!(target.run_line("request-id remove --all --any-age --drop-fingerprints").0, 2);
+}
+
+#[tokio::test]
+async fn retry_without_a_fingerprint_is_refused_until_its_prefix_is_reopened_also_after_a_restore()
+{
+    let source = TestCluster::start(3, &[]).await;
+    source.run_successfully("add old/seats 1 --request-id booking");
+    source.drop_fingerprints().await;
+    source.run_successfully("range split new/m");
+    let reopened = source.run_successfully("request-id reopen --prefix new/");
+    assert_eq!(reopened["selected_keys"], serde_json::json!([{"start": "new/", "end": "new0"}]));
+    source.restart_with_offset(0).await;
+    let path = source.local.get_layout().get_directory().join("backup");
+    source.run_successfully(&format!("backup {}", path.display()));
+    let target = TestCluster::start(1, &[]).await;
+    target.run_successfully(&format!("restore {}", path.display()));
+
+    for cluster in [&source, &target] {
+        let (status, output) = cluster.run_line("add old/seats 1 --request-id booking");
+        assert!(status != 0 && output.to_string().contains("request-id reopen"), "{output}");
+        assert_eq!(cluster.run_successfully("add old/seats 1")["counter"], 2);
+        cluster.run_successfully("add new/a 1 --request-id booking");
+        cluster.run_successfully("add new/z 1 --request-id booking");
+        assert_eq!(cluster.run_line("resolve old/seats booking").0, ID_EXPIRED);
+        cluster.run_successfully("request-id reopen --all");
+        assert_eq!(cluster.run_line("add old/seats 1 --request-id booking").0, ID_EXPIRED);
+        assert_eq!(cluster.run_successfully("add old/seats 1 --request-id other")["counter"], 3);
+        cluster.run_successfully("cluster verify");
+    }
 }
 
 #[tokio::test]

@@ -50,21 +50,21 @@ async fn assert_cancellation_fails_restore(backup: &Path, request_id: &str) {
     let target = TestCluster::start(1, &[]).await;
     let resolve = ConcurrentResolve { target: &target, request_id, once: Once::new() };
     let admin = target.local.create_admin_client().unwrap();
-    let error = restore_backup(&admin, backup, None, &resolve).await.unwrap_err();
+    let error = restore_backup(&admin, backup, Default::default(), &resolve).await.unwrap_err();
     assert!(error.to_string().contains("key \"seats\""), "{error}");
 }
 
-/// Returns a cluster that has applied `request_id`, and has then removed it with `options`.
-async fn write_and_remove_id(request_id: &str, options: &str) -> TestCluster {
+/// Returns a cluster that has applied `request_id`, and has then removed it.
+async fn write_and_remove_id(request_id: &str) -> TestCluster {
     let source = TestCluster::start(1, &[]).await;
     source.run_successfully(&format!("add seats 1 --request-id {request_id}"));
-    source.run_successfully(&format!("request-id remove --all --older-than 0s {options}"));
+    source.run_successfully("request-id remove --all --older-than 0s");
     source
 }
 
 #[tokio::test]
 async fn restore_fails_if_the_target_has_cancelled_an_id_with_a_fingerprint() {
-    let source = write_and_remove_id("booking", "").await;
+    let source = write_and_remove_id("booking").await;
     let backup = create_backup(&source);
     assert_cancellation_fails_restore(&backup, "booking").await;
 
@@ -77,14 +77,15 @@ async fn restore_fails_if_the_target_has_cancelled_an_id_with_a_fingerprint() {
 
 #[tokio::test]
 async fn restore_fails_if_the_target_has_cancelled_an_id_whose_fingerprint_was_dropped() {
-    let source = write_and_remove_id("booking", "--drop-fingerprints").await;
+    let source = write_and_remove_id("booking").await;
+    source.drop_fingerprints().await;
     assert_cancellation_fails_restore(&create_backup(&source), "booking").await;
 }
 
 #[tokio::test]
 async fn restore_fails_if_the_target_has_cancelled_a_removed_long_lived_id() {
     let request_id = create_request_id(-5, 86_400);
-    let source = write_and_remove_id(&request_id, "").await;
+    let source = write_and_remove_id(&request_id).await;
     assert_cancellation_fails_restore(&create_backup(&source), &request_id).await;
 }
 

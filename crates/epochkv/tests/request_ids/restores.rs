@@ -118,9 +118,7 @@ async fn ids_of_missing_keys_are_expired_after_a_salvage() {
     assert_eq!(target.run_line("resolve counter permanent-booking").1["status"], "id_expired");
 }
 
-/// An expected failure: without its record, nothing tells a used permanent ID from a new one.
 #[tokio::test]
-#[should_panic(expected = "the retry is applied")]
 async fn permanent_id_whose_record_was_in_a_damaged_chunk_is_not_applied_again() {
     let source = TestCluster::start(1, &["max_log_bytes=262144"]).await;
     let booking = "add counter 1 --request-id permanent-booking";
@@ -128,8 +126,40 @@ async fn permanent_id_whose_record_was_in_a_damaged_chunk_is_not_applied_again()
     source.truncate_log().await;
 
     let target = restore_damaged_snapshot(&source, find_booking_record).await;
-    target.run_line(booking);
+    let (_, output) = target.run_line(booking);
     assert_eq!(target.run_successfully("get counter")["value"], "1", "the retry is applied");
+    assert!(output.to_string().contains("request-id reopen"), "{output}");
+    target.run_successfully("request-id reopen --prefix counter");
+    target.run_successfully("add counter 1 --request-id later-booking");
+}
+
+/// The three clocks agree, and a cutoff from any of them would be a day before the lost ID's time.
+#[tokio::test]
+async fn restore_takes_no_cutoff_from_equally_slow_clocks() {
+    let source = TestCluster::start(1, &["max_log_bytes=262144"]).await;
+    source
+        .run_successfully(&format!("add counter 1 --request-id {}", create_request_id(0, 86_400)));
+    source.run_successfully("add counter 1 --request-id permanent-booking");
+    source.truncate_log().await;
+    source.damage_snapshot(find_booking_record).await;
+    source.set_client_offset(-86_400);
+    let layout = source.local.get_layout();
+    let (data, path) =
+        (layout.get_data_directory(source.nodes[0]), layout.get_directory().join("salvaged"));
+    assert_eq!(source.run_line(&format!("salvage {} -o {}", data.display(), path.display())).0, 1);
+
+    let target = TestCluster::start(1, &[]).await;
+    target.restart_with_offset(-86_400).await;
+    let (cutoff, consent) = ("--expire-ids-before", "--accept-data-loss");
+    for (options, expected) in
+        [("", cutoff), (consent, cutoff), (&format!("{cutoff} 2020-01-01T00:00:00Z"), consent)]
+    {
+        let (status, output) = target.run_line(&format!("restore {} {options}", path.display()));
+        assert!(status == 3 && output.to_string().contains(expected), "{status}: {output}");
+    }
+    assert_eq!(target.run_line("get counter").1["version"], 0);
+    let report = target.run_successfully(&format!("restore {} --dry-run", path.display()));
+    assert_eq!(report["incomplete_keys"], serde_json::json!([{"start": "", "end": null}]));
 }
 
 #[tokio::test]

@@ -31,9 +31,7 @@ async fn restore_salvage_with_intact_directory() -> TestCluster {
         [damaged, intact, backup].map(|path| path.display().to_string());
     let (status, report) = source.run_line(&format!("salvage {damaged} {intact} -o {backup}"));
     assert_eq!(status, 1, "{report}");
-    let target = TestCluster::start(1, &[]).await;
-    target.run_successfully(&format!("restore {backup}"));
-    target
+    TestCluster::restore_with_loss(backup.as_ref()).await
 }
 
 #[tokio::test]
@@ -42,9 +40,7 @@ async fn skipped_write_is_taken_from_an_intact_directory_of_an_earlier_epoch() {
     assert_eq!(target.run_successfully("get booking")["value"], "confirmed");
 }
 
-/// An expected failure: the salvage does not merge the request records of its sources.
 #[tokio::test]
-#[should_panic(expected = "the retry applies again")]
 async fn lost_request_record_is_taken_from_an_intact_directory_of_an_earlier_epoch() {
     let target = restore_salvage_with_intact_directory().await;
     assert_eq!(target.run_successfully("get counter")["value"], "1");

@@ -97,11 +97,6 @@ impl Store {
                     read_entries(&mut reader, is_valid_key_entry, &mut entries)
                         .ok_or(DecodeError::Malformed("key records"))?;
                     self.keys.load_entries(&entries);
-                    if let Some(lost) = &mut self.lost_records {
-                        for entry in &entries {
-                            lost.forget_skipped_writes(&entry.copy_key());
-                        }
-                    }
                 }
                 REQUESTS_KIND => {
                     read_entries(&mut reader, is_valid_request_entry, &mut entries)
@@ -145,7 +140,10 @@ impl Store {
             complete_since_s: reader.read_u32()?,
         };
         self.requests.remove_expired(reader.read_u32()?);
-        self.keys.adopt_purge_state(state);
+        match &mut self.lost_records {
+            Some(lost) => lost.add_delta(self.keys.purge_state, state),
+            None => self.keys.adopt_purge_state(state),
+        }
         Some(())
     }
 }

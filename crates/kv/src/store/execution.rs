@@ -4,7 +4,6 @@ use bytes::Bytes;
 
 use super::Store;
 use super::id_removal::is_removable;
-use super::lost_records::ReplayAction;
 use super::request_table::RequestSlot;
 use super::retention::RemovalByAge;
 use crate::codec::{Reader, Scratch};
@@ -170,14 +169,6 @@ impl Store {
         Some(answer_duplicate(&record?, fingerprint, state))
     }
 
-    /// Returns the version that the write with `id` has given `key`, if its record says that it was applied.
-    pub(super) fn find_applied_version(&self, id: EncodedId, key: &[u8]) -> Option<u64> {
-        let record = self.requests.get_record(&self.requests.find_slot_in_any_case(id, key))?;
-        let state = self.keys.get_state(self.keys.get_map().find_position(key));
-        let result = answer_duplicate(&record, None, state);
-        (result.status == WriteStatus::Applied).then_some(result.version)
-    }
-
     /// Returns whether the ID of `command` is expired only by state that can be deleted: a fingerprint, or a horizon that
     /// is about to be reopened. Only the command's execution at the Unix time `time_s` makes that answer final.
     pub fn has_provisional_expiry(&self, command: &Command, time_s: u32) -> bool {
@@ -205,7 +196,7 @@ impl Store {
             Some(_) => self.requests.find_slot_in_any_case(command.id, command.key),
             None => self.requests.find_slot(command.id, command.key),
         };
-        let (id, origin_time_s, time_s) = (slot.get_id(), time_s, time_s.unwrap_or(0));
+        let (id, time_s) = (slot.get_id(), time_s.unwrap_or(0));
         let is_given_up = self.requests.retention.has_given_up(id, horizon_s);
         if is_given_up {
             self.requests.retention.record_rejection(time_s, horizon_s);
@@ -220,21 +211,8 @@ impl Store {
             };
         }
         let is_removed = self.requests.removal.must_expire(id, command.key, change.is_none())
-            || self.fingerprints.contains_id(command.id, command.key);
-        let action = match self.has_lost_records() && !is_expired && !is_removed {
-            true => self.choose_replay_action(id, command.key, change, horizon_s, origin_time_s),
-            false => ReplayAction::Execute,
-        };
-        if action != ReplayAction::Execute {
-            if let (ReplayAction::ExecuteWithoutResult, Some(change)) = (action, change) {
-                self.execute_change(command.key, change, position, horizon_s, handle_change);
-                self.raise_version_over_skipped_writes(command.key, horizon_s);
-            }
-            let state = self.keys.get_state(self.keys.get_map().find_position(command.key));
-            let result = describe_state(WriteStatus::IdExpired, state);
-            self.store_result(&slot, fingerprint, &result, horizon_s, time_s, false);
-            return result;
-        }
+            || self.fingerprints.contains_id(command.id, command.key)
+            || self.skip_replayed_command(id, command.key, change.is_some() && !is_expired);
         let state = self.keys.get_state(position);
         // An expired ID gets a record too: a slower attempt with a lower horizon or time must not execute.
         let result = match change {
@@ -323,9 +301,6 @@ impl Store {
         }
         let result = describe_state(WriteStatus::Applied, self.keys.get_state(position));
         self.keys.put(position, key, record);
-        if let Some(lost) = &mut self.lost_records {
-            lost.forget_skipped_writes(key);
-        }
         handle_change(KeyChange { key, value: record.value, version: record.version });
         WriteResult { version: record.version, ..result }
     }

@@ -5,11 +5,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use epochkv_types::KeyInterval;
+use epochkv_types::{KeyInterval, KeySet};
 use serde::{Deserialize, Serialize};
 
 use super::Store;
-use super::fingerprint_table::{FingerprintBatch, copy_block_command_key, get_block_fingerprints};
+use super::fingerprint_table::{FingerprintBatch, copy_block_command_key};
 use crate::codec::{Reader, Scratch};
 use crate::packed_map::Entry;
 use crate::records::{RequestRecord, get_stamp_s};
@@ -17,7 +17,7 @@ use crate::removal::RemovedIds;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY};
 use crate::{
     Command, ExpiredIdSet, IdExemptions, IdSelection, Operation, RemovalStep, RemovedIdSet,
-    SelectionQuery, SelectionStats, WriteStatus,
+    SelectionStats, WriteStatus, is_permanent_id,
 };
 
 /// The count of request records that one closing examines for removal.
@@ -38,6 +38,16 @@ pub(super) struct IdRemoval {
     /// Like [`IdRemovalExtension::scans`], for [`RemovalStep::ReplaceWithFingerprints`]. It follows the extension unless it is empty.
     #[serde(skip)]
     fingerprint_scans: BTreeSet<(IdSelection, IdExemptions, Bytes)>,
+    /// Since cluster version 5. It follows `fingerprint_scans` unless it is the default.
+    #[serde(skip)]
+    reopening: Reopening,
+}
+
+/// The keys of [`RemovalStep::ReopenPermanentIds`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Reopening {
+    keys: KeySet,
+    requested_keys: KeySet,
 }
 
 /// The fields of [`IdRemoval`] since cluster version 4.
@@ -121,6 +131,10 @@ impl IdRemoval {
     /// Returns the encoding, or `None` for the default, with which older snapshots and digests must not change.
     pub fn encode_changes(&self) -> Option<Vec<u8>> {
         let bytes = match self.extension == IdRemovalExtension::default() {
+            _ if self.reopening != Reopening::default() => postcard::to_extend(
+                &(self, &self.extension, &self.fingerprint_scans, &self.reopening),
+                Vec::new(),
+            ),
             _ if !self.fingerprint_scans.is_empty() => {
                 postcard::to_extend(&(self, &self.extension, &self.fingerprint_scans), Vec::new())
             }
@@ -138,7 +152,10 @@ impl IdRemoval {
             (removal.extension, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if !rest.is_empty() {
-            removal.fingerprint_scans = postcard::from_bytes(rest).ok()?;
+            (removal.fingerprint_scans, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            removal.reopening = postcard::from_bytes(rest).ok()?;
         }
         Some(removal)
     }
@@ -151,7 +168,7 @@ impl IdRemoval {
     }
 
     /// Returns whether a command with `id`, which has no record on `key`, must be answered as expired because the record
-    /// may have been removed. A write with a permanent ID executes, because without a fingerprint it cannot be told from a new one.
+    /// may have been removed. A write with a permanent ID cannot be told from a new one, so [`Store::is_fenced`] keeps it out of the log.
     #[inline]
     pub fn must_expire(&self, id: EncodedId, key: &[u8], is_resolve: bool) -> bool {
         let includes_id = |ids: &RemovedIds| match id.expiry_s {
@@ -189,6 +206,10 @@ impl IdRemoval {
             }
             RemovalStep::ReplaceWithFingerprints(selection, exemptions) => {
                 self.request_scan(selection, *exemptions, true)
+            }
+            RemovalStep::ReopenPermanentIds(keys) => {
+                self.reopening.requested_keys = self.reopening.requested_keys.compute_union(keys);
+                WriteStatus::Applied
             }
             RemovalStep::RaiseStampFloor(_)
             | RemovalStep::AdoptRemovedIds(_)
@@ -241,10 +262,50 @@ impl IdRemoval {
             || !self.extension.scans.is_empty()
             || !self.fingerprint_scans.is_empty()
             || !self.extension.requested_expired.is_empty()
+            || !self.reopening.requested_keys.is_empty()
+    }
+
+    /// Adopts the requested sets of IDs, and then makes the requested reopening.
+    fn activate_requested_sets(&mut self) {
+        for set in std::mem::take(&mut self.requested_adoptions) {
+            self.removed.insert_set(&set);
+        }
+        for set in std::mem::take(&mut self.extension.requested_expired) {
+            self.extension.expired.insert_set(&set);
+        }
+        // Only fenced keys are reopened, so that a later adoption fences the others.
+        let requested_keys = std::mem::take(&mut self.reopening.requested_keys)
+            .compute_intersection(&self.removed.collect_keys_of_permanent_ids());
+        self.reopening.keys = self.reopening.keys.compute_union(&requested_keys);
     }
 }
 
 impl Store {
+    /// Returns whether `command` must not be proposed: it changes a key with a permanent ID, and records of such IDs on
+    /// that key may be lost, so it could repeat a write. [`Self::find_result`] still answers a known ID.
+    ///
+    /// The fenced keys change only at a closing, and a proposal executes before its epoch's closing or never.
+    pub fn is_fenced(&self, command: &Command) -> bool {
+        !matches!(
+            command.operation,
+            Operation::Resolve | Operation::Restore(_) | Operation::Removal(_)
+        ) && is_permanent_id(&command.request_id)
+            && self.has_removed_permanent_ids(&command.key)
+            && !self.requests.removal.reopening.keys.contains(&command.key)
+    }
+
+    /// Returns whether [`Self::is_fenced`] can hold for a key of `keys`, the store's interval.
+    pub fn has_fenced_keys(&self, keys: &KeyInterval) -> bool {
+        let removed_keys = self.get_removed_ids().collect_keys_of_permanent_ids();
+        (removed_keys.compute_difference(&self.requests.removal.reopening.keys).iter_intervals())
+            .any(|fenced_keys| fenced_keys.overlaps(keys))
+    }
+
+    /// Returns the part of `keys` that an operator has reopened. A backup carries it with [`Self::export_removed_ids`].
+    pub fn export_reopened_keys(&self, keys: &KeyInterval) -> KeySet {
+        self.requests.removal.reopening.keys.compute_intersection(&keys.into())
+    }
+
     /// Returns the IDs whose records may have been removed.
     pub fn get_removed_ids(&self) -> &RemovedIdSet {
         &self.requests.removal.removed
@@ -335,19 +396,6 @@ impl Store {
         stats
     }
 
-    /// Like [`Self::measure_selection`], with the fingerprints that `query` selects.
-    pub fn measure_query(&self, query: &SelectionQuery) -> SelectionStats {
-        let SelectionQuery { selection, exemptions, drops_fingerprints } = query;
-        let mut stats = self.measure_selection(selection, *exemptions);
-        let blocks = self.fingerprints.get_map().iter_entries().take_while(|_| *drops_fingerprints);
-        for entry in blocks.filter(|&entry| is_block_selected(selection, *exemptions, entry)) {
-            stats.record_count += get_block_fingerprints(entry.value).len() as u64;
-            stats.record_bytes += (entry.get_key_size() + entry.value.len()) as u64;
-            stats.max_stamp_s = stats.max_stamp_s.max(get_stamp_s(entry.value));
-        }
-        stats
-    }
-
     /// Returns whether [`Self::advance_request_removal`] has work left.
     pub fn is_removing_requests(&self) -> bool {
         self.requests.removal.has_pending_steps() || self.requests.retention.has_removals_by_age()
@@ -358,16 +406,12 @@ impl Store {
         self.advance_removal_by_age(horizon_s);
         let removal = &mut self.requests.removal;
         removal.stamp_floor_s = removal.requested_stamp_floor_s.max(removal.stamp_floor_s);
-        for set in std::mem::take(&mut removal.requested_adoptions) {
-            removal.removed.insert_set(&set);
-        }
-        for set in std::mem::take(&mut removal.extension.requested_expired) {
-            removal.extension.expired.insert_set(&set);
-        }
+        removal.activate_requested_sets();
         let Some(((selection, exemptions, cursor), keeps_fingerprints)) = removal.take_scan()
         else {
             return;
         };
+        self.lost_records.iter_mut().for_each(|lost| lost.add_removal());
         // Replicas differ in which expired records they still hold; the count of examined records must not.
         self.requests.remove_expired(horizon_s);
         let (keys, imminent) = (selection.keys.clone(), self.requests.get_imminent_expiries());
@@ -407,6 +451,10 @@ impl Store {
             if keeps_fingerprints && ids.created_before_s == 0 {
                 // The fingerprints are exact, so no interval is needed. A non-empty set still shows that there was a removal.
                 ids.keys = KeyInterval { start: Bytes::new(), end: None };
+            }
+            if ids.has_permanent_ids {
+                removal.reopening.keys =
+                    removal.reopening.keys.compute_difference(&(&ids.keys).into());
             }
             removal.removed.insert_ids(ids);
             self.forbid_earlier_deltas(horizon_s);

@@ -1,72 +1,34 @@
 //! The replay of a log on the sound chunks of a damaged snapshot.
 //!
-//! A duplicate is logged like a first attempt, and only its record tells them apart. So a command whose record may have
-//! been in a lost chunk is skipped, and its ID is stored as expired. Only a remnant has this state, and no chunk holds it.
+//! A duplicate is logged like a first attempt, and only its record tells them apart. So a key *stops* at its first write
+//! whose effect depends on a lost chunk: that write and all later ones are skipped, and their IDs are stored as expired.
+//! Each key thus keeps a state that it really had, which [`Store::merge_states`] relies on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
 
 use super::Store;
-use super::request_table::split_request_key;
-use super::retention::STAMP_MARGIN_S;
-use crate::WriteStatus;
+use super::key_table::PurgeState;
 use crate::codec::Scratch;
 use crate::packed_map::Entry;
-use crate::payload::{Change, ConditionView};
-use crate::records::{KeyRecord, RequestRecord};
 use crate::request_id::{EncodedId, NO_EXPIRY, find_case_variants};
-use crate::validation::MAX_REQUEST_ID_LEAD_S;
 
-/// How much later than the first replayed command a command of the snapshot may have been stamped.
-const SNAPSHOT_TIME_MARGIN_S: u32 = 3;
-/// The command's time minus the embedded time, for a new ID from a right clock.
-const NEW_ID_AGES_S: std::ops::RangeInclusive<i64> = -1..=2;
-
-/// Identifies a logged command among those of its key. Two attempts of one request have different positions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CommandPosition {
-    /// The number of the instance's epoch.
-    pub epoch_number: u64,
-    /// The lane of the instance.
-    pub lane: u8,
-    /// The index of the instance in `lane`.
-    pub index: u32,
-}
-
-/// The writes of one key that were skipped since its record was last replaced.
-#[derive(Clone, Copy, Debug, Default)]
-struct SkippedWrites {
-    count: u64,
-    first_position: Option<CommandPosition>,
-}
-
-/// The request records that the lost chunks of a full export may have held.
-#[derive(Clone, Debug, Default)]
+/// What the lost chunks of a full export may have held. No chunk has it; a salvaged file has its postcard encoding.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LostRecords {
     /// The exclusive bounds of each lost interval of the request table. `None` is no upper bound.
     gaps: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// The last table key in the sound chunks so far.
     last_request_key: Vec<u8>,
-    /// Whether the chunk with the store's fields is sound. They include the traces of expired and removed records.
+    /// Whether the version floor and the traces of expired and removed records are known.
     has_store_fields: bool,
+    may_lack_keys: bool,
     may_lack_fingerprints: bool,
-    /// A Unix time after the last command of the snapshot. The first replayed command sets it.
-    snapshot_time_s: Option<u32>,
-    /// The position of the command that is being replayed.
-    position: Option<CommandPosition>,
-    /// The keys whose state may lack a skipped write.
-    uncertain_keys: BTreeMap<Vec<u8>, SkippedWrites>,
-    /// The keys whose version derives from a lost version floor.
-    unversioned_keys: BTreeSet<Vec<u8>>,
-    skipped_count: u64,
-}
-
-/// What a replay does with a command whose ID has no record.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ReplayAction {
-    Execute,
-    /// The effect is the original one, but the result may not be.
-    ExecuteWithoutResult,
-    Skip,
+    /// The highest `before_s` of a purge since the snapshot. The version floor after it depends on lost tombstones, so the
+    /// replay does not repeat the purge, and the version of each key that it leaves without a record is unknown.
+    purged_before_s: Option<u32>,
+    stopped_keys: BTreeSet<Vec<u8>>,
 }
 
 impl LostRecords {
@@ -82,6 +44,7 @@ impl LostRecords {
         self.has_store_fields |= is_first_chunk;
         let iter_requests = || content.requests.get_map().iter_entries_from(&[]);
         if is_first_chunk || content.keys.get_map().get_size() > 0 {
+            self.may_lack_keys |= !is_first_chunk && !self.gaps.is_empty();
             // Every request record follows every key.
             self.gaps.clear();
         } else if let Some((_, end @ None)) = self.gaps.last_mut() {
@@ -114,68 +77,30 @@ impl LostRecords {
             })
     }
 
-    /// Returns whether `id` may have been used on `key` before the snapshot, although it has no record.
-    fn may_be_used(
-        &self,
-        id: EncodedId,
-        key: &[u8],
-        is_resolve: bool,
-        time_s: Option<u32>,
-    ) -> bool {
-        if id.expiry_s == NO_EXPIRY {
-            return self.may_lack_fingerprints
-                || (is_resolve && !self.has_store_fields)
-                || self.is_in_gap(id, key);
-        }
-        let (created_s, snapshot_time_s) =
-            (i64::from(id.get_created_s()), i64::from(self.snapshot_time_s.unwrap_or(u32::MAX)));
-        let is_new =
-            time_s.is_none_or(|time_s| NEW_ID_AGES_S.contains(&(i64::from(time_s) - created_s)));
-        // Any other ID may come from a clock that was ahead at its first attempt.
-        let lead_s = if is_new { 0 } else { MAX_REQUEST_ID_LEAD_S as i64 };
-        (!self.has_store_fields && !is_new && created_s <= snapshot_time_s)
-            || (created_s <= snapshot_time_s + lead_s && self.is_in_gap(id, key))
+    /// Returns whether `id` may have been used on `key` before the snapshot, although it has no record. The ID's embedded
+    /// time proves nothing, because its clock may have been ahead.
+    fn may_be_used(&self, id: EncodedId, key: &[u8]) -> bool {
+        !self.has_store_fields
+            || (id.expiry_s == NO_EXPIRY && self.may_lack_fingerprints)
+            || self.is_in_gap(id, key)
     }
 
-    /// Decides on `change` (`None` for a resolve), whose `id` has no record on `key`.
-    fn choose_action(
-        &mut self,
-        id: EncodedId,
-        key: &[u8],
-        change: Option<&Change>,
-        time_s: Option<u32>,
-    ) -> ReplayAction {
-        let action = match change {
-            _ if self.may_be_used(id, key, change.is_none(), time_s) => ReplayAction::Skip,
-            Some(change) if self.uncertain_keys.contains_key(key) => match change {
-                Change::Put { condition: ConditionView::Always, .. }
-                | Change::Delete { condition: ConditionView::Always } => {
-                    ReplayAction::ExecuteWithoutResult
-                }
-                // A write that has failed could succeed here.
-                _ => ReplayAction::Skip,
-            },
-            Some(change) if self.unversioned_keys.contains(key) => match change {
-                Change::Put { condition: ConditionView::VersionEquals(_), .. }
-                | Change::Delete { condition: ConditionView::VersionEquals(_) } => {
-                    ReplayAction::Skip
-                }
-                _ => ReplayAction::ExecuteWithoutResult,
-            },
-            _ => ReplayAction::Execute,
-        };
-        if action == ReplayAction::Skip && change.is_some() {
-            let skipped = self.uncertain_keys.entry(key.to_vec()).or_default();
-            skipped.count += 1;
-            skipped.first_position = skipped.first_position.or(self.position);
-            self.skipped_count += 1;
-        }
-        action
+    /// Notes a purge of the tombstones before `before_s`, which the replay does not repeat.
+    pub(super) fn add_purge(&mut self, before_s: u32) {
+        self.purged_before_s = self.purged_before_s.max(Some(before_s));
     }
 
-    /// Notes that a later record of `key` replaces the effect of its skipped writes, and returns their count.
-    pub(super) fn forget_skipped_writes(&mut self, key: &[u8]) -> u64 {
-        self.uncertain_keys.get_mut(key).map_or(0, |skipped| std::mem::take(skipped).count)
+    /// Notes that a delta has the purge state `donor`, and this store `own`.
+    pub(super) fn add_delta(&mut self, own: PurgeState, donor: PurgeState) {
+        if (own.version_floor, own.purged_before_s) != (donor.version_floor, donor.purged_before_s)
+        {
+            self.add_purge(donor.purged_before_s);
+        }
+    }
+
+    /// Notes a removal of request records. Its trace depends on the records that it has found.
+    pub(super) fn add_removal(&mut self) {
+        self.has_store_fields &= self.gaps.is_empty();
     }
 }
 
@@ -183,112 +108,38 @@ impl Store {
     /// Declares that the store has loaded only the sound chunks of an export, and that the others may have held `lost`.
     pub fn set_lost_records(&mut self, mut lost: LostRecords) {
         // The fingerprints follow the request records, and only a removal leaves any.
-        lost.may_lack_fingerprints =
-            lost.has_open_gap() && !(lost.has_store_fields && self.get_removed_ids().is_empty());
-        self.lost_records = (!lost.gaps.is_empty() || !lost.has_store_fields).then(|| lost.into());
+        lost.may_lack_fingerprints = lost.has_open_gap() && !self.get_removed_ids().is_empty();
+        let is_whole = lost.gaps.is_empty() && lost.has_store_fields && !lost.may_lack_keys;
+        self.lost_records = (!is_whole).then(|| lost.into());
+    }
+
+    /// Returns the argument of [`Self::set_lost_records`], with what the replay has added to it.
+    pub fn find_lost_records(&self) -> Option<&LostRecords> {
+        self.lost_records.as_deref()
     }
 
     /// Returns whether a missing request record does not prove that an ID is unused, because of lost chunks.
     pub fn has_lost_records(&self) -> bool {
-        self.lost_records.is_some()
+        self.find_lost_records().is_some_and(|lost| !lost.gaps.is_empty() || !lost.has_store_fields)
     }
 
-    /// Returns the count of writes that were skipped because of [`Self::set_lost_records`].
-    pub fn get_skipped_write_count(&self) -> u64 {
-        self.lost_records.as_ref().map_or(0, |lost| lost.skipped_count)
-    }
-
-    /// Sets the `position` of the next command, for [`Self::copy_skipped_writes_by_position`].
-    pub fn set_replay_position(&mut self, position: CommandPosition) {
-        if let Some(lost) = &mut self.lost_records {
-            lost.position = Some(position);
-        }
-    }
-
-    /// Replaces each key that `is_held` accepts by its state in `other`, if `other` has executed the first write that was
-    /// skipped after the key's last executed one. The commands of a key have one order, so that state is the later one.
-    ///
-    /// `other` must have executed only committed commands: those that `is_executed` accepts. The IDs of the skipped
-    /// writes stay expired.
-    pub fn copy_skipped_writes_by_position(
-        &mut self,
-        other: &Store,
-        is_held: impl Fn(&[u8]) -> bool,
-        is_executed: impl Fn(CommandPosition) -> bool,
-    ) {
-        let Some(lost) = &self.lost_records else { return };
-        for (key, skipped) in &lost.uncertain_keys {
-            if !is_held(key) || !skipped.first_position.is_some_and(&is_executed) {
-                continue;
-            }
-            let [position, other_position] =
-                [&self.keys, &other.keys].map(|keys| keys.get_map().find_position(key));
-            // `other` has no record if it has purged the tombstone of a skipped deletion.
-            if self.keys.get_record(position).or(other.keys.get_record(other_position)).is_some() {
-                self.keys.put(position, key, other.keys.get_state(other_position));
-            }
-        }
-    }
-
-    /// Like [`Self::copy_skipped_writes_by_position`], for a saved remnant, in which only the expired request records
-    /// show the skipped writes. A key is replaced only if its state in `other` is the result of one of them.
-    ///
-    /// `other` must have executed only committed commands.
-    pub fn copy_skipped_writes(&mut self, other: &Store, is_held: impl Fn(&[u8]) -> bool) {
-        for entry in self.requests.get_map().iter_entries_from(&[]) {
-            let request = RequestRecord::decode_stored(entry.value);
-            let request_key = entry.copy_key();
-            let (id, key) = split_request_key(&request_key).expect("a stored request key is valid");
-            if request.status != WriteStatus::IdExpired || !is_held(key) {
-                continue;
-            }
-            let [position, other_position] =
-                [&self.keys, &other.keys].map(|keys| keys.get_map().find_position(key));
-            let Some(record) = other.keys.get_record(other_position) else { continue };
-            let own = self.keys.get_state(position);
-            // An executed write changes the version. Without the version floor, it can be below that of an older state.
-            let may_be_older = self.keys.get_record(position).is_some()
-                && (own.version != request.to_result().version
-                    || own.stamp_s > record.stamp_s
-                    || self.get_version_floor() < other.get_version_floor());
-            // A skipped retry has the version of its first attempt.
-            if !may_be_older
-                && record.version > own.version
-                && other.find_applied_version(id, key) == Some(record.version)
-            {
-                self.keys.put(position, key, record);
-            }
-        }
-    }
-
-    /// Raises the version of `key` over its skipped writes, and forgets them, after a write that has replaced their effect.
-    #[cold]
-    pub(super) fn raise_version_over_skipped_writes(&mut self, key: &[u8], stamp_s: u32) {
-        let count = self.lost_records.as_mut().map(|lost| lost.forget_skipped_writes(key));
-        let Some(skipped_count @ 1..) = count else { return };
-        let (state, position) = (self.get(key), self.keys.get_map().find_position(key));
-        let version = state.version.saturating_add(skipped_count);
-        self.keys.put(position, key, KeyRecord { stamp_s, version, value: state.value.as_deref() });
-    }
-
-    /// Decides on a command with `horizon_s` and the Unix time `time_s`, whose `id` has no record on `key`.
-    #[cold]
-    pub(super) fn choose_replay_action(
+    /// Returns whether a replay must answer a command as expired, whose `id` has no record on `key`. If it `is_write`,
+    /// that stops the key.
+    #[inline]
+    pub(super) fn skip_replayed_command(
         &mut self,
         id: EncodedId,
         key: &[u8],
-        change: Option<&Change>,
-        horizon_s: u32,
-        time_s: Option<u32>,
-    ) -> ReplayAction {
-        let expiry_time_s = self.get_expiry_time_s(horizon_s);
-        let Some(lost) = &mut self.lost_records else { return ReplayAction::Execute };
-        let now_s = time_s.unwrap_or(horizon_s.saturating_add(STAMP_MARGIN_S)).max(expiry_time_s);
-        lost.snapshot_time_s.get_or_insert(now_s.saturating_add(SNAPSHOT_TIME_MARGIN_S));
-        let map = self.keys.get_map();
-        if !lost.has_store_fields && map.get_value(map.find_position(key)).is_none() {
-            lost.unversioned_keys.insert(key.to_vec());
+        is_write: bool,
+    ) -> bool {
+        let Some(lost) = &mut self.lost_records else { return false };
+        let state = self.keys.get_state(self.keys.get_map().find_position(key));
+        let has_unknown_version =
+            state.value.is_none() && Some(state.stamp_s) <= lost.purged_before_s;
+        let is_uncertain = has_unknown_version || lost.may_be_used(id, key);
+        if is_uncertain && is_write {
+            lost.stopped_keys.insert(key.to_vec());
         }
-        lost.choose_action(id, key, change, time_s)
+        is_uncertain || lost.stopped_keys.contains(key)
     }
 }

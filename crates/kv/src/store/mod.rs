@@ -8,6 +8,7 @@ mod id_removal;
 mod key_table;
 mod lost_records;
 mod median;
+mod merge;
 mod prefetch;
 mod request_table;
 mod retention;
@@ -26,7 +27,7 @@ use fingerprint_table::{FingerprintTable, copy_block_command_key, get_block_fing
 pub use fingerprint_table::{IdFingerprint, compute_id_fingerprint};
 pub use id_removal::is_id_in_sets;
 use key_table::KeyTable;
-pub use lost_records::{CommandPosition, LostRecords};
+pub use lost_records::LostRecords;
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
 pub use request_table::PermanentRequestStats;
 use request_table::{RequestTable, split_request_key};
@@ -153,7 +154,10 @@ impl Store {
     ///
     /// Every replica must call this at the same point in the order of commands.
     pub fn purge_tombstones(&mut self, before_s: u32) {
-        self.keys.purge_tombstones(before_s);
+        match &mut self.lost_records {
+            Some(lost) => lost.add_purge(before_s),
+            None => self.keys.purge_tombstones(before_s),
+        }
     }
 
     /// Raises the version floor to the highest [`RestoredRecord::VersionFloor`] so far.

@@ -2,10 +2,8 @@
 //! determine. It changes no file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use epochkv_consensus::{BootId, Closing, DiskTrust, LogPosition, RangeId, Record};
-use epochkv_kv::Store;
+use epochkv_consensus::{BootId, Closing, DiskTrust, LogPosition, RangeId};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots};
 use rustc_hash::FxHashMap;
 
@@ -14,7 +12,7 @@ use super::checkpoint::Checkpointer;
 use super::deferred_records::DeferredRecords;
 use super::log_summary::LogSummary;
 use super::parallel::{LogWindows, map_in_parallel};
-use super::salvage::{ClosedLog, Defect, LoggedCommits, SalvagedRange};
+use super::salvage::{Defect, LoggedCommits, SalvagedRange};
 use super::set_aside::SetAsideFiles;
 use super::snapshot_reader::{LoadedFile, SnapshotContent, load_file};
 use crate::context::NodeContext;
@@ -66,8 +64,6 @@ struct Replay {
     rejected_files: BTreeMap<RangeId, String>,
     remnants: Vec<SalvagedRange>,
     commits: LoggedCommits,
-    /// The epochs that replicas with lost request records have closed.
-    closed_logs: Vec<Arc<ClosedLog>>,
     /// The position up to which each loaded file, also a damaged one, holds the records of its range.
     covered_positions: FxHashMap<RangeId, LogPosition>,
     /// The ranges whose state at the current position is unknown. A replica of one is replayed only for its remnant.
@@ -111,7 +107,6 @@ pub(super) fn replay_directory<F: FileSystem>(
         rejected_files: BTreeMap::new(),
         remnants: Vec::new(),
         commits: LoggedCommits::default(),
-        closed_logs: Vec::new(),
         covered_positions: FxHashMap::default(),
         defects: BTreeMap::new(),
         halted: BTreeSet::new(),
@@ -266,9 +261,7 @@ impl Replay {
     fn discard_replica(&mut self, id: RangeId, defect: &Defect) {
         let defect = self.defects.get(&id).unwrap_or(defect);
         if let Some(range) = self.node.ranges.find(id) {
-            let remnant = SalvagedRange::from_replica(range, Some(defect));
-            let log_count = self.closed_logs.len();
-            self.remnants.extend(remnant.map(|remnant| remnant.set_earlier_log_count(log_count)));
+            self.remnants.extend(SalvagedRange::from_replica(range, defect));
             self.commits.add_log(range.replica.get_log());
         }
         self.node.ranges.forget_replica(id);
@@ -356,8 +349,10 @@ impl Replay {
                         && range.replica.get_log().holds_closing(&closing)
                 });
                 if is_held {
+                    if let Some(defect) = self.defects.get_mut(&id) {
+                        defect.closings.push((id, epoch_number, closing.clone()));
+                    }
                     self.inherit_defect(id, &closing, position);
-                    self.execute_closing_with_lost_records(id, &closing);
                     let RecoveredNode { ranges, context, closings, .. } = &mut self.node;
                     let log = ranges.replay_closing(id, &closing, trust, context);
                     closings.push_closing(log, closing.clone());
@@ -385,20 +380,6 @@ impl Replay {
             _ => self.reject_record(id, position),
         }
         Ok(())
-    }
-
-    /// If the replica of `id` has lost request records, executes the rest of `closing` with the position of each command,
-    /// and retains the epoch's log for the remnant.
-    fn execute_closing_with_lost_records(&mut self, id: RangeId, closing: &Closing) {
-        let Some(range) = self.node.ranges.find_mut(id) else { return };
-        if !range.data.durable.state.find_store().is_some_and(Store::has_lost_records) {
-            return;
-        }
-        let log = range.replica.get_log().clone();
-        for instance_id in closing.sort_remaining(&log) {
-            range.replay_record(Record::Execute(instance_id));
-        }
-        self.closed_logs.push(Arc::new(ClosedLog { log, closing: closing.clone() }));
     }
 
     /// Returns whether `record` is replayed although the file of range `id` covers it: that file is damaged, and the
@@ -515,8 +496,7 @@ impl Replay {
             }
             lost.insert(id, defect.reason);
         }
-        let Self { mut node, files, rejected_files, mut remnants, commits, closed_logs, .. } = self;
-        SalvagedRange::share_closed_logs(&mut remnants, closed_logs);
+        let Self { mut node, files, rejected_files, remnants, commits, .. } = self;
         // Without these, a node that has lost its log would join any cluster, and its epochs would supersede that
         // cluster's.
         let mut metadata = node.context.get_metadata().clone();
@@ -540,68 +520,5 @@ impl Replay {
             )
         }));
         Replayed { node, files, rejected_files, lost, remnants, commits, log_damage }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use epochkv_consensus::{Epoch, EpochLog, Member, ProtocolKind};
-    use epochkv_control::NodeInfo;
-
-    use super::*;
-    use crate::durability::trust::tests::create_metadata;
-    use crate::range::{DurableState, Range, VolatileState};
-    use crate::state_machine::{Contents, StateMachine};
-
-    fn create_replay() -> Replay {
-        let metadata = create_metadata();
-        let (region, host, peer_address, grpc_address) = Default::default();
-        let config = NodeConfig {
-            cluster_name: String::new(),
-            info: NodeInfo { id: metadata.node, region, host, peer_address, grpc_address },
-            seeds: Vec::new(),
-            settings: Default::default(),
-            supported_version: ClusterVersion::LATEST,
-        };
-        let context =
-            NodeContext::new(config, BootId(1), Time::default(), metadata, LogBuffer::new(4096));
-        Replay {
-            node: RecoveredNode::new(context),
-            files: BTreeMap::new(),
-            rejected_files: BTreeMap::new(),
-            remnants: Vec::new(),
-            commits: LoggedCommits::default(),
-            closed_logs: Vec::new(),
-            covered_positions: FxHashMap::default(),
-            defects: BTreeMap::new(),
-            halted: BTreeSet::new(),
-            snapshots: BTreeMap::new(),
-            deferred: DeferredRecords::default(),
-            thread_count: 1,
-        }
-    }
-
-    #[test]
-    fn remnants_share_one_reference_to_each_closed_log() {
-        const RANGE_COUNT: usize = 100;
-        let mut replay = create_replay();
-        let member = Member { node: replay.node.context.get_own_id(), boot: Some(BootId(1)) };
-        for id in (1..=RANGE_COUNT as u64).map(RangeId) {
-            let protocol = ProtocolKind::MultiPaxos { leader: 0 };
-            let log = EpochLog::new(Epoch::create_initial(id, [member].into(), protocol), 0);
-            let closing = Closing::from_all_instances(&log, &[]);
-            replay.closed_logs.push(Arc::new(ClosedLog { log: log.clone(), closing }));
-            let state = StateMachine { contents: Contents::Keys(Store::new(0)), horizon_s: 0 };
-            let (unrecorded, is_copy, named_boots) = Default::default();
-            let durable = DurableState { state: state.into(), unrecorded, is_copy, named_boots };
-            let RecoveredNode { ranges, context, .. } = &mut replay.node;
-            let volatile = VolatileState::new(0);
-            ranges.insert(Range::new(log, durable, DiskTrust::Trusted, volatile, context));
-            replay.defects.insert(id, Defect::new("the snapshot has lost request records"));
-        }
-        let logs = Vec::from_iter(replay.closed_logs.iter().map(Arc::downgrade));
-        let replayed = replay.finish_replay(&LogSummary::default());
-        assert_eq!(replayed.remnants.len(), RANGE_COUNT);
-        assert_eq!(logs.iter().map(|log| log.strong_count()).sum::<usize>(), RANGE_COUNT);
     }
 }

@@ -296,6 +296,7 @@ impl VersionedContent for Operation {
                 RemovalStep::RemoveUnlessExempt(..)
                 | RemovalStep::ReplaceWithFingerprints(..)
                 | RemovalStep::AdoptExpiredIds(_) => ClusterVersion::V4,
+                RemovalStep::ReopenPermanentIds(_) => ClusterVersion::V5,
             },
             Self::Restore(record) => match &**record {
                 RestoredRecord::Request { result, .. } => result.status.get_min_version(),

@@ -107,6 +107,8 @@ pub(crate) struct RangeData {
     pub stamp_floor_s: u32,
     /// See [`Store::has_incomplete_trace`].
     pub has_incomplete_trace: bool,
+    /// See [`Store::has_fenced_keys`].
+    pub has_fenced_keys: bool,
     pub volatile: VolatileState,
     pub supervision: Supervision,
     slack: slack::Slack,
@@ -182,6 +184,8 @@ impl Range {
                 .state
                 .find_store()
                 .is_some_and(Store::has_incomplete_trace),
+            has_fenced_keys: (durable.state.find_store())
+                .is_some_and(|store| store.has_fenced_keys(&epoch.interval)),
             durable,
             volatile,
             slack: slack::Slack::new(epoch),
@@ -256,9 +260,6 @@ impl Range {
 
     /// Applies a record from the write-ahead log or from a donor.
     pub fn replay_record(&mut self, record: Record) {
-        if let Record::Execute(id) = record {
-            self.data.durable.state.set_replay_position(self.data.epoch_number, id);
-        }
         if let Some(instance) = self.replica.replay_record(record) {
             self.data.durable.state.apply(self.data.id, instance, &mut None);
         }

@@ -16,6 +16,9 @@ use crate::range::Range;
 use crate::state_machine::encode_write;
 use crate::{Refusal, Request};
 
+const FENCED_KEY_MESSAGE: &str = "records of permanent request IDs on this key may be lost, so an earlier write with this \
+    request_id may have been applied; an operator accepts such IDs again with `epochkv request-id reopen --prefix PREFIX`";
+
 impl RequestRouter {
     /// Checks a request that has just arrived.
     pub(super) fn check_admission(
@@ -151,6 +154,11 @@ impl RequestRouter {
             return Err(Refusal::Invalid(format!(
                 "restored version {version} is below version_floor {floor}"
             )));
+        }
+        if range.data.has_fenced_keys
+            && range.data.durable.state.find_store().is_some_and(|store| store.is_fenced(command))
+        {
+            return Err(Refusal::Invalid(FENCED_KEY_MESSAGE.into()));
         }
         match command.operation {
             // It is how an operator empties a full cluster.

@@ -1,6 +1,6 @@
 //! An operator who removes request IDs while clients book, and whose steps arrive again much later.
 //!
-//! A permanent ID that is removed without a fingerprint may execute again, which no history may show. So the bookings have a key and checks of their own.
+//! The retry of a removed ID is refused or answered as expired, although it had a result. So the bookings have a key and checks of their own.
 
 use bytes::Bytes;
 use epochkv_consensus::KeyInterval;
@@ -31,7 +31,6 @@ struct Booking {
 struct Removal {
     cutoff_s: u32,
     sent_us: u64,
-    keeps_fingerprints: bool,
 }
 
 #[derive(Debug)]
@@ -117,8 +116,7 @@ impl Simulation {
             time_s: Some(now_s),
         };
         let step = self.create_removal_step(selection, exemptions);
-        let keeps_fingerprints = matches!(step, RemovalStep::ReplaceWithFingerprints(..));
-        self.faults.late_removals.removals.push(Removal { cutoff_s, sent_us, keeps_fingerprints });
+        self.faults.late_removals.removals.push(Removal { cutoff_s, sent_us });
         let removal = create_step(step);
         self.send_to_any_node(removal.clone());
         self.schedule_late_duplicates(&removal);
@@ -184,11 +182,6 @@ impl Simulation {
         let is_valid = match result.status {
             _ if result == *first => true,
             WriteStatus::IdExpired => may_be_removed || (!is_permanent && !has_right_time),
-            WriteStatus::Applied => {
-                may_be_removed
-                    && is_permanent
-                    && !removals.iter().all(|removal| removal.keeps_fingerprints)
-            }
             _ => false,
         };
         if !is_valid {

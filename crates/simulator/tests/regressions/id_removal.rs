@@ -32,6 +32,11 @@ fn send_removal(time_ms: u64, node: u32, cutoff_s: u32) -> Script {
     send_write(time_ms, node, "removal", Operation::Removal(Box::new(step)))
 }
 
+fn send_reopening(time_ms: u64, node: u32) -> Script {
+    let step = RemovalStep::ReopenPermanentIds((&KeyInterval::default()).into());
+    send_write(time_ms, node, "removal", Operation::Removal(Box::new(step)))
+}
+
 /// Removes the IDs of over 100 s at 121 s, and then repeats the booking that `script` has made just before.
 fn assert_young_id_stays(script: &[Script]) {
     let cutoff_s = START_WALL_S + 21;
@@ -151,6 +156,7 @@ fn new_id_executes_through_every_node_after_a_removal_with_a_future_cutoff() {
             send_booking(20_000, 2),
             send_stamp_floor(21_000, 2, START_WALL_S + 3_600),
             send_removal(24_000, 2, START_WALL_S + 3_600),
+            send_reopening(26_000, 2),
             send_write(28_000, node, "booking-2", increment),
         ];
         let counters = assert_last_request_is_answered(create_four_node_scenario(&script));
@@ -161,7 +167,7 @@ fn new_id_executes_through_every_node_after_a_removal_with_a_future_cutoff() {
 /// Sends one booking once, through node 4, which has no replica, during `faults`. From `removal_ms` on its ID is removed.
 /// Returns the count of the attempts that were rejected.
 fn run_booking_during_removal(faults: Script, removal_ms: u64) -> u64 {
-    /// The history omits this key, because a client's retry may execute again on it.
+    /// The history omits this key, because the booking's record is removed.
     const KEY: &str = "key-00/removed";
     let send_once = |time_ms, node, request_id: &'static str, operation| {
         let command = Command { key: KEY.into(), request_id: request_id.into(), operation };

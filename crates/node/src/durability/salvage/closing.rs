@@ -21,10 +21,17 @@ pub(super) struct ClosedEpoch {
     pub closing: Closing,
     /// Why the result may lack acknowledged writes.
     pub defect: Option<String>,
+    /// Why an older copy among the directories could hide an acknowledged write.
+    pub unconfirmed_reason: Option<String>,
 }
 
-/// Closes the epoch of `replicas`, which are all of its replicas in `surveys`.
-pub(super) fn close_epoch(replicas: &EpochReplicas, surveys: &[DirectorySurvey]) -> ClosedEpoch {
+/// Closes the epoch of `replicas`, which are all of its replicas in `surveys`. With `are_latest`, no directory is an
+/// older copy.
+pub(super) fn close_epoch(
+    replicas: &EpochReplicas,
+    surveys: &[DirectorySurvey],
+    are_latest: bool,
+) -> ClosedEpoch {
     let logs: Vec<_> = replicas.iter().map(|(_, replica)| &replica.log).collect();
     let merge_logs = |replica: &SurveyedReplica| {
         let mut log = replica.log.clone();
@@ -32,7 +39,7 @@ pub(super) fn close_epoch(replicas: &EpochReplicas, surveys: &[DirectorySurvey])
         log
     };
     let close_with_quorum = || {
-        let closing = select_closing(replicas, surveys)?;
+        let closing = select_closing(replicas, surveys, are_latest)?;
         if !logs.iter().all(|log| closing.contains_commits(log)) {
             return Err("the intact directories lack a write that another one has committed".into());
         }
@@ -59,7 +66,10 @@ pub(super) fn close_epoch(replicas: &EpochReplicas, surveys: &[DirectorySurvey])
                 epoch.range
             ))
         });
-        Ok::<_, String>(ClosedEpoch { directory_index, log, closing, defect })
+        let successors = closing.successors.iter().map(|successor| (successor, &[][..]));
+        let unconfirmed_reason = (successors.chain([(epoch, replicas)]).filter(|_| !are_latest))
+            .find_map(|(epoch, replicas)| describe_absent_members(epoch, replicas, surveys));
+        Ok::<_, String>(ClosedEpoch { directory_index, log, closing, defect, unconfirmed_reason })
     };
     close_with_quorum().unwrap_or_else(|defect| {
         let (directory_index, log) = replicas
@@ -72,7 +82,13 @@ pub(super) fn close_epoch(replicas: &EpochReplicas, surveys: &[DirectorySurvey])
             .map(|(index, log, _)| (index, log))
             .expect("an epoch is known from a replica");
         let closing = Closing::from_all_instances(&log, &logs);
-        ClosedEpoch { directory_index, log, closing, defect: Some(defect) }
+        ClosedEpoch {
+            directory_index,
+            log,
+            closing,
+            defect: Some(defect),
+            unconfirmed_reason: None,
+        }
     })
 }
 
@@ -83,13 +99,15 @@ pub(super) fn count_instances(end: Frontier) -> u64 {
 fn select_closing(
     replicas: &EpochReplicas,
     surveys: &[DirectorySurvey],
+    are_latest: bool,
 ) -> Result<Closing, String> {
     let epoch = replicas[0].1.log.get_epoch();
     let reports = collect_reports(epoch, replicas, surveys);
     check_quorum(epoch, reports.keys().copied().collect())?;
     let with_dropped_frame = list_members_with_dropped_frame(epoch, surveys);
     check_log_ends(epoch, &reports, with_dropped_frame, surveys)?;
-    Closing::from_stopped_members(epoch, &Vec::from_iter(reports), with_dropped_frame).ok_or_else(
+    let may_lack_records = if are_latest { with_dropped_frame } else { epoch.get_all_members() };
+    Closing::from_stopped_members(epoch, &Vec::from_iter(reports), may_lack_records).ok_or_else(
         || "the directories do not show which of two conflicting writes committed".into(),
     )
 }
@@ -171,12 +189,32 @@ fn check_quorum(epoch: &Epoch, reporters: Vec<MemberIndex>) -> Result<(), String
     let Some(needed_count @ 1..) = epoch.get_quorum_size().checked_sub(reporters.len()) else {
         return Ok(());
     };
-    let absent = epoch.get_all_members().iter().filter(|member| !reporters.contains(member));
-    let nodes: Vec<_> = absent.map(|member| epoch.get_member(member).node.to_string()).collect();
     Err(format!(
         "epoch {} of range {} needs the intact directories of {needed_count} more of the nodes {}",
         epoch.number,
         epoch.range,
-        nodes.join(", ")
+        format_absent_nodes(epoch, &reporters)
     ))
+}
+
+/// Names the members of `epoch` without a usable report, if there are any. One of them may hold the only copy of a write
+/// that a reporter had acknowledged before its directory returned to an older copy.
+fn describe_absent_members(
+    epoch: &Epoch,
+    replicas: &EpochReplicas,
+    surveys: &[DirectorySurvey],
+) -> Option<String> {
+    let reporters = Vec::from_iter(collect_reports(epoch, replicas, surveys).into_keys());
+    (reporters.len() < epoch.members.len()).then(|| {
+        format!(
+            "an older copy of a directory could hide writes to range {}; add the intact directories of the nodes {}, or pass --latest-directories if none is an older copy",
+            epoch.range,
+            format_absent_nodes(epoch, &reporters)
+        )
+    })
+}
+
+fn format_absent_nodes(epoch: &Epoch, reporters: &[MemberIndex]) -> String {
+    let absent = epoch.get_all_members().iter().filter(|member| !reporters.contains(member));
+    Vec::from_iter(absent.map(|member| epoch.get_member(member).node.to_string())).join(", ")
 }

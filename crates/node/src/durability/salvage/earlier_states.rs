@@ -69,8 +69,7 @@ impl DirectoryContent {
         let earlier = replay_view(&view, &summary)?;
         let defect = Defect::new("its state comes from files that an earlier start has set aside");
         let replicas = earlier.node.ranges.iter();
-        let replicas =
-            replicas.filter_map(|range| SalvagedRange::from_replica(range, Some(&defect)));
+        let replicas = replicas.filter_map(|range| SalvagedRange::from_replica(range, &defect));
         // Of equally late states the last one is selected, and the present files give the more precise defect.
         self.replayed.remnants.splice(0..0, replicas.chain(earlier.remnants));
         self.replayed.commits.add_all(earlier.commits);

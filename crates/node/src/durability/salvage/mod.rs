@@ -4,7 +4,8 @@
 //! therefore takes two passes, and holds the states of one directory at a time:
 //!
 //! 1. [`DirectorySurvey`] keeps the logs of a directory's replicas. From all surveys, [`SalvagePlan`] closes the latest
-//!    epoch of each key, and selects a replica that can execute that closing.
+//!    epoch of each key, and selects a replica that can execute that closing. Without an intact majority it
+//!    selects every state that can add to a key, for a [`merge`].
 //! 2. It reads each directory again, and executes the closings on the selected states. If any read returns something else
 //!    than before, the new reading replaces the survey, and the second pass restarts with a new plan.
 //!
@@ -14,10 +15,10 @@ mod closing;
 mod directory_view;
 mod earlier_states;
 mod logged_commits;
+mod merge;
 mod passes;
 mod plan;
 mod remnant;
-mod skipped_writes;
 mod survey;
 
 use epochkv_storage::FileSystem;
@@ -27,12 +28,11 @@ pub use self::passes::{SalvageStep, run_salvage};
 pub use self::plan::SalvagePlan;
 pub(super) use self::remnant::{Defect, find_key_bounds};
 pub use self::remnant::{SalvageDescription, SalvagedRange};
-pub(super) use self::skipped_writes::ClosedLog;
 pub use self::survey::DirectorySurvey;
 pub(super) use self::survey::find_snapshot_writer;
 use super::OpenError;
 
-/// Takes both passes over `directories`, and returns all ranges at once. Their intervals are disjoint.
+/// Takes both passes over `directories`, none of which is an older copy, and returns all ranges at once. Their intervals are disjoint.
 pub fn salvage_directories<F: FileSystem>(
     directories: &[F],
 ) -> Result<Vec<SalvagedRange>, OpenError> {
@@ -41,10 +41,12 @@ pub fn salvage_directories<F: FileSystem>(
         match step {
             SalvageStep::Surveyed(_) => {}
             SalvageStep::Planned(..) => ranges.clear(),
-            SalvageStep::Read(_, new_ranges) => ranges.extend(new_ranges),
+            SalvageStep::Read(_, new_ranges) => {
+                ranges.extend(new_ranges.into_iter().map(|(_, range)| range))
+            }
         }
         Ok(())
     };
-    run_salvage(directories, |_, error| error, handle_step)?;
+    run_salvage(directories, true, |_, error| error, handle_step)?;
     Ok(ranges)
 }

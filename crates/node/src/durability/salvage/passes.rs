@@ -3,7 +3,7 @@
 use epochkv_storage::{FileSystem, StorageError};
 
 use super::directory_view::ReadDigest;
-use super::plan::{PendingRanges, SalvagePlan};
+use super::plan::{PendingMerges, SalvagePlan};
 use super::survey::{DirectoryContent, read_directory};
 use super::{DirectorySurvey, SalvagedRange};
 use crate::durability::OpenError;
@@ -19,8 +19,8 @@ pub enum SalvageStep<'a> {
     Surveyed(usize),
     /// A plan starts. The ranges of all earlier steps are void.
     Planned(&'a [DirectorySurvey], &'a SalvagePlan),
-    /// The ranges that the plan takes from the directory at this index. A merged remnant follows all directories.
-    Read(usize, Vec<SalvagedRange>),
+    /// The ranges that the directory at this index has finished, each with the index of the directory of its best source.
+    Read(usize, Vec<(usize, SalvagedRange)>),
 }
 
 /// What the readings of one directory have returned.
@@ -83,9 +83,11 @@ impl Readings {
 
 /// Salvages `directories`, and passes each step to `handle_step`. The intervals of the last plan's ranges are disjoint,
 /// and that plan depends only on what two readings in a row have returned. `convert_error` gets the index of a
-/// directory that cannot be used.
+/// directory that cannot be used. Unless `are_latest` states that no directory is an older copy, a complete range needs
+/// the directories of all its members.
 pub fn run_salvage<F: FileSystem, E>(
     directories: &[F],
+    are_latest: bool,
     convert_error: impl Fn(usize, OpenError) -> E,
     mut handle_step: impl FnMut(SalvageStep) -> Result<(), E>,
 ) -> Result<(), E> {
@@ -98,9 +100,9 @@ pub fn run_salvage<F: FileSystem, E>(
         handle_step(SalvageStep::Surveyed(surveys.len()))?;
     }
     'plan: loop {
-        let plan = SalvagePlan::new(&surveys);
+        let plan = SalvagePlan::new(&surveys, are_latest);
         handle_step(SalvageStep::Planned(&surveys, &plan))?;
-        let mut pending = PendingRanges::default();
+        let mut pending = PendingMerges::default();
         for (index, (data, readings)) in directories.iter().zip(&mut readings).enumerate() {
             let mut ranges = Vec::new();
             if !readings.is_abandoned() && (!readings.is_confirmed || plan.has_source_in(index)) {
@@ -115,9 +117,6 @@ pub fn run_salvage<F: FileSystem, E>(
                 }
             }
             handle_step(SalvageStep::Read(index, ranges))?;
-        }
-        for (index, range) in pending.merge_fallbacks() {
-            handle_step(SalvageStep::Read(index, vec![range]))?;
         }
         return Ok(());
     }

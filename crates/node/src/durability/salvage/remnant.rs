@@ -6,25 +6,37 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochkv_consensus::{Closing, EpochLog, EpochNumber, KeyInterval, RangeId};
-use epochkv_control::IntervalMap;
-use epochkv_kv::{RestoredRecord, Store};
+use epochkv_consensus::{
+    Closing, EpochLog, EpochNumber, KeyInterval, KeySet, LogHeader, RangeId, Record,
+};
+use epochkv_kv::{LostRecords, RestoredRecord, Store};
 use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::closing::count_instances;
-use super::skipped_writes::{ClosedLog, ReplayHistory, execute_closing};
 use crate::ClusterVersion;
 use crate::durability::OpenError;
 use crate::encoding::encode_value;
 use crate::job::{RemnantExtent, ReplacedReplica};
 use crate::range::{Range, SnapshotError};
-use crate::state_machine::StateMachine;
+use crate::state_machine::{Contents, StateMachine};
 
 /// The version in the header of a salvaged file whose description shows a loss of request records. Earlier releases
 /// write 0, and ignore the field.
 const FILE_VERSION: ClusterVersion = ClusterVersion::V4;
+
+/// Chosen closings, each with the range and the number of its epoch.
+type EpochClosings = Vec<(RangeId, EpochNumber, Arc<Closing>)>;
+
+/// What follows the description in a salvaged file. Releases up to 0.3.0 ignore it; their own files lack it, and have the
+/// state after the unexecuted commands.
+#[derive(Serialize, Deserialize)]
+struct FileExtension {
+    logs: Vec<(LogHeader, Vec<Record>)>,
+    closings: EpochClosings,
+    lost_records: Option<LostRecords>,
+}
 
 /// What is wrong with a replica's state.
 #[derive(Clone, Debug)]
@@ -32,11 +44,13 @@ pub(crate) struct Defect {
     pub reason: String,
     /// The keys whose state is unknown, although later commands may have written them.
     pub missing_keys: Vec<KeyInterval>,
+    /// The closings that the replica has replayed since. An intact replica can execute them without skipping a write.
+    pub closings: EpochClosings,
 }
 
 impl Defect {
     pub fn new(reason: impl ToString) -> Self {
-        Self { reason: reason.to_string(), missing_keys: Vec::new() }
+        Self { reason: reason.to_string(), missing_keys: Vec::new(), closings: Vec::new() }
     }
 }
 
@@ -47,7 +61,7 @@ pub struct SalvageDescription {
     pub range: RangeId,
     /// The latest epoch, or 0 if it is unknown. For each key, a higher number means a later state.
     pub epoch_number: EpochNumber,
-    /// The count of that epoch's commands that the state includes.
+    /// The count of that epoch's commands in the state and its log.
     pub command_count: u64,
     /// The expiry horizon, in Unix seconds, which is near the time of the last write. It is 0 if it is unknown, or if a
     /// missing request record does not prove that an ID beyond the horizon is unused.
@@ -72,8 +86,19 @@ pub struct SalvagedRange {
     pub description: SalvageDescription,
     /// Its records. Those outside the description's intervals are meaningless.
     pub store: Store,
-    /// `None` unless the state comes from the replay of a log.
-    pub(super) history: Option<ReplayHistory>,
+    pub(super) history: History,
+}
+
+/// The commands around the state of a remnant.
+#[derive(Clone, Debug, Default)]
+pub(super) struct History {
+    /// Logs of the latest epoch, if it is known. The store has the executed entries of the first.
+    pub logs: Vec<EpochLog>,
+    /// See [`Defect::closings`].
+    pub closings: EpochClosings,
+    /// Whether an earlier release has replayed commands without their request records. The store may then have states
+    /// that its keys never had.
+    pub may_repeat_writes: bool,
 }
 
 /// Returns the first and the last key that has a record in `store`.
@@ -85,82 +110,61 @@ pub(crate) fn find_key_bounds(store: &Store) -> Option<(Bytes, Bytes)> {
     Some((first.clone(), keys.last().unwrap_or(first)))
 }
 
-fn subtract_missing_keys(interval: &KeyInterval, defect: Option<&Defect>) -> Vec<KeyInterval> {
-    let mut is_held = IntervalMap::default();
-    is_held.insert(interval, 0, true);
-    for keys in defect.iter().flat_map(|defect| &defect.missing_keys) {
-        is_held.insert(keys, 1, false);
-    }
-    is_held.iter().filter(|(_, is_held)| **is_held).map(|(keys, _)| keys.clone()).collect()
+fn subtract_missing_keys(interval: &KeyInterval, defect: &Defect) -> Vec<KeyInterval> {
+    let missing_keys = defect.missing_keys.iter().cloned().collect();
+    KeySet::from(interval).compute_difference(&missing_keys).iter_intervals().collect()
 }
 
 impl SalvagedRange {
-    /// Returns `state`, which is that of `log`, after the rest of `closing`. The configuration log has none.
-    pub(super) fn from_closing(
+    /// Returns `state`, which is that of the first of `logs`. The configuration log has none.
+    pub(super) fn from_state(
         state: &StateMachine,
-        mut log: EpochLog,
-        closing: &Closing,
+        logs: Vec<EpochLog>,
         defect: Option<String>,
     ) -> Option<Self> {
-        let mut state = state.find_store().map(|_| state.clone())?;
-        let range = log.get_epoch().range;
-        let history = ReplayHistory {
-            committed_state: state.clone(),
-            last_log: ClosedLog { log: log.clone(), closing: closing.clone() },
-            closed_logs: Arc::default(),
-            earlier_log_count: 0,
-        };
-        execute_closing(&mut state, &mut log, closing);
-        let (store, command_count) = (state.find_store()?.clone(), count_instances(closing.end));
-        // Only an epoch without commands has the count 0.
-        let skipped_count = store.get_skipped_write_count().min(command_count.saturating_sub(1));
+        let (store, epoch) = (state.find_store()?.clone(), logs[0].get_epoch());
         let description = SalvageDescription {
-            range,
-            epoch_number: log.get_epoch().number,
-            command_count: command_count - skipped_count,
+            range: epoch.range,
+            epoch_number: epoch.number,
+            command_count: count_instances(logs[0].get_end()),
             horizon_s: if store.has_lost_records() { 0 } else { state.horizon_s },
-            intervals: vec![log.get_epoch().interval.clone()],
+            intervals: vec![epoch.interval.clone()],
             defect,
         };
-        Some(Self { description, store, history: Some(history) })
+        Some(Self { description, store, history: History { logs, ..History::default() } })
     }
 
-    /// Sets the `count` of the epochs that the replay has closed before this remnant's last one.
-    pub(in crate::durability) fn set_earlier_log_count(mut self, count: usize) -> Self {
-        if let Some(history) = &mut self.history {
-            history.earlier_log_count = count;
+    /// Executes the rest of `closing`, if there is one, and drops the other unexecuted commands. `log` is that of the store,
+    /// and must hold the closing.
+    pub(super) fn execute_closing(&mut self, mut log: EpochLog, closing: Option<&Closing>) {
+        let SalvageDescription { range, epoch_number, horizon_s, .. } = self.description;
+        assert!(
+            closing.is_none_or(|closing| log.holds_closing(closing)),
+            "the log of epoch {epoch_number} of range {range} does not hold the closing"
+        );
+        let mut state =
+            StateMachine { contents: Contents::Keys(std::mem::take(&mut self.store)), horizon_s };
+        for id in closing.map(|closing| closing.sort_remaining(&log)).into_iter().flatten() {
+            let instance = log.apply(Record::Execute(id)).expect("`Execute` returns its instance");
+            state.apply(range, instance, &mut None);
         }
-        self
+        self.store = state.find_store().expect("the state has keys").clone();
+        self.description.horizon_s =
+            if self.store.has_lost_records() { 0 } else { state.horizon_s };
+        self.description.command_count =
+            count_instances(closing.map_or(log.get_executed(), |closing| closing.end));
     }
 
-    /// Gives all `remnants` of a replay one shared index of its `logs`, which are in closing order.
-    pub(in crate::durability) fn share_closed_logs(
-        remnants: &mut [Self],
-        logs: Vec<Arc<ClosedLog>>,
-    ) {
-        let entries = logs.into_iter().enumerate().map(|(index, closed)| {
-            let epoch = closed.log.get_epoch();
-            ((epoch.range, epoch.number, index), closed)
-        });
-        let closed_logs = Arc::new(entries.collect());
-        for history in remnants.iter_mut().filter_map(|remnant| remnant.history.as_mut()) {
-            history.closed_logs = Arc::clone(&closed_logs);
-        }
-    }
-
-    /// Returns the remnant of a key range after all of its logged commands.
-    ///
-    /// A command is acknowledged before every replica has logged its execution, so the unexecuted ones count too.
-    pub(crate) fn from_replica(range: &Range, defect: Option<&Defect>) -> Option<Self> {
-        let log = range.replica.get_log().clone();
-        let closing = Closing::from_all_instances(&log, &[]);
-        let reason = defect.map(|defect| defect.reason.clone());
-        let mut remnant = Self::from_closing(&range.data.durable.state, log, &closing, reason)?;
+    /// Returns the remnant of a key range.
+    pub(crate) fn from_replica(range: &Range, defect: &Defect) -> Option<Self> {
+        let (logs, reason) = (vec![range.replica.get_log().clone()], defect.reason.clone());
+        let mut remnant = Self::from_state(&range.data.durable.state, logs, Some(reason))?;
         remnant.description.intervals = subtract_missing_keys(&range.data.interval, defect);
+        remnant.history.closings = defect.closings.clone();
         Some(remnant)
     }
 
-    /// Returns the remnant of a key range after the commands of both the replica and its image, as a salvage of their
+    /// Returns the remnant of a key range with the commands of both the replica and its image, as a salvage of their
     /// two directories would.
     pub(crate) fn from_replaced_replica(ReplacedReplica { own, image }: ReplacedReplica) -> Self {
         // The quarantined holder of a closing that the others chose again has another epoch with the same number.
@@ -175,9 +179,9 @@ impl SalvagedRange {
         let (state, log) = merged
             .max_by_key(|(_, log)| [log.get_end(), log.get_executed()].map(count_instances))
             .expect("the replica itself is a candidate");
-        let closing = Closing::from_all_instances(&log, &logs);
+        let logs = [log].into_iter().chain(logs.into_iter().cloned()).collect();
         let defect = "an image without some of its commands has replaced the replica".to_owned();
-        Self::from_closing(state, log, &closing, Some(defect)).expect("it is a key range")
+        Self::from_state(state, logs, Some(defect)).expect("it is a key range")
     }
 
     /// Returns the records of a range whose epoch is unknown. They stand for the keys from their first to their last.
@@ -189,20 +193,28 @@ impl SalvagedRange {
             epoch_number: EpochNumber(0),
             command_count: 0,
             horizon_s: 0,
-            intervals: subtract_missing_keys(&interval, Some(defect)),
+            intervals: subtract_missing_keys(&interval, defect),
             defect: Some(defect.reason.clone()),
         };
-        Some(Self { description, store, history: None })
+        Some(Self { description, store, history: History::default() })
     }
 
-    /// Writes the range's salvaged file: the description, and then the store's chunks.
+    /// Writes the range's salvaged file: the description with its [`FileExtension`], and then the store's chunks.
     ///
     /// An earlier remnant of the range may be the better one, so it stays. The file's ID is then a hash of the
     /// content, with which a start that is repeated after a crash adds no further file.
     pub(crate) fn write_file<F: FileSystem>(self, data: &F) -> Result<(), StorageError> {
-        let Self { description, store, .. } = self;
-        let iter_chunks =
-            || std::iter::once(encode_value(&description)).chain(store.clone().into_chunks(None));
+        let Self { description, store, history: History { logs, closings, .. } } = self;
+        let logs = logs
+            .iter()
+            .map(|log| (log.get_header().clone(), log.iter_records().collect()))
+            .collect();
+        let extension =
+            FileExtension { logs, closings, lost_records: store.find_lost_records().cloned() };
+        let iter_chunks = || {
+            std::iter::once(encode_value(&(&description, &extension)))
+                .chain(store.clone().into_chunks(None))
+        };
         let mut files = Snapshots::for_salvaged(data.clone());
         let id = match files.list()?.contains(&description.range.0) {
             true => iter_chunks().fold(0, |hash, chunk| xxh3_64_with_seed(&chunk, hash)),
@@ -239,50 +251,34 @@ impl SalvagedRange {
         salvaged_ids.into_iter().map(read_extent).chain(unread).collect()
     }
 
-    /// Returns the remnant of the file `id`, and whether an earlier release has written it.
+    /// Returns the remnant of the file `id`.
     pub(super) fn read_file<F: FileSystem>(
         files: &Snapshots<F>,
         id: u64,
-    ) -> Result<(Self, bool), OpenError> {
+    ) -> Result<Self, OpenError> {
         let (header, mut chunks) = files.read(id)?;
-        let description = postcard::from_bytes(&chunks.next().ok_or(SnapshotError::Incomplete)??)?;
-        let mut store = Store::new(0);
+        let first_chunk = chunks.next().ok_or(SnapshotError::Incomplete)??;
+        let (mut description, extension): (SalvageDescription, _) =
+            postcard::take_from_bytes(&first_chunk)?;
+        let (mut store, mut history) = (Store::new(0), History::default());
         for chunk in chunks {
             store.load_chunk(&chunk?).map_err(SnapshotError::from)?;
         }
-        Ok((Self { description, store, history: None }, header.cluster_version < FILE_VERSION.0))
-    }
-
-    /// Returns whether this remnant has executed or skipped all commands of `other`.
-    pub(super) fn has_replayed(&self, other: &SalvageDescription) -> bool {
-        let own = &self.description;
-        (own.range, own.epoch_number) == (other.range, other.epoch_number)
-            && own.command_count + self.store.get_skipped_write_count() >= other.command_count
-    }
-
-    /// Returns whether this remnant and `other` have the same state after the same commands.
-    pub(super) fn has_equal_state(&self, other: &Self) -> bool {
-        let get_progress = |Self { description, .. }: &Self| {
-            (
-                description.range,
-                description.epoch_number,
-                description.command_count,
-                description.horizon_s,
-            )
-        };
-        get_progress(self) == get_progress(other)
-            && self.description.intervals == other.description.intervals
-            && self.store.compute_digest() == other.store.compute_digest()
-    }
-
-    /// Adds this remnant of an earlier release to `remnants`. That release has neither recorded a loss of request
-    /// records nor skipped their duplicates, so each remnant that has replayed the same commands takes precedence.
-    pub(super) fn insert_as_fallback(mut self, remnants: &mut Vec<Self>) {
-        let replays = remnants.iter().filter(|other| other.has_replayed(&self.description));
-        let counts = replays.map(|other| other.description.command_count);
-        self.description.command_count = counts.fold(self.description.command_count, u64::min);
-        self.description.horizon_s = 0;
-        // Of equally late states the last one is selected.
-        remnants.insert(0, self);
+        if extension.is_empty() {
+            if header.cluster_version < FILE_VERSION.0 {
+                description.horizon_s = 0;
+            }
+            history.may_repeat_writes =
+                description.horizon_s == 0 && description.epoch_number.0 > 0;
+            return Ok(Self { description, store, history });
+        }
+        let FileExtension { logs, closings, lost_records } = postcard::from_bytes(extension)?;
+        lost_records.into_iter().for_each(|lost| store.set_lost_records(lost));
+        for (header, records) in logs {
+            let mut log = EpochLog::from_header(header);
+            records.into_iter().for_each(|record| _ = log.apply(record));
+            history.logs.push(log);
+        }
+        Ok(Self { description, store, history: History { closings, ..history } })
     }
 }

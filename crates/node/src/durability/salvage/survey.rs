@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_consensus::{
-    BootId, Closing, DiskTrust, Epoch, EpochLog, EpochNumber, KeyInterval, NodeId, RangeId,
+    BootId, Closing, DiskTrust, Epoch, EpochLog, EpochNumber, KeyInterval, KeySet, NodeId, RangeId,
 };
 use epochkv_control::{ClusterVersion, IntervalMap, NodeInfo};
 use epochkv_storage::{FileSystem, Snapshots, StorageError};
 
 use super::directory_view::{DirectoryView, ReadDigest, ViewEntry};
-use super::{LoggedCommits, SalvageDescription, SalvagedRange};
+use super::{LoggedCommits, SalvagedRange};
 use crate::durability::OpenError;
 use crate::durability::dropped_frame_files::DroppedFrameFiles;
 use crate::durability::log_summary::LogSummary;
@@ -68,7 +68,7 @@ pub(super) fn read_directory<F: FileSystem>(
     let (files, mut saved) = (Snapshots::for_salvaged(view), Vec::new());
     for id in files.list()? {
         match SalvagedRange::read_file(&files, id) {
-            Ok((range, _)) if foreign_ids.contains(&range.description.range.0) => {}
+            Ok(range) if foreign_ids.contains(&range.description.range.0) => {}
             Ok(file) => saved.push(file),
             Err(OpenError::Storage(error)) if error.is_damage() => {
                 content.damages.push(error.to_string())
@@ -81,26 +81,30 @@ pub(super) fn read_directory<F: FileSystem>(
 }
 
 impl DirectoryContent {
-    /// Adds the remnants of the salvaged files, each with whether an earlier release has written it.
-    fn add_saved_remnants(&mut self, saved: Vec<(SalvagedRange, bool)>) {
+    /// Adds the remnants of the salvaged files.
+    fn add_saved_remnants(&mut self, mut saved: Vec<SalvagedRange>) {
         let remnants = &mut self.replayed.remnants;
-        for (range, is_of_earlier_release) in saved {
-            match is_of_earlier_release {
-                true => range.insert_as_fallback(remnants),
-                false => {
-                    // A file shows neither which commands were skipped nor which were committed. An equal replay does.
-                    let replay = remnants
-                        .iter()
-                        .find(|other| other.history.is_some() && other.has_equal_state(&range));
-                    remnants.push(match replay {
-                        Some(replay) => {
-                            SalvagedRange { description: range.description, ..replay.clone() }
-                        }
-                        None => range,
-                    });
-                }
+        let collect_keys = |has_lost_records: bool| -> KeySet {
+            let descriptions = remnants.iter().map(|remnant| &remnant.description);
+            (descriptions.filter(|description| (description.horizon_s == 0) == has_lost_records))
+                .flat_map(|description| description.intervals.clone())
+                .collect()
+        };
+        // No release has repeated a write if the set-aside snapshot has all of its request records.
+        let exact_keys = collect_keys(false).compute_difference(&collect_keys(true));
+        for SalvagedRange { description, history, .. } in &mut saved {
+            let keys = KeySet::from_iter(description.intervals.clone());
+            history.may_repeat_writes &= !keys.compute_difference(&exact_keys).is_empty();
+            if history.may_repeat_writes {
+                let reason = format!(
+                    "an earlier release has saved a remnant of range {} that may have applied a retry again, so it is used only for keys that no other file has",
+                    description.range
+                );
+                description.defect = Some(reason.clone());
+                self.damages.push(reason);
             }
         }
+        remnants.extend(saved);
     }
 }
 
@@ -172,7 +176,8 @@ pub struct DirectorySurvey {
     /// A description of each damage that was found.
     pub damages: Vec<String>,
     pub(super) replicas: Vec<SurveyedReplica>,
-    pub(super) remnants: Vec<SalvageDescription>,
+    /// Their stores are empty.
+    pub(super) remnants: Vec<SalvagedRange>,
     pub(super) commits: LoggedCommits,
     /// `None` for a directory that is left out.
     metadata: Option<Metadata>,
@@ -242,7 +247,10 @@ impl DirectorySurvey {
         Self {
             damages,
             replicas,
-            remnants: remnants.into_iter().map(|remnant| remnant.description).collect(),
+            remnants: remnants
+                .into_iter()
+                .map(|remnant| SalvagedRange { store: Default::default(), ..remnant })
+                .collect(),
             commits,
             metadata: Some(node.context.get_metadata().clone()),
             cluster_id,
@@ -259,6 +267,15 @@ impl DirectorySurvey {
     /// Returns the cluster, unless no file has it.
     pub fn find_cluster_id(&self) -> Option<u64> {
         self.cluster_id
+    }
+
+    /// Returns the highest epoch number that the directory shows for a key of `intervals`.
+    pub(super) fn find_latest_epoch_number(
+        &self,
+        intervals: &[KeyInterval],
+    ) -> Option<EpochNumber> {
+        let known = intervals.iter().flat_map(|keys| self.known_epochs.iter_overlapping(keys));
+        known.map(|(_, &number)| number).filter(|number| number.0 > 0).max()
     }
 
     pub(super) fn find_node(&self) -> Option<NodeId> {
@@ -279,7 +296,7 @@ impl DirectorySurvey {
         };
         // A remnant does not show which of its commands were acknowledged.
         let has_commands = |successor: &Epoch| {
-            self.remnants.iter().any(|remnant| {
+            self.remnants.iter().any(|SalvagedRange { description: remnant, .. }| {
                 remnant.range == successor.range
                     && remnant.epoch_number >= successor.number
                     && remnant.command_count > 0
@@ -362,15 +379,18 @@ mod tests {
                     .push(SurveyedReplica { log: log.clone(), trust: DiskTrust::Trusted });
             }
             surveys[2].lost_ranges.insert(epoch.range);
-            surveys[2].remnants.push(SalvageDescription {
+            let description = crate::SalvageDescription {
                 range: epoch.range,
                 epoch_number: EpochNumber(2),
                 command_count,
                 horizon_s: 0,
                 intervals: vec![epoch.interval.clone()],
                 defect: Some("damage".into()),
-            });
-            assert_eq!(SalvagePlan::new(&surveys).has_source_in(2), command_count > 0);
+            };
+            let (store, history) = Default::default();
+            surveys[2].remnants.push(SalvagedRange { description, store, history });
+            assert!(SalvagePlan::new(&surveys, true).has_source_in(0));
+            assert_eq!(SalvagePlan::new(&surveys, true).has_source_in(2), command_count > 0);
         }
     }
 
@@ -400,7 +420,7 @@ mod tests {
                 has_uncertain_end: has_uncertain_end && node == 4,
                 ..DirectorySurvey::default()
             });
-            let defect = close_epoch(&[(0, &replica), (1, &replica)], &surveys).defect;
+            let defect = close_epoch(&[(0, &replica), (1, &replica)], &surveys, true).defect;
             assert_eq!(defect.is_some(), has_uncertain_end, "{defect:?}");
         }
     }

@@ -1,0 +1,64 @@
+//! The merge of two states of the same keys, for a salvage.
+//!
+//! Each state must hold, for each key, a prefix of that key's commands. A key's version never falls along that sequence,
+//! also across a purge of its tombstone, and equal versions have equal values. So the higher version is the later state.
+
+use epochkv_types::KeyInterval;
+
+use super::Store;
+use super::fingerprint_table::{copy_block_command_key, get_block_fingerprints};
+use super::request_table::split_request_key;
+use crate::records::{RequestRecord, get_stamp_s};
+use crate::{RemovalStep, WriteStatus};
+
+impl Store {
+    /// Returns each key's highest version in `states`, and the union of their request records, fingerprints, and removed
+    /// and expired IDs. Each state holds only `keys`, and has its horizon. The result is only fit for a backup.
+    pub fn merge_states(states: [(&Self, u32); 2], keys: &KeyInterval) -> Self {
+        // Its own expired interval starts after every expiry.
+        let mut merged = Self::create_first(u32::MAX);
+        let stores = states.map(|(store, _)| store);
+        merged.merge_keys(stores);
+        // A replay stores a skipped write as expired, so any other result takes precedence.
+        for is_expired in [false, true] {
+            let entries =
+                stores.iter().flat_map(|store| store.requests.get_map().iter_entries_from(&[]));
+            for entry in entries {
+                if (RequestRecord::decode_stored(entry.value).status == WriteStatus::IdExpired)
+                    == is_expired
+                {
+                    let request_key = entry.copy_key();
+                    let (id, key) =
+                        split_request_key(&request_key).expect("a stored request key is valid");
+                    merged.requests.insert(&merged.requests.find_slot(id, key), entry.value);
+                }
+            }
+        }
+        for (store, horizon_s) in states {
+            for entry in store.fingerprints.get_map().iter_entries() {
+                let (key, block) = (copy_block_command_key(entry), entry.value);
+                let fingerprints = get_block_fingerprints(block).to_vec();
+                merged.fingerprints.insert_fingerprints(&key, fingerprints, get_stamp_s(block));
+            }
+            let expired_ids = store.find_expired_ids(horizon_s).unwrap_or_default();
+            let removal = &mut merged.requests.removal;
+            removal.request_step(&RemovalStep::AdoptRemovedIds(store.export_removed_ids(keys)));
+            removal.request_step(&RemovalStep::AdoptExpiredIds(expired_ids));
+        }
+        merged.advance_request_removal(0);
+        merged
+    }
+
+    fn merge_keys(&mut self, stores: [&Self; 2]) {
+        let [first, second] = stores;
+        self.keys.purge_state.version_floor =
+            first.get_version_floor().max(second.get_version_floor());
+        for entry in stores.iter().flat_map(|store| store.keys.get_map().iter_entries()) {
+            let key = entry.copy_key();
+            let [first, second] =
+                stores.map(|store| store.keys.get_state(store.keys.get_map().find_position(&key)));
+            let latest = if first.version >= second.version { first } else { second };
+            self.keys.put(self.keys.get_map().find_position(&key), &key, latest);
+        }
+    }
+}
