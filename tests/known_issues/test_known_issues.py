@@ -57,9 +57,6 @@ TIMING_DEPENDENT_SCRIPTS = [
 # These must show their bug.
 DETERMINISTIC_SCRIPTS = [
     "tools/cloned_machine_original_restarts.py",
-    "tools/import_cut_at_line_end.py",
-    "tools/import_cut_in_last_column.py",
-    "tools/import_empty_value_above_header.py",
 ]
 
 

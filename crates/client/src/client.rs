@@ -132,11 +132,7 @@ impl Client {
     }
 
     /// Returns at most `max_count` starts of ranges in `interval`, from the client's copy of the directory.
-    pub(crate) async fn list_range_starts(
-        &self,
-        interval: KeyInterval,
-        max_count: usize,
-    ) -> Vec<Bytes> {
+    pub async fn list_range_starts(&self, interval: KeyInterval, max_count: usize) -> Vec<Bytes> {
         let (sender, receiver) = oneshot::channel();
         let _ = self.inputs.send(Input::RangeStarts(interval, max_count, sender));
         receiver.await.unwrap_or_default()

@@ -198,7 +198,7 @@ impl Directory {
     pub fn list_range_starts(&self, interval: &KeyInterval, max_count: usize) -> Vec<Bytes> {
         // A route that a later split has partly replaced keeps its whole interval, so its start can be out of order.
         let mut starts = Vec::new();
-        for route in self.iter_overlapping_routes(interval).take(max_count + 1) {
+        for route in self.iter_overlapping_routes(interval).take(max_count.saturating_add(1)) {
             if route.interval.start > *starts.last().unwrap_or(&interval.start) {
                 starts.push(route.interval.start.clone());
             }

@@ -73,8 +73,8 @@ impl<R: BufRead> CsvReader<R> {
             .map_err(|message| FormatError::InvalidRecord { line_number, message })?;
         if let Some(first_line) = ambiguous_lines.first() {
             _ = reader.ambiguities.send(format!(
-                "line {first_line}: the row is skipped as a title (title_count {}); if it is a record \
-                 with an empty value, move the header on line {line_number} above it",
+                "line {first_line}: the row may be a title, or a record with an empty value that \
+                 belongs below the header on line {line_number} (row_count {})",
                 ambiguous_lines.len()
             ));
         }
@@ -94,8 +94,10 @@ impl<R: BufRead> CsvReader<R> {
     }
 
     /// Returns whether the row would be a valid record below the header, possibly with an empty value.
+    /// The line `sep=;` is Excel's declaration of the delimiter.
     fn has_key_and_value_field(&self) -> bool {
-        self.row.get(self.header.key_index).is_some_and(|field| !is_blank(field))
+        self.row.as_slice() != b"sep="
+            && self.row.get(self.header.key_index).is_some_and(|field| !is_blank(field))
             && self.header.value_index < self.row.len()
     }
 
@@ -184,8 +186,7 @@ impl<R: BufRead> Iterator for CsvReader<R> {
             if !is_blank(content) && content != &END_MARKER[1..] {
                 if self.lacks_line_end() {
                     _ = self.ambiguities.send(format!(
-                        "line {line_number}: the last row has no line end, and is taken as complete; \
-                         if the file was truncated, its last field is cut off and rows are missing"
+                        "line {line_number}: the last row has no line end, so the file may be truncated"
                     ));
                 }
                 return Some(Record::from_fields(self.decode_row(), line_number));

@@ -52,6 +52,17 @@ pub enum FormatError {
     /// A CSV file has no header row.
     #[error("line 1: expected a header row with a \"key\" and a \"value\" column, found {0:?}")]
     MissingHeader(String),
+    /// A complete and a faulty file could both have these rows. Each message names a line.
+    #[error("{}; pass --accept-ambiguous-rows if the file is right as it is", .0.join("; "))]
+    AmbiguousRows(Vec<String>),
+    /// The file has another count of records than the user has stated.
+    #[error("record_count {record_count} differs from --expect-records {expected_count}")]
+    WrongRecordCount {
+        /// The count in the file.
+        record_count: u64,
+        /// The stated count.
+        expected_count: u64,
+    },
     /// The operating system reported an error.
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use epochkv_client::{Client, Command, Condition, Operation, WriteResult, WriteStatus};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::checkpoint::{Checkpoint, ImportPosition, ObservedVersion, StartedBlock};
+use super::checkpoint::{Checkpoint, ImportPosition, StartedBlock};
+use super::receipts::Receipts;
 use super::{ImportOptions, ImportSummary};
 use crate::format::Record;
 use crate::load::{LoadObserver, write_commands};
@@ -26,7 +27,7 @@ const FIRST_BLOCK_RECORD_COUNT: usize = 1 << 14;
 const MAX_BLOCK_RECORD_COUNT: usize = 1 << 20;
 /// A block's size in bytes is at most this multiple of its limit in records, plus one record.
 const MAX_MEAN_RECORD_SIZE: usize = 256;
-pub(super) const MAX_CONCURRENT_READ_COUNT: usize = 512;
+const MAX_CONCURRENT_READ_COUNT: usize = 512;
 
 /// What a resumed import does with a record that the interrupted run may or may not have written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +81,12 @@ impl BlockWriter<'_> {
         records: impl Iterator<Item = Result<Record>>,
         position: ImportPosition,
     ) -> Result<()> {
-        let ImportPosition { finished_count, mut started_block, mut finished_indexes } = position;
+        let ImportPosition {
+            finished_count,
+            mut started_block,
+            mut finished_indexes,
+            mut receipts,
+        } = position;
         let resumed_indexes = finished_indexes.clone();
         let mut records = (finished_count..)
             .zip(records)
@@ -89,8 +95,7 @@ impl BlockWriter<'_> {
         // The records that blocks with an expired ID have left. They precede `records`.
         let mut unwritten_records = VecDeque::new();
         let mut follows_expired_id = false;
-        // The index and key of the previous block's last record, unless that block's ID has expired.
-        let mut last_finished_key: Option<(u64, Bytes)> = None;
+        let mut previous_block = Vec::new();
         let rate = self.options.max_rate.map_or(u64::MAX, u64::from);
         let rate_limited_count = rate.saturating_mul(TARGET_BLOCK_DURATION.as_secs());
         let mut max_count = rate_limited_count.min(FIRST_BLOCK_RECORD_COUNT as u64) as usize;
@@ -105,12 +110,13 @@ impl BlockWriter<'_> {
                 block = read_block(&mut unwritten.chain(&mut records), max_count)?;
                 let Some(&(first_index, _)) = block.first() else { return Ok(()) };
                 finished_indexes = finished_indexes.split_off(&first_index);
-                if let Some((index, key)) = last_finished_key.take() {
-                    let version = self.client.get(key).await?.version;
-                    self.checkpoint.observed_version = Some(ObservedVersion { index, version });
-                }
+                // The first checkpoint needs a receipt too, which distinguishes its cluster from earlier copies.
+                let covered = if previous_block.is_empty() { &block[..1] } else { &previous_block };
+                let keys = covered.iter().map(|(_, record)| &record.key);
+                receipts.renew_in_ranges(&self.client, keys).await?;
+                drop(previous_block);
                 let started_at = Instant::now();
-                let request_id = self.start_block(&block, &finished_indexes)?;
+                let request_id = self.start_block(&block, &finished_indexes, &receipts)?;
                 has_expired_id = self.write_block(&block, request_id).await?;
                 max_count = match started_at.elapsed() < TARGET_BLOCK_DURATION {
                     true => MAX_BLOCK_RECORD_COUNT.min(2 * max_count),
@@ -123,41 +129,12 @@ impl BlockWriter<'_> {
             follows_expired_id = has_expired_id;
             if has_expired_id {
                 finished_indexes.extend(block.iter().map(|(index, _)| index));
-                for record in self.select_unwritten_records(block).await?.into_iter().rev() {
+                for record in self.select_unwritten_records(&block).await?.into_iter().rev() {
                     finished_indexes.remove(&record.0);
                     unwritten_records.push_front(record);
                 }
-            } else {
-                last_finished_key =
-                    block.last().map(|(index, record)| (*index, record.key.clone()));
             }
-        }
-    }
-
-    /// Adds to `position` those of `records`, which follow its `finished_count`, that need no put according to their
-    /// keys' states. It writes nothing.
-    pub async fn add_finished_indexes(
-        &mut self,
-        records: impl Iterator<Item = Result<Record>>,
-        position: &mut ImportPosition,
-    ) -> Result<()> {
-        let mut records =
-            (position.finished_count..).zip(records).map(|(index, record)| Ok((index, record?)));
-        let mut uncertain = UncertainRecords::default();
-        loop {
-            let block = read_block(&mut records, FIRST_BLOCK_RECORD_COUNT)?;
-            let Some(&(last_index, _)) = block.last() else {
-                return self.report_uncertain_records(uncertain);
-            };
-            position.finished_indexes.extend(block.iter().map(|(index, _)| index));
-            for (index, _) in self.classify_records(block, &mut uncertain).await? {
-                position.finished_indexes.remove(&index);
-            }
-            self.progress.report_progress(
-                "reading keys",
-                last_index + 1,
-                self.summary.record_count,
-            );
+            previous_block = block;
         }
     }
 
@@ -166,6 +143,7 @@ impl BlockWriter<'_> {
         &mut self,
         block: &[IndexedRecord],
         finished_indexes: &BTreeSet<u64>,
+        receipts: &Receipts,
     ) -> Result<Bytes> {
         let request_id = self.client.create_request_id(REQUEST_ID_LIFETIME_S);
         let position = ImportPosition {
@@ -175,6 +153,7 @@ impl BlockWriter<'_> {
                 request_id: String::from_utf8_lossy(&request_id).into(),
             }),
             finished_indexes: finished_indexes.clone(),
+            receipts: receipts.clone(),
         };
         self.checkpoint.mark_conflicts()?;
         match self.may_have_effect {
@@ -216,22 +195,10 @@ impl BlockWriter<'_> {
     /// file order, and counts the others.
     async fn select_unwritten_records(
         &mut self,
-        block: Vec<IndexedRecord>,
+        block: &[IndexedRecord],
     ) -> Result<Vec<IndexedRecord>> {
         let mut uncertain = UncertainRecords::default();
-        let unwritten_records = self.classify_records(block, &mut uncertain).await?;
-        self.report_uncertain_records(uncertain)?;
-        Ok(unwritten_records)
-    }
-
-    /// Like [`Self::select_unwritten_records`], but adds the uncertain records to `uncertain`, which the caller must
-    /// pass to [`Self::report_uncertain_records`] before its next put or checkpoint.
-    async fn classify_records(
-        &mut self,
-        block: Vec<IndexedRecord>,
-        uncertain: &mut UncertainRecords,
-    ) -> Result<Vec<IndexedRecord>> {
-        let reads = stream::iter(block).map(async |(index, record)| {
+        let reads = stream::iter(block.iter().cloned()).map(async |(index, record)| {
             self.client.get(record.key.clone()).await.map(|state| (index, record, state))
         });
         let mut states = reads.buffered(MAX_CONCURRENT_READ_COUNT);
@@ -252,6 +219,8 @@ impl BlockWriter<'_> {
                 }
             }
         }
+        drop(states);
+        self.report_uncertain_records(uncertain)?;
         Ok(unwritten_records)
     }
 
@@ -271,7 +240,7 @@ impl BlockWriter<'_> {
         match self.options.uncertain_record_action {
             None => {
                 return Err(Error::Precondition(format!(
-                    "the interrupted run's request ID has expired or is unknown, which leaves {extent}; \
+                    "the interrupted run's request ID has expired, which leaves {extent}; \
                      each was either never written, or written and then changed by a client; \
                      pass --uncertain-records write, which undoes such changes, \
                      or --uncertain-records skip, which imports none of these records"

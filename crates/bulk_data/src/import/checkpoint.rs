@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use epochkv_client::Client;
 use fs_err as fs;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -11,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::ImportOptions;
 use super::input_path::{hash_directory_entry, identify_input_path};
 use super::lock::ImportLock;
+use super::receipts::{RECEIPT_LIFETIME_DAYS, ReceiptStatus, Receipts};
 use crate::{Error, Result};
 
 /// The extension of an empty file beside a checkpoint, which says that another import may have replaced its finished records.
@@ -40,15 +42,11 @@ pub(super) struct ImportPosition {
     /// The later records that a block with an expired request ID has finished. No further block includes them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub finished_indexes: BTreeSet<u64>,
-    /// Absent from a checkpoint of release 0.2.0 or earlier.
+    /// Empty before the first block, and in a checkpoint of release 0.3.0 or earlier.
+    #[serde(default, skip_serializing_if = "Receipts::is_empty")]
+    pub receipts: Receipts,
+    /// `None` before the first block.
     pub started_block: Option<StartedBlock>,
-}
-
-/// The version that the key of the finished record at `index` had after its block. A lower one shows a rollback.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct ObservedVersion {
-    pub index: u64,
-    pub version: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,20 +59,9 @@ struct Content {
     path_hash: Option<u64>,
     /// The result of [`hash_directory_entry`] for that path.
     entry_hash: Option<u64>,
-    /// Distinguishes a cluster from its copies, which have its ID. Absent if the command or its endpoints ran an earlier release.
-    /// `checksum` excludes it, so that earlier releases can read the file and the user can remove it after renaming the cluster.
-    cluster_name: Option<String>,
-    /// `None` during the first block, and in the checkpoints of earlier releases. `checksum` excludes it, like `cluster_name`.
-    observed_version: Option<ObservedVersion>,
 }
 
 impl Content {
-    /// Returns `cluster_name` if `current_name` is known and differs from it.
-    fn find_other_name(&self, current_name: Option<&str>) -> Option<&str> {
-        let saved_name = self.cluster_name.as_deref()?;
-        (saved_name != current_name?).then_some(saved_name)
-    }
-
     /// Returns `None` for the earlier format, which has no checksum.
     fn compute_checksum(&self) -> Option<u64> {
         let fields = serde_json::to_vec(&(&self.identity, &self.position));
@@ -89,15 +76,11 @@ pub(super) struct Checkpoint {
     /// The possible path in the state directory.
     state_path: Option<PathBuf>,
     identity: ImportIdentity,
-    /// `None` if the endpoints reported none.
-    cluster_name: Option<String>,
     path_hash: Option<u64>,
     entry_hash: Option<u64>,
     /// The checkpoints of interrupted imports of the input's earlier content, whose finished records this one may overwrite.
     superseded: Vec<(PathBuf, Content)>,
     locks: Vec<ImportLock>,
-    /// Loaded and saved with the position.
-    pub observed_version: Option<ObservedVersion>,
 }
 
 impl Checkpoint {
@@ -107,7 +90,6 @@ impl Checkpoint {
         input_path: &Path,
         options: &ImportOptions,
         identity: ImportIdentity,
-        cluster_name: Option<String>,
     ) -> Result<Self> {
         let ImportIdentity { cluster_id, content_hash, overwrites } = &identity;
         let mode = if *overwrites { "overwrite" } else { "keep" };
@@ -117,17 +99,8 @@ impl Checkpoint {
         let entry_hash = entry.as_deref().and_then(hash_directory_entry);
         let path_hash = entry.map(|path| xxh3_64(path.as_os_str().as_encoded_bytes()));
         let (paths, superseded, locks) = Default::default();
-        let mut checkpoint = Self {
-            paths,
-            state_path,
-            identity,
-            cluster_name,
-            path_hash,
-            entry_hash,
-            superseded,
-            locks,
-            observed_version: None,
-        };
+        let mut checkpoint =
+            Self { paths, state_path, identity, path_hash, entry_hash, superseded, locks };
         if let Some(path) = options.checkpoint_path.as_ref().filter(|_| path_hash.is_some()) {
             // A rename gives `input_path` to another file, whose lock is free.
             let locks = ImportLock::create_file(path.with_extension("progress.lock"))
@@ -164,13 +137,9 @@ impl Checkpoint {
         Ok(checkpoint)
     }
 
-    /// Another `cluster_name` may be this cluster's earlier one, so it does not exclude a checkpoint that overwrites.
-    /// [`Self::load_position`] prevents the removal of such a file.
     fn supersedes(&self, content: &Content) -> bool {
         let identity = &content.identity;
         identity.cluster_id == self.identity.cluster_id
-            && (identity.overwrites
-                || content.find_other_name(self.cluster_name.as_deref()).is_none())
             && identity.content_hash != self.identity.content_hash
     }
 
@@ -228,33 +197,31 @@ impl Checkpoint {
         self.paths.first().map(PathBuf::as_path)
     }
 
-    /// Returns the position in the first file that has this import's identity. Fails if it has a conflict or another `cluster_name`.
-    /// Without such a file, it fails if this import would supersede a checkpoint with another `cluster_name`.
-    pub fn load_position(&mut self) -> Result<Option<ImportPosition>> {
+    /// Excludes from `superseded` the checkpoints whose receipts the cluster of `client` lacks. They may belong to a copy
+    /// of it, and can never resume in this one.
+    pub async fn keep_files_of_other_clusters(&mut self, client: &Client) -> Result<()> {
+        for (path, content) in std::mem::take(&mut self.superseded) {
+            match content.position.receipts.fetch_status(client).await? {
+                ReceiptStatus::Missing => self.paths.retain(|other| *other != path),
+                _ => self.superseded.push((path, content)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the position in the first file that has this import's identity. Fails if it has a conflict, or unless
+    /// the cluster of `client` has its receipts.
+    pub async fn load_position(&mut self, client: &Client) -> Result<Option<ImportPosition>> {
         for path in self.paths.clone() {
             if let Some(content) = read_content(&path)?.filter(|c| c.identity == self.identity) {
-                // Resuming would omit records in a copy, and starting again would repeat writes in a renamed cluster.
-                if let Some(saved_name) = &content.cluster_name
-                    && content.cluster_name != self.cluster_name
-                {
-                    return Err(create_name_error(&path, saved_name, self.cluster_name.as_deref()));
-                }
+                check_receipts(&path, &content.position.receipts, client).await?;
                 if let Some(conflict_path) = self.find_conflict_path(&path)
                     && conflict_path.try_exists()?
                 {
                     return Err(create_conflict_error(&path, &conflict_path));
                 }
                 self.paths = vec![path];
-                let name = self.cluster_name.as_deref();
-                self.superseded.retain(|(_, other)| other.find_other_name(name).is_none());
-                self.observed_version = content.observed_version;
                 return Ok(Some(content.position));
-            }
-        }
-        // Removing the file would repeat writes in a copy, and keeping it would skip replaced records in a renamed cluster.
-        for (path, content) in &self.superseded {
-            if let Some(saved_name) = content.find_other_name(self.cluster_name.as_deref()) {
-                return Err(create_superseded_name_error(path, saved_name));
             }
         }
         Ok(None)
@@ -292,16 +259,7 @@ impl Checkpoint {
     pub fn save(&self, position: ImportPosition) -> Result<()> {
         let (identity, path_hash, entry_hash) =
             (self.identity.clone(), self.path_hash, self.entry_hash);
-        let cluster_name = self.cluster_name.clone();
-        let mut content = Content {
-            identity,
-            position,
-            checksum: None,
-            path_hash,
-            entry_hash,
-            cluster_name,
-            observed_version: self.observed_version,
-        };
+        let mut content = Content { identity, position, checksum: None, path_hash, entry_hash };
         content.checksum = content.compute_checksum();
         write_content(&self.paths[0], &content)
     }
@@ -360,28 +318,28 @@ fn create_conflict_error(path: &Path, conflict_path: &Path) -> Error {
     ))
 }
 
-fn create_name_error(path: &Path, saved_name: &str, current_name: Option<&str>) -> Error {
-    let missing_name = "no name, as nodes of release 0.2.0 or earlier do, so first retry with an \
-                        upgraded node in --endpoints";
-    let current_name = current_name.map_or(missing_name.into(), |name| format!("{name:?}"));
-    Error::Precondition(format!(
-        "{} belongs to an interrupted import into the cluster with cluster_name {saved_name:?}, and \
-         the endpoints report the same ID with {current_name}; if one cluster is a copy of the \
-         other, finish that import first; if they are the same cluster and no later import has \
-         written these keys, remove the field cluster_name from the file to resume; otherwise delete \
-         the file to import every record, which can undo later writes and deletes of these keys",
+/// Fails unless the checkpoint at `path` has `receipts`, and the cluster of `client` has all of them.
+async fn check_receipts(path: &Path, receipts: &Receipts, client: &Client) -> Result<()> {
+    let cause = match receipts.fetch_status(client).await? {
+        _ if receipts.is_empty() => {
+            "it has no receipt, because release 0.3.0 or earlier wrote it; finish the import with \
+             that release, or"
+        }
+        ReceiptStatus::Present => return Ok(()),
+        ReceiptStatus::Expired => &format!(
+            "a receipt of its writes is over {RECEIPT_LIFETIME_DAYS} days old, or was removed with \
+             `request-id remove`;"
+        ),
+        ReceiptStatus::Missing => {
+            "a receipt of its writes is missing, so the cluster has lost writes, or is not the \
+             copy of the cluster that it wrote to; finish the import in that copy, or"
+        }
+    };
+    Err(Error::Precondition(format!(
+        "cannot resume the interrupted import: {cause} delete {} to import every record again, \
+         which can undo later writes and deletes of these keys",
         path.display()
-    ))
-}
-
-fn create_superseded_name_error(path: &Path, saved_name: &str) -> Error {
-    Error::Precondition(format!(
-        "{} belongs to an interrupted import with --overwrite of other records from this path, into \
-         the cluster with cluster_name {saved_name:?}, and the endpoints report the same ID with \
-         another name; if one cluster is a copy of the other, import these records from another \
-         path; if they are the same cluster, delete that checkpoint to abandon its import",
-        path.display()
-    ))
+    )))
 }
 
 fn create_running_error() -> Error {

@@ -31,7 +31,10 @@ pub struct ExportArguments {
     interval: IntervalArguments,
 }
 
-pub(super) async fn run_export(arguments: ExportArguments, connection: &ConnectionOptions) -> Result<()> {
+pub(super) async fn run_export(
+    arguments: ExportArguments,
+    connection: &ConnectionOptions,
+) -> Result<()> {
     let (interval, admin) =
         (arguments.interval.decode_interval()?, connection.connect_admin().await?);
     let path = arguments.output.filter(|path| path != "-");

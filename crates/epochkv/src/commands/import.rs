@@ -34,6 +34,12 @@ pub struct ImportArguments {
     /// Only check the file; needs no cluster
     #[arg(long)]
     dry_run: bool,
+    /// Refuse the file unless it has this many records; a file that is cut at a line end looks complete otherwise
+    #[arg(long, value_name = "COUNT")]
+    expect_records: Option<u64>,
+    /// Take a last CSV row without a line end as complete, and rows with an empty value above the header as titles
+    #[arg(long)]
+    accept_ambiguous_rows: bool,
     /// Write at most this many records per second, to leave capacity for other clients
     #[arg(long, value_name = "COUNT")]
     max_rate: Option<NonZeroU64>,
@@ -46,9 +52,20 @@ fn parse_charset(name: &str) -> Result<&'static Charset, String> {
     Charset::for_label_no_replacement(name.as_bytes()).ok_or("unknown character set".into())
 }
 
-pub(super) async fn run_import(arguments: ImportArguments, connection: &ConnectionOptions) -> Result<()> {
-    let ImportArguments { file, format, charset, overwrite, dry_run, max_rate, uncertain_records } =
-        arguments;
+pub(super) async fn run_import(
+    arguments: ImportArguments,
+    connection: &ConnectionOptions,
+) -> Result<()> {
+    let ImportArguments {
+        file,
+        format,
+        charset,
+        overwrite,
+        dry_run,
+        max_rate,
+        uncertain_records,
+        ..
+    } = arguments;
     let name = || format!("import of {}", file.display());
     let copy =
         copy_stream(&file).map_err(|e| ExitStatus::Usage.into_error(e)).with_context(name)?;
@@ -57,6 +74,8 @@ pub(super) async fn run_import(arguments: ImportArguments, connection: &Connecti
         checksum: copy.as_ref().map(|&(_, checksum)| checksum),
         format: format.or(Format::from_extension(&file)).unwrap_or(Format::Csv),
         charset,
+        expected_record_count: arguments.expect_records,
+        accepts_ambiguous_rows: arguments.accept_ambiguous_rows,
     };
     if dry_run {
         let outcome = bulk_data::check_import(&source, &Progress::start());

@@ -2,11 +2,10 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use epochkv_bulk_data::format::Format;
-use epochkv_bulk_data::{ImportOptions, ImportSource, ProgressReporter, import_records};
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -100,6 +99,27 @@ async fn invalid_file_writes_nothing() {
     assert_eq!(runner.run_json("scan", 0), json!([]));
 }
 
+#[tokio::test]
+async fn file_that_may_lack_data_is_refused() {
+    let runner = Runner::start(1).await;
+    runner.write_file("cut.csv", "key,value\nseats,50");
+    runner
+        .run_line("import cut.csv", 2)
+        .assert_error_contains("line 2: the last row has no line end");
+    runner.write_file("title.csv", "booking,\nkey,value\nberths,20\n");
+    runner.run_line("import title.csv", 2).assert_error_contains("--accept-ambiguous-rows");
+    runner.write_file("short.csv", "key,value\ncabins,5\n");
+    runner
+        .run_line("import short.csv --expect-records 2", 2)
+        .assert_error_contains("record_count 1 differs from --expect-records 2");
+    assert_eq!(runner.run_json("scan", 0), json!([]));
+
+    for name in ["cut", "title", "short"] {
+        runner.run_line(format!("import {name}.csv --accept-ambiguous-rows --expect-records 1"), 0);
+    }
+    assert_eq!(scan_keys(&runner), ["berths", "cabins", "seats"]);
+}
+
 /// Returns the checkpoint of `a.csv`, or null.
 fn read_checkpoint(runner: &Runner) -> Value {
     let text = fs::read(runner.get_path("a.csv.progress"));
@@ -137,75 +157,51 @@ async fn start_original_and_copy() -> (Runner, Runner) {
     let [source, target] = [&original, &copy]
         .map(|runner| runner.cluster.load_cluster_file().unwrap().nodes.remove(0));
     run_command(Command::new("cp").arg("-rT").args([&source.data_dir, &target.data_dir]), 0);
-    for runner in [&original, &copy] {
-        runner.run_line("fault start 1", 0);
-        runner.run_line("cluster status --wait 1m", 0);
-    }
+    start_with_cluster_name(&original, "original");
+    start_with_cluster_name(&copy, "copy");
     copy.run_line("put ready 1 --timeout 1m", 0);
+    original.run_line("get ready", 1);
     (original, copy)
 }
 
 #[tokio::test]
-async fn import_neither_resumes_nor_supersedes_a_checkpoint_with_another_cluster_name() {
-    let (original, copy) = start_original_and_copy().await;
-    let target = copy.cluster.load_cluster_file().unwrap().nodes.remove(0);
-    let original = interrupt_import_in(original, "").await;
-    let mut checkpoint = read_checkpoint(&original);
+async fn import_into_a_copy_neither_resumes_nor_supersedes_the_checkpoint_of_the_original() {
+    for mode in ["", "--overwrite"] {
+        let (original, copy) = start_original_and_copy().await;
+        let endpoint = copy.cluster.load_cluster_file().unwrap().nodes.remove(0).grpc;
+        let original = interrupt_import_in(original, mode).await;
+        original.run_line("del cap/000000", 0);
+        let checkpoint = read_checkpoint(&original);
 
-    let import_line = format!("import a.csv --endpoints {}", target.grpc);
-    original.run_line(&import_line, 3).assert_error_contains("cluster_name");
-    original.write_file("a.csv", "key,value\nother,1\n");
-    original.run_line(&import_line, 0);
-    assert_eq!(read_checkpoint(&original), checkpoint);
+        let import_line = format!("import a.csv {mode} --endpoints {endpoint}");
+        original.run_line(&import_line, 3).assert_error_contains("finish the import in that copy");
+        copy.run_line("get cap/000999", 1);
+        original.write_file("a.csv", "key,value\nother,1\n");
+        original.run_line(&import_line, 0);
+        assert_eq!(read_checkpoint(&original), checkpoint);
 
-    // The earlier format has no `cluster_name`.
-    checkpoint.as_object_mut().unwrap().remove("cluster_name").unwrap();
-    original.write_file("a.csv.progress", checkpoint.to_string());
-    original.write_file("a.csv", create_counter_csv(1_000));
-    original.run_line("import a.csv", 0).assert_error_contains("resuming after");
+        original.write_file("a.csv", create_counter_csv(1_000));
+        original
+            .run_line(format!("import a.csv {mode}"), 0)
+            .assert_error_contains("resuming after");
+        original.run_line("get cap/000000", 1);
+    }
 }
 
-/// Restarts the only node with `cluster_name`.
-fn rename_cluster(runner: &Runner, cluster_name: &str) {
-    runner.run_line("fault stop 1", 0);
+/// Starts the only node, which is stopped, with `cluster_name`.
+fn start_with_cluster_name(runner: &Runner, cluster_name: &str) {
     let path = runner.cluster.get_layout().get_directory().join("state.json");
     let mut state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     state["cluster_name"] = cluster_name.into();
     epochkv_storage::replace_file(&path, state.to_string().as_bytes()).unwrap();
     runner.run_line("fault start 1", 0);
     runner.run_line("cluster status --wait 1m", 0);
+}
+
+fn rename_cluster(runner: &Runner, cluster_name: &str) {
+    runner.run_line("fault stop 1", 0);
+    start_with_cluster_name(runner, cluster_name);
     runner.run_line("get cap/000000 --timeout 1m", 0);
-}
-
-fn remove_checkpoint_name(runner: &Runner) {
-    let mut checkpoint = read_checkpoint(runner);
-    checkpoint.as_object_mut().unwrap().remove("cluster_name").unwrap();
-    runner.write_file("a.csv.progress", checkpoint.to_string());
-}
-
-#[tokio::test]
-async fn refusal_of_a_resume_in_a_renamed_cluster_names_remedies_that_work() {
-    for has_later_import in [false, true] {
-        let runner = interrupt_import("--overwrite").await;
-        rename_cluster(&runner, "renamed");
-        let output = runner.run_line("import a.csv --overwrite", 3);
-        if has_later_import {
-            runner.write_file("b.csv", "key,value\ncap/000000,edited\n");
-            runner.run_line("import b.csv --overwrite", 0);
-            output.assert_error_contains("otherwise delete the file to import every record");
-            fs::remove_file(runner.get_path("a.csv.progress")).unwrap();
-        } else {
-            runner.run_line("del cap/000000", 0);
-            output.assert_error_contains(
-                "no later import has written these keys, remove the field cluster_name",
-            );
-            remove_checkpoint_name(&runner);
-        }
-        runner.run_line("import a.csv --overwrite", 0);
-        let deleted_row = if has_later_import { "" } else { "cap/000000,500,\n" };
-        let expected = create_counter_csv(1_000).replace(deleted_row, "");
-        assert!(runner.run_line("export", 0).stdout == expected.as_bytes());
-    }
 }
 
 #[tokio::test]
@@ -215,31 +211,10 @@ async fn import_of_the_edited_file_in_a_renamed_cluster_leaves_no_overwriting_ch
         fs::rename(runner.get_path("a.csv.progress"), runner.get_path(name)).unwrap();
         rename_cluster(&runner, "renamed");
         runner.write_file("a.csv", "key,value\ncap/000000,edited\n");
-        let output = runner.run_line("import a.csv --overwrite", 3);
-        output.assert_error_contains(name);
-        output.assert_error_contains("the same cluster, delete that checkpoint");
-        assert_eq!(runner.run_line("get cap/000000", 0).get_text(), "500");
-        fs::remove_file(runner.get_path(name)).unwrap();
         runner.run_line("import a.csv --overwrite", 0);
+        assert!(!runner.get_path(name).exists(), "{name}");
         assert_eq!(runner.run_line("get cap/000000", 0).get_text(), "edited");
     }
-}
-
-#[tokio::test]
-async fn import_of_the_edited_file_into_a_copy_keeps_the_overwriting_checkpoint_of_the_original() {
-    let (original, copy) = start_original_and_copy().await;
-    let original = interrupt_import_in(original, "--overwrite").await;
-    original.run_line("del cap/000000", 0);
-    let endpoint = copy.cluster.load_cluster_file().unwrap().nodes.remove(0).grpc;
-    for name in ["a.csv", "b.csv"] {
-        original.write_file(name, "key,value\nother,1\n");
-    }
-    let output = original.run_line(format!("import a.csv --endpoints {endpoint}"), 3);
-    output.assert_error_contains("import these records from another path");
-    original.run_line(format!("import b.csv --endpoints {endpoint}"), 0);
-    original.write_file("a.csv", create_counter_csv(1_000));
-    original.run_line("import a.csv --overwrite", 0);
-    original.run_line("get cap/000000", 1);
 }
 
 #[tokio::test]
@@ -261,51 +236,14 @@ async fn import_in_a_renamed_cluster_marks_the_conflict_of_an_overwriting_stream
     run_command(&mut create_command(""), 3).assert_error_contains(".conflict to resume");
 }
 
-/// An expected failure: an import cannot distinguish a renamed cluster from a copy.
 #[tokio::test]
-#[should_panic(expected = "the endpoints report the same ID with \"renamed\"")]
 async fn import_resumes_in_a_renamed_cluster() {
-    let runner = interrupt_import("").await;
+    let runner = interrupt_import("--overwrite").await;
     rename_cluster(&runner, "renamed");
-    runner.run_line("import a.csv", 0);
-}
-
-/// An expected failure: a checkpoint without `cluster_name` applies to every cluster with its ID.
-#[tokio::test]
-#[should_panic(expected = "the copy resumes the original's checkpoint")]
-async fn import_into_a_copy_does_not_resume_a_checkpoint_without_a_cluster_name() {
-    let (original, copy) = start_original_and_copy().await;
-    let original = interrupt_import_in(original, "").await;
-    remove_checkpoint_name(&original);
-    let output = copy.create_command("import").arg(original.get_path("a.csv")).output().unwrap();
-    assert!(
-        !String::from_utf8_lossy(&output.stderr).contains("resuming after"),
-        "the copy resumes the original's checkpoint"
-    );
-}
-
-/// An expected failure: endpoints that report no `cluster_name` may belong to a copy.
-#[tokio::test]
-#[should_panic(expected = "first retry with an upgraded node in --endpoints")]
-async fn import_resumes_through_endpoints_without_a_cluster_name() {
-    struct NoProgress;
-
-    impl ProgressReporter for NoProgress {
-        fn report_progress(&self, _: &'static str, _: u64, _: u64) {}
-        fn report_notice(&self, _: &str) {}
-    }
-
-    let runner = interrupt_import("").await;
-    let mut client_options = runner.cluster.get_client_options(None).unwrap();
-    client_options.timeout = common::TIMEOUT;
-    // The name that a client pins if only nodes of release 0.2.0 answer.
-    client_options.cluster_name = Some(String::new());
-    let admin = epochkv_client::AdminClient::new(client_options).unwrap();
-    let path = runner.get_path("a.csv");
-    let source = ImportSource { path, format: Format::Csv, charset: None, checksum: None };
-    let checkpoint_path = Some(runner.get_path("a.csv.progress"));
-    let options = ImportOptions { checkpoint_path, ..Default::default() };
-    import_records(&admin, &source, &options, &NoProgress).await.unwrap();
+    runner.run_line("del cap/000000", 0);
+    runner.run_line("import a.csv --overwrite", 0);
+    let expected = create_counter_csv(1_000).replace("cap/000000,500,\n", "");
+    assert!(runner.run_line("export", 0).stdout == expected.as_bytes());
 }
 
 /// The long name leaves no room for the extension `.progress`, so that file cannot be created, even by root.
@@ -395,11 +333,8 @@ async fn import_supersedes_a_checkpoint_of_its_path_in_the_state_directory() {
 fn write_superseded_checkpoint(runner: &Runner) -> std::path::PathBuf {
     let mut checkpoint = read_checkpoint(runner);
     checkpoint["identity"]["content_hash"] = "0".into();
-    let (count, block) = (&checkpoint["finished_count"], &checkpoint["started_block"]);
-    let fields = json!([checkpoint["identity"], {"finished_count": count, "started_block": block}]);
-    checkpoint["checksum"] = xxh3_64(fields.to_string().as_bytes()).into();
     let path = runner.get_path("state/epochkv/import-other.progress");
-    fs::write(&path, checkpoint.to_string()).unwrap();
+    write_checkpoint(&path, checkpoint);
     path
 }
 
@@ -503,10 +438,7 @@ async fn import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_reco
         runner.write_file("a.csv.progress", checkpoint.to_string());
         runner.run_line("import a.csv", 1).assert_error_contains("a.csv.progress is damaged");
 
-        let position = json!({"finished_count": 0, "started_block": checkpoint["started_block"]});
-        let fields = json!([checkpoint["identity"], position]).to_string();
-        checkpoint["checksum"] = xxh3_64(fields.as_bytes()).into();
-        runner.write_file("a.csv.progress", checkpoint.to_string());
+        write_checkpoint(&runner.get_path("a.csv.progress"), checkpoint);
         runner.run_line("import a.csv", 4).assert_error_contains("key \"cap/000000\" on line 2");
         runner.run_line("get cap/000000", 1);
         let output = runner.run_line(format!("import a.csv --uncertain-records {action}"), 0);
@@ -519,11 +451,18 @@ async fn import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_reco
 fn expire_request_id(runner: &Runner) {
     let mut checkpoint = read_checkpoint(runner);
     checkpoint["started_block"]["request_id"] = EXPIRED_ID.into();
+    write_checkpoint(&runner.get_path("a.csv.progress"), checkpoint);
+}
+
+/// Writes `checkpoint` to `path` with a valid checksum.
+fn write_checkpoint(path: &Path, mut checkpoint: Value) {
     let mut position = checkpoint.as_object().unwrap().clone();
-    position.retain(|name, _| name.starts_with("finished_") || name == "started_block");
+    position.retain(|name, _| {
+        name.starts_with("finished_") || name == "started_block" || name == "receipts"
+    });
     let fields = json!([checkpoint["identity"], position]).to_string();
     checkpoint["checksum"] = xxh3_64(fields.as_bytes()).into();
-    runner.write_file("a.csv.progress", checkpoint.to_string());
+    fs::write(path, checkpoint.to_string()).unwrap();
 }
 
 fn scan_keys(runner: &Runner) -> Vec<String> {
@@ -621,10 +560,7 @@ async fn import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys()
     let mut checkpoint = read_checkpoint(&runner);
     checkpoint["finished_count"] = 0.into();
     checkpoint["started_block"] = json!({"record_count": 1_000, "request_id": EXPIRED_ID});
-    let position = json!({"finished_count": 0, "started_block": checkpoint["started_block"]});
-    let fields = json!([checkpoint["identity"], position]).to_string();
-    checkpoint["checksum"] = xxh3_64(fields.as_bytes()).into();
-    runner.write_file("a.csv.progress", checkpoint.to_string());
+    write_checkpoint(&runner.get_path("a.csv.progress"), checkpoint);
     let output = runner.create_command("import a.csv").output().unwrap();
     assert!(
         !String::from_utf8_lossy(&output.stderr).contains("--uncertain-records"),
@@ -697,57 +633,31 @@ async fn import_and_restore_split_a_prefix_with_few_large_values() {
 }
 
 #[tokio::test]
-async fn import_that_resumes_an_earlier_release_stops_at_an_uncertain_record() {
-    for (mode, action, key_count) in [("", "skip", 19_998), ("--overwrite", "write", 19_999)] {
-        let runner = Runner::start(1).await;
-        runner.write_file("a.csv", create_counter_csv(20_000));
-        let mut import = start_import(&runner, &format!("--max-rate 10 {mode}")).await;
-        import.kill().unwrap();
-        import.wait().unwrap();
-        // The format of release 0.2.0, whose writes can be several blocks ahead of `finished_count`.
-        let checkpoint =
-            json!({"identity": read_checkpoint(&runner)["identity"], "finished_count": 1});
-        runner.write_file("a.csv.progress", checkpoint.to_string());
-        for line in ["put cap/018000 500", "put cap/019000 500", "del cap/019000", "del cap/000000"]
-        {
-            runner.run_line(line, 0);
-        }
+async fn checkpoint_without_a_valid_receipt_is_refused() {
+    let runner = interrupt_import("").await;
+    let mut checkpoint = read_checkpoint(&runner);
+    let assert_refusal = |expected: &str| {
+        let output = runner.run_line("import a.csv --uncertain-records write", 3);
+        output.assert_error_contains(expected);
+        output.assert_error_contains("delete a.csv.progress to import every record again");
+        runner.run_line("get cap/000999", 1);
+    };
+    checkpoint["receipts"][0]["request_id"] = "01700000-0000-7000-8000-000000000000/604800".into();
+    write_checkpoint(&runner.get_path("a.csv.progress"), checkpoint.clone());
+    assert_refusal("over 7 days old");
 
-        let line = format!("import a.csv {mode}");
-        runner.run_line(&line, 4).assert_error_contains("key \"cap/019000\" on line 19002");
-        runner.run_line("get cap/019000", 1);
-        let summary = runner.run_json(format!("{line} --uncertain-records {action}"), 0);
-        assert_eq!(scan_keys(&runner).len(), key_count);
-        assert_eq!(runner.run_json("get cap/018000", 0)["version"], 1);
-        let counts = ["written_count", "existing_count", "resumed_count"];
-        assert_eq!(counts.map(|name| summary[name].as_u64().unwrap()).iter().sum::<u64>(), 20_000);
-    }
-}
-
-#[tokio::test]
-async fn import_that_resumes_an_earlier_release_counts_the_uncertain_records_of_all_blocks() {
-    let source = Runner::start(1).await;
-    source.run_line("put a 1", 0);
-    source.run_line("backup backup", 0);
-    // The restore raises the version of every absent key above 0.
-    let runner = Runner::start(1).await;
-    runner.run_line(format!("restore {}", source.get_path("backup").display()), 0);
-    runner.write_file("a.csv", create_counter_csv(20_000));
-    let mut import = start_import(&runner, "--max-rate 10").await;
-    import.kill().unwrap();
-    import.wait().unwrap();
-    // `finished_count` is beyond the records that the interrupted run can have written.
-    let checkpoint =
-        json!({"identity": read_checkpoint(&runner)["identity"], "finished_count": 2_000});
+    // The formats of releases 0.3.0 and 0.2.0.
+    checkpoint.as_object_mut().unwrap().retain(|name, _| name != "receipts");
+    checkpoint["cluster_name"] = "name".into();
+    write_checkpoint(&runner.get_path("a.csv.progress"), checkpoint.clone());
+    assert_refusal("it has no receipt");
+    let checkpoint = json!({"identity": checkpoint["identity"], "finished_count": 1});
     runner.write_file("a.csv.progress", checkpoint.to_string());
-    runner.run_line("put cap/019000 500", 0);
+    assert_refusal("it has no receipt");
 
-    let extent = "17999 uncertain records of the file's 20000, of which 17999 have an absent key; \
-                  the first is key \"cap/002000\" on line 2002, and the last is on line 20001";
-    runner.run_line("import a.csv", 4).assert_error_contains(extent);
-    let output = runner.run_line("import a.csv --uncertain-records skip", 0);
-    assert!(output.stderr.contains(&format!("skipped {extent}")), "{}", output.stderr);
-    runner.run_line("get cap/019999", 1);
+    fs::remove_file(runner.get_path("a.csv.progress")).unwrap();
+    runner.run_line("import a.csv", 0);
+    assert_eq!(scan_keys(&runner).len(), 1_000);
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::runner::{Runner, create_counter_csv, run_command};
 use crate::common;
@@ -56,16 +56,20 @@ async fn start_restored_cluster() -> Runner {
     runner
 }
 
-/// Converts the checkpoint to the format of release 0.2.0.
-fn downgrade_checkpoint(runner: &Runner) {
-    let saved = read_checkpoint(runner);
-    let content = json!({"identity": saved["identity"], "finished_count": saved["finished_count"]});
-    runner.write_file(CHECKPOINT_NAME, content.to_string());
+/// Returns the key and the request ID of each receipt of the checkpoint.
+fn list_receipts(runner: &Runner) -> Vec<(String, String)> {
+    let parse_receipt = |receipt: &Value| {
+        let key = serde_json::from_value(receipt["key"].clone()).unwrap();
+        (String::from_utf8(key).unwrap(), receipt["request_id"].as_str().unwrap().to_owned())
+    };
+    read_checkpoint(runner)["receipts"].as_array().unwrap().iter().map(parse_receipt).collect()
 }
 
 /// Checks that the import is refused without a write, and that the error's remedy imports every record.
 fn assert_refusal_and_remedy(runner: &Runner, mode: &str) {
     let (line, initial_export) = (format!("import a.csv {mode}"), runner.run_line("export", 0));
+    // The first check must not store the receipt that it misses.
+    runner.run_line(&line, 3);
     let output = runner.run_line(&line, 3);
     output.assert_error_contains("the cluster has lost writes");
     output.assert_error_contains("a.csv.progress to import every record again");
@@ -81,6 +85,8 @@ async fn import_is_refused_after_a_rollback_of_overwritten_keys() {
     runner.write_file("b.csv", create_counter_csv(RECORD_COUNT).replace(",500,", ",400,"));
     runner.run_line("import b.csv", 0);
     roll_back_import(&runner, "--overwrite").await;
+    // The last finished key gets the version and the value that the import had given it.
+    runner.run_line(format!("put {} 500", list_receipts(&runner)[0].0), 0);
     assert_refusal_and_remedy(&runner, "--overwrite");
 }
 
@@ -92,75 +98,32 @@ async fn import_is_refused_after_a_rollback_of_a_restored_cluster() {
 }
 
 #[tokio::test]
-async fn import_with_a_checkpoint_of_an_earlier_release_is_refused_after_a_rollback() {
+async fn import_is_refused_after_a_rollback_of_one_range_of_a_block() {
     let runner = Runner::start(1).await;
-    runner.run_line("put cap/000000 500", 0);
+    runner.run_line("range split cap/000030 cap/000060", 0);
     roll_back_import(&runner, "").await;
-    downgrade_checkpoint(&runner);
+    let receipts = list_receipts(&runner);
+    let keys = Vec::from_iter(receipts.iter().map(|(key, _)| key));
+    assert_eq!(keys[..keys.len() - 1], ["cap/000029", "cap/000059"]);
+    // The first and the last range get their receipts back, as if only the second had lost its writes.
+    for (key, request_id) in [&receipts[0], &receipts[2]] {
+        let result = runner.run_json(format!("resolve {key} {request_id}"), 1);
+        assert_eq!(result["status"], "cancelled");
+    }
     assert_refusal_and_remedy(&runner, "");
 }
 
 #[tokio::test]
-async fn import_resumes_after_deletes_of_finished_keys() {
+async fn import_resumes_after_deletes_of_finished_keys_and_a_split() {
     let runner = Runner::start(1).await;
+    runner.run_line("range split cap/000030", 0);
     interrupt_import(&runner, "").await;
-    let observed_index = read_checkpoint(&runner)["observed_version"]["index"].as_u64().unwrap();
     let mut expected = create_counter_csv(RECORD_COUNT);
-    for index in [0, observed_index] {
-        runner.run_line(format!("del cap/{index:06}"), 0);
-        expected = expected.replace(&format!("cap/{index:06},500,\n"), "");
+    for key in ["cap/000000", &list_receipts(&runner)[0].0] {
+        runner.run_line(format!("del {key}"), 0);
+        expected = expected.replace(&format!("{key},500,\n"), "");
     }
+    runner.run_line("range split cap/000050", 0);
     runner.run_line("import a.csv", 0);
     assert!(runner.run_line("export", 0).stdout == expected.as_bytes());
-}
-
-/// A read of every finished key could outlast the request ID of the started block.
-#[tokio::test]
-async fn resumed_import_reads_only_a_sample_of_its_finished_keys() {
-    let runner = Runner::start(1).await;
-    runner.write_file("b.csv", create_counter_csv(RECORD_COUNT).replace(",500,", ",400,"));
-    runner.run_line("import b.csv", 0);
-    interrupt_import(&runner, "").await;
-    let identity = &read_checkpoint(&runner)["identity"];
-    let content = json!({"identity": identity, "finished_count": RECORD_COUNT - 1});
-    runner.write_file(CHECKPOINT_NAME, content.to_string());
-    let address = runner.cluster.load_cluster_file().unwrap().nodes.remove(0).http;
-    let count_reads = async || {
-        let metrics = common::fetch_metrics(&address).await;
-        let series = r#"epochkv_request_duration_seconds_count{operation="read"} "#;
-        metrics.lines().find_map(|line| line.strip_prefix(series)?.parse::<usize>().ok()).unwrap()
-    };
-    let initial_count = count_reads().await;
-    runner.run_line("import a.csv", 0);
-    let read_count = count_reads().await - initial_count;
-    assert!((100..RECORD_COUNT / 2).contains(&read_count), "read_count {read_count}");
-}
-
-/// An expected failure: without `observed_version`, a lost key with a version above 0 equals a deleted one.
-#[tokio::test]
-#[should_panic(expected = "the import succeeds without its first record")]
-async fn import_with_a_checkpoint_of_an_earlier_release_detects_a_rollback_of_a_restored_cluster() {
-    let runner = start_restored_cluster().await;
-    roll_back_import(&runner, "").await;
-    downgrade_checkpoint(&runner);
-    let [is_imported, has_first_key] = ["import a.csv --uncertain-records write", "get cap/000000"]
-        .map(|line| runner.create_command(line).output().unwrap().status.success());
-    assert!(!is_imported || has_first_key, "the import succeeds without its first record");
-}
-
-/// An expected failure: a write after the rollback gives the key its `observed_version` again.
-#[tokio::test]
-#[should_panic(expected = "the import succeeds without its first record")]
-async fn overwriting_import_detects_a_rollback_after_a_write_to_the_observed_key() {
-    let runner = Runner::start(1).await;
-    runner.write_file("b.csv", create_counter_csv(RECORD_COUNT).replace(",500,", ",400,"));
-    runner.run_line("import b.csv", 0);
-    roll_back_import(&runner, "--overwrite").await;
-    let observed_index = read_checkpoint(&runner)["observed_version"]["index"].as_u64().unwrap();
-    runner.run_line(format!("put cap/{observed_index:06} 399"), 0);
-    let output = runner.create_command("import a.csv --overwrite").output().unwrap();
-    assert!(
-        !output.status.success() || runner.run_line("get cap/000000", 0).get_text() == "500",
-        "the import succeeds without its first record"
-    );
 }

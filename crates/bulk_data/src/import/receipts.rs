@@ -1,0 +1,91 @@
+//! Proves that a cluster has the writes that a checkpoint lists as finished.
+//!
+//! A receipt is a random request ID that the import cancels in a range after its writes to that range were acknowledged.
+//! Every state of the range that has the cancellation therefore has those writes, whatever clients did to the keys since.
+//! A copy of the cluster from before the receipt lacks it, and so does a range that was rolled back.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use epochkv_api::KeyInterval;
+use epochkv_client::{Client, Condition, Error as ClientError, WriteStatus};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// How long an interrupted import can be resumed. Each receipt takes the memory of one request record for that long.
+pub(super) const RECEIPT_LIFETIME_DAYS: u32 = 7;
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 1 << 14;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Receipt {
+    key: Bytes,
+    request_id: String,
+}
+
+/// What a cluster answers for a receipt.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReceiptStatus {
+    Present,
+    /// Its lifetime has ended, or an operator has removed it.
+    Expired,
+    /// This status is final: the check itself has used the request ID.
+    Missing,
+}
+
+/// The latest receipt of each range in which an import has finished a record.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Receipts(Vec<Receipt>);
+
+impl Receipts {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Stores a receipt in each range of `keys`, which replaces that range's earlier one.
+    pub async fn renew_in_ranges(
+        &mut self,
+        client: &Client,
+        keys: impl Iterator<Item = &Bytes>,
+    ) -> Result<()> {
+        let starts = client.list_range_starts(KeyInterval::from_prefix(b""), usize::MAX).await;
+        let find_range_index = |key: &Bytes| starts.partition_point(|start| start <= key);
+        let mut last_keys = BTreeMap::new();
+        last_keys.extend(keys.map(|key| (find_range_index(key), key)));
+        let request_id = client.create_request_id(RECEIPT_LIFETIME_DAYS * 86_400);
+        let resolves = stream::iter(last_keys.values()).map(async |&key| {
+            client.resolve(key.clone(), request_id.clone()).await?;
+            Ok(Receipt {
+                key: key.clone(),
+                request_id: String::from_utf8_lossy(&request_id).into(),
+            })
+        });
+        let receipts = resolves.buffered(MAX_CONCURRENT_REQUEST_COUNT).try_collect::<Vec<_>>();
+        let receipts = receipts.await.map_err(|error| create_error("store", &error))?;
+        self.0.retain(|receipt| !last_keys.contains_key(&find_range_index(&receipt.key)));
+        self.0.extend(receipts);
+        Ok(())
+    }
+
+    /// Returns the highest status of any receipt. It changes no key.
+    pub async fn fetch_status(&self, client: &Client) -> Result<ReceiptStatus> {
+        let checks = stream::iter(self.0.iter().cloned()).map(async |receipt| {
+            // A resolve would store a missing receipt.
+            let delete = client.delete_if(receipt.key, Condition::VersionEquals(u64::MAX));
+            match delete.with_request_id(receipt.request_id).await {
+                Ok(result) if result.status == WriteStatus::Cancelled => Ok(ReceiptStatus::Present),
+                Ok(_) => Ok(ReceiptStatus::Missing),
+                Err(ClientError::IdExpired { .. }) => Ok(ReceiptStatus::Expired),
+                Err(error) => Err(create_error("check", &error)),
+            }
+        });
+        let statuses = checks.buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
+        statuses.try_fold(ReceiptStatus::Present, async |left, right| Ok(left.max(right))).await
+    }
+}
+
+/// A receipt changes no key, so its unknown outcome is a refusal of the import.
+fn create_error(action: &str, cause: &ClientError) -> Error {
+    Error::Precondition(format!("cannot {action} an import receipt in the cluster: {cause}"))
+}
