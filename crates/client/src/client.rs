@@ -52,7 +52,7 @@ impl Client {
     }
 
     /// Returns a new request ID, which the cluster remembers for at least `lifetime_s` seconds. It has the cluster's time, so it is
-    /// accepted whatever this machine's clock says.
+    /// accepted whatever this machine's clock says. The lifetime is no deadline: only [`Self::resolve`] stops a write in flight.
     pub fn create_request_id(&self, lifetime_s: u32) -> Bytes {
         let (time_ms, lifetime_s) = self.clock.plan_request_id(lifetime_s);
         epochkv_kv::format_request_id_with_lifetime(time_ms, rand::random(), lifetime_s)

@@ -10,7 +10,7 @@
 //! bounded, and gives [`ViolationKind::Undecided`] at its bound.
 //!
 //! The model is written from the data model's specification, and shares no logic with the store. The versions in
-//! results with the status `Cancelled`, `IdExpired` or `IdMismatch` are not checked.
+//! results with the status `Cancelled` or `IdMismatch` are not checked, and that of `IdExpired` only against its ID's result.
 //!
 //! ```
 //! use epochkv_history_checker::{CheckOptions, Event, History, Operation, Outcome, check_history};

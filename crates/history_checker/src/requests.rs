@@ -71,6 +71,7 @@ impl Operations {
         if result.is_some_and(|result| result.status == Status::Cancelled) {
             return check_cancellation(attempts, uncertainty_us);
         }
+        check_expiry(attempts, result)?;
         let candidates = find_candidates(attempts, result)?;
         match (result, candidates.as_slice()) {
             (None, _) => self.unknown.extend(candidates),
@@ -123,6 +124,24 @@ fn check_cancellation(attempts: &[&Event], uncertainty_us: u64) -> Result<(), Vi
     if attempts.iter().any(is_early) {
         return Err(create_violation(
             "the request ID was cancelled before any resolve was invoked",
+            attempts,
+        ));
+    }
+    Ok(())
+}
+
+/// An `IdExpired` result has the key's version at that answer, so a `result` with a higher version is from a later execution.
+fn check_expiry(attempts: &[&Event], result: Option<WriteResult>) -> Result<(), Violation> {
+    let Some(result) = result else { return Ok(()) };
+    let precedes_result = |attempt: &&Event| match attempt.outcome {
+        Outcome::Write(other) => {
+            other.status == Status::IdExpired && other.version < result.version
+        }
+        _ => false,
+    };
+    if attempts.iter().any(precedes_result) {
+        return Err(create_violation(
+            "the request ID executed after it was answered as expired",
             attempts,
         ));
     }

@@ -171,6 +171,17 @@ fn an_expired_write_executed_earlier_or_never() {
 }
 
 #[test]
+fn a_result_from_after_an_expired_answer_is_a_violation_without_any_read() {
+    let retry = create_write([30, 40], 1, create_add(-1), create_added(2, 9));
+    let Outcome::Write(result) = create_status(Status::IdExpired) else { unreachable!() };
+    let verdicts = [1, 2].map(|version| {
+        let outcome = Outcome::Write(WriteResult { version, ..result });
+        check_counter(&[create_write([10, 20], 1, create_add(-1), outcome), retry])
+    });
+    assert_eq!(verdicts, [Some(ViolationKind::RequestId), None]);
+}
+
+#[test]
 fn a_reused_request_id_needs_a_mismatch() {
     let first = create_write([10, 20], 1, create_add(-1), create_added(2, 9));
     let mismatch = create_write([30, 40], 1, create_add(-2), create_status(Status::IdMismatch));

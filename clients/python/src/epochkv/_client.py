@@ -105,7 +105,10 @@ class Client:
         self.close()
 
     def create_request_id(self, lifetime_s: int = 60) -> str:
-        """Returns a new request ID with the cluster's time, which is remembered for that long."""
+        """Returns a new request ID with the cluster's time, which is remembered for that long.
+
+        The lifetime is no deadline: only `resolve` stops a write in flight.
+        """
         with self._transport.share_deadline():
             return self._clock.create_request_id(lifetime_s)
 

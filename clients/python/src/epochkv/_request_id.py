@@ -17,6 +17,7 @@ def create_request_id(lifetime_s: int = 60) -> str:
     """Returns a new `<UUIDv7>/<lifetime_s>` ID, which the cluster remembers for that long.
 
     It has the time of this machine's clock. `Client.create_request_id` uses the cluster's.
+    The lifetime is no deadline: only `Client.resolve` stops a write in flight.
     """
     return format_request_id(time.time(), lifetime_s)
 

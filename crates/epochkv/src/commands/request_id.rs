@@ -26,6 +26,8 @@ const CLUSTER_TIME_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Debug, clap::Subcommand)]
 pub enum RequestIdCommand {
     /// Print a new request ID, which the cluster remembers for its lifetime and then deletes
+    ///
+    /// An ID executes at most once, and never after it was answered as expired or cancelled. Only `resolve` stops a write in flight; the end of the lifetime does not.
     Create {
         /// How long a retry gets the original result
         #[arg(long, default_value = "1day", value_name = "DURATION", value_parser = parse_lifetime_s)]

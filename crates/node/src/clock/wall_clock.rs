@@ -55,6 +55,9 @@ pub(crate) struct WallClock {
     agreed_offset_ms: Option<i64>,
     /// The offset that a majority of the clocks has not passed, from the last time that enough had reported.
     upper_offset_ms: Option<i64>,
+    /// How far the upper median of the readings was ahead of the agreed offset at that time, or 0 above [`MAX_DRIFT_MS`].
+    /// Silent nodes can leave the agreed offset to the slowest clock.
+    median_lead_ms: u64,
     /// The longest recent round trip to a peer whose reading counted at that time. It bounds the delivery time of the readings.
     max_reading_delay_us: u64,
     /// This node's own offset if it is near the majority's, and otherwise the nearest that is.
@@ -308,12 +311,12 @@ impl WallClock {
 
     /// Returns the Unix seconds that may have passed by a majority of the clocks, and not by a command's time. This node
     /// cannot judge an ID that expires at them: its `wall_ms` is behind, the peers' readings are delayed or from before a
-    /// correction, its monotonic clock was stopped, or no time has had a majority yet. The result is `None` until enough
-    /// clocks have reported once.
+    /// correction, its monotonic clock was stopped, half of the readings have passed them, or no time has had a majority
+    /// yet. The result is `None` until enough clocks have reported once.
     pub fn find_disputed_times(&self, wall_ms: u64, now_us: u64) -> Option<Range<u32>> {
         let trusted_s = self.find_last_trusted_s(now_us)?;
         let end_s = match self.has_reference {
-            true => trusted_s,
+            true => self.find_last_trusted_s(now_us + self.median_lead_ms * 1000)?,
             false => convert_to_unix_s(now_us / 1000, self.upper_offset_ms?),
         };
         let resumed_s =
@@ -358,6 +361,8 @@ impl WallClock {
             .filter(|&offset_ms| offset_ms > lower_ms.saturating_add(MAX_DRIFT_MS));
         let offset_ms = *self.agreed_offset_ms.insert(retained_ms.unwrap_or(lower_ms));
         let is_near = |other_ms: i64| other_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64;
+        let median_ms = offsets_ms[offsets_ms.len() / 2].max(offset_ms);
+        self.median_lead_ms = if is_near(median_ms) { median_ms.abs_diff(offset_ms) } else { 0 };
         let last_step = self.last_step.filter(|&(previous_ms, _)| is_near(previous_ms));
         self.last_step = Some((offset_ms, last_step.map_or(now_ms, |(_, at_ms)| at_ms)));
         let last_jump = self.last_jump.filter(|&(steady_ms, _)| is_near(steady_ms));
@@ -560,6 +565,21 @@ mod tests {
                 let times = clock.find_disputed_times(now_ms + own_ms as u64, now_ms * 1000);
                 assert_eq!(times, Some(start_s..now_s), "now_ms {now_ms}");
             }
+        }
+    }
+
+    #[test]
+    fn times_between_a_slightly_slow_clock_and_the_median_are_disputed() {
+        for (offsets_ms, quorum_size, expected) in [
+            (vec![88_000, 100_000], 2, 88..100),
+            (vec![88_000, 100_000, 100_000], 3, 88..100),
+            (vec![88_000, 100_000, HOUR_MS], 3, 88..100),
+            (vec![88_000, 88_000, 100_000], 3, 88..88),
+        ] {
+            let mut clock = WallClock::default();
+            clock.record_offsets(vec![100_000; 3], quorum_size, 0, 0);
+            clock.record_offsets(offsets_ms, quorum_size, 0, 0);
+            assert_eq!(clock.find_disputed_times(88_000, 0), Some(expected));
         }
     }
 

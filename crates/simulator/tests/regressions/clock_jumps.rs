@@ -62,18 +62,9 @@ fn running_nodes_free_the_records_from_a_forward_jump_when_their_lifetime_has_el
     assert_eq!([125_000, 150_000].map(count_full_refusals), [1, 0]);
 }
 
-fn set_all_wall_offsets(time_ms: u64, offset_ms: i64) -> Script {
+pub(super) fn set_all_wall_offsets(time_ms: u64, offset_ms: i64) -> Script {
     let set_offset = |id| create_script(time_ms, Action::SetWallOffset(NodeId(id), offset_ms));
     (1..=5).flat_map(set_offset).collect()
-}
-
-/// An expected failure: the clocks are corrected by 300 s at 5 s, and by them the ID has expired 10 s before its write.
-#[test]
-#[should_panic(expected = "the expired ID executes")]
-fn corrected_slow_clocks_execute_no_expired_id_before_they_settle() {
-    let script = [set_all_wall_offsets(5_000, 300_000), send_write(10_000, 1, 230_000, 60)];
-    let counters = run_passing_scenario(create_idle_scenario(LEADER, &script)).load_counters;
-    assert_eq!(counters.get_count("sim_response_write_applied"), 1, "the expired ID executes");
 }
 
 /// The nodes have the same inputs as after a correction of slow clocks, but the ID's clock is the right one.
@@ -191,7 +182,7 @@ fn generated_id_is_refused_as_unavailable_after_a_step_of_the_own_clock() {
 }
 
 /// Cuts the links between the `first` and the `second` nodes at 5 s.
-fn partition_nodes(first: &[u32], second: &[u32], duration_ms: u64) -> Script {
+pub(super) fn partition_nodes(first: &[u32], second: &[u32], duration_ms: u64) -> Script {
     [cut_links(5_000, first, second, duration_ms), cut_links(5_000, second, first, duration_ms)]
         .concat()
 }
@@ -241,18 +232,6 @@ fn read_after_a_partition_waits_for_the_backlog_of_the_leader() {
     assert!(latency_us > Some(500_000), "the read precedes the expired write: {latency_us:?}");
 }
 
-/// An expected failure: the delay is below the failure timeout, and the ID's lifetime ends while its proposal is in transit.
-#[test]
-#[should_panic(expected = "the expired ID executes")]
-fn proposal_that_expires_on_a_working_link_does_not_execute() {
-    let delay_link = |id| create_script(4_000, Action::DelayLink(NodeId(5), NodeId(id), 450_000));
-    let script = [(1..=4).flat_map(delay_link).collect(), send_write(5_600, 5, -60_000, 60)];
-    assert!(
-        !has_executed_write(pin_leader_to_node_1(), script.concat()),
-        "the expired ID executes"
-    );
-}
-
 /// The nodes have had no time to compare their peers' wall clocks with their monotonic ones.
 #[test]
 fn id_from_a_right_clock_executes_after_a_wrong_forward_jump_at_the_start() {
@@ -262,7 +241,7 @@ fn id_from_a_right_clock_executes_after_a_wrong_forward_jump_at_the_start() {
     }
 }
 
-fn set_wall_offsets(time_ms: u64, nodes: &[u32], offset_ms: i64) -> Script {
+pub(super) fn set_wall_offsets(time_ms: u64, nodes: &[u32], offset_ms: i64) -> Script {
     let set_offset = |&id| create_script(time_ms, Action::SetWallOffset(NodeId(id), offset_ms));
     nodes.iter().flat_map(set_offset).collect()
 }
@@ -310,22 +289,6 @@ fn sequential_freezes_execute_a_live_id_and_no_expired_one() {
     assert_eq!(results, [true, false]);
 }
 
-/// An expected failure: the leader takes the write at the end of its freeze, before any heartbeat shows the pause.
-#[test]
-#[should_panic(expected = "the expired ID executes")]
-fn frozen_node_executes_no_expired_id_before_the_first_heartbeat() {
-    let script = [
-        inject_fault(5_000, &[4, 5], NodeFault::Kill, 50_000),
-        inject_fault(10_000, &[1], NodeFault::Freeze, 20_000),
-        cut_links(10_000, &[2, 3], &[1], 20_200),
-        send_write(30_010, 1, -12_000, 2),
-    ];
-    assert!(
-        !has_executed_write_by(60_000, pin_leader_to_node_1(), script.concat()),
-        "the expired ID executes"
-    );
-}
-
 /// Returns whether a read through node 2 at 17.1 s ends before 17.8 s, when the leader returns. The leader has given a slot
 /// to an ID that lives for 2 s, and `outage` keeps the others from switching from 5 s to 17 s.
 fn has_read_before_backlog(outage: Script) -> bool {
@@ -345,14 +308,6 @@ fn read_after_a_pause_of_the_voters_waits_for_the_backlog_of_the_leader() {
     assert!(!has_read_before_backlog(inject_fault(5_000, &[2, 3, 4, 5], NodeFault::Pause, 12_000)));
 }
 
-/// An expected failure: nodes 3 to 5 reach only node 2, which therefore never suspects a majority.
-#[test]
-#[should_panic(expected = "the read precedes the expired write")]
-fn read_after_a_partial_partition_waits_for_the_backlog_of_the_leader() {
-    let outage = [partition_nodes(&[3], &[4, 5], 12_000), partition_nodes(&[4], &[5], 12_000)];
-    assert!(!has_read_before_backlog(outage.concat()), "the read precedes the expired write");
-}
-
 #[test]
 fn leader_with_a_wrong_clock_orders_a_live_backlog_and_no_expired_one() {
     for offset_ms in [-30_000, 300_000] {
@@ -369,42 +324,29 @@ fn leader_with_a_wrong_clock_orders_a_live_backlog_and_no_expired_one() {
     }
 }
 
-/// An expected failure: the leader's monotonic clock shows no pause, so it does not check the backlog.
-#[test]
-#[should_panic(expected = "the expired ID executes")]
-fn proposal_that_expired_during_a_freeze_of_the_leader_does_not_execute() {
-    let script = [
-        inject_fault(5_000, &[1], NodeFault::Freeze, 20_000),
-        inject_fault(5_000, &[3, 4], NodeFault::Pause, 24_000),
-        send_write(5_010, 5, 0, 2),
-    ];
-    assert!(
-        !has_executed_write(pin_leader_to_node_1(), script.concat()),
-        "the expired ID executes"
-    );
-}
-
-/// Returns whether an ID of `age_ms` that lives for 5 s executes while nodes 4 and 5 are down and the clock of node 2 is
-/// `offset_ms` ahead.
-fn has_executed_beside_stopped_nodes(offset_ms: i64, age_ms: i64) -> bool {
+/// Returns whether an ID of `age_ms` that lives for 5 s executes through `node` while nodes 4 and 5 are down and the clock
+/// of node 2 is `offset_ms` ahead.
+fn has_executed_beside_stopped_nodes(node: u32, offset_ms: i64, age_ms: i64) -> bool {
     let script = [
         inject_fault(5_000, &[4, 5], NodeFault::Kill, 25_000),
         set_wall_offsets(12_000, &[2], offset_ms),
-        send_write(16_000, 1, -age_ms, 5),
+        send_write(16_000, node, -age_ms, 5),
     ];
     has_executed_write(LEADER, script.concat())
 }
 
-/// An expected failure: the slow clock decides the majority's time, because its error is below `MAX_DRIFT_MS`.
 #[test]
-#[should_panic(expected = "the expired ID executes")]
 fn slightly_slow_clock_beside_stopped_nodes_executes_no_expired_id() {
-    assert!(!has_executed_beside_stopped_nodes(-12_000, 10_000), "the expired ID executes");
+    for node in [1, 2] {
+        let results =
+            [0, 10_000].map(|age_ms| has_executed_beside_stopped_nodes(node, -12_000, age_ms));
+        assert_eq!(results, [true, false], "node {node}");
+    }
 }
 
 #[test]
 fn slightly_fast_clock_beside_stopped_nodes_executes_a_short_lived_id() {
-    assert!(has_executed_beside_stopped_nodes(12_000, 0));
+    assert!(has_executed_beside_stopped_nodes(1, 12_000, 0));
 }
 
 const TWO_HOURS_MS: i64 = 7_200_000;

@@ -10,6 +10,7 @@ mod disks;
 mod forwarding;
 mod forwarding_in_moves;
 mod full_disk_images;
+mod id_lifetime;
 mod id_removal;
 mod lease_variants;
 mod leases;

@@ -260,21 +260,3 @@ fn nodes_that_start_without_a_majority_for_any_time_execute_an_id_with_the_earli
         "the write waits for a majority of the clocks"
     );
 }
-
-/// An expected failure: a correction is a forward jump, which counts only once it has settled.
-#[test]
-#[should_panic(expected = "the expired ID executes")]
-fn nodes_execute_no_expired_id_before_the_correction_of_their_slow_clocks_has_settled() {
-    let request_id = format_request_id(START_WALL_MS + 15_000 - 300_000, 1);
-    let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
-    let command = Command { key: "key-00/removed".into(), request_id, operation };
-    let script = [
-        set_wall_offsets(100, -900_000),
-        inject_fault(200, &NODES, NodeFault::Kill, 100),
-        set_wall_offsets(8_000, 0),
-        create_script(15_000, Action::SendOnce(NodeId(1), Request::Write(command))),
-    ];
-    let scenario = Scenario { duration_us: 20_000_000, ..create_idle_scenario(LEADER, &script) };
-    let counters = run_passing_scenario(scenario).load_counters;
-    assert_eq!(counters.get_count("sim_response_write_applied"), 0, "the expired ID executes");
-}
