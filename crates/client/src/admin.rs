@@ -7,8 +7,7 @@ use std::sync::{
 
 use bytes::Bytes;
 use epochkv_api::{
-    ClusterSummary, ConfigAnswer, ConfigQuery, Directory, Epoch, HistoryEntry, NodeId, NodeState,
-    OperatorCommand,
+    ClusterSummary, ConfigAnswer, ConfigQuery, Directory, Epoch, HistoryEntry, OperatorCommand,
 };
 use futures::TryFutureExt;
 
@@ -74,15 +73,7 @@ impl AdminClient {
     /// Executes `command` at most once, and never after a later command. One that the configuration log rejects is refused as invalid.
     pub async fn configure(&self, command: &OperatorCommand) -> Result<(), Error> {
         let id = rand::random();
-        self.call(|node| node.attempt_command(command, id, false)).await
-    }
-
-    /// Retires the drained `node`. Below cluster version 4, the caller must first execute [`OperatorCommand::Verify`]
-    /// and await [`Self::wait_until_settled`], and [`Self::configure`] is refused for a removal.
-    pub async fn remove_verified_node(&self, node: NodeId) -> Result<(), Error> {
-        let command = OperatorCommand::SetNodeState { node, state: NodeState::Removed };
-        let id = rand::random();
-        self.call(|endpoint| endpoint.attempt_command(&command, id, true)).await
+        self.call(|node| node.attempt_command(command, id)).await
     }
 
     /// Answers `query`, linearizably.

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_api::{
-    ClusterVersion, DiskTrust, Health, NodeEntry, NodeId, NodeState, NodeStatus, Problem,
-    ProblemKind, RangeId, ReplicaState, format_count, format_nodes, join_items,
+    DiskTrust, Health, NodeEntry, NodeId, NodeState, NodeStatus, Problem, ProblemKind, RangeId,
+    ReplicaState, format_count, format_nodes, join_items,
 };
 use serde::Serialize;
 
@@ -63,7 +63,6 @@ pub struct RangeHealth {
 pub struct Diagnosis {
     node_problems: Vec<Problem>,
     draining_nodes: BTreeSet<NodeId>,
-    cluster_version: ClusterVersion,
     /// The pairs of answering nodes, lower ID first, of which either cannot reach the other.
     broken_links: BTreeSet<(NodeId, NodeId)>,
     /// For each sender, the nodes that receive nothing from it, although it receives from them.
@@ -79,7 +78,6 @@ impl Diagnosis {
         let nodes: Vec<_> = nodes.filter(|(entry, _)| entry.state != NodeState::Lost).collect();
         let joined = nodes.iter().flat_map(|(_, status)| status).filter(|s| s.cluster_id.is_some());
         let cluster_version = joined.map(|status| status.cluster_version).max().unwrap_or_default();
-        diagnosis.cluster_version = cluster_version;
         for (entry, status) in nodes {
             let id = entry.info.id;
             if entry.state == NodeState::Draining {
@@ -174,8 +172,7 @@ impl Diagnosis {
         let is_running_non_voter = |&ReplicaObservation { node, .. }: &ReplicaObservation| {
             !present.contains(&node) && present.iter().all(|&voter| is_connected(node, voter))
         };
-        let is_drain_blocked = self.cluster_version >= ClusterVersion::V4
-            && health == Health::Degraded
+        let is_drain_blocked = health == Health::Degraded
             && present.len() == quorum_size
             && !replicas.iter().any(is_running_non_voter);
         let blocked_draining_nodes = (present.into_iter())
@@ -365,11 +362,8 @@ mod tests {
 
     #[test]
     fn drain_of_a_bare_majority_names_an_absent_member_that_is_draining_too() {
-        let diagnosis = Diagnosis {
-            draining_nodes: [NodeId(1), NodeId(3)].into(),
-            cluster_version: ClusterVersion::V4,
-            ..Diagnosis::default()
-        };
+        let diagnosis =
+            Diagnosis { draining_nodes: [NodeId(1), NodeId(3)].into(), ..Diagnosis::default() };
         let replicas = [NodeId(1), NodeId(2)].map(ReplicaObservation::from_voter);
         let range = diagnosis.assess_range(&MEMBERS[..3], &replicas);
         let message = find_blocked_drains([&range].into_iter()).expect("the drain waits").message;

@@ -164,7 +164,7 @@ impl NodeClient {
 
     /// Changes the configuration through this node. A rejected command is refused as invalid.
     pub async fn configure(&self, command: &OperatorCommand) -> Result<(), Error> {
-        self.attempt_command(command, rand::random(), false).await
+        self.attempt_command(command, rand::random()).await
     }
 
     /// Makes one attempt of the command `id`; see [`CommandTicket`].
@@ -172,12 +172,8 @@ impl NodeClient {
         &self,
         command: &OperatorCommand,
         id: u64,
-        is_verified_removal: bool,
     ) -> Result<(), Error> {
         let mut request = tonic::Request::new(Document::from_value(command));
-        if is_verified_removal {
-            request.metadata_mut().insert(proto::VERIFIED_REMOVAL_METADATA_KEY, 1.into());
-        }
         // A verification undoes nothing, so it need not outdate the tickets of other commands.
         if *command != OperatorCommand::Verify
             && let ConfigAnswer::Summary(summary) = self.query(&ConfigQuery::Summary).await?

@@ -76,10 +76,6 @@ pub trait Effects {
     );
     /// Returns whether [`Message::ProposeEarly`] may be sent. While it may not, no promise overtakes a message in timestamp order.
     fn may_propose_early(&self) -> bool;
-    /// Returns whether [`crate::SwitchMessage::Collected`] may be sent.
-    fn may_report_collected(&self) -> bool {
-        true
-    }
     /// Sends the own [`Message::ProposeEarly`], whose record is appended, to the other named members in a stream, and returns
     /// true. The host then collects every vote on it, this replica's too, for [`crate::Replica::record_stream_votes`].
     ///

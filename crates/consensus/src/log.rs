@@ -203,15 +203,14 @@ impl EpochLog {
         Some(records)
     }
 
-    /// Iterates over the answers to a [`SwitchMessage::Fetch`]. See [`Effects::may_report_collected`] for the flag.
+    /// Iterates over the answers to a [`SwitchMessage::Fetch`].
     pub fn iter_fetch_answers(
         &self,
         start: Frontier,
         end: Frontier,
-        may_report_collected: bool,
     ) -> impl Iterator<Item = SwitchMessage> {
         let collected = self.header.collected;
-        let has_gap = may_report_collected && !start.covers_all(&collected);
+        let has_gap = !start.covers_all(&collected);
         let notice = has_gap.then_some(SwitchMessage::Collected(collected));
         notice.into_iter().chain(self.iter_supplies(start, end))
     }

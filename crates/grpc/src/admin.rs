@@ -1,8 +1,8 @@
 //! The `Admin` service.
 
 use epochkv_api::{
-    BootId, ClusterVersion, CommandTicket, ConfigAnswer, ConfigQuery, Genesis, NodeId, NodeState,
-    NodeStatus, OperatorCommand, RangeId, RecentLatency, ReplicaStatus,
+    BootId, CommandTicket, ConfigAnswer, ConfigQuery, Genesis, NodeId, NodeStatus, OperatorCommand,
+    RangeId, RecentLatency, ReplicaStatus,
 };
 use epochkv_client::proto::admin_server::Admin;
 use epochkv_client::proto::{self, Document, Empty};
@@ -61,26 +61,6 @@ impl AdminService {
     /// Awaits `read`, which needs the core thread and has no effect. It is refused during a stall of the disk.
     async fn read_node<T>(&self, read: impl Future<Output = T>) -> Result<T, Refusal> {
         self.get_node().run_unless_stalled(read).await.ok_or_else(Refusal::from_stall)
-    }
-
-    /// Refuses the removal of `target` while the configuration log forgets abandoned moves, one of which could still give
-    /// it a replica. The log cannot refuse it, because the replicas of earlier releases would diverge.
-    async fn check_unverified_removal(&self, target: NodeId) -> Result<(), Refusal> {
-        if self.get_node().get_cluster_id().await.is_none() {
-            return Err(epochkv_api::Refusal::Uninitialized.into());
-        }
-        let is_safe = self.get_node().call(move |node| {
-            let state = node.get_directory().get_node(target).map(|entry| entry.state);
-            node.get_cluster_version() >= ClusterVersion::V4
-                || matches!(state, Some(NodeState::Removed | NodeState::Lost))
-        });
-        match self.read_node(is_safe).await? {
-            true => Ok(()),
-            false => Err(Refusal::invalid(format!(
-                "below cluster version 4, the removal of node {target} needs a verification of \
-                 every range; run `cluster remove` with the upgraded executable"
-            ))),
-        }
     }
 
     fn get_node(&self) -> &NodeHandle {
@@ -170,21 +150,11 @@ impl Admin for AdminService {
 
     async fn configure(&self, request: Request<Document<OperatorCommand>>) -> CallResult<Empty> {
         let ticket = request.metadata().get(proto::TICKET_METADATA_KEY).cloned();
-        let is_verified = request.metadata().contains_key(proto::VERIFIED_REMOVAL_METADATA_KEY);
         let command = self.admit_call(request, Role::Admin).await?.parse_value()?;
-        if let OperatorCommand::SetNodeState { node, state: NodeState::Removed } = command
-            && !is_verified
-        {
-            self.check_unverified_removal(node).await?;
-        }
         let ticket = ticket.map(|text| proto::decode_json(text.to_str().unwrap_or_default()));
-        let version =
-            self.read_node(self.get_node().call(|node| node.get_cluster_version())).await?;
         let command = match ticket.transpose()? {
-            Some(ticket) if version >= ClusterVersion::V3 => {
-                ConfigCommand::Ticketed(ticket, command)
-            }
-            _ => command.into(),
+            Some(ticket) => ConfigCommand::Ticketed(ticket, command),
+            None => command.into(),
         };
         match self.get_node().execute(epochkv_node::Request::Configure(command)).await {
             epochkv_node::Response::Configure(result) => result.map_err(convert_rejection)?,

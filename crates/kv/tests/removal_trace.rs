@@ -47,9 +47,8 @@ fn resolve_of_a_removed_id_needs_the_trace_while_no_tombstone_is_purged() {
     check_resolve_after_purge(NOW_S);
 }
 
-/// An expected failure: the purge explains the only field that the removal has changed.
+/// The purge changes the only field that the removal changed at version 2.
 #[test]
-#[should_panic(expected = "the applied write would be cancelled")]
 fn resolve_of_a_removed_id_needs_the_trace_after_a_purge() {
     check_resolve_after_purge(NOW_S + 600);
 }

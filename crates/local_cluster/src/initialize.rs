@@ -53,6 +53,13 @@ pub async fn initialize_cluster_with(
     if let Some(status) = statuses.iter().find(|status| status.has_orphaned_data) {
         return Err(Error::Refused(describe_orphaned_data(status.info.id)));
     }
+    let min_version = epochkv_api::ClusterVersion::OLDEST_RUNNING;
+    if let Some(status) = statuses.iter().find(|status| status.supported_version < min_version) {
+        return Err(Error::Refused(format!(
+            "node {} supports cluster version {}, expected at least {min_version}; upgrade it",
+            status.info.id, status.supported_version
+        )));
+    }
     let cluster_version = statuses.iter().map(|status| status.supported_version).min();
     let genesis = Genesis {
         // Below 2^53, so that JSON readers with floating-point numbers keep it exact.

@@ -112,11 +112,8 @@ impl NodeContext {
         &self.overlay
     }
 
-    /// See [`Overlay::select_next_hop`]. Below cluster version 3 no node relays.
+    /// See [`Overlay::select_next_hop`].
     pub fn select_next_hop(&self, target: NodeId, rotation: usize) -> Option<NodeId> {
-        if self.get_cluster_version() < ClusterVersion::V3 {
-            return Some(target);
-        }
         // A message would wait for the address, and then open a link to a node that may be no neighbor.
         let has_address = self.directory.get_node(target).is_some()
             || self.config.seeds.contains(&target)
@@ -172,12 +169,9 @@ impl NodeContext {
         self.get_cluster_version() < self.config.supported_version
     }
 
-    /// Returns whether this node answers reads from a lease while it leads. Below version 3 a peer may have guessed its
-    /// `host`, or may accept a closing before a grant has ended.
+    /// Returns whether this node answers reads from a lease while it leads.
     pub fn has_lease_reads(&self) -> bool {
-        self.config.settings.reads == ReadMode::Lease
-            && self.config.info.has_host()
-            && self.get_cluster_version() >= ClusterVersion::V3
+        self.config.settings.reads == ReadMode::Lease && self.config.info.has_host()
     }
 
     /// Returns whether an operator has fenced `node`.
@@ -314,10 +308,6 @@ impl NodeContext {
     pub fn adopt_cluster_version(&mut self, version: ClusterVersion) {
         if version > self.get_cluster_version() {
             tracing::info!(cluster_version = version.0, "the cluster version has risen");
-            if version >= ClusterVersion::V4 && self.metadata.extension.history_gap.is_none() {
-                // The first stamp time dates it.
-                self.metadata.extension.history_gap = Some(self.find_history_gap(u32::MAX));
-            }
             self.update_metadata(|metadata| metadata.format_version = version);
         }
     }
@@ -381,11 +371,11 @@ impl NodeContext {
         self.wall_clock.handle_tick(&self.links, self.now, replica_count, settling_ms, fullness);
         let time = self.wall_clock.take_stamp_time(self.now.monotonic_us);
         self.update_stamp_history(|history| history.advance_time(time?));
-        if let Some(time) = time.filter(|_| self.get_cluster_version() >= ClusterVersion::V4) {
+        if let Some(time) = time {
             self.update_history_gap(time.time_s);
         }
         let times = self.wall_clock.take_abandoned_times(self.now.monotonic_us);
-        if let Some(times) = times.filter(|_| self.get_cluster_version() >= ClusterVersion::V4) {
+        if let Some(times) = times {
             self.update_metadata(|metadata| match times {
                 AbandonedTimes::AfterForwardJump(times) => add_abandoned_times(
                     &mut metadata.extension.stamp_history.abandoned_times,
@@ -401,10 +391,7 @@ impl NodeContext {
     fn find_history_gap(&self, now_s: u32) -> HistoryGap {
         let is_gone = |state| matches!(state, NodeState::Removed | NodeState::Lost);
         let gone_count = self.directory.iter_nodes().filter(|entry| is_gone(entry.state)).count();
-        // Below version 4 a directory has stored no jumps. A new one stays there until it joins, which can take several boots.
-        let is_empty =
-            self.metadata.log_id == self.boot.0 || self.get_cluster_version() < ClusterVersion::V4;
-        let empty_boot = is_empty.then_some(self.boot);
+        let empty_boot = (self.metadata.log_id == self.boot.0).then_some(self.boot);
         let previous = self.metadata.extension.history_gap;
         HistoryGap::advance_time(previous, now_s, empty_boot, gone_count as u32)
     }
@@ -425,9 +412,7 @@ impl NodeContext {
     }
 
     fn update_stamp_history(&mut self, update: impl FnOnce(&StampHistory) -> Option<StampHistory>) {
-        if self.get_cluster_version() >= ClusterVersion::V4
-            && let Some(history) = update(&self.metadata.extension.stamp_history)
-        {
+        if let Some(history) = update(&self.metadata.extension.stamp_history) {
             self.update_metadata(|metadata| metadata.extension.stamp_history = history);
         }
     }
@@ -539,17 +524,15 @@ impl NodeContext {
         };
         let mut receivers =
             self.links.send_gossip(condition, self.now.wall_ms, self.now.monotonic_us);
-        if self.get_cluster_version() >= ClusterVersion::V3 {
-            // A node generates IDs for the ranges that it does not hold too, also if it shares none with their members.
-            if self.wall_clock.expired_times.restart_flood_timer(self.now.monotonic_us) {
-                receivers.extend(
-                    self.overlay.get_neighbors().iter().filter(|&&node| self.is_usable_peer(node)),
-                );
-            }
-            for times in self.wall_clock.iter_future_expired_times(self.now.monotonic_us) {
-                let message = crate::format::PeerMessage::ExpiredTimes(times);
-                receivers.iter().for_each(|&node| self.links.send_message(node, &message));
-            }
+        // A node generates IDs for the ranges that it does not hold too, also if it shares none with their members.
+        if self.wall_clock.expired_times.restart_flood_timer(self.now.monotonic_us) {
+            receivers.extend(
+                self.overlay.get_neighbors().iter().filter(|&&node| self.is_usable_peer(node)),
+            );
+        }
+        for times in self.wall_clock.iter_future_expired_times(self.now.monotonic_us) {
+            let message = crate::format::PeerMessage::ExpiredTimes(times);
+            receivers.iter().for_each(|&node| self.links.send_message(node, &message));
         }
     }
 }

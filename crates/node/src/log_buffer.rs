@@ -34,7 +34,7 @@ impl LogBuffer {
     pub fn new(sector_size: usize) -> Self {
         Self {
             sector_size,
-            cluster_version: ClusterVersion::V1,
+            cluster_version: ClusterVersion::OLDEST_RUNNING,
             buffer: Vec::new(),
             large_record_bytes: 0,
             due_us: u64::MAX,

@@ -7,7 +7,6 @@ use epochkv_consensus::{Instance, Proposal, RangeId, copy_payload};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
 use epochkv_kv::{Command, ExpiryChange, KeyChange, MemoryUse, Store, StoreStats, WriteResult};
 
-use crate::ClusterVersion;
 use crate::encoding::{decode_exact, encode_into};
 
 /// The first byte of a payload: a command of the range's [`Contents`].
@@ -78,21 +77,13 @@ pub(crate) struct StateMachine {
     pub horizon_s: u32,
 }
 
-pub(crate) fn encode_write(command: &Command, time_s: u32, version: ClusterVersion) -> Bytes {
+pub(crate) fn encode_write(command: &Command, time_s: u32) -> Bytes {
     thread_local! {
         static BUFFER: RefCell<Vec<u8>> = RefCell::default();
     }
     let encode_payload = |payload: &mut Vec<u8>| {
-        if version >= ClusterVersion::V2 {
-            payload.push(if version >= ClusterVersion::V4 {
-                FIRST_USE_COMMAND_KIND
-            } else {
-                TIMED_COMMAND_KIND
-            });
-            payload.extend_from_slice(&time_s.to_le_bytes());
-        } else {
-            payload.push(COMMAND_KIND);
-        }
+        payload.push(FIRST_USE_COMMAND_KIND);
+        payload.extend_from_slice(&time_s.to_le_bytes());
         epochkv_kv::encode_command(command, payload);
     };
     if command.get_size() > MAX_COPIED_COMMAND_SIZE {
@@ -113,17 +104,9 @@ pub(crate) fn encode_configuration_entry(commands: &[&ConfigCommand], wall_ms: u
     payload.into()
 }
 
-pub(crate) fn encode_horizon(
-    horizon_s: u32,
-    change: Option<ExpiryChange>,
-    version: ClusterVersion,
-) -> Bytes {
+pub(crate) fn encode_horizon(horizon_s: u32, change: Option<ExpiryChange>) -> Bytes {
     let mut payload = Vec::new();
-    if version >= ClusterVersion::V2 {
-        encode_into(&(EXPIRY_KIND, horizon_s, change), &mut payload);
-    } else {
-        encode_into(&(HORIZON_KIND, horizon_s), &mut payload);
-    }
+    encode_into(&(EXPIRY_KIND, horizon_s, change), &mut payload);
     payload.into()
 }
 

@@ -124,10 +124,8 @@ fn members_of_the_configuration_log_find_each_other_through_a_seed() {
     assert_eq!(cluster.list_addresses(), [NEW_ADDRESS; 4]);
 }
 
-/// An expected failure: the announcement of a new address needs cluster version 4.
 #[test]
-#[should_panic(expected = "the nodes do not find each other")]
-fn members_of_the_configuration_log_find_each_other_below_cluster_version_4() {
+fn members_of_the_configuration_log_find_each_other_after_a_migration() {
     let mut cluster = MovedCluster::start_at(ClusterVersion::V3, 4, 3);
     cluster.run_seconds(30);
     assert_eq!(cluster.list_addresses(), [NEW_ADDRESS; 4], "the nodes do not find each other");

@@ -4,11 +4,11 @@ use std::path::Path;
 use std::process::Command as Program;
 
 use epochkv_consensus::{BootId, NodeId};
-use epochkv_control::NodeInfo;
+use epochkv_control::{ConfigCommand, NodeInfo, NodeState};
 use epochkv_kv::{Command, Operation};
 use epochkv_node::{
-    ClusterVersion, Node, NodeConfig, OpenError, Request, Response, SnapshotWorker, Storage, Time,
-    open_node,
+    ClusterVersion, Node, NodeConfig, OpenError, Refusal, Request, Response, SnapshotWorker,
+    Storage, Time, open_node,
 };
 use epochkv_storage::{MarkedPosition, Marker, OsFileSystem, SnapshotHeader, Snapshots};
 use tempfile::TempDir;
@@ -59,7 +59,7 @@ impl Process {
             if let Some(batch) = outputs.batch {
                 self.node.finish_sync(self.storage.persist_batch(batch).unwrap());
             }
-            if let Some((_, response)) = outputs.responses.into_iter().next() {
+            if let Some((_, response)) = outputs.responses.into_iter().find(|(id, _)| *id == 1) {
                 return response;
             }
         }
@@ -78,6 +78,14 @@ impl Process {
                 self.node.handle_job_result(self.worker.run(job, drop));
             }
         }
+    }
+
+    fn accept_dropped_frame(&mut self) {
+        let boot = self.node.get_status().boot;
+        self.node.accept_dropped_frame(boot).unwrap();
+        self.node.confirm_directory(boot, false).unwrap();
+        // The next ballot of each range uses the confirmation.
+        (0..10).for_each(|_| self.run_jobs());
     }
 
     fn check_contents(&mut self, other_version: u64) {
@@ -124,22 +132,37 @@ fn data_directory_opens_whole_and_then_refuses_the_previous_release() {
 fn check_data_directory(version: ClusterVersion, other_version: u64) {
     let directory = extract_data_directory(version);
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 1).unwrap();
-    assert_eq!(process.node.get_cluster_version(), version.max(ClusterVersion::V2));
+    assert_eq!(process.node.get_cluster_version(), ClusterVersion::V4);
+    if version < ClusterVersion::V4 {
+        // The recording has no marker, so the only replica may have lost its last frame.
+        let response = process.execute_request(Request::Get("counter".into()));
+        assert_eq!(response, Response::Refused(Refusal::Unavailable));
+        process.accept_dropped_frame();
+    }
     process.check_contents(other_version);
-    process.execute_request(Request::Configure(epochkv_control::ConfigCommand::Verify));
+    process.execute_request(Request::Configure(ConfigCommand::Verify));
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     drop(process);
 
-    for supported in [ClusterVersion::V2, ClusterVersion::V3, ClusterVersion::V4] {
-        let error = Process::start(directory.path(), supported, 2).err().unwrap().to_string();
-        // The log's first record above the supported version is the one that is refused.
-        let refused = if version > supported { version } else { ClusterVersion::LATEST };
-        let expected = format!("format_version {refused}, above the supported version {supported}");
-        assert!(error.contains(&expected), "{error}");
-    }
+    let error = Process::start(directory.path(), ClusterVersion::V4, 2).err().unwrap().to_string();
+    assert!(error.contains("format_version 5, above the supported version 4"), "{error}");
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     process.check_contents(other_version);
+}
+
+/// Any change that the recorded configuration log has approved may be an abandoned move, which version 3 forgets.
+#[test]
+fn removal_that_precedes_the_first_entry_follows_the_rules_of_version_4() {
+    let directory = extract_data_directory(ClusterVersion::V3);
+    let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 1).unwrap();
+    process.node.accept_dropped_frame(BootId(1)).unwrap();
+    let info = NodeInfo { id: NodeId(2), ..process.node.get_status().info };
+    process.node.handle_request(2, Request::Configure(ConfigCommand::AddNode(info)));
+    let removal = ConfigCommand::SetNodeState { node: NodeId(2), state: NodeState::Removed };
+    let response = process.execute_request(Request::Configure(removal));
+    let Response::Configure(Err(message)) = response else { panic!("{response:?}") };
+    assert!(message.contains("drain it first"), "{message}");
 }
 
 /// Gives the snapshot of range 2 in `directory` the writer `boot`, and returns the count of replicas that a start then loses.
@@ -165,7 +188,7 @@ fn version_1_snapshot_at_the_position_of_a_checkpoint_without_boots_is_not_used(
 fn first_start_logs_the_boots_of_the_snapshots_of_an_earlier_release() {
     for version in [ClusterVersion::V1, ClusterVersion::V2, ClusterVersion::V3] {
         let directory = extract_data_directory(version);
-        Process::start(directory.path(), ClusterVersion::V3, 1).unwrap().run_jobs();
+        Process::start(directory.path(), ClusterVersion::LATEST, 1).unwrap().run_jobs();
         assert_eq!(count_losses_with_snapshot_boot(directory.path(), 0), 1, "version {version}");
     }
 }

@@ -3,7 +3,7 @@
 //! A list of several pages is no snapshot: each page shows a later time than the one before.
 
 use epochkv_control::{ConfigAnswer, ConfigQuery, DirectoryDelta};
-use epochkv_node::{Refusal, ReplicaStatus, Request, Response};
+use epochkv_node::{ReplicaStatus, Request, Response};
 
 use super::NodeHandle;
 
@@ -50,14 +50,10 @@ impl NodeHandle {
 
     /// Answers `query`. [`ConfigQuery::Ranges`] is read in pages, each of which is linearizable.
     pub async fn query_configuration(&self, query: ConfigQuery) -> Response {
-        if query == ConfigQuery::Ranges {
-            match self.list_ranges().await {
-                // Cluster version 1 has no pages.
-                Response::Refused(Refusal::Invalid(_)) => {}
-                response => return response,
-            }
+        match query {
+            ConfigQuery::Ranges => self.list_ranges().await,
+            _ => self.execute(Request::Query(query)).await,
         }
-        self.execute(Request::Query(query)).await
     }
 
     async fn list_ranges(&self) -> Response {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use epochkv_history_checker::{self as checker, CheckOptions, History, Outcome};
 use epochkv_kv::{Command, Operation, Scan, ScanPage, WriteStatus, get_request_expiry_s};
-use epochkv_node::{ClusterVersion, Refusal, Request, Response};
+use epochkv_node::{Refusal, Request, Response};
 
 use crate::faults::REMOVAL_KEY;
 use crate::process::Input;
@@ -298,9 +298,7 @@ impl Simulation {
         self.backups.record_request(&request, invoked_us);
         let attempt = Attempt { request: request.clone(), machine_index, invoked_us, is_duplicate };
         // The history keeps the lower-case ID, so a second execution in upper case is a violation.
-        let node = self.machines[machine_index].process.as_ref().map(|process| &process.node);
         if let Request::Write(Command { request_id, .. }) = &mut request
-            && node.is_some_and(|node| node.get_cluster_version() >= ClusterVersion::V2)
             && get_request_expiry_s(request_id).is_some()
             && call_id.is_multiple_of(5)
         {

@@ -32,7 +32,7 @@ pub enum Family {
     LateCommands,
     /// Moves that are refused, interrupted or abandoned late, and the removal of their targets.
     AbandonedMoves,
-    /// The default scenarios, each with an upgrade from cluster version 2.
+    /// The default scenarios, each with an upgrade from cluster version 4 on the state of version 1 or 2.
     OldestUpgrade,
 }
 
@@ -52,7 +52,7 @@ impl Scenario {
             Family::AbandonedMoves => Self::draw_replicated(seed).with_abandoned_moves(random),
             Family::OldestUpgrade => Self {
                 is_upgrade: true,
-                old_version: ClusterVersion::OLDEST_RUNNING,
+                genesis_version: ClusterVersion::V2,
                 ..Self::from_seed(seed)
             },
         }

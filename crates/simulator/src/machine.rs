@@ -95,7 +95,7 @@ impl Machine {
             config: NodeConfig {
                 cluster_name: "simulation".into(),
                 supported_version: if is_old {
-                    scenario.old_version
+                    ClusterVersion::OLDEST_RUNNING
                 } else {
                     ClusterVersion::LATEST
                 },

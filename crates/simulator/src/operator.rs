@@ -55,7 +55,7 @@ impl Simulation {
             replica_count: self.scenario.replica_count,
             created_at_ms: self.get_client_wall_ms(0),
         };
-        self.draw_version_1_state(&mut genesis);
+        self.draw_earlier_state(&mut genesis);
         // `cluster init` reaches the nodes one after the other.
         for index in indexes {
             self.push_input(index, Input::Initialize(Box::new(genesis.clone())));

@@ -82,10 +82,10 @@ pub struct Scenario {
     pub max_fault_us: u64,
     /// The duration of the phase with load and faults.
     pub duration_us: u64,
-    /// Whether the initial nodes support only an earlier cluster version, and are upgraded during that phase.
+    /// Whether the initial nodes support only the previous cluster version, and are upgraded during that phase.
     pub is_upgrade: bool,
-    /// The version that those nodes support before their upgrade.
-    pub old_version: ClusterVersion,
+    /// The version of their initial replicated state. One below 4 stands for migrated data directories.
+    pub genesis_version: ClusterVersion,
     /// The time in that phase before which no node is upgraded.
     pub upgrade_start_us: u64,
     /// Fixed actions, each with its time from the start of that phase. Drawn scenarios have none.
@@ -146,7 +146,7 @@ impl Scenario {
             max_fault_us: random.choose_item(&[1_500_000, 4_000_000, 8_000_000]),
             duration_us,
             is_upgrade: random.draw_bool(0.15),
-            old_version: [ClusterVersion::V3, ClusterVersion::V4][(seed / 4 % 2) as usize],
+            genesis_version: [ClusterVersion::V3, ClusterVersion::V4][(seed / 4 % 2) as usize],
             upgrade_start_us: 0,
             script: Vec::new(),
         }
@@ -185,7 +185,7 @@ impl Scenario {
             max_fault_us: 1_500_000,
             duration_us: script.iter().map(|&(time_us, _)| time_us).max().unwrap_or(0) + 1_000_000,
             is_upgrade: false,
-            old_version: ClusterVersion::V2,
+            genesis_version: ClusterVersion::V4,
             upgrade_start_us: 0,
             script,
         }

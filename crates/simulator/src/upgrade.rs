@@ -13,10 +13,14 @@ use crate::{Failure, FailureKind};
 const RISE_TIMEOUT_US: u64 = 60_000_000;
 
 impl Simulation {
-    /// In some upgrades, makes `genesis` create the state that version 1 would have left.
-    pub fn draw_version_1_state(&mut self, genesis: &mut Genesis) {
+    /// In an upgrade, makes `genesis` create the state that an earlier version would have left.
+    pub fn draw_earlier_state(&mut self, genesis: &mut Genesis) {
+        if !self.scenario.is_upgrade {
+            return;
+        }
+        genesis.cluster_version = self.scenario.genesis_version;
         let error_ms = self.faults.version_1_clock_error_ms;
-        if self.scenario.is_upgrade && (error_ms.is_some() || self.random.draw_bool(0.5)) {
+        if error_ms.is_some() || self.random.draw_bool(0.5) {
             self.count_event(0, "sim_version_1_state");
             genesis.cluster_version = ClusterVersion::V1;
             genesis.created_at_ms += error_ms.unwrap_or(0);
@@ -27,9 +31,11 @@ impl Simulation {
     pub fn schedule_upgrades(&mut self) {
         for index in self.list_machines(|machine| !machine.has_run_latest_release) {
             let versions = match self.random.draw_bool(0.2) {
-                true => {
-                    &[ClusterVersion::LATEST, self.scenario.old_version, ClusterVersion::LATEST][..]
-                }
+                true => &[
+                    ClusterVersion::LATEST,
+                    ClusterVersion::OLDEST_RUNNING,
+                    ClusterVersion::LATEST,
+                ][..],
                 false => &[ClusterVersion::LATEST],
             };
             let mut delay_us = self.scenario.upgrade_start_us;

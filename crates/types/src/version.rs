@@ -21,7 +21,7 @@ impl ClusterVersion {
     /// The formats of release 0.4.0. `docs/storage.md` lists their numbers.
     pub const V5: Self = Self(5);
     /// The lowest version at which this release runs. A node raises older data to it when it starts.
-    pub const OLDEST_RUNNING: Self = Self::V2;
+    pub const OLDEST_RUNNING: Self = Self::V4;
     /// The highest version that this release supports.
     pub const LATEST: Self = Self::V5;
 }

@@ -29,8 +29,6 @@ pub const REFUSAL_METADATA_KEY: &str = "epochkv-refusal";
 pub const REQUEST_ID_METADATA_KEY: &str = "epochkv-request-id-bin";
 /// The header of a `Configure` call with its [`epochkv_api::CommandTicket`], as JSON.
 pub const TICKET_METADATA_KEY: &str = "epochkv-command-ticket";
-/// The header of a `Configure` call that removes a node to which no abandoned move can give a replica. Its value is ignored.
-pub const VERIFIED_REMOVAL_METADATA_KEY: &str = "epochkv-verified-removal";
 /// The header with the decimal ID of the cluster that the caller expects.
 pub const CLUSTER_ID_METADATA_KEY: &str = "epochkv-cluster-id";
 /// The header with the `cluster_name` that the caller expects, in UTF-8.

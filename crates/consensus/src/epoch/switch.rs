@@ -195,8 +195,7 @@ impl Switch {
                 self.chosen = Some(closing);
             }
             SwitchMessage::Fetch { start, end } => {
-                let may_report_collected = context.host.may_report_collected();
-                for answer in context.log.iter_fetch_answers(start, end, may_report_collected) {
+                for answer in context.log.iter_fetch_answers(start, end) {
                     context.host.send_message(reply_to, &Message::Switch(answer));
                 }
             }

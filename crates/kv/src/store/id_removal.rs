@@ -23,6 +23,10 @@ use crate::{
 /// The count of request records that one closing examines for removal.
 pub(super) const MAX_EXAMINED_RECORD_COUNT: usize = 200_000;
 
+/// The `complete_since_s` of a range that may have had a removal of cluster version 2, until it has a trace. No purge can
+/// hide this value, and it refuses every delta meanwhile.
+const UNTRACED_REMOVAL_S: u32 = u32::MAX;
+
 /// The default is the state of every range before cluster version 3.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct IdRemoval {
@@ -329,12 +333,11 @@ impl Store {
         let mut bytes = Scratch::new();
         EncodedId::write(&command.request_id, &mut bytes);
         let id = EncodedId::read(&mut Reader(&bytes));
-        let is_resolve = matches!(command.operation, Operation::Resolve);
         // A UUID in mixed case has its lifetime only in the slot.
         let slot = id.map(|id| self.requests.find_slot_in_any_case(id, &command.key));
         let is_affected =
             slot.as_ref().map(|slot| slot.get_id()).is_some_and(|id| match id.expiry_s {
-                NO_EXPIRY => is_resolve && self.has_untraced_removal(),
+                NO_EXPIRY => self.has_untraced_removal(),
                 _ => id.has_long_lifetime() && self.has_incomplete_trace(),
             });
         is_affected && self.find_result(command, 0).is_none()
@@ -347,10 +350,18 @@ impl Store {
         // A purge raises it to at most `purged_before_s`, and raises the version floor.
         let may_be_purge =
             state.complete_since_s <= state.purged_before_s && state.version_floor > 0;
-        state.complete_since_s > 0
-            && !may_be_purge
+        let has_no_other_cause =
+            state.complete_since_s > 0 && !may_be_purge && !self.requests.retention.has_reopened();
+        (has_no_other_cause || state.complete_since_s == UNTRACED_REMOVAL_S)
             && self.get_removed_ids().is_empty()
-            && !self.requests.retention.has_reopened()
+    }
+
+    /// Call this for a store that was written at cluster version 2. A purge or a reopening may then hide a removal, so it
+    /// counts as one. It changes neither the digest nor the result of a command.
+    pub fn migrate_from_version_2(&mut self) {
+        if self.keys.purge_state.complete_since_s > 0 && self.get_removed_ids().is_empty() {
+            self.keys.purge_state.complete_since_s = UNTRACED_REMOVAL_S;
+        }
     }
 
     /// Returns a stamp that no removed record has reached. It changes only at a closing.
@@ -407,6 +418,10 @@ impl Store {
         let removal = &mut self.requests.removal;
         removal.stamp_floor_s = removal.requested_stamp_floor_s.max(removal.stamp_floor_s);
         removal.activate_requested_sets();
+        let complete_since_s = &mut self.keys.purge_state.complete_since_s;
+        if *complete_since_s == UNTRACED_REMOVAL_S && !removal.removed.is_empty() {
+            *complete_since_s = horizon_s.saturating_add(1);
+        }
         let Some(((selection, exemptions, cursor), keeps_fingerprints)) = removal.take_scan()
         else {
             return;

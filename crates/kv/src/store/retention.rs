@@ -376,6 +376,7 @@ impl Store {
             self.requests.retention.request_removal(RemovalByAge { cursor, ..removal });
         }
         self.forbid_earlier_deltas(horizon_s);
+        self.migrate_from_version_2();
     }
 
     /// A delta cannot delete records, so a replica that missed this closing would keep them.

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 
 use epochkv_consensus::NodeId;
 
-use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::format::{Envelope, PeerMessage, RelayPath, RelayedMessage};
 
@@ -25,8 +24,7 @@ impl AddressHints {
     /// Runs at each tick of a node that has moved, and is not yet listed with its new address.
     pub fn announce_address(&mut self, context: &mut NodeContext) {
         let now_us = context.get_time_us();
-        if now_us < self.next_announcement_us || context.get_cluster_version() < ClusterVersion::V4
-        {
+        if now_us < self.next_announcement_us {
             return;
         }
         self.next_announcement_us = now_us + ANNOUNCEMENT_INTERVAL_US;

@@ -9,7 +9,6 @@ use super::relay::send_to_node;
 use crate::context::NodeContext;
 use crate::format::RelayedMessage;
 use crate::range::RangeTable;
-use crate::{ClusterVersion, MAX_FRAME_SIZE};
 
 const FETCH_INTERVAL_US: u64 = 400_000;
 /// The time between fetches from the configuration log's members, for a node whose peers have no path to them.
@@ -190,11 +189,10 @@ impl DirectorySync {
 
 /// Sends `node` the next changes after `since_version`, if there are any.
 pub(super) fn send_directory_page(node: NodeId, since_version: u64, context: &mut NodeContext) {
-    // A release of version 1 takes any directory for complete, so it gets pages only where a frame requires them.
-    let has_pages = context.get_cluster_version() >= ClusterVersion::V2;
-    let max_bytes = if has_pages { DirectoryDelta::PAGE_BYTES } else { MAX_FRAME_SIZE / 2 };
     if context.get_directory().get_version() > since_version {
-        let page = Box::new(context.get_directory().get_delta_page(since_version, max_bytes));
+        let page = Box::new(
+            context.get_directory().get_delta_page(since_version, DirectoryDelta::PAGE_BYTES),
+        );
         send_to_node(node, RelayedMessage::Directory(page), context);
     }
 }

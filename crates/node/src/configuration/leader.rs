@@ -2,7 +2,7 @@
 //! cluster version.
 
 use epochkv_consensus::{NodeId, RangeId};
-use epochkv_control::{ClusterVersion, ConfigCommand, NodeState};
+use epochkv_control::{ConfigCommand, NodeState};
 use rustc_hash::FxHashMap;
 
 use super::relay::send_to_node;
@@ -40,20 +40,20 @@ impl ConfigurationLeader {
         context: &NodeContext,
     ) -> Option<DueEntry> {
         let (state, version) = (find_local_state(ranges)?, context.get_cluster_version());
-        let rise = (state.get_cluster_version() < version).then_some(
-            match version >= ClusterVersion::V4 {
-                true => ConfigCommand::RaiseVersionAndTrackMoves(version),
-                false => ConfigCommand::RaiseClusterVersion(version),
-            },
-        );
-        let has_work = has_waiting_commands || rise.is_some() || state.has_plannable_work();
+        let needs_rise = state.get_cluster_version() < version;
+        let has_work = has_waiting_commands || needs_rise || state.has_plannable_work();
         let log = ranges.find(RangeId::CONFIGURATION)?.replica.get_log();
         let is_backlogged = log.get_unexecuted_count() >= MAX_UNEXECUTED_COUNT;
         if !has_work || is_backlogged || context.get_time_us() < self.next_entry_us {
             return None;
         }
         self.next_entry_us = context.get_time_us() + ENTRY_INTERVAL_US;
-        Some(DueEntry { own_command: rise })
+        // The nodes rely on the rules of their own version. Under older ones, a node could be removed while an abandoned move
+        // can still give it a replica.
+        Some(match needs_rise {
+            true => DueEntry::OwnCommand(ConfigCommand::RaiseVersionAndTrackMoves(version)),
+            false => DueEntry::WaitingCommands,
+        })
     }
 
     /// Raises the version once every node supports a higher one. Safety does not rest on the survey: a node that is

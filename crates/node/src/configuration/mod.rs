@@ -36,11 +36,13 @@ pub(crate) struct ConfigurationClient {
     leader: ConfigurationLeader,
 }
 
-/// The leader must propose the waiting commands now.
+/// What the leader must propose now.
 #[derive(Debug)]
-pub(crate) struct DueEntry {
-    /// A command of the leader's own, which follows them.
-    pub own_command: Option<ConfigCommand>,
+pub(crate) enum DueEntry {
+    /// The waiting commands, if there are any.
+    WaitingCommands,
+    /// Only this command. The waiting ones must not execute before it.
+    OwnCommand(ConfigCommand),
 }
 
 impl ConfigurationClient {

@@ -9,7 +9,6 @@ use epochkv_control::{NodeState, Route};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::relay::send_to_node;
-use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::format::RelayedMessage;
 use crate::range::RangeTable;
@@ -31,7 +30,7 @@ impl RouteSearch {
     /// Runs at each tick: asks for the routes of the keys that the requests have reported.
     pub fn handle_tick(&mut self, context: &mut NodeContext) {
         let mut keys = context.events.take_unrouted_keys();
-        if keys.is_empty() || context.get_cluster_version() < ClusterVersion::V4 {
+        if keys.is_empty() {
             return;
         }
         self.search_count += 1;

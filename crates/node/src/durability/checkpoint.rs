@@ -10,11 +10,11 @@ use super::checkpoint_trigger::{CheckpointTrigger, MIN_LIMIT_BYTES};
 use super::file_queue::{FileGroup, FileQueue};
 use super::log_summary::LogSummary;
 use super::verification::VerificationCursor;
+use crate::Job;
 use crate::context::NodeContext;
 use crate::format::LogRecord;
 use crate::job::{JobKind, VerifiedFiles};
 use crate::range::RangeTable;
-use crate::{ClusterVersion, Job};
 
 /// The slowest that snapshots are written, and the longest that one job may take, since other jobs wait behind it.
 const MIN_SNAPSHOT_BYTES_PER_S: u64 = 4 << 20;
@@ -159,13 +159,8 @@ impl Checkpointer {
     pub(super) fn log_files(&self, context: &mut NodeContext) {
         let positions = self.files.iter().map(|(&id, header)| (id, LogPosition(header.position)));
         let boots = self.files.iter().map(|(&id, header)| (id, BootId(header.boot)));
-        if context.get_cluster_version() >= ClusterVersion::V4 {
-            context.log.append_record(&LogRecord::Checkpoint(positions.collect()));
-            context.log.append_record(&LogRecord::CheckpointBoots(boots.collect()));
-        } else {
-            let boots = boots.map(|(id, boot)| (id, LogPosition(boot.0)));
-            context.log.append_record(&LogRecord::Checkpoint(boots.chain(positions).collect()));
-        }
+        context.log.append_record(&LogRecord::Checkpoint(positions.collect()));
+        context.log.append_record(&LogRecord::CheckpointBoots(boots.collect()));
     }
 
     /// Requests a checkpoint if the log of `summary` does not name the boot of a file. Files of the first release have no

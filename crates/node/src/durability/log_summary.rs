@@ -86,6 +86,13 @@ impl LogSummary {
             && self.format_version.is_some_and(|version| version < ClusterVersion::V4)
     }
 
+    /// Returns whether the log may have lost a synced last frame, unless a marker shows otherwise. Releases before 0.3.0 did
+    /// not record the synced position, so an erased, overwritten or cut frame looks like one that was never written.
+    pub fn may_lack_last_frame(&self) -> bool {
+        self.outline.may_lack_synced_frame()
+            || self.cluster_id.is_some() && self.format_version < Some(ClusterVersion::V4)
+    }
+
     fn add_batch(
         &mut self,
         DecodedBatch { position, records, error, .. }: DecodedBatch,
@@ -220,6 +227,20 @@ mod tests {
         let header = SnapshotHeader { position: 9, node: 1, boot: file_boot, ..Default::default() };
         assert_eq!(summary.find_mismatch(NodeId(1), RangeId(1), header), None);
         summary.find_unknown_boot(RangeId(1), header).is_some()
+    }
+
+    #[test]
+    fn checkpoint_of_release_0_3_0_below_version_4_has_the_boots_as_first_entries() {
+        let entries = [5, 9].map(|value| (RangeId(1), LogPosition(value)));
+        let (position, records) = (LogPosition(10), vec![LogRecord::Checkpoint(entries.into())]);
+        let mut summary = LogSummary::default();
+        let batch = DecodedBatch { position, size: 0, records, error: None };
+        summary.add_batch(batch, ClusterVersion::LATEST).unwrap();
+        let has_mismatch = |boot| {
+            let header = SnapshotHeader { position: 9, node: 1, boot, ..Default::default() };
+            summary.find_mismatch(NodeId(1), RangeId(1), header).is_some()
+        };
+        assert_eq!([5, 6].map(has_mismatch), [false, true]);
     }
 
     #[test]

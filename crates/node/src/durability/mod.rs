@@ -3,16 +3,15 @@
 //! One write-ahead log holds the records of all ranges, one batch per flush. Each range also has a snapshot file, which
 //! covers the batches up to its position. A checkpoint rewrites the files that need old batches, and then truncates.
 
-mod boot_start_files;
 mod checkpoint;
 mod checkpoint_trigger;
 mod deferred_records;
 mod digests;
 mod disk;
-mod dropped_frame_files;
 mod file_queue;
 
 mod log_summary;
+mod migration;
 mod parallel;
 mod position_files;
 mod recovery;

@@ -5,17 +5,16 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{BootId, DiskTrust, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, LogOutline, SnapshotHeader, Snapshots, StorageError};
 
-use super::boot_start_files::BootStartFiles;
 use super::checkpoint::create_header;
-use super::dropped_frame_files::DroppedFrameFiles;
 use super::file_queue::FileQueue;
 use super::log_summary::LogSummary;
+use super::migration::migrate_directory;
 use super::replay::{RecoveredNode, Replayed, replay_directory};
 use super::salvage::{SalvagedRange, find_snapshot_writer};
 use super::trust::{MarkerComparison, assess_boot};
 use super::{Checkpointer, PositionFiles, SetAsideFiles, SnapshotWorker, Storage, TrustAssessor};
 use crate::range::SnapshotError;
-use crate::{ClusterVersion, NodeConfig, Time};
+use crate::{NodeConfig, Time};
 
 /// Why a node cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -116,27 +115,16 @@ pub(crate) fn recover_node<F: FileSystem>(
     let log = Log::open_after_reading(data.clone(), &outline)?;
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
-    let dropped_frames = DroppedFrameFiles::read(&data, node.context.get_metadata())?;
-    let boot_starts = BootStartFiles::read(&data)?;
-    // An earlier release leaves no `synced-position`, and its intact segment can look like one that was cut short.
-    let is_torn = outline.may_lack_synced_frame() || outline.is_truncated();
-    let (marker, recorder) = assess_boot(
-        &mut node,
-        marker,
-        log_damage.is_some(),
-        is_torn,
-        &dropped_frames,
-        &boot_starts,
-        position_files,
-    )?;
-    DroppedFrameFiles::write(&data, node.context.get_metadata())?;
-    boot_starts.write(&data, node.context.get_metadata(), node.recovered_position)?;
+    migrate_directory(&data, &mut node.context)?;
+    let may_lack_frame = summary.may_lack_last_frame();
+    let (marker, recorder) =
+        assess_boot(&mut node, marker, log_damage.is_some(), may_lack_frame, position_files)?;
     if let Some(range) = unknown_range {
         // A peer's file would hide this node's votes, as a rollback does.
         tracing::warn!(range, "the log does not show that this node wrote the version 1 snapshot");
         TrustAssessor::new(&mut node.ranges, &mut node.context).distrust_marker();
     }
-    raise_old_version(&mut node);
+    node.context.exempt_records(node.context.get_metadata().extension.exempt_record_bytes);
     // The trust level is durable, so the quarantine also outlasts a restart that finds sound files.
     for range in node.ranges.iter_mut() {
         range.data.is_quarantined = range.replica.get_trust() == DiskTrust::Unusable;
@@ -160,23 +148,6 @@ pub(crate) fn recover_node<F: FileSystem>(
         SetAsideFiles::new(has_set_aside_files, remnants, node.context.get_time_us());
     node.context.restore_directory();
     Ok((node, Storage { log, marker, position_recorder: recorder.into() }, SnapshotWorker { data }))
-}
-
-/// Raises a directory of cluster version 1 to the lowest version at which this release runs. An empty one takes its
-/// version from the genesis or from its first frame.
-fn raise_old_version(node: &mut RecoveredNode) {
-    let (version, context) = (ClusterVersion::OLDEST_RUNNING, &mut node.context);
-    context.exempt_records(context.get_metadata().extension.exempt_record_bytes);
-    if context.get_cluster_version() < version && context.get_metadata().cluster_id.is_some() {
-        tracing::warn!(
-            "the data directory has cluster version 1; nodes that support no other cannot work with this one, so upgrade all of them"
-        );
-        context.adopt_cluster_version(version);
-        context.exempt_records(u64::MAX);
-    } else if node.ranges.iter().next().is_some() {
-        // A damaged log can keep the images of replicas, and lose every record of the version.
-        context.adopt_cluster_version(version);
-    }
 }
 
 fn set_aside_snapshots<F: FileSystem>(

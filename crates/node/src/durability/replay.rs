@@ -11,6 +11,7 @@ use super::OpenError;
 use super::checkpoint::Checkpointer;
 use super::deferred_records::DeferredRecords;
 use super::log_summary::LogSummary;
+use super::migration::migrate_snapshot;
 use super::parallel::{LogWindows, map_in_parallel};
 use super::salvage::{Defect, LoggedCommits, SalvagedRange};
 use super::set_aside::SetAsideFiles;
@@ -160,7 +161,8 @@ impl Replay {
         let defect = damage.or(mismatch.map(Defect::new));
         let RecoveredNode { ranges, context, .. } = &mut self.node;
         match (content, &defect) {
-            (Some(SnapshotContent::Replica(snapshot)), _) => {
+            (Some(SnapshotContent::Replica(mut snapshot)), _) => {
+                migrate_snapshot(&mut snapshot, ClusterVersion(header.cluster_version));
                 let trust = snapshot.header.trust;
                 ranges.install_snapshot(*snapshot, trust, Vec::new(), None, context)?;
             }
@@ -320,7 +322,8 @@ impl Replay {
                 self.add_snapshot_part(id, position, part)?
             }
             (LogRecord::Install { trust, kept, .. }, _) => match self.snapshots.remove(&id) {
-                Some((snapshot, first_position)) => {
+                Some((mut snapshot, first_position)) => {
+                    migrate_snapshot(&mut snapshot, context.get_cluster_version());
                     if !snapshot.header.is_delta {
                         self.defects.remove(&id);
                         self.halted.remove(&id);

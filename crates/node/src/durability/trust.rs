@@ -14,8 +14,6 @@ use epochkv_consensus::{BootId, DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, MarkedPosition, Marker, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::boot_start_files::BootStartFiles;
-use super::dropped_frame_files::DroppedFrameFiles;
 use super::position_files::{PositionFiles, PositionRecorder};
 use super::replay::RecoveredNode;
 use crate::NodeConfig;
@@ -143,9 +141,7 @@ pub(super) fn assess_boot<F: FileSystem>(
     node: &mut RecoveredNode,
     (directory, previous_name, kernel_boot_id): (F, &str, &str),
     is_log_damaged: bool,
-    has_invalid_last_frame: bool,
-    dropped_frames: &DroppedFrameFiles,
-    boot_starts: &BootStartFiles,
+    may_lack_last_frame: bool,
     position_files: PositionFiles<F>,
 ) -> Result<(LogMarker<F>, PositionRecorder<F>), StorageError> {
     let (own_id, boot) = (node.context.get_own_id(), node.context.get_boot());
@@ -194,21 +190,18 @@ pub(super) fn assess_boot<F: FileSystem>(
     }
     node.recovered_position = LogPosition(recovered.position);
     // A matching marker shows that nothing that rests on the frame has left the node.
-    let may_lack_frame = has_invalid_last_frame && trust == DiskTrust::Unverified
-        || dropped_frames.has_unknown_boot && trust != DiskTrust::Unusable;
+    let may_lack_frame = may_lack_last_frame && trust == DiskTrust::Unverified;
     if may_lack_frame {
         tracing::warn!(
             log_position = recovered.position,
-            "the log ended in an invalid frame, which was torn by a power loss or damaged after its sync; or an earlier \
-             release's segment ended at its last frame, which is normal after large writes and also results from truncation"
+            "the log ended in an invalid frame, which was torn by a power loss or damaged after its sync; or it is from \
+             below cluster version 4, and only a marker could show that it is complete"
         );
     }
     // The trust levels are in the first batch, so they are durable before the marker says that the log is current.
     TrustAssessor::new(&mut node.ranges, &mut node.context).lower_trust(trust, |metadata| {
         metadata.log_id = log_id;
-        boot_starts.restore_end_positions(metadata, LogPosition(recovered.position));
         metadata.record_log_end(LogPosition(recovered.position));
-        dropped_frames.restore_boot(metadata);
         if may_lack_frame {
             metadata.extension.log_ends.dropped_frame_boot = Some(boot);
         }

@@ -183,7 +183,7 @@ mod tests {
 
     use super::batch::{Answer, MAX_LARGE_RESULT_BYTES};
     use super::*;
-    use crate::ClusterVersion;
+
     use crate::events::Work;
     use crate::state_machine::{Contents, encode_write};
 
@@ -197,7 +197,7 @@ mod tests {
         let (value, condition) = (vec![7; value_size].into(), Condition::Always);
         let operation = epochkv_kv::Operation::Put { value, condition, returns_previous: false };
         let command = Command { key: "key".into(), request_id: "id".into(), operation };
-        create_apply(encode_write(&command, 0, ClusterVersion::V1))
+        create_apply(encode_write(&command, 0))
     }
 
     fn create_get() -> Work {

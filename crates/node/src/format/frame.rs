@@ -18,7 +18,10 @@ use crate::{Channel, Request, Response, StateDigest};
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
     /// The sender's cluster version is not one that this release supports.
-    #[error("the sender has cluster version {actual}, and this node supports 1 to {supported}")]
+    #[error(
+        "the sender has cluster version {actual}, and this node supports {} to {supported}; upgrade the older node",
+        ClusterVersion::OLDEST_RUNNING
+    )]
     Version {
         /// The sender's cluster version.
         actual: ClusterVersion,

@@ -30,7 +30,7 @@ pub(crate) struct Metadata {
     pub lost_nodes: BTreeSet<NodeId>,
     /// The node list, without which a cold start could not find its peers.
     pub directory: Directory,
-    /// It follows the other fields from `format_version` 2 on. Before that, it does not survive a restart.
+    /// It follows the other fields from `format_version` 2 on.
     #[serde(skip)]
     pub extension: Extension<MetadataExtension>,
 }
@@ -63,7 +63,7 @@ pub(crate) struct MetadataExtension {
     pub exempt_record_bytes: u64,
     /// Since cluster version 4.
     pub stamp_history: StampHistory,
-    /// Before cluster version 4 it does not survive a restart.
+    /// Since cluster version 4.
     pub log_ends: LogEnds,
     /// Since cluster version 4: the Unix seconds that unsettled clocks showed before backward steps, without a forward jump.
     pub times_before_backward_steps: Vec<std::ops::Range<u32>>,
@@ -89,11 +89,7 @@ impl Serialize for Metadata {
         if self.format_version == ClusterVersion::V1 {
             return Self::serialize(self, serializer);
         }
-        let mut extension = self.extension.clone();
-        if self.format_version < ClusterVersion::V4 {
-            extension.log_ends = LogEnds::default();
-        }
-        (MetadataBase(self.clone()), extension).serialize(serializer)
+        (MetadataBase(self.clone()), &self.extension).serialize(serializer)
     }
 }
 
@@ -158,8 +154,7 @@ pub(crate) enum LogRecord<R = Record> {
         epoch_number: EpochNumber,
     },
     /// The log before this checkpoint is no longer needed, provided that each range has a file of at least this position.
-    /// Below cluster version 4 each range has two entries, and the first holds its file's boot in place of the position.
-    /// Earlier releases write one entry, and read only the last.
+    /// Below cluster version 4, release 0.3.0 wrote two entries per range. The first has its file's boot in place of the position.
     Checkpoint(Vec<(RangeId, LogPosition)>),
     /// The replicas of `discarded` end here, because their files are damaged. `boots` replaces the node's
     /// list of lost replicas.

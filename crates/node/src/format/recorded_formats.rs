@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use super::{FrameHeader, LogRecord, PeerMessage, SnapshotChunk, VersionedContent};
 use crate::encoding::{decode_exact, encode_value};
 use crate::state_machine::{
-    Contents, Outcome, StateMachine, encode_configuration_entry, encode_horizon, encode_write,
+    Contents, Outcome, StateMachine, encode_configuration_entry, encode_write,
 };
 
 const VALUES: [(ClusterVersion, &str); 4] = [
@@ -142,7 +142,8 @@ fn commands_keep_their_encoding_results_and_state() {
     for fields in list_lines(COMMANDS, "command") {
         let [payload, command, expected] = [0, 1, 2].map(|index| decode_hex(fields[index]));
         let command: Command = decode_exact(&command).unwrap();
-        assert_eq!(encode_write(&command, 0, crate::ClusterVersion::V1), payload, "{command:?}");
+        // Only the payload's prefix has changed: a tag, and now also a time.
+        assert_eq!(encode_write(&command, 0)[5..], payload[1..], "{command:?}");
         let Outcome::Write(result) = apply_payload(&mut state, &payload) else {
             panic!("{command:?} is not executed as a write");
         };
@@ -162,10 +163,9 @@ fn state_chunks_load_whole() {
 
 #[test]
 fn horizons_and_configuration_entries_keep_their_encoding() {
-    assert_eq!(
-        [encode_horizon(HORIZON_S, None, crate::ClusterVersion::V1)],
-        load_bytes("horizon")[..]
-    );
+    let mut state = create_state(Contents::Keys(Store::new(0)));
+    apply_payload(&mut state, &load_bytes("horizon")[0]);
+    assert_eq!(state.horizon_s, HORIZON_S);
     let entry = encode_configuration_entry(&[&ConfigCommand::Verify], 1_000);
     assert_eq!([entry], load_bytes("entry")[..]);
 }
@@ -181,9 +181,9 @@ fn command_of_a_later_release_stops_the_replica() {
 }
 
 #[test]
-#[should_panic(expected = "needs cluster version 2, and this node has 1")]
-fn message_of_version_2_cannot_be_sent_at_version_1() {
-    let request = crate::Request::Configure(ConfigCommand::RaiseClusterVersion(ClusterVersion::V2));
+#[should_panic(expected = "needs cluster version 5, and this node has 4")]
+fn message_of_version_5_cannot_be_sent_at_version_4() {
+    let request = crate::Request::Configure(ConfigCommand::RaiseClusterVersion(ClusterVersion::V5));
     let message: PeerMessage =
         PeerMessage::Forward { request_number: 1, request: Box::new(request) };
     let own_id = epochkv_consensus::NodeId(1);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochkv_consensus::{BootId, Lease, NodeId};
-use epochkv_control::{ClusterVersion, Directory, NodeInfo, NodeState};
+use epochkv_control::{Directory, NodeInfo, NodeState};
 
 use super::{Links, build_frame};
 use crate::format::{FrameHeader, FrameKind};
@@ -70,10 +70,7 @@ impl Links {
         now_us: u64,
     ) {
         match kind {
-            // Below version 3 the prober may have guessed its `host`.
-            FrameKind::ClockProbe { boot, sent_at_us }
-                if own.has_host() && self.cluster_version >= ClusterVersion::V3 =>
-            {
+            FrameKind::ClockProbe { boot, sent_at_us } if own.has_host() => {
                 self.answer_probe(sender, boot, sent_at_us, now_us)
             }
             FrameKind::ClockProbe { .. } | FrameKind::ClockReading { .. } => {}

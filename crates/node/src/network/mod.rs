@@ -98,7 +98,7 @@ impl Links {
         Self {
             own_id,
             boot,
-            cluster_version: ClusterVersion::V1,
+            cluster_version: ClusterVersion::OLDEST_RUNNING,
             is_pipelined: false,
             body_target_bytes: (settings.max_link_buffer_bytes / 256).clamp(1, BODY_TARGET_BYTES),
             failure_timeout_us,
@@ -396,7 +396,7 @@ impl Links {
         now_us: u64,
     ) -> Arrival {
         let peer = self.peers.entry(sender).or_default();
-        if self.cluster_version >= ClusterVersion::V4 && peer.detect_resumed_image(header) {
+        if peer.detect_resumed_image(header) {
             return Arrival::default();
         }
         let handshake = peer.handle_endpoint(header.source);

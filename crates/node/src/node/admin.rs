@@ -15,6 +15,8 @@ const MAX_GENESIS_LEAD_MS: u64 = 20_000;
 
 impl Node {
     /// Creates this node's replicas of a new cluster. Every node must get the same `genesis`; repeating it is harmless.
+    ///
+    /// A genesis below [`ClusterVersion::OLDEST_RUNNING`] gives the replicated state of a migrated cluster, for simulations.
     pub fn initialize(&mut self, genesis: &Genesis) -> Result<(), String> {
         let (own_id, boot) = (self.context.get_own_id(), self.context.get_boot());
         if let Some(cluster_id) = self
@@ -56,7 +58,7 @@ impl Node {
             // An empty node may have received a late declaration that was meant for an earlier cluster.
             metadata.lost_nodes.clear();
         });
-        self.context.adopt_cluster_version(version.max(ClusterVersion::OLDEST_RUNNING));
+        self.context.adopt_cluster_version(version);
 
         let (configuration, epochs) = ConfigState::from_genesis(genesis);
         self.configuration.apply_genesis(
@@ -68,7 +70,7 @@ impl Node {
             let horizon_s = (created_at_ms / 1000) as u32;
             let contents = match epoch.range {
                 RangeId::CONFIGURATION => Contents::Configuration(Box::new(configuration.clone())),
-                _ if version >= crate::ClusterVersion::V2 => {
+                _ if version >= ClusterVersion::V2 => {
                     Contents::Keys(Store::create_first(horizon_s))
                 }
                 _ => Contents::Keys(Store::new(0)),
@@ -257,8 +259,7 @@ impl Node {
     /// may open another one, which the simulator checks.
     pub fn may_dial(&self, node: NodeId) -> bool {
         let context = &self.context;
-        context.get_cluster_version() < ClusterVersion::V3
-            || context.get_overlay().permits_link(node)
+        context.get_overlay().permits_link(node)
             || self.ranges.iter().any(|range| range.has_member_or_learner(node))
             || self.catch_ups.has_donor(node)
             || self.failure_detector.reports_to(node)

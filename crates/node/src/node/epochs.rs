@@ -10,13 +10,13 @@ use epochkv_consensus::{
 };
 
 use super::tick::MIN_TICK_US;
+use crate::Node;
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::execution::answer_read;
 use crate::format::{LogRecord, PeerMessage, StreamItem, Transition};
 use crate::range::{EpochInput, Role, agrees_with_later_epochs};
 use crate::state_machine::has_expired_in_transit;
-use crate::{ClusterVersion, Node};
 
 /// Returns whether `message` has waited in a link until the ID of its command expired, and could still be ordered
 /// after the operations since then. A slot or a timestamp precedes those.
@@ -136,10 +136,9 @@ impl Node {
             &Message::Switch(SwitchMessage::Fetch { start, end }) => {
                 let log =
                     self.adjacent_epochs.find_closed((id, epoch_number)).map(|closed| &closed.1);
-                let may_report_collected = self.context.get_cluster_version() >= ClusterVersion::V4;
                 for answer in log
                     .into_iter()
-                    .flat_map(|log| log.iter_fetch_answers(start, end, may_report_collected))
+                    .flat_map(|log| log.iter_fetch_answers(start, end))
                     .collect::<Vec<_>>()
                 {
                     self.send_switch_message(sender, id, epoch_number, answer);

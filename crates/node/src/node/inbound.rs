@@ -64,12 +64,14 @@ impl Node {
             return Err(FrameError::Version { actual: version, supported });
         }
         let FrameHeader { cluster_id, sender, kind } = decode_next(&mut frame)?;
+        // Release 0.3.0 leaves a node at version 1 until it joins a cluster.
+        if version < ClusterVersion::OLDEST_RUNNING && cluster_id.is_some() {
+            return Err(FrameError::Version { actual: version, supported });
+        }
         if !self.check_sender(sender, cluster_id, &kind)? {
             return Ok(());
         }
-        // Only a node without a cluster stays below the lowest running version.
-        let min_version = cluster_id.map_or(version, |_| ClusterVersion::OLDEST_RUNNING);
-        self.context.adopt_cluster_version(version.max(min_version));
+        self.context.adopt_cluster_version(version);
         match kind {
             FrameKind::Link(header) => return self.handle_link_frame(sender, &header, frame),
             FrameKind::ClockReading { .. } if !frame.is_empty() => self
@@ -214,7 +216,7 @@ impl Node {
     fn announce_lost_members(&mut self, sealer: NodeId, id: RangeId) {
         let members = self.ranges.find(id).into_iter().flat_map(|range| &range.data.nodes);
         let lost: Vec<_> = members.copied().filter(|&node| self.context.is_lost(node)).collect();
-        if !lost.is_empty() && self.context.get_cluster_version() >= ClusterVersion::V4 {
+        if !lost.is_empty() {
             self.context.links.send_message(sealer, &PeerMessage::LostNodes(lost));
         }
     }

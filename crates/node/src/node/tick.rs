@@ -3,6 +3,7 @@
 use epochkv_consensus::RangeId;
 
 use crate::background_budget::{COMMAND_COST, QUERY_COST, SUCCESSOR_COST, VISIT_COST};
+use crate::configuration::DueEntry;
 use crate::context::NodeContext;
 use crate::range::Visit;
 use crate::requests::Caller;
@@ -82,7 +83,12 @@ impl Node {
         let Self { configuration, requests, ranges, context, .. } = self;
         let has_waiting_commands = requests.has_waiting_configuration_commands();
         if let Some(entry) = configuration.lead_log(has_waiting_commands, ranges, context) {
-            requests.propose_configuration_entry(entry.own_command, ranges, context);
+            match entry {
+                DueEntry::WaitingCommands => requests.propose_waiting_commands(ranges, context),
+                DueEntry::OwnCommand(command) => {
+                    requests.propose_own_command(&command, ranges, context)
+                }
+            }
         }
     }
 

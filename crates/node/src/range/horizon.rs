@@ -11,10 +11,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Range;
 use super::coordinator::restart_timer;
 use super::successors::Intent;
+use crate::Request;
 use crate::context::NodeContext;
 use crate::format::Transition;
 use crate::state_machine::{HORIZON_REQUEST_NUMBER, encode_horizon, encode_write};
-use crate::{ClusterVersion, Request};
 
 /// The expiry time needs no realignment if it is this near to a time that the settled clocks have shown. It is below
 /// the lifetime of generated request IDs.
@@ -61,17 +61,15 @@ impl HorizonState {
         context: &NodeContext,
     ) -> Option<(u32, Option<ExpiryChange>)> {
         let now_s = context.get_wall_clock().get_trusted_s(context.get_time_us())?;
-        let can_change = context.get_cluster_version() >= ClusterVersion::V2;
-        if can_change && store.must_reopen(now_s, horizon_s) {
+        if store.must_reopen(now_s, horizon_s) {
             // Clocks that are behind look the same, and a reopening at their time would let deleted IDs execute again.
             let Some(used_from_s) = (context.get_settings().fast_clocks_from_s)
-                .filter(|_| context.get_cluster_version() >= ClusterVersion::V4)
                 .filter(|&from_s| ExpiryChange::create_reopening(now_s, from_s).is_some())
             else {
                 if !std::mem::replace(&mut self.has_reported_future, true) {
                     tracing::warn!(
                         lead_s = horizon_s - now_s,
-                        "the expiry time of request IDs is ahead of the clocks; correct the clocks, or if they are right, upgrade every node and set fast_clocks_from_s, which must be in the future"
+                        "the expiry time of request IDs is ahead of the clocks; correct the clocks, or if they are right, set fast_clocks_from_s, which must be in the future"
                     );
                 }
                 return None;
@@ -102,14 +100,11 @@ impl HorizonState {
         self.observe_horizon(next_s, context.get_time_us());
         let unreached_s =
             store.find_unreached_expiry_s(if is_aligned { now_s } else { steady_since_s }, next_s);
-        let change = (can_change && (!is_aligned || unreached_s.is_some())).then(|| {
+        let change = (!is_aligned || unreached_s.is_some()).then(|| {
             let start_s = store
                 .find_next_expiry_s(steady_since_s)
                 .map_or(now_s, |start_s| start_s.min(now_s));
-            match context.get_cluster_version() >= ClusterVersion::V3 {
-                true => ExpiryChange::Realign { now_s, start_s, unreached_s },
-                false => ExpiryChange::RealignWithHorizon { now_s, start_s, unreached_s },
-            }
+            ExpiryChange::Realign { now_s, start_s, unreached_s }
         });
         let steady_duration_s = now_s.saturating_sub(steady_since_s);
         let plan_change =
@@ -169,8 +164,7 @@ impl Range {
             (&self.data.durable.state, &mut self.data.volatile.coordination.horizon);
         let Some(store) = state.find_store() else { return false };
         // An idle range is confirmed too, so that it never takes a later backward jump for a horizon in the future.
-        let must_confirm =
-            context.get_cluster_version() >= ClusterVersion::V2 && store.has_unconfirmed_horizon();
+        let must_confirm = store.has_unconfirmed_horizon();
         let has_work = must_confirm
             || store.has_expiring_requests()
             || store.has_expiry_changes()
@@ -191,7 +185,7 @@ impl Range {
         horizon.next_proposal_us = context.get_time_us() + interval_us;
         horizon.has_new_writes = false;
         if horizon_s > state.horizon_s || change.is_some() || must_confirm {
-            let payload = encode_horizon(horizon_s, change, context.get_cluster_version());
+            let payload = encode_horizon(horizon_s, change);
             self.submit_payload(HORIZON_REQUEST_NUMBER, 0, payload, context);
         }
         has_work
@@ -211,8 +205,8 @@ impl Range {
 
     /// Proposes the trace that a removal of cluster version 2 did not leave. Returns whether the range still lacks a part of it.
     pub fn trace_version_2_removal(&mut self, context: &mut NodeContext) -> bool {
-        let (version, now_us) = (context.get_cluster_version(), context.get_time_us());
-        if version < ClusterVersion::V4 || !self.data.has_incomplete_trace {
+        let now_us = context.get_time_us();
+        if !self.data.has_incomplete_trace {
             return false;
         }
         let (state, keys) = (&self.data.durable.state, &self.get_epoch().interval);
@@ -241,7 +235,7 @@ impl Range {
         };
         let next_us = &mut self.data.volatile.coordination.horizon.next_trace_us;
         if restart_timer(next_us, RETENTION_SWITCH_INTERVAL_US, now_us) {
-            let payload = encode_write(&command, now_s, version);
+            let payload = encode_write(&command, now_s);
             self.submit_payload(HORIZON_REQUEST_NUMBER, xxh3_64(&command.key), payload, context);
         }
         true

@@ -90,10 +90,7 @@ impl Environment for RangeHost<'_> {
     }
 
     fn reports_dropped_frame(&self) -> bool {
-        // A single member sends its answer to no other node.
-        (self.context.get_cluster_version() >= crate::ClusterVersion::V4
-            || self.data.nodes.len() == 1)
-            && self.context.get_metadata().predates_dropped_frame(&self.data.durable.named_boots)
+        self.context.get_metadata().predates_dropped_frame(&self.data.durable.named_boots)
     }
 
     fn get_lost_members(&self) -> MemberSet {
@@ -158,10 +155,6 @@ impl Effects for RangeHost<'_> {
             receivers,
             message,
         );
-    }
-
-    fn may_report_collected(&self) -> bool {
-        self.context.get_cluster_version() >= crate::ClusterVersion::V4
     }
 
     fn may_propose_early(&self) -> bool {

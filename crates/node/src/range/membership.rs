@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use epochkv_consensus::{BootId, Epoch, MAX_MEMBERS, Member, MemberIndex, MemberSet, NodeId};
-use epochkv_control::{ClusterVersion, NodeState, RoundTrips};
+use epochkv_control::{NodeState, RoundTrips};
 use smallvec::SmallVec;
 
 use super::RangeData;
@@ -57,21 +57,16 @@ pub(super) fn keeps_majority(
     let named_count = nodes.iter().filter(|node| !is_unnamed(node)).count();
     let removed = members.iter().filter(|member| !nodes.contains(&member.node));
     let is_draining = |member: &Member| has_state(member.node, NodeState::Draining, context);
-    // Below version 4, the planner combines a drain and balancing in one move, and may give the only spare node to the
-    // drain, so that the repair would never be planned.
-    let is_exempt_drain =
-        context.get_cluster_version() < ClusterVersion::V4 && removed.clone().any(is_draining);
     let keeps_unnamed_holder = (0..).zip(members).any(|(index, Member { node, boot })| {
         boot.is_none()
             && nodes.contains(node)
             && (holders.contains(index) || *node == context.get_own_id())
             && RangeData::find_boot(*node, context).is_some()
     });
-    let removes_intact_member = !is_exempt_drain
-        && removed.filter(|member| member.boot.is_some()).any(|member| {
-            has_state(member.node, NodeState::Active, context)
-                || (is_draining(member) && !keeps_unnamed_holder)
-        });
+    let removes_intact_member = removed.filter(|member| member.boot.is_some()).any(|member| {
+        has_state(member.node, NodeState::Active, context)
+            || (is_draining(member) && !keeps_unnamed_holder)
+    });
     named_count > nodes.len() / 2 + usize::from(removes_intact_member && nodes.len() > 1)
 }
 

@@ -1,7 +1,7 @@
 //! How the coordinator starts, delays or abandons the change that the configuration log has approved.
 
 use epochkv_consensus::{Member, NodeId, RangeId};
-use epochkv_control::{Change, ClusterVersion, ConfigCommand, NodeState, PlannedChange};
+use epochkv_control::{Change, ConfigCommand, NodeState, PlannedChange};
 
 use super::Range;
 use super::coordinator::CoordinatorState;
@@ -76,10 +76,8 @@ impl CoordinatorState {
         }
         let (range, change_id) = (planned.range, planned.id);
         let command = match refusing_node {
-            Some(node) if context.get_cluster_version() >= ClusterVersion::V4 => {
-                ConfigCommand::AbandonRefusedMove { range, change_id, node }
-            }
-            _ => ConfigCommand::AbandonChange { range, change_id },
+            Some(node) => ConfigCommand::AbandonRefusedMove { range, change_id, node },
+            None => ConfigCommand::AbandonChange { range, change_id },
         };
         context.events.queue_command(command);
     }

@@ -5,18 +5,15 @@ use epochkv_consensus::{
 };
 
 use super::{Range, RangeData};
-use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::format::StreamId;
 use crate::proposal_streams::{GroupKey, StreamEntry, Voters, WaitingRead};
 use crate::state_machine::HORIZON_REQUEST_NUMBER;
 
 impl RangeData {
-    /// Returns the epoch's group, once every node can vote per stream. It never goes back to `None`.
+    /// Returns the epoch's group, if this node can vote per stream. It never goes back to `None`.
     fn find_group(&self, context: &NodeContext) -> Option<GroupKey> {
-        let has_streams =
-            context.get_cluster_version() >= ClusterVersion::V3 && context.links.is_pipelined();
-        self.group.filter(|_| has_streams)
+        self.group.filter(|_| context.links.is_pipelined())
     }
 
     /// See [`epochkv_consensus::Effects::send_in_stream`].

@@ -11,7 +11,7 @@ use crate::range::RangeTable;
 use crate::state_machine::encode_configuration_entry;
 use crate::{Request, Response};
 
-/// An entry executes within one cycle of each member, and must fit in a frame of cluster version 1.
+/// An entry executes within one cycle of each member.
 const ENTRY_TARGET_BYTES: usize = 2 << 20;
 
 /// The requests for the configuration log's current epoch, by request number.
@@ -34,21 +34,35 @@ impl RequestRouter {
         !self.configuration_entries.waiting.is_empty()
     }
 
-    /// Proposes the oldest waiting commands, followed by `own_command`. The node must lead the configuration log.
-    pub fn propose_configuration_entry(
-        &mut self,
-        own_command: Option<ConfigCommand>,
-        ranges: &mut RangeTable,
-        context: &mut NodeContext,
-    ) {
+    /// Proposes the oldest waiting commands. The node must lead the configuration log.
+    pub fn propose_waiting_commands(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
         let batch = self.take_waiting_requests();
-        let (request_numbers, mut commands): (Vec<_>, Vec<_>) = batch
+        let (request_numbers, commands): (Vec<_>, Vec<_>) = batch
             .into_iter()
             .filter_map(|number| Some((number, self.find_configuration_command(number)?)))
             .unzip();
-        // It comes last, because it has no request and the results are matched to the requests in order.
-        commands.extend(&own_command);
         let payload = encode_configuration_entry(&commands, context.get_wall_ms());
+        self.propose_entry(payload, request_numbers, ranges, context);
+    }
+
+    /// Proposes an entry with only `command`, which has no request. The node must lead the configuration log.
+    pub fn propose_own_command(
+        &mut self,
+        command: &ConfigCommand,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        let payload = encode_configuration_entry(&[command], context.get_wall_ms());
+        self.propose_entry(payload, Vec::new(), ranges, context);
+    }
+
+    fn propose_entry(
+        &mut self,
+        payload: bytes::Bytes,
+        request_numbers: Vec<u64>,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
         let entry_number = self.pending.take_request_number();
         self.configuration_entries.proposed.insert(entry_number, request_numbers);
         let range = ranges.schedule(RangeId::CONFIGURATION).expect("the leader has a replica");

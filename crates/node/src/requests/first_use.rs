@@ -6,7 +6,6 @@
 //! record is rejected, and its origin starts again with the floor as `first_use_s`, unless an attempt may have executed.
 
 use epochkv_consensus::{NodeId, Release};
-use epochkv_control::ClusterVersion;
 use epochkv_kv::{Operation, is_permanent_id};
 
 use super::responses::reply_to_boot;
@@ -40,10 +39,9 @@ impl PendingRequest {
     }
 
     /// Returns whether `range` may have executed an earlier attempt and removed its record.
-    pub(super) fn may_have_lost_record(&self, range: &Range, context: &NodeContext) -> bool {
+    pub(super) fn may_have_lost_record(&self, range: &Range) -> bool {
         let Request::Write(command) = &self.request else { return false };
         self.is_below_stamp_floor(range)
-            && context.get_cluster_version() >= ClusterVersion::V4
             && range.data.durable.state.find_store().is_some_and(|store| {
                 store.has_removed_permanent_ids(&command.key)
                     && store.find_result(command, 0).is_none()

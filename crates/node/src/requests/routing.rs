@@ -21,7 +21,7 @@ use crate::format::{PeerMessage, RelayPath};
 use crate::memory::WriteCharge;
 use crate::overlay::MAX_HOP_COUNT;
 use crate::range::{Range, RangeTable};
-use crate::{ClusterVersion, Refusal, Request, Response};
+use crate::{Refusal, Request, Response};
 
 /// How long a request waits for the local replica's switch, or for a silent node, before it tries another replica.
 const ATTEMPT_TIMEOUT_US: u64 = 1_300_000;
@@ -197,7 +197,7 @@ impl RequestRouter {
                 && range.awaits_proposer_backlog(context))
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))
         {
-            if pending.may_have_lost_record(range, context) {
+            if pending.may_have_lost_record(range) {
                 let floor_s = range.data.stamp_floor_s;
                 return self.renew_first_use(request_number, pending, floor_s, ranges, context);
             }
@@ -290,9 +290,7 @@ impl RequestRouter {
             context.count_event("request_relayed");
             RelayPath { remaining_hop_count: path.remaining_hop_count - 1, ..path }
         });
-        let first_use_s =
-            pending.first_use_s.filter(|_| context.get_cluster_version() >= ClusterVersion::V4);
-        let message = match (first_use_s, remaining_path) {
+        let message = match (pending.first_use_s, remaining_path) {
             (Some(first_use_s), path) => {
                 PeerMessage::ForwardWithFirstUse { request_number, path, first_use_s, request }
             }

@@ -1,6 +1,5 @@
 //! Refuses invalid requests and overload before anything is proposed, and submits the rest to the local replica.
 
-use epochkv_control::ClusterVersion;
 use epochkv_kv::{
     Command, Operation, RemovalStep, RestoredRecord, WriteResult, WriteStatus,
     get_request_expiry_s, is_permanent_id,
@@ -37,7 +36,7 @@ impl RequestRouter {
         if context.get_metadata().cluster_id.is_none() {
             return Err(Refusal::Uninitialized);
         }
-        check_request_version(request, caller, context)?;
+        check_request_version(request, context)?;
         let (is_forwarded, settings) =
             (matches!(caller, Caller::Peer { .. }), context.get_settings());
         if let (Request::Write(command), Caller::Client { .. }) = (request, caller)
@@ -291,7 +290,7 @@ fn encode_payload(
         Some(time_s) if is_permanent_id(&command.request_id) => time_s,
         _ => clock.get_command_time_s(context.get_wall_ms(), now_us),
     };
-    encode_write(command, time_s.max(first_use_s.unwrap_or(0)), context.get_cluster_version())
+    encode_write(command, time_s.max(first_use_s.unwrap_or(0)))
 }
 
 fn start_read(
@@ -309,28 +308,19 @@ fn start_read(
 }
 
 /// Refuses a request that some node of the cluster could not decode, or that a later version has replaced.
-fn check_request_version(
-    request: &Request,
-    caller: Caller,
-    context: &NodeContext,
-) -> Result<(), Refusal> {
+fn check_request_version(request: &Request, context: &NodeContext) -> Result<(), Refusal> {
     let (min_version, version) = (request.get_min_version(), context.get_cluster_version());
     if min_version > version {
         return Err(Refusal::Invalid(format!(
             "the request needs cluster version {min_version}, and the cluster has version {version}; upgrade every node"
         )));
     }
-    // Before the rise, a peer of an earlier release has admitted what it forwards.
-    let origin_version = match caller {
-        Caller::Peer { .. } => version,
-        Caller::Client { .. } | Caller::Internal => context.get_config().supported_version,
-    };
-    if origin_version >= ClusterVersion::V4
-        && let Request::Write(Command { operation: Operation::Removal(step), .. }) = request
+    if let Request::Write(Command { operation: Operation::Removal(step), .. }) = request
         && matches!(**step, RemovalStep::RemoveRecords(_))
     {
         return Err(Refusal::Invalid(
-            "this removal could remove cancelled or young request IDs; upgrade the command line and every node".into(),
+            "this removal could remove cancelled or young request IDs; upgrade the command line"
+                .into(),
         ));
     }
     Ok(())

@@ -1,16 +1,16 @@
 //! The sending side of catch-up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use epochkv_consensus::{EpochNumber, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
+use crate::Channel;
 use crate::background_budget::scale_by_delay;
 use crate::context::NodeContext;
 use crate::format::{HeldState, PeerMessage, SnapshotParts, StreamItem};
 use crate::network::{AwaitedSync, SNAPSHOT_WINDOW_BYTES};
 use crate::range::{OutgoingStream, Range, RangeTable, SnapshotTarget, send_item};
-use crate::{Channel, ClusterVersion};
 
 /// The most snapshot bytes per flush, which bounds the delay that a transfer adds to votes.
 const MAX_BURST_BYTES: i64 = 256 << 10;
@@ -64,8 +64,6 @@ impl SnapshotQueue {
 #[derive(Default)]
 pub(crate) struct Donor {
     queues: BTreeMap<NodeId, SnapshotQueue>,
-    /// The members that have requested exempt records, until the cluster version permits the message that says so.
-    nodes_to_exempt: BTreeSet<NodeId>,
     request_count: u64,
     budget_bytes: i64,
     refilled_at_us: u64,
@@ -133,7 +131,7 @@ impl Donor {
                     && local.data.nodes.contains(&node)
                     && context.get_capacity().get_exempt_record_bytes() > 0
                 {
-                    self.nodes_to_exempt.insert(node);
+                    context.links.send_message(node, &PeerMessage::ExemptRecords);
                 }
                 self.request_count += 1;
                 let queue = self.queues.entry(node).or_default();
@@ -174,11 +172,6 @@ impl Donor {
 
     /// Continues the queued snapshots, oldest first, as far as the rate limit and the links permit.
     pub fn send_snapshots(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
-        if context.get_cluster_version() >= ClusterVersion::V4 {
-            while let Some(node) = self.nodes_to_exempt.pop_first() {
-                context.links.send_message(node, &PeerMessage::ExemptRecords);
-            }
-        }
         let now_us = context.get_time_us();
         let elapsed_us =
             (now_us - std::mem::replace(&mut self.refilled_at_us, now_us)).min(1_000_000);

@@ -6,7 +6,6 @@ use epochkv_consensus::{
     Closing, DiskTrust, Effects, EpochNumber, LogPosition, NodeId, RangeId, Record,
 };
 
-use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::{LogRecord, SnapshotPart, StreamItem};
@@ -185,7 +184,7 @@ impl IncomingStream {
             _ => return Err(SnapshotError::Incomplete.into()),
         }
         context.log.append_record(&LogRecord::SnapshotPart { range: id, part: logged_part });
-        if let Some(base) = base.filter(|_| context.get_cluster_version() >= ClusterVersion::V3) {
+        if let Some(base) = base {
             let part = SnapshotPart::DeltaBase(base);
             context.log.append_record(&LogRecord::SnapshotPart { range: id, part });
         }

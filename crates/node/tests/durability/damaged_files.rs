@@ -242,9 +242,9 @@ fn snapshot_of_another_boot_at_the_position_of_the_checkpoint_is_not_used() {
 
 /// The file is from a continuation of boot 1, which the metadata lists.
 #[test]
-fn snapshot_of_another_boot_is_not_used_below_cluster_version_4() {
+fn snapshot_of_another_listed_boot_is_not_used() {
     let (data, marker, version) =
-        (MemoryFileSystem::new(), MemoryFileSystem::new(), ClusterVersion::V3);
+        (MemoryFileSystem::new(), MemoryFileSystem::new(), ClusterVersion::V4);
     Process::start_at(version, 1, &data, &marker).apply_genesis_at(version);
     let mut fixture =
         Fixture { process: Process::start_at(version, 2, &data, &marker), data, marker };

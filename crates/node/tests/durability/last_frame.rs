@@ -1,21 +1,24 @@
 //! A last frame that may have been damaged after its sync.
 
 use epochkv_consensus::{BootId, DiskTrust};
-use epochkv_control::ClusterVersion;
 use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem, read_log};
 
+use super::migration::create_version_3_directory;
 use super::{Process, create_put};
 
 /// Returns a directory whose last frame has a write. With `is_damaged`, the last bit of that frame is inverted.
 fn create_directory(is_damaged: bool) -> MemoryFileSystem {
-    create_directory_at(ClusterVersion::LATEST, is_damaged)
+    let data = MemoryFileSystem::new();
+    Process::initialize(&data, &MemoryFileSystem::new()).run_step([create_put(1)]);
+    damage_last_frame(data, is_damaged)
 }
 
-fn create_directory_at(version: ClusterVersion, is_damaged: bool) -> MemoryFileSystem {
-    let data = MemoryFileSystem::new();
-    Process::start_at(version, 1, &data, &MemoryFileSystem::new())
-        .apply_genesis_at(version)
-        .run_step([create_put(1)]);
+/// Like [`create_directory`], at cluster version 3.
+fn create_old_directory(is_damaged: bool) -> MemoryFileSystem {
+    damage_last_frame(create_version_3_directory(&MemoryFileSystem::new()), is_damaged)
+}
+
+fn damage_last_frame(data: MemoryFileSystem, is_damaged: bool) -> MemoryFileSystem {
     let (_, batch) = read_log(&data).unwrap().last().unwrap().unwrap();
     for name in data.list_files().unwrap() {
         let mut file = data.open_file(&name, Caching::Buffered).unwrap();
@@ -81,22 +84,22 @@ fn new_synced_position_does_not_show_an_earlier_invalid_frame_as_torn() {
 /// The first start overwrites the frame.
 #[test]
 fn confirmation_does_not_trust_a_log_that_has_dropped_a_frame_even_after_a_restart() {
-    check_confirmation_after_restart(ClusterVersion::LATEST);
+    check_confirmation_after_restart(create_directory(true));
 }
 
 #[test]
-fn restart_keeps_a_dropped_frame_below_cluster_version_4() {
-    check_confirmation_after_restart(ClusterVersion::V3);
+fn restart_keeps_a_dropped_frame_of_a_migrated_log() {
+    check_confirmation_after_restart(create_old_directory(true));
 }
 
-fn check_confirmation_after_restart(version: ClusterVersion) {
-    let data = remove_synced_position(create_directory_at(version, true));
+fn check_confirmation_after_restart(data: MemoryFileSystem) {
+    let data = remove_synced_position(data);
     let marker = MemoryFileSystem::new();
-    let mut process = Process::start_at(version, 2, &data, &marker);
+    let mut process = Process::start(2, &data, &marker);
     process.storage.persist_batch(process.node.flush().batch.unwrap()).unwrap();
     assert!(!read_log(&data).unwrap().get_outline().has_invalid_last_frame());
 
-    let mut process = Process::start_at(version, 3, &data, &marker);
+    let mut process = Process::start(3, &data, &marker);
     assert_eq!(process.get_counter("log_frame_dropped"), 1);
     process.node.confirm_directory(BootId(3), false).unwrap();
     assert_trust(&mut process, DiskTrust::Unverified);
@@ -120,8 +123,8 @@ fn cut_last_frame(data: &MemoryFileSystem) {
 }
 
 #[track_caller]
-fn assert_damaged_log(version: ClusterVersion, data: &MemoryFileSystem) {
-    let mut process = Process::start_at(version, 2, data, &MemoryFileSystem::new());
+fn assert_damaged_log(data: &MemoryFileSystem) {
+    let mut process = Process::start(2, data, &MemoryFileSystem::new());
     assert_eq!(process.get_counter("damaged_log_found"), 1);
     assert_trust(&mut process, DiskTrust::Unusable);
     assert!(!epochkv_storage::list_set_aside_files(data).unwrap().is_empty());
@@ -131,20 +134,20 @@ fn assert_damaged_log(version: ClusterVersion, data: &MemoryFileSystem) {
 fn start_treats_a_truncated_segment_as_damage() {
     let data = remove_synced_position(create_directory(false));
     cut_last_frame(&data);
-    assert_damaged_log(ClusterVersion::LATEST, &data);
+    assert_damaged_log(&data);
 }
 
 /// This is also what remains if a cut removes the record of the upgrade to version 4.
 #[test]
 fn start_treats_a_truncated_segment_as_damage_below_cluster_version_4() {
-    let data = create_directory_at(ClusterVersion::V3, false);
+    let data = create_old_directory(false);
     cut_last_frame(&data);
-    assert_damaged_log(ClusterVersion::V3, &data);
+    assert_damaged_log(&data);
 }
 
 #[test]
 fn confirmation_does_not_trust_a_segment_of_an_earlier_release_that_may_be_truncated() {
-    let data = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
+    let data = remove_synced_position(create_old_directory(false));
     cut_last_frame(&data);
     let mut process = Process::start(2, &data, &MemoryFileSystem::new());
     process.node.confirm_directory(BootId(2), false).unwrap();
@@ -175,26 +178,22 @@ fn write_stale_synced_position(data: &MemoryFileSystem) {
 
 #[test]
 fn stale_synced_position_is_ignored_only_with_a_matching_marker() {
-    let version = ClusterVersion::V3;
-    let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
-    Process::start_at(version, 1, &data, &marker)
-        .apply_genesis_at(version)
-        .run_step([create_put(1)]);
+    let marker = MemoryFileSystem::new();
+    let data = create_version_3_directory(&marker);
     let truncated = data.create_deep_copy();
     cut_last_frame(&truncated);
     [&data, &truncated].into_iter().for_each(write_stale_synced_position);
 
-    assert_damaged_log(version, &data.create_deep_copy());
-    let process = Process::start_at(version, 2, &truncated, &marker.create_deep_copy());
+    assert_damaged_log(&data.create_deep_copy());
+    let process = Process::start(2, &truncated, &marker.create_deep_copy());
     assert_eq!(process.get_counter("damaged_log_found"), 1);
-    assert_trust(&mut Process::start_at(version, 2, &data, &marker), DiskTrust::Trusted);
+    assert_trust(&mut Process::start(2, &data, &marker), DiskTrust::Trusted);
 }
 
 /// Returns directories of an earlier release that lack the synced frame of a write.
 fn create_directories_without_last_frame() -> [MemoryFileSystem; 2] {
-    let [damaged, truncated] = [true, false].map(|is_damaged| {
-        remove_synced_position(create_directory_at(ClusterVersion::V3, is_damaged))
-    });
+    let [damaged, truncated] =
+        [true, false].map(|is_damaged| remove_synced_position(create_old_directory(is_damaged)));
     cut_last_frame(&truncated);
     [damaged, truncated]
 }
@@ -225,18 +224,18 @@ fn salvage_reports_that_the_only_replica_of_an_earlier_release_may_lack_a_frame(
     let find_defect = |data: MemoryFileSystem| {
         epochkv_node::salvage_directories(&[data]).unwrap().remove(0).description.defect
     };
-    for data in create_directories_without_last_frame() {
+    // An erased frame leaves the bytes of an intact log.
+    let erased = replace_last_frame(&[0; 4096]);
+    for data in create_directories_without_last_frame().into_iter().chain([erased]) {
         assert!(find_defect(data).unwrap().contains("may have lost its end"));
     }
-    let intact = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
-    assert_eq!(find_defect(intact), None);
+    assert_eq!(find_defect(create_directory(false)), None);
 }
 
-/// An expected failure: the directory equals that of an earlier release which has never written the frame.
+/// The directory equals that of an earlier release which has never written the frame.
 #[test]
-#[should_panic(expected = "the range serves without the synced write")]
 fn only_replica_of_an_earlier_release_does_not_serve_without_an_erased_frame() {
-    let data = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
+    let data = remove_synced_position(create_old_directory(false));
     cut_last_frame(&data);
     let mut file = data.open_file("0.segment", Caching::Buffered).unwrap();
     file.write_at(file.get_size().unwrap(), &[0; 4096]).unwrap();
@@ -251,7 +250,7 @@ fn only_replica_of_an_earlier_release_does_not_serve_without_an_erased_frame() {
 #[test]
 #[should_panic(expected = "the intact log stays unverified")]
 fn confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last_frame() {
-    let data = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
+    let data = remove_synced_position(create_old_directory(false));
     cut_last_frame(&data);
     let mut process = Process::start(2, &data, &MemoryFileSystem::new());
     process.node.confirm_directory(BootId(2), false).unwrap();
@@ -263,15 +262,15 @@ fn confirmation_trusts_an_intact_log_of_an_earlier_release_that_ends_at_its_last
 #[test]
 #[should_panic(expected = "the intact log counts as damaged")]
 fn stale_synced_position_is_ignored_after_a_reboot() {
-    let data = create_directory_at(ClusterVersion::V3, false);
+    let data = create_old_directory(false);
     write_stale_synced_position(&data);
-    let process = Process::start_at(ClusterVersion::V3, 2, &data, &MemoryFileSystem::new());
+    let process = Process::start(2, &data, &MemoryFileSystem::new());
     assert_eq!(process.get_counter("damaged_log_found"), 0, "the intact log counts as damaged");
 }
 
 /// Returns a directory of an earlier release that has `bytes` in place of the synced frame of a write.
 fn replace_last_frame(bytes: &[u8]) -> MemoryFileSystem {
-    let data = remove_synced_position(create_directory_at(ClusterVersion::V3, false));
+    let data = remove_synced_position(create_old_directory(false));
     cut_last_frame(&data);
     let mut file = data.open_file("0.segment", Caching::Buffered).unwrap();
     file.write_at(file.get_size().unwrap(), bytes).unwrap();
@@ -279,9 +278,8 @@ fn replace_last_frame(bytes: &[u8]) -> MemoryFileSystem {
     data
 }
 
-/// An expected failure: the directory equals that of an earlier release whose log ends in a reused segment.
+/// The directory equals that of an earlier release whose log ends in a reused segment.
 #[test]
-#[should_panic(expected = "the range serves without the synced write")]
 fn only_replica_of_an_earlier_release_does_not_serve_without_an_overwritten_frame() {
     let data = replace_last_frame(&[0x5a; 4096]);
     let mut process = Process::start(2, &data, &MemoryFileSystem::new());

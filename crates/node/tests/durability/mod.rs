@@ -1,10 +1,10 @@
 //! What a single node may answer and trust, given what its disk holds.
 
-mod clock_jumps;
 mod damaged_files;
 mod disk_space;
 mod last_frame;
 mod markers;
+mod migration;
 mod parallel_recovery;
 mod read_faults;
 mod slow_syncs;

@@ -5,7 +5,7 @@ use epochkv_consensus::KeyInterval;
 use epochkv_kv::{
     Command, IdExemptions, IdSelection, Operation, RemovalStep, WriteStatus, format_request_id,
 };
-use epochkv_node::{ClusterVersion, Request, Response, Settings};
+use epochkv_node::{Request, Response, Settings};
 
 use super::{FaultEvent, FaultKind};
 use crate::random::Random;
@@ -153,20 +153,16 @@ impl Simulation {
         Ok(self.execute_requests(writes)?.iter().any(is_expired))
     }
 
-    /// Returns the second step of a removal, as the command line of the cluster's version sends it.
+    /// Returns the second step of a removal.
     /// An even seed drops the fingerprints.
     pub(super) fn create_removal_step(
         &self,
         selection: IdSelection,
         exemptions: IdExemptions,
     ) -> RemovalStep {
-        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        match processes.any(|process| process.node.get_cluster_version() >= ClusterVersion::V4) {
-            true if self.scenario.seed % 2 == 1 => {
-                RemovalStep::ReplaceWithFingerprints(selection, exemptions)
-            }
-            true => RemovalStep::RemoveUnlessExempt(selection, exemptions),
-            false => RemovalStep::RemoveRecords(selection),
+        match self.scenario.seed % 2 == 1 {
+            true => RemovalStep::ReplaceWithFingerprints(selection, exemptions),
+            false => RemovalStep::RemoveUnlessExempt(selection, exemptions),
         }
     }
 

@@ -153,25 +153,6 @@ fn drain_waits_while_a_range_has_a_bare_majority() {
     assert_eq!(report.counters.get_count("sim_cause_move"), 2);
 }
 
-/// An open bug. See `journal/bug-balancing-a-degraded-range.md`.
-#[test]
-#[should_panic(expected = "the range depends on the target")]
-fn drain_below_version_4_waits_while_a_range_has_a_bare_majority() {
-    let script = [
-        inject_fault(START_MS, &[3], NodeFault::Kill, 20_000),
-        create_script(6_000, Action::AddNode),
-        drain_node(6_500, 1),
-    ];
-    let report = run_passing_scenario(Scenario {
-        is_upgrade: true,
-        old_version: ClusterVersion::V3,
-        upgrade_start_us: 19_000_000,
-        ..create_drain_scenario(&script)
-    });
-    let move_count = report.load_counters.get_count("sim_cause_move");
-    assert_eq!(move_count, 0, "the range depends on the target");
-}
-
 /// No repair would replace node 3, which runs.
 #[test]
 fn drain_does_not_wait_for_a_slow_or_distant_member() {
@@ -204,9 +185,9 @@ fn create_drain_scenario(script: &[Script]) -> Scenario {
     }
 }
 
-/// Below version 4, one move replaces both the draining node 1 and the active node 2.
+/// Balancing would also replace the active node 2. The drain ends once node 3 has returned.
 #[test]
-fn drain_that_is_combined_with_balancing_moves_a_range_with_a_bare_majority() {
+fn drain_beside_balancing_waits_while_a_range_has_a_bare_majority() {
     let script = [
         inject_fault(START_MS, &[3], NodeFault::Kill, 60_000),
         create_script(6_000, Action::AddNode),
@@ -220,31 +201,12 @@ fn drain_that_is_combined_with_balancing_moves_a_range_with_a_bare_majority() {
         key_count: 8,
         initial_split_count: 3,
         is_upgrade: true,
-        old_version: ClusterVersion::V3,
+        genesis_version: ClusterVersion::V3,
         upgrade_start_us: 50_000_000,
         duration_us: 50_000_000,
         ..create_idle_scenario(LEADER, &script)
     });
     // Node 1 is a member of the four key ranges and of the configuration log.
-    assert_eq!(report.load_counters.get_count("sim_cause_move"), 5);
-}
-
-/// Any range may have abandoned a move to node 4 before the rise.
-#[test]
-fn first_drain_after_the_rise_to_version_4_verifies_the_ranges() {
-    let count_verifications = |drain: Script| {
-        let report = run_passing_scenario(Scenario {
-            replica_count: 3,
-            machine_regions: vec![0, 1, 2, 0],
-            initial_node_count: 4,
-            is_upgrade: true,
-            old_version: ClusterVersion::V3,
-            upgrade_start_us: 3_000_000,
-            duration_us: 40_000_000,
-            ..create_idle_scenario(LEADER, &[drain])
-        });
-        report.load_counters.get_count("sim_cause_verification")
-    };
-    assert_eq!(count_verifications(Script::new()), 0);
-    assert_ne!(count_verifications(drain_node(35_000, 4)), 0);
+    assert!(report.counters.get_count("sim_cause_move") >= 5);
+    assert_eq!(report.load_counters.get_count("sim_cause_move"), 0);
 }

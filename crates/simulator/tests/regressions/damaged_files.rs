@@ -156,7 +156,10 @@ fn node_that_keeps_replicas_but_no_metadata_runs_at_a_supported_version() {
 /// The added node 4 replaces node 2, and the range later moves from node 1 to node 2. Only node 4 executes that closing, and
 /// is then quarantined. Node 3 stops at `kill_ms`, and lacks the write at `write_ms`, which the closing includes. Only
 /// node 1, which is no member of the successor, can give it a copy.
-fn check_copy_from_removed_node(kill_ms: u64, write_ms: u64, is_version_3: bool) {
+#[test]
+fn member_that_stops_during_a_move_copies_from_the_removed_node() {
+    // Node 3 stops after the drain has started, so the move does not wait for it.
+    let (kill_ms, write_ms) = (8_100, 8_110);
     let mut counters = Counters::default();
     for cut_ms in (8_250..8_450).step_by(8) {
         let script = [
@@ -178,27 +181,12 @@ fn check_copy_from_removed_node(kill_ms: u64, write_ms: u64, is_version_3: bool)
             replica_count: 3,
             machine_regions: vec![0, 1, 2, 3],
             initial_node_count: 3,
-            is_upgrade: is_version_3,
-            old_version: epochkv_control::ClusterVersion::V3,
-            upgrade_start_us: 19_000_000,
             ..create_idle_scenario(pin_leader_to_node_1(), &script)
         };
         counters.add_all(&assert_passes(scenario).0);
     }
     assert_ne!(counters.get_count("earlier_member_asked"), 0);
     assert_ne!(counters.get_count("answered_from_quarantine"), 0);
-}
-
-/// From version 4, this drain would wait for node 3, which the epoch no longer names.
-#[test]
-fn member_copies_from_a_node_that_a_move_has_removed_when_the_only_closer_is_quarantined() {
-    check_copy_from_removed_node(5_200, 7_000, true);
-}
-
-/// Node 3 stops after the drain has started, so the move does not wait for it.
-#[test]
-fn member_that_stops_during_a_move_copies_from_the_removed_node_at_the_latest_version() {
-    check_copy_from_removed_node(8_100, 8_110, false);
 }
 
 /// Node 1 loses its replica, and votes again. It is then the only node to execute the move that removes it, before all

@@ -19,27 +19,6 @@ fn dependency_epoch_closes_after_two_emptied_disks_and_three_reboots() {
     assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 0);
 }
 
-/// The keys are on nodes 6 to 10. Node 5 delays the rise until their sealers have received an answer without move IDs.
-#[test]
-fn sealer_that_waits_for_an_unrecorded_move_queries_the_configuration_log_again() {
-    let others = [1, 2, 3, 4, 6, 7, 8, 9, 10];
-    let script = [
-        cut_links(START_MS, &[5], &others, 137_000),
-        cut_links(START_MS, &others, &[5], 137_000),
-        inject_fault(110_000, &[6, 7, 8], NodeFault::PowerLoss, 100),
-        inject_fault(110_000, &[9, 10], NodeFault::Wipe, 100),
-    ];
-    let counters = assert_passes(Scenario {
-        is_upgrade: true,
-        old_version: epochkv_node::ClusterVersion::V3,
-        upgrade_start_us: 3_000_000,
-        duration_us: 140_000_000,
-        ..create_ten_node_scenario(&script)
-    });
-    assert_ne!(counters.get_count("closing_awaits_unrecorded_move"), 0);
-    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 0);
-}
-
 #[test]
 fn configuration_log_waits_for_the_operator_after_two_emptied_disks_and_three_reboots() {
     let script = [
@@ -71,10 +50,8 @@ fn two_replicas_with_dropped_frames_wait_for_the_fifth() {
     check_two_damaged_last_frames(false, "log_frame_dropped", false);
 }
 
-/// An expected failure: below cluster version 4, an answer cannot carry `DiskTrust::DroppedFrame`.
 #[test]
-#[should_panic(expected = "the copy of range 1 has None")]
-fn two_replicas_with_dropped_frames_wait_for_the_fifth_at_cluster_version_3() {
+fn two_replicas_with_dropped_frames_wait_for_the_fifth_before_an_upgrade() {
     check_two_damaged_last_frames(false, "log_frame_dropped", true);
 }
 
@@ -114,7 +91,7 @@ fn check_two_damaged_last_frames(
         let scenario = match is_upgrade {
             true => Scenario {
                 is_upgrade,
-                old_version: epochkv_node::ClusterVersion::V3,
+                genesis_version: epochkv_node::ClusterVersion::V3,
                 upgrade_start_us: 12_000_000,
                 ..scenario
             },
@@ -288,12 +265,11 @@ fn report_of_a_rollback_is_repeated_after_a_link_reset() {
     check_repeated_report_of_a_rollback(|scenario| scenario);
 }
 
-/// The metadata of that version cannot hold the positions at which the earlier boots ended.
 #[test]
-fn report_of_a_rollback_counts_after_a_restart_at_cluster_version_3() {
+fn report_of_a_rollback_counts_after_a_restart_before_an_upgrade() {
     check_repeated_report_of_a_rollback(|scenario| Scenario {
         is_upgrade: true,
-        old_version: epochkv_node::ClusterVersion::V3,
+        genesis_version: epochkv_node::ClusterVersion::V3,
         upgrade_start_us: scenario.duration_us,
         ..scenario
     });

@@ -236,11 +236,9 @@ fn move_under_load_fetches_no_command_and_redirects_no_client_request() {
     }
 }
 
-/// An expected failure. Nodes 4 to 6 accept a move to node 7 and stop, and the move is abandoned. Like an earlier release's
-/// command line, the script then removes node 7 without a verification.
+/// Nodes 4 to 6 accept a move to node 7 and stop, and the move is abandoned. The script then tries to remove node 7.
 #[test]
-#[should_panic(expected = "the removed node 7 is a member")]
-fn target_of_an_abandoned_move_is_not_removed_below_cluster_version_4() {
+fn target_of_an_abandoned_move_is_not_removed_after_a_migration() {
     let set_state = |time_ms, node, state| {
         send_command(time_ms, 2, ConfigCommand::SetNodeState { node: NodeId(node), state })
     };
@@ -265,7 +263,7 @@ fn target_of_an_abandoned_move_is_not_removed_below_cluster_version_4() {
             initial_node_count: 6,
             delays_us: [[100_000; 5]; 5],
             is_upgrade: true,
-            old_version: ClusterVersion::V3,
+            genesis_version: ClusterVersion::V3,
             upgrade_start_us: 30_000_000,
             duration_us: 30_000_000,
             ..create_idle_scenario(LEADER, &script)

@@ -126,9 +126,9 @@ fn has_dropped_frame(node: &NodeStatus) -> bool {
 fn format_dropped_frames(nodes: &[&NodeStatus]) -> impl Iterator<Item = String> {
     nodes.iter().filter(|node| has_dropped_frame(node)).map(|node| {
         format!(
-            "The log of node {} may lack acknowledged writes: it ended in a torn or damaged frame, or an \
-             earlier release's segment ended at its last frame. The latter is normal after large writes, \
-             and harmless unless the file was truncated, as by an interrupted copy. The node stays unverified without --accept-dropped-frames.",
+            "The log of node {} may lack acknowledged writes: it ended in a torn or damaged frame, or it was \
+             migrated from below cluster version 4 after a reboot. The latter is harmless unless a disk fault or an \
+             interrupted copy has destroyed its end. The node stays unverified without --accept-dropped-frames.",
             node.info.id
         )
     })

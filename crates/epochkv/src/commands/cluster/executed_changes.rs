@@ -40,13 +40,6 @@ impl ExecutedChanges {
         Ok(())
     }
 
-    /// See [`AdminClient::remove_verified_node`].
-    pub async fn remove_verified_node(&mut self, node: NodeId) -> Result<()> {
-        self.admin.remove_verified_node(node).await?;
-        self.states.insert(node, NodeState::Removed);
-        Ok(())
-    }
-
     pub async fn set_state(&mut self, node: NodeId, state: NodeState) -> Result<()> {
         self.admin.configure(&OperatorCommand::SetNodeState { node, state }).await?;
         self.states.insert(node, state);

@@ -143,18 +143,25 @@ pub(super) async fn run_add(
 
 /// Refuses the node of `status` if any node has reached a cluster version that it does not support.
 async fn check_version(status: &NodeStatus, admin: &AdminClient) -> Result<()> {
+    let version = read_cluster_version(admin).await?;
+    if version > status.supported_version {
+        return Err(ExitStatus::Refused.into_error(format!(
+            "{} supports cluster version {}, and the cluster has version {version}; upgrade it",
+            status.info.grpc_address, status.supported_version
+        )));
+    }
+    Ok(())
+}
+
+/// Returns the highest cluster version of any node.
+async fn read_cluster_version(admin: &AdminClient) -> Result<ClusterVersion> {
     let survey = admin.survey_cluster().await?;
     let joined =
         survey.nodes.iter().flat_map(|node| &node.status).filter(|s| s.cluster_id.is_some());
-    let message = match joined.map(|status| status.cluster_version).max() {
-        Some(version) if version <= status.supported_version => return Ok(()),
-        Some(version) => format!(
-            "{} supports cluster version {}, and the cluster has version {version}; upgrade it",
-            status.info.grpc_address, status.supported_version
-        ),
-        None => "cannot read the cluster version: no node answers at its listed address".to_owned(),
-    };
-    Err(ExitStatus::Refused.into_error(message))
+    joined.map(|status| status.cluster_version).max().ok_or_else(|| {
+        ExitStatus::Refused
+            .into_error("cannot read the cluster version: no node answers at its listed address")
+    })
 }
 
 pub(super) async fn run_drain(
@@ -171,39 +178,27 @@ pub(super) async fn run_remove(
     admin: &AdminClient,
     is_json: bool,
 ) -> Result<ExitStatus> {
-    let wait = arguments.wait;
+    check_removal_version(admin).await?;
     let remove_nodes = async |changes: &mut ExecutedChanges| {
         let nodes = drain_nodes(arguments, admin, changes).await?;
-        exclude_abandoned_moves(&nodes, wait, admin).await?;
         for &node in &nodes {
-            changes.remove_verified_node(node).await?;
+            changes.set_state(node, NodeState::Removed).await?;
         }
         Ok(nodes)
     };
     print_change("removed", ExecutedChanges::run_steps(admin, remove_nodes).await?, is_json)
 }
 
-/// Waits until no abandoned move can give one of the drained `nodes` a replica.
-///
-/// Below cluster version 4 the configuration log forgets such a move, although its closing may still be chosen. A recorded
-/// verification has a later change ID, which excludes the move.
-async fn exclude_abandoned_moves(
-    nodes: &[NodeId],
-    wait: WaitArguments,
-    admin: &AdminClient,
-) -> Result<()> {
-    let survey = admin.survey_cluster().await?;
-    let has_draining_node = (survey.nodes.iter())
-        .any(|node| nodes.contains(&node.entry.info.id) && node.entry.state != NodeState::Lost);
-    let joined =
-        survey.nodes.iter().flat_map(|node| &node.status).filter(|s| s.cluster_id.is_some());
-    let version = joined.map(|status| status.cluster_version).max();
-    if !has_draining_node || version >= Some(ClusterVersion::V4) {
-        return Ok(());
+/// Refuses a cluster of an earlier release whose configuration log forgets abandoned moves, one of which could still give a
+/// removed node a replica.
+async fn check_removal_version(admin: &AdminClient) -> Result<()> {
+    let (version, min_version) =
+        (read_cluster_version(admin).await?, ClusterVersion::OLDEST_RUNNING);
+    if version < min_version {
+        return Err(ExitStatus::Refused.into_error(format!(
+            "a removal needs cluster version {min_version}, and the cluster has version {version}; upgrade every node"
+        )));
     }
-    admin.configure(&OperatorCommand::Verify).await?;
-    wait.run_with_progress("switching ranges", async |wait| admin.wait_until_settled(wait).await)
-        .await?;
     Ok(())
 }
 

@@ -156,7 +156,7 @@ fn check_log_ends(
         })
     {
         return Err(format!(
-            "the log of node {}, the only member of range {}, may have lost its end; it is complete if a power loss has torn its last frame, or if an earlier release's segment was never truncated",
+            "the log of node {}, the only member of range {}, may have lost its end; it is complete if a power loss has torn its last frame, or if it is from below cluster version 4 and its end was never damaged",
             member.node, epoch.range
         ));
     }

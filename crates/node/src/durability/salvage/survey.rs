@@ -11,7 +11,6 @@ use epochkv_storage::{FileSystem, Snapshots, StorageError};
 use super::directory_view::{DirectoryView, ReadDigest, ViewEntry};
 use super::{LoggedCommits, SalvagedRange};
 use crate::durability::OpenError;
-use crate::durability::dropped_frame_files::DroppedFrameFiles;
 use crate::durability::log_summary::LogSummary;
 use crate::durability::replay::{Replayed, replay_directory};
 use crate::durability::trust::find_member_boot;
@@ -38,12 +37,8 @@ pub(super) fn read_directory<F: FileSystem>(
     let summary = LogSummary::read(&view, ClusterVersion::LATEST)?;
     let (mut own_view, mut cluster_id) = (view.clone(), summary.cluster_id);
     let foreign_files = reject_foreign_snapshots(&mut own_view, &mut cluster_id)?;
-    let mut replayed = replay_view(&own_view, &summary)?;
-    let dropped_frames = DroppedFrameFiles::read(&view, replayed.node.context.get_metadata())?;
-    replayed.node.context.update_metadata(|metadata| dropped_frames.restore_boot(metadata));
-    let may_lack_synced_frame = summary.outline.may_lack_synced_frame()
-        || summary.outline.is_truncated()
-        || dropped_frames.has_unknown_boot;
+    let replayed = replay_view(&own_view, &summary)?;
+    let may_lack_synced_frame = summary.may_lack_last_frame();
     let has_uncertain_end = may_lack_synced_frame || summary.outline.has_invalid_last_frame();
     let mut damages: Vec<_> = replayed.log_damage.iter().cloned().collect();
     if damages.is_empty() && summary.outline.may_lack_synced_frame() {
