@@ -64,7 +64,10 @@ impl From<&kv::Operation> for Operation {
             kv::Operation::Resolve => Self::Resolve,
             kv::Operation::Restore(..)
             | kv::Operation::RemoveRequestIds { .. }
-            | kv::Operation::Removal(_) => {
+            | kv::Operation::Removal(_)
+            | kv::Operation::Get
+            | kv::Operation::Check { .. }
+            | kv::Operation::Guard => {
                 panic!("a history cannot hold the operation {operation:?}")
             }
         }

@@ -10,8 +10,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use epochkv_kv::{
-    ACCESS_GROUP_SIZE, Access, Command, Condition, Operation, Store, WriteStatus, encode_command,
-    format_request_id, prefetch_accesses,
+    ACCESS_GROUP_SIZE, Access, Command, CommandOutcome, CommandTime, Condition, DiscardingSink,
+    Operation, Store, WriteStatus, encode_command, format_request_id, prefetch_accesses,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -80,8 +80,12 @@ impl Node {
                         .map(|(range, payload)| (&self.stores[*range], Access::Apply(payload))),
                 );
                 for (range, payload) in group {
-                    let result = self.stores[*range].apply_at(payload, horizon_s, Some(horizon_s));
-                    assert_eq!(result.unwrap().status, WriteStatus::Applied);
+                    let time = CommandTime::with_first_use(horizon_s, horizon_s);
+                    let outcome =
+                        self.stores[*range].apply_command(payload, time, &mut DiscardingSink);
+                    assert!(
+                        matches!(outcome, Ok(CommandOutcome::Write(result)) if result.status == WriteStatus::Applied)
+                    );
                 }
             }
             if std::mem::replace(&mut self.horizon_s, horizon_s) < horizon_s {

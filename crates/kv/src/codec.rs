@@ -91,6 +91,10 @@ impl<'a> Reader<'a> {
         self.0.split_off_first().copied()
     }
 
+    pub fn read_bool(&mut self) -> Option<bool> {
+        self.read_byte().filter(|&byte| byte <= 1).map(|byte| byte == 1)
+    }
+
     #[inline]
     pub fn read_slice(&mut self, size: usize) -> Option<&'a [u8]> {
         self.0.split_off(..size)

@@ -23,7 +23,7 @@ pub struct Command {
     pub operation: Operation,
 }
 
-/// A change to one key.
+/// An operation on one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     /// Stores a value.
@@ -65,6 +65,28 @@ pub enum Operation {
     },
     /// Requests one step of a removal of request records.
     Removal(Box<RemovalStep>),
+    /// Since cluster version 5, among other operations: reads the value into [`WriteResult::previous_value`].
+    Get,
+    /// Since cluster version 5, among other operations: evaluates a condition, and changes nothing.
+    Check {
+        /// The condition.
+        condition: Condition,
+    },
+    /// Since cluster version 5, as the first step of a batch: gives `Applied`, and stores no record, unless the request ID
+    /// is cancelled or expired. So a resolve of that ID always cancels it, and the batch executes no step after that.
+    Guard,
+}
+
+impl Operation {
+    /// Returns whether this is a get or a check.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Get | Self::Check { .. })
+    }
+
+    /// Returns whether this is a get, check, put, delete or add.
+    pub fn is_key_operation(&self) -> bool {
+        self.is_read() || matches!(self, Self::Put { .. } | Self::Delete { .. } | Self::Add { .. })
+    }
 }
 
 /// A precondition, evaluated when the command executes.
@@ -85,7 +107,7 @@ pub enum Condition {
 /// How an executed command ended. Only `Applied` changes the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WriteStatus {
-    /// The key changed, and its version rose by 1.
+    /// The key changed, and its version rose by 1; or a get or check succeeded.
     Applied,
     /// The precondition did not hold.
     ConditionFailed,
@@ -116,7 +138,7 @@ pub struct WriteResult {
     pub was_present: bool,
     /// For an add: the new value if applied, the current value if out of bounds.
     pub counter: Option<i64>,
-    /// For a put with `returns_previous`: the value before the command.
+    /// For a get, or a put with `returns_previous`: the value before the command.
     pub previous_value: Option<Bytes>,
 }
 

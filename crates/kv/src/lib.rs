@@ -4,9 +4,12 @@
 //! the state of a key depends only on that key's own command sequence, because leaderless replicas
 //! execute different keys in different orders.
 
+mod apply;
 mod backup;
+mod batch;
 mod codec;
 mod command;
+mod evaluation;
 mod expired_ids;
 mod packed_map;
 mod payload;
@@ -16,12 +19,14 @@ mod request_id;
 mod store;
 mod validation;
 
+pub use apply::{ApplySink, CommandOutcome, CommandTime, DiscardingSink, KeyChange};
 pub use backup::{BackupItem, MalformedBackupItem, RestoredRecord};
+pub use batch::{Batch, BatchStep, MAX_BATCH_BYTES, MAX_BATCH_RESULT_BYTES, MAX_BATCH_STEP_COUNT};
 pub use codec::DecodeError;
 pub use command::*;
 pub use expired_ids::ExpiredIdSet;
 pub use packed_map::prefetch_value;
-pub use payload::{encode_command, find_encoded_expiry_s, get_encoded_key};
+pub use payload::{encode_batch, encode_command, find_encoded_expiry_s, get_encoded_key};
 pub use records::parse_counter;
 pub use removal::{
     IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,
@@ -31,8 +36,8 @@ pub use request_id::{
     get_request_expiry_s, is_permanent_id, normalize_request_id,
 };
 pub use store::{
-    ACCESS_GROUP_SIZE, Access, ExpiryChange, IdFingerprint, KeyChange, LostRecords,
-    MAX_COPIED_VALUE_SIZE, MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats,
-    compute_id_fingerprint, is_id_in_sets, prefetch_accesses,
+    ACCESS_GROUP_SIZE, Access, ExpiryChange, IdFingerprint, LostRecords, MAX_COPIED_VALUE_SIZE,
+    MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats, compute_id_fingerprint,
+    is_id_in_sets, prefetch_accesses,
 };
 pub use validation::{InvalidCommand, validate_key, validate_lifetime};

@@ -8,6 +8,8 @@ use crate::codec::{Reader, Writer, select_flag};
 use crate::{WriteResult, WriteStatus};
 
 const STATUS_MASK: u8 = 0x0f;
+/// Since cluster version 5: the status code is in the next byte.
+const EXTENDED_STATUS: u8 = 15;
 const WAS_PRESENT_FLAG: u8 = 0x10;
 const COUNTER_FLAG: u8 = 0x20;
 const PREVIOUS_VALUE_FLAG: u8 = 0x40;
@@ -105,7 +107,8 @@ impl<'a> RequestRecord<'a> {
         output: &mut impl Writer,
     ) {
         let code = STATUSES.iter().position(|&status| status == result.status);
-        let tag = code.expect("STATUSES lists every status") as u8
+        let code = code.expect("STATUSES lists every status") as u8;
+        let tag = code.min(EXTENDED_STATUS)
             | select_flag(result.was_present, WAS_PRESENT_FLAG)
             | select_flag(result.counter.is_some(), COUNTER_FLAG)
             | select_flag(first_use_s.is_some(), FIRST_USE_FLAG)
@@ -113,6 +116,9 @@ impl<'a> RequestRecord<'a> {
         output.write_slice(&stamp_s.to_le_bytes());
         output.write_slice(&fingerprint.to_le_bytes());
         output.write_byte(tag);
+        if code >= EXTENDED_STATUS {
+            output.write_byte(code);
+        }
         output.write_varint(result.version);
         if let Some(counter) = result.counter {
             output.write_signed(counter);
@@ -130,9 +136,13 @@ impl<'a> RequestRecord<'a> {
         let _stamp_s = reader.read_u32()?;
         let fingerprint = u64::from_le_bytes(reader.read_array()?);
         let tag = reader.read_byte()?;
+        let code = match tag & STATUS_MASK {
+            EXTENDED_STATUS => reader.read_byte().filter(|&code| code >= EXTENDED_STATUS)?,
+            code => code,
+        };
         Some(Self {
             fingerprint,
-            status: *STATUSES.get(usize::from(tag & STATUS_MASK))?,
+            status: *STATUSES.get(usize::from(code))?,
             version: reader.read_varint()?,
             was_present: tag & WAS_PRESENT_FLAG != 0,
             counter: reader.read_signed_if(tag & COUNTER_FLAG != 0)?,

@@ -2,8 +2,8 @@
 
 use crate::request_id::find_embedded_time;
 use crate::{
-    Command, Condition, MAX_KEY_SIZE, MAX_REQUEST_ID_SIZE, MAX_VALUE_SIZE, Operation,
-    RestoredRecord,
+    Command, Condition, MAX_BATCH_BYTES, MAX_BATCH_STEP_COUNT, MAX_KEY_SIZE, MAX_REQUEST_ID_SIZE,
+    MAX_VALUE_SIZE, Operation, RestoredRecord,
 };
 
 /// How far the time in a request ID may be ahead of the node's clock.
@@ -56,6 +56,18 @@ pub enum InvalidCommand {
     /// A restored version leaves too little room for later writes.
     #[error("version {0} exceeds max_restored_version {MAX_RESTORED_VERSION}")]
     RestoredVersion(u64),
+    /// A batch is empty or has too many steps.
+    #[error("step_count {0} is outside 1 to {MAX_BATCH_STEP_COUNT}")]
+    BatchStepCount(usize),
+    /// A batch is too large.
+    #[error("batch_size {0} exceeds max_batch_size {MAX_BATCH_BYTES}")]
+    BatchSize(usize),
+    /// An operation in a list can only be a command of its own.
+    #[error("the operation at index {index} cannot be combined with other operations")]
+    UnsupportedOperation {
+        /// The operation's index in the list.
+        index: usize,
+    },
     /// No counter value satisfies both bounds.
     #[error("min {min} exceeds max {max}")]
     EmptyBounds {
@@ -116,7 +128,9 @@ impl Command {
     pub fn validate_arguments(&self) -> Result<(), InvalidCommand> {
         validate_key(&self.key)?;
         validate_request_id_size(&self.request_id)?;
-        if let Some(size) = self.get_value_sizes().into_iter().find(|&size| size > MAX_VALUE_SIZE) {
+        if let Some(size) =
+            self.operation.get_value_sizes().into_iter().find(|&size| size > MAX_VALUE_SIZE)
+        {
             return Err(InvalidCommand::ValueSize(size));
         }
         match &self.operation {
@@ -146,12 +160,14 @@ impl Command {
     /// an ID that expires. `has_value` tells whether the key exists.
     pub fn may_grow_data(&self, has_value: impl FnOnce() -> bool) -> bool {
         match self.operation {
-            Operation::Put { .. } | Operation::Restore(_) => true,
+            Operation::Put { .. } | Operation::Restore(_) | Operation::Get => true,
             Operation::Add { if_present, .. } => {
                 crate::get_request_expiry_s(&self.request_id).is_none()
                     || !(if_present || has_value())
             }
             Operation::Delete { .. }
+            | Operation::Check { .. }
+            | Operation::Guard
             | Operation::Resolve
             | Operation::RemoveRequestIds { .. }
             | Operation::Removal(_) => false,
@@ -160,7 +176,14 @@ impl Command {
 
     /// Returns the total size of the key, the request ID and the values, in bytes.
     pub fn get_size(&self) -> usize {
-        self.key.len() + self.request_id.len() + self.get_value_sizes().iter().sum::<usize>()
+        self.key.len() + self.request_id.len() + self.operation.get_size()
+    }
+}
+
+impl Operation {
+    /// Returns the total size of the values, in bytes.
+    pub fn get_size(&self) -> usize {
+        self.get_value_sizes().iter().sum()
     }
 
     /// Returns the sizes of the stored value and of the condition's value, 0 for none.
@@ -169,10 +192,14 @@ impl Command {
             Condition::ValueEquals(value) => value.len(),
             _ => 0,
         };
-        match &self.operation {
+        match self {
             Operation::Put { value, condition, .. } => [value.len(), get_condition_size(condition)],
-            Operation::Delete { condition } => [0, get_condition_size(condition)],
-            Operation::Add { .. } | Operation::Resolve => [0, 0],
+            Operation::Delete { condition } | Operation::Check { condition } => {
+                [0, get_condition_size(condition)]
+            }
+            Operation::Add { .. } | Operation::Resolve | Operation::Get | Operation::Guard => {
+                [0, 0]
+            }
             Operation::RemoveRequestIds { end, .. } => [0, end.as_ref().map_or(0, |end| end.len())],
             Operation::Removal(step) => [0, step.get_size()],
             Operation::Restore(record) => {

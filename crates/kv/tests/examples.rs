@@ -22,7 +22,12 @@ fn create_delete(key: impl Into<Bytes>) -> Command {
 fn apply(store: &mut Store, command: &Command, horizon_s: u32) -> WriteStatus {
     let mut payload = Vec::new();
     encode_command(command, &mut payload);
-    store.apply(&payload, horizon_s).unwrap().status
+    store
+        .apply_command(&payload, CommandTime::new(horizon_s, None), &mut DiscardingSink)
+        .unwrap()
+        .into_write_result()
+        .unwrap()
+        .status
 }
 
 #[test]

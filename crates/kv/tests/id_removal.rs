@@ -2,8 +2,8 @@
 
 use epochkv_kv::WriteStatus::{Applied, Cancelled, ConditionFailed, IdExpired};
 use epochkv_kv::{
-    Command, ExpiryChange, IdExemptions, IdSelection, Operation, RemovalStep, Store, WriteStatus,
-    encode_command,
+    Command, CommandTime, DiscardingSink, ExpiryChange, IdExemptions, IdSelection, Operation,
+    RemovalStep, Store, WriteStatus, encode_command,
 };
 use epochkv_types::KeyInterval;
 
@@ -258,7 +258,16 @@ fn removed_permanent_id_never_executes_in_a_copy_a_part_or_a_restored_store() {
             let mut payload = Vec::new();
             encode_command(&item.clone().into_command(), &mut payload);
             assert_eq!(
-                restored.apply_at(&payload, horizon_s, Some(NOW_S)).unwrap().status,
+                restored
+                    .apply_command(
+                        &payload,
+                        CommandTime::new(horizon_s, Some(NOW_S)),
+                        &mut DiscardingSink
+                    )
+                    .unwrap()
+                    .into_write_result()
+                    .unwrap()
+                    .status,
                 Applied
             );
         }
@@ -351,7 +360,13 @@ fn age_counts_from_the_first_use_and_from_the_horizon_whichever_is_later() {
         let mut payload = Vec::new();
         encode_command(&command, &mut payload);
         store
-            .apply_with_first_use(&payload, horizon_s + elapsed_s, time_s, &mut |_| {})
+            .apply_command(
+                &payload,
+                CommandTime::with_first_use(horizon_s + elapsed_s, time_s),
+                &mut DiscardingSink,
+            )
+            .unwrap()
+            .into_write_result()
             .unwrap()
             .status
     };

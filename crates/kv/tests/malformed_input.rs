@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use epochkv_kv::{
-    BackupItem, Command, Condition, MAX_KEY_SIZE, MAX_REQUEST_ID_SIZE, MAX_VALUE_SIZE, Operation,
-    RestoredRecord, Scan, Store, WriteResult, WriteStatus, encode_command, format_request_id,
+    BackupItem, Command, CommandTime, Condition, DiscardingSink, MAX_KEY_SIZE, MAX_REQUEST_ID_SIZE,
+    MAX_VALUE_SIZE, Operation, RestoredRecord, Scan, Store, WriteResult, WriteStatus,
+    encode_command, format_request_id,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -17,7 +18,10 @@ fn execute(store: &mut Store, command: &Command) -> Option<WriteResult> {
     command.validate_arguments().and(command.validate_times(WALL_MS)).ok()?;
     let mut payload = Vec::new();
     encode_command(command, &mut payload);
-    Some(store.apply(&payload, HORIZON_S).expect("a valid command decodes"))
+    store
+        .apply_command(&payload, CommandTime::new(HORIZON_S, None), &mut DiscardingSink)
+        .expect("a valid command decodes")
+        .into_write_result()
 }
 
 fn create_put(key: impl Into<Bytes>, request_id: impl Into<Bytes>) -> Command {
@@ -130,7 +134,12 @@ fn unknown_operation_or_flag_is_an_error_and_changes_nothing() {
     for tag in [0x0f, payload[tag_index] | 0x80] {
         payload[tag_index] = tag;
         let mut store = Store::new(0);
-        assert!(store.apply(&payload, HORIZON_S).is_err(), "tag {tag:#x}");
+        assert!(
+            store
+                .apply_command(&payload, CommandTime::new(HORIZON_S, None), &mut DiscardingSink)
+                .is_err(),
+            "tag {tag:#x}"
+        );
         assert_eq!(store.iter_backup_items().count(), Store::new(0).iter_backup_items().count());
     }
 }

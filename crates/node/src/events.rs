@@ -8,6 +8,8 @@ use epochkv_consensus::{Instance, NodeId, RangeId, Release};
 use epochkv_control::ConfigCommand;
 use smallvec::SmallVec;
 
+use crate::state_events::StateEvents;
+
 /// The time between two reports of the same unreachable node.
 const UNREACHABLE_REPORT_INTERVAL_US: u64 = 30_000_000;
 /// The most commands of the node's own that wait to be submitted. Their sources repeat the ones that are dropped.
@@ -49,6 +51,7 @@ pub(crate) struct Execution {
 pub(crate) struct Events {
     /// What the polls of the current flush have released.
     executions: Vec<Execution>,
+    state_events: StateEvents,
     /// The node's own commands for the configuration log.
     commands: Vec<ConfigCommand>,
     unreachable_reported_at_us: BTreeMap<NodeId, u64>,
@@ -71,6 +74,15 @@ impl Events {
     /// Exchanges the queued executions for `buffer`, which is empty and only lends its capacity.
     pub fn take_executions(&mut self, buffer: Vec<Execution>) -> Vec<Execution> {
         std::mem::replace(&mut self.executions, buffer)
+    }
+
+    /// Returns the sink for every command that a running replica executes.
+    pub fn get_state_sink(&mut self) -> &mut StateEvents {
+        &mut self.state_events
+    }
+
+    pub fn get_state_events(&self) -> &StateEvents {
+        &self.state_events
     }
 
     /// Submits `command` to the configuration log at the next tick.

@@ -57,6 +57,7 @@ mod proposal_streams;
 mod range;
 mod range_copy;
 mod requests;
+mod state_events;
 mod state_machine;
 mod transfer;
 

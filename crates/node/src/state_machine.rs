@@ -5,7 +5,10 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use epochkv_consensus::{Instance, Proposal, RangeId, copy_payload};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
-use epochkv_kv::{Command, ExpiryChange, KeyChange, MemoryUse, Store, StoreStats, WriteResult};
+use epochkv_kv::{
+    ApplySink, Batch, Command, CommandOutcome, CommandTime, ExpiryChange, MemoryUse, Store,
+    StoreStats, WriteResult,
+};
 
 use crate::encoding::{decode_exact, encode_into};
 
@@ -17,7 +20,7 @@ const HORIZON_KIND: u8 = 1;
 const TIMED_COMMAND_KIND: u8 = 2;
 /// The first byte of a payload since cluster version 2: a new horizon, and an optional [`ExpiryChange`].
 const EXPIRY_KIND: u8 = 3;
-/// The first byte of a payload since cluster version 4: like [`TIMED_COMMAND_KIND`], for [`Store::apply_with_first_use`].
+/// The first byte of a payload since cluster version 4: like [`TIMED_COMMAND_KIND`], for [`CommandTime::with_first_use`].
 const FIRST_USE_COMMAND_KIND: u8 = 4;
 
 /// Up to this size, the copy of an encoded command costs less than an allocation of its own and one for its first clone.
@@ -50,23 +53,18 @@ enum PayloadError {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Write(WriteResult),
+    Batch(#[expect(dead_code, reason = "no request proposes a batch yet")] Vec<WriteResult>),
     Configuration(Vec<ConfigResult>),
     Horizon,
 }
 
-/// Receives what [`StateMachine::apply`] emits.
-pub(crate) trait ApplySink {
-    /// Takes the outcome of the command of `proposal`, after its changes.
-    fn push_outcome(&mut self, proposal: &Proposal, outcome: Outcome);
-
-    /// Takes the new state of a key. The changes of one key arrive in version order.
-    fn push_change(&mut self, _change: KeyChange) {}
-}
-
-/// Keeps the latest outcome.
-impl ApplySink for Option<Outcome> {
-    fn push_outcome(&mut self, _: &Proposal, outcome: Outcome) {
-        *self = Some(outcome);
+impl From<CommandOutcome> for Outcome {
+    #[inline]
+    fn from(outcome: CommandOutcome) -> Self {
+        match outcome {
+            CommandOutcome::Write(result) => Self::Write(result),
+            CommandOutcome::Batch(results) => Self::Batch(results),
+        }
     }
 }
 
@@ -96,6 +94,16 @@ pub(crate) fn encode_write(command: &Command, time_s: u32) -> Bytes {
         encode_payload(payload);
         copy_payload(payload)
     })
+}
+
+/// Since cluster version 5. Steps with a permanent ID get `permanent_time_s`, and the others `time_s`.
+#[expect(dead_code, reason = "no request proposes a batch yet")]
+pub(crate) fn encode_batch(batch: &Batch, time_s: u32, permanent_time_s: u32) -> Bytes {
+    let mut payload = Vec::with_capacity(batch.get_size() + 40);
+    payload.push(FIRST_USE_COMMAND_KIND);
+    payload.extend_from_slice(&time_s.to_le_bytes());
+    epochkv_kv::encode_batch(batch, permanent_time_s, &mut payload);
+    payload.into()
 }
 
 pub(crate) fn encode_configuration_entry(commands: &[&ConfigCommand], wall_ms: u64) -> Bytes {
@@ -137,15 +145,19 @@ impl StateMachine {
     ///
     /// If this release cannot decode the command. That stops the node before it executes or answers anything more: a
     /// replica that skipped the command would differ from those that executed it.
-    pub fn apply(&mut self, range: RangeId, instance: &Instance, sink: &mut impl ApplySink) {
+    pub fn apply(
+        &mut self,
+        range: RangeId,
+        instance: &Instance,
+        sink: &mut impl ApplySink,
+    ) -> Outcome {
         let result = self.execute_payload(&instance.proposal.payload, instance.horizon_s, sink);
-        let outcome = result.unwrap_or_else(|error| {
+        result.unwrap_or_else(|error| {
             panic!(
                 "cannot decode a committed command of range {range}: {error}; the node stops so that its \
                  replica does not diverge; start it with the newest release that the cluster has run"
             )
-        });
-        sink.push_outcome(&instance.proposal, outcome);
+        })
     }
 
     fn execute_payload(
@@ -154,10 +166,9 @@ impl StateMachine {
         horizon_s: u32,
         sink: &mut impl ApplySink,
     ) -> Result<Outcome, PayloadError> {
-        let push_change = &mut |change: KeyChange| sink.push_change(change);
         Ok(match (payload.split_first(), &mut self.contents) {
             (Some((&COMMAND_KIND, command)), Contents::Keys(store)) => {
-                Outcome::Write(store.apply_with_changes(command, horizon_s, None, push_change)?)
+                store.apply_command(command, CommandTime::new(horizon_s, None), sink)?.into()
             }
             (Some((&COMMAND_KIND, entry)), Contents::Configuration(state)) => {
                 let (commands, wall_ms): (Vec<ConfigCommand>, u64) =
@@ -172,12 +183,11 @@ impl StateMachine {
                     .split_first_chunk()
                     .ok_or(epochkv_kv::DecodeError::Malformed("command time"))?;
                 let time_s = u32::from_le_bytes(*time);
-                Outcome::Write(match kind {
-                    TIMED_COMMAND_KIND => {
-                        store.apply_with_changes(command, horizon_s, Some(time_s), push_change)?
-                    }
-                    _ => store.apply_with_first_use(command, horizon_s, time_s, push_change)?,
-                })
+                let time = match kind {
+                    TIMED_COMMAND_KIND => CommandTime::new(horizon_s, Some(time_s)),
+                    _ => CommandTime::with_first_use(horizon_s, time_s),
+                };
+                store.apply_command(command, time, sink)?.into()
             }
             (Some((&EXPIRY_KIND, expiry)), Contents::Keys(store)) => {
                 let (horizon_s, change) = decode_exact(expiry).map_err(PayloadError::Horizon)?;
@@ -246,7 +256,7 @@ mod tests {
     fn find_error(contents: Contents, payload: &[u8]) -> Option<String> {
         let mut state = StateMachine { contents, horizon_s: 0 };
         let digest = state.compute_digest();
-        let error = state.execute_payload(payload, 0, &mut None).err()?;
+        let error = state.execute_payload(payload, 0, &mut epochkv_kv::DiscardingSink).err()?;
         assert_eq!(state.compute_digest(), digest, "payload {payload:?} changed the state");
         Some(error.to_string())
     }

@@ -96,9 +96,12 @@ impl MemoryTarget {
 fn apply_command(store: &mut Store, command: &Command) -> Result<Reply, Error> {
     let mut payload = Vec::new();
     encode_command(command, &mut payload);
-    Ok(Reply::Write(
-        store.apply(&payload, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32).unwrap(),
-    ))
+    let time = epochkv_kv::CommandTime::new(
+        SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32,
+        None,
+    );
+    let outcome = store.apply_command(&payload, time, &mut epochkv_kv::DiscardingSink).unwrap();
+    Ok(Reply::Write(outcome.into_write_result().unwrap()))
 }
 
 impl Driver for MemoryTarget {

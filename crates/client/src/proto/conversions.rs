@@ -42,7 +42,12 @@ impl From<Command> for request::Operation {
                 Self::Add(proto::AddRequest { key, request_id, delta, min, max, if_present })
             }
             Operation::Resolve => Self::Resolve(proto::ResolveRequest { key, request_id }),
-            Operation::Restore(..) | Operation::RemoveRequestIds { .. } | Operation::Removal(_) => {
+            Operation::Restore(..)
+            | Operation::RemoveRequestIds { .. }
+            | Operation::Removal(_)
+            | Operation::Get
+            | Operation::Check { .. }
+            | Operation::Guard => {
                 let operation = postcard::to_stdvec(&operation).expect("operations serialize");
                 Self::Restore(proto::RestoreRequest {
                     key,

@@ -7,103 +7,68 @@ use super::id_removal::is_removable;
 use super::request_table::RequestSlot;
 use super::retention::RemovalByAge;
 use crate::codec::{Reader, Scratch};
+use crate::evaluation::{describe_state, evaluate_change};
 use crate::packed_map::Position;
-use crate::payload::{Addition, Change, CommandView, ConditionView, OperationView};
-use crate::records::{KeyRecord, RequestRecord, parse_counter};
+use crate::payload::{Change, CommandView, OperationView, PayloadView};
+use crate::records::{KeyRecord, RequestRecord};
 use crate::request_id::{EncodedId, NO_EXPIRY};
-use crate::{Command, DecodeError, WriteResult, WriteStatus, encode_command};
-
-/// A record has a separate first use if its horizon is further ahead of the command's time.
-const MAX_HORIZON_LEAD_S: u32 = 60;
-
-/// The state of a key after a command has changed it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct KeyChange<'a> {
-    /// The key.
-    pub key: &'a [u8],
-    /// The new value, or `None` after a deletion.
-    pub value: Option<&'a [u8]>,
-    /// The new version.
-    pub version: u64,
-}
-
-type ChangeHandler<'a> = &'a mut dyn FnMut(KeyChange);
+use crate::{
+    ApplySink, Command, CommandOutcome, CommandTime, DecodeError, KeyChange, WriteResult,
+    WriteStatus, encode_command,
+};
 
 impl Store {
-    /// Executes a payload from [`encode_command`](crate::encode_command), at most once per ID.
+    /// Executes a logged `payload`, at most once per request ID, and gives the changes of its key to `sink`.
     ///
-    /// `horizon_s` is the time that the proposer assigned; it need not rise from command to
-    /// command. An ID that has expired at it gives `IdExpired` whether or not its record still
-    /// exists. A payload that this release cannot decode changes nothing and is an error. The caller
-    /// must then stop, because a replica of a later release may execute it.
-    pub fn apply(&mut self, payload: &[u8], horizon_s: u32) -> Result<WriteResult, DecodeError> {
-        self.apply_at(payload, horizon_s, None)
-    }
-
-    /// Like [`Self::apply`]. Since cluster version 2 a command has its origin's Unix time `time_s`: an ID that expires
-    /// before it gives `IdExpired` too, and a UUID is one ID in any letter case.
-    pub fn apply_at(
+    /// A payload that this release cannot decode changes nothing and is an error. The caller must then stop, because a
+    /// replica of a later release may execute it.
+    #[inline]
+    pub fn apply_command(
         &mut self,
         payload: &[u8],
-        horizon_s: u32,
-        time_s: Option<u32>,
-    ) -> Result<WriteResult, DecodeError> {
-        self.apply_with_changes(payload, horizon_s, time_s, &mut |_| {})
+        time: CommandTime,
+        sink: &mut impl ApplySink,
+    ) -> Result<CommandOutcome, DecodeError> {
+        self.execute_payload(payload, time, sink)
     }
 
-    /// Like [`Self::apply_at`], and calls `handle_change` if the command changes its key. A duplicate changes nothing.
-    pub fn apply_with_changes(
+    /// It is not generic, so that execution is compiled once, in this crate.
+    fn execute_payload(
         &mut self,
         payload: &[u8],
-        horizon_s: u32,
-        time_s: Option<u32>,
-        handle_change: ChangeHandler,
-    ) -> Result<WriteResult, DecodeError> {
-        let command = CommandView::decode(payload).ok_or(DecodeError::Malformed("command"))?;
-        Ok(self.execute_command(command, horizon_s, time_s, handle_change))
+        time: CommandTime,
+        sink: &mut dyn ApplySink,
+    ) -> Result<CommandOutcome, DecodeError> {
+        Ok(match &PayloadView::decode(payload) {
+            Some(PayloadView::Command(command)) => {
+                CommandOutcome::Write(self.execute_command(command, time, sink))
+            }
+            Some(PayloadView::Batch(batch)) => {
+                CommandOutcome::Batch(self.execute_batch(batch, time, sink))
+            }
+            None => return Err(DecodeError::Malformed("command")),
+        })
     }
 
-    /// Like [`Self::apply_with_changes`], since cluster version 4. If wrong clocks have left `horizon_s` far ahead of
-    /// `time_s`, a record keeps `time_s` too, from which a removal counts its age.
-    pub fn apply_with_first_use(
+    pub(super) fn execute_command(
         &mut self,
-        payload: &[u8],
-        horizon_s: u32,
-        time_s: u32,
-        handle_change: ChangeHandler,
-    ) -> Result<WriteResult, DecodeError> {
-        let mut command = CommandView::decode(payload).ok_or(DecodeError::Malformed("command"))?;
-        command.keeps_first_use =
-            time_s > 0 && horizon_s.saturating_sub(time_s) > MAX_HORIZON_LEAD_S;
-        Ok(self.execute_command(command, horizon_s, Some(time_s), handle_change))
-    }
-
-    fn execute_command(
-        &mut self,
-        command: CommandView,
-        horizon_s: u32,
-        time_s: Option<u32>,
-        handle_change: ChangeHandler,
+        command: &CommandView,
+        time: CommandTime,
+        sink: &mut dyn ApplySink,
     ) -> WriteResult {
+        let CommandTime { horizon_s, origin_s: time_s, .. } = time;
         let position = self.keys.get_map().find_position(command.key);
         match &command.operation {
-            OperationView::Change(change) => self.execute_once(
-                &command,
-                Some(change),
-                position,
-                horizon_s,
-                time_s,
-                handle_change,
-            ),
-            OperationView::Resolve => {
-                self.execute_once(&command, None, position, horizon_s, time_s, handle_change)
+            OperationView::Change(change) => {
+                self.execute_once(command, Some(change), position, time, sink)
             }
+            OperationView::Resolve => self.execute_once(command, None, position, time, sink),
             &OperationView::RestoreKey { value, version } => {
                 let record = KeyRecord { stamp_s: horizon_s, version, value };
-                self.restore_key(position, command.key, record, handle_change)
+                self.restore_key(position, command.key, record, sink)
             }
             OperationView::RestoreRequest { id, record } => {
-                let status = self.restore_request(*id, &command, record, horizon_s, time_s);
+                let status = self.restore_request(*id, command.key, record, time);
                 describe_state(status, self.keys.get_state(position))
             }
             &OperationView::RestoreFingerprints(fingerprints) => {
@@ -147,13 +112,21 @@ impl Store {
     pub fn find_result(&self, command: &Command, time_s: u32) -> Option<WriteResult> {
         let mut payload = Vec::new();
         encode_command(command, &mut payload);
-        let command = CommandView::decode(&payload)?;
+        let PayloadView::Command(command) = PayloadView::decode(&payload)? else { return None };
+        self.find_stored_result(&command, time_s)
+    }
+
+    pub(super) fn find_stored_result(
+        &self,
+        command: &CommandView,
+        time_s: u32,
+    ) -> Option<WriteResult> {
         let fingerprint = match command.operation {
             OperationView::Change(_) => Some(command.compute_fingerprint()),
             OperationView::Resolve => None,
             _ => return None,
         };
-        let state = self.keys.get_state(self.keys.get_map().find_position(command.key));
+        let state = self.keys.find_state(command.key);
         let slot = self.requests.find_slot_in_any_case(command.id, command.key);
         let (id, record) = (slot.get_id(), self.requests.get_record(&slot));
         let is_expired = match record {
@@ -188,10 +161,10 @@ impl Store {
         command: &CommandView,
         change: Option<&Change>,
         position: Position,
-        horizon_s: u32,
-        time_s: Option<u32>,
-        handle_change: ChangeHandler,
+        time: CommandTime,
+        sink: &mut dyn ApplySink,
     ) -> WriteResult {
+        let CommandTime { horizon_s, origin_s: time_s, .. } = time;
         let slot = match time_s {
             Some(_) => self.requests.find_slot_in_any_case(command.id, command.key),
             None => self.requests.find_slot(command.id, command.key),
@@ -218,11 +191,10 @@ impl Store {
         let result = match change {
             _ if is_expired || is_removed => describe_state(WriteStatus::IdExpired, state),
             None => describe_state(WriteStatus::Cancelled, state),
-            Some(change) => {
-                self.execute_change(command.key, change, position, horizon_s, handle_change)
-            }
+            Some(Change::Guard) => return describe_state(WriteStatus::Applied, state),
+            Some(change) => self.execute_change(command.key, change, position, horizon_s, sink),
         };
-        self.store_result(&slot, fingerprint, &result, horizon_s, time_s, command.keeps_first_use);
+        self.store_result(&slot, fingerprint, &result, time);
         result
     }
 
@@ -231,10 +203,9 @@ impl Store {
         slot: &RequestSlot,
         fingerprint: u64,
         result: &WriteResult,
-        horizon_s: u32,
-        time_s: u32,
-        keeps_first_use: bool,
+        CommandTime { horizon_s, origin_s, keeps_first_use }: CommandTime,
     ) {
+        let time_s = origin_s.unwrap_or(0);
         // An idle range's horizon is old, so a removal by age would take a young record. A later stamp only puts the
         // record into more deltas.
         let stamp_s =
@@ -254,35 +225,14 @@ impl Store {
         change: &Change,
         position: Position,
         stamp_s: u32,
-        handle_change: ChangeHandler,
+        sink: &mut dyn ApplySink,
     ) -> WriteResult {
-        let state = self.keys.get_state(position);
-        let mut result = describe_state(WriteStatus::Applied, state);
         let mut digits = itoa::Buffer::new();
-        let value = match change {
-            Change::Put { value, condition, returns_previous } => {
-                if *returns_previous {
-                    result.previous_value = state.value.map(Bytes::copy_from_slice);
-                }
-                result.status = check_condition(condition, state);
-                Some(*value)
-            }
-            Change::Delete { condition } => {
-                result.status = match check_condition(condition, state) {
-                    WriteStatus::Applied if state.value.is_none() => WriteStatus::NotFound,
-                    status => status,
-                };
-                None
-            }
-            Change::Add(addition) => {
-                (result.status, result.counter) = compute_sum(addition, state.value);
-                result.counter.map(|counter| digits.format(counter).as_bytes())
-            }
-        };
-        if result.status == WriteStatus::Applied {
-            result.version = state.version.saturating_add(1);
-            self.keys.put(position, key, KeyRecord { stamp_s, version: result.version, value });
-            handle_change(KeyChange { key, value, version: result.version });
+        let (result, record) =
+            evaluate_change(change, self.keys.get_state(position), stamp_s, &mut digits);
+        if let Some(record) = record {
+            self.keys.put(position, key, record);
+            sink.push_change(KeyChange { key, value: record.value, version: record.version });
         }
         result
     }
@@ -292,7 +242,7 @@ impl Store {
         position: Position,
         key: &[u8],
         record: KeyRecord,
-        handle_change: ChangeHandler,
+        sink: &mut dyn ApplySink,
     ) -> WriteResult {
         if let Some(old) = self.keys.get_record(position)
             && old.version >= record.version
@@ -301,33 +251,25 @@ impl Store {
         }
         let result = describe_state(WriteStatus::Applied, self.keys.get_state(position));
         self.keys.put(position, key, record);
-        handle_change(KeyChange { key, value: record.value, version: record.version });
+        sink.push_change(KeyChange { key, value: record.value, version: record.version });
         WriteResult { version: record.version, ..result }
     }
 
     fn restore_request(
         &mut self,
         id: EncodedId,
-        command: &CommandView,
+        key: &[u8],
         record: &RequestRecord,
-        horizon_s: u32,
-        time_s: Option<u32>,
+        time: CommandTime,
     ) -> WriteStatus {
-        let slot = self.requests.find_slot(id, command.key);
+        let slot = self.requests.find_slot(id, key);
         // Replicas differ in which expired records they still hold; the status must not.
-        if !self.requests.retention.has_given_up(id, horizon_s)
+        if !self.requests.retention.has_given_up(id, time.horizon_s)
             && self.requests.get_record(&slot).is_some()
         {
             return WriteStatus::ConditionFailed;
         }
-        self.store_result(
-            &slot,
-            record.fingerprint,
-            &record.to_result(),
-            horizon_s,
-            time_s.unwrap_or(0),
-            command.keeps_first_use,
-        );
+        self.store_result(&slot, record.fingerprint, &record.to_result(), time);
         WriteStatus::Applied
     }
 }
@@ -344,42 +286,5 @@ fn answer_duplicate(
         WriteStatus::IdExpired => describe_state(WriteStatus::IdExpired, state),
         _ if is_match => record.to_result(),
         _ => describe_state(WriteStatus::IdMismatch, state),
-    }
-}
-
-/// Returns the result of a command that leaves the key in `state`.
-fn describe_state(status: WriteStatus, state: KeyRecord) -> WriteResult {
-    let was_present = state.value.is_some();
-    WriteResult { status, version: state.version, was_present, counter: None, previous_value: None }
-}
-
-fn check_condition(condition: &ConditionView, state: KeyRecord) -> WriteStatus {
-    let holds = match *condition {
-        ConditionView::Always => true,
-        ConditionView::Absent => state.value.is_none(),
-        ConditionView::Present => state.value.is_some(),
-        ConditionView::ValueEquals(value) => state.value == Some(value),
-        ConditionView::VersionEquals(version) => state.version == version,
-    };
-    if holds { WriteStatus::Applied } else { WriteStatus::ConditionFailed }
-}
-
-/// Returns the status and the `counter` field of the result of `addition` on `value`.
-fn compute_sum(addition: &Addition, value: Option<&[u8]>) -> (WriteStatus, Option<i64>) {
-    let current = match value.map(parse_counter) {
-        Some(Some(current)) => current,
-        Some(None) => return (WriteStatus::NotAnInteger, None),
-        None if addition.if_present => return (WriteStatus::NotFound, None),
-        None => 0,
-    };
-    let sum = i128::from(current) + i128::from(addition.delta);
-    if addition.min.is_some_and(|min| sum < min.into())
-        || addition.max.is_some_and(|max| sum > max.into())
-    {
-        return (WriteStatus::OutOfBounds, Some(current));
-    }
-    match i64::try_from(sum) {
-        Ok(sum) => (WriteStatus::Applied, Some(sum)),
-        Err(_) => (WriteStatus::Overflow, None),
     }
 }

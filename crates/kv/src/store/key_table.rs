@@ -51,6 +51,11 @@ impl KeyTable {
         self.get_record(position).unwrap_or(KeyRecord { stamp_s: 0, version, value: None })
     }
 
+    /// Returns the record of `key`, or else the equivalent tombstone.
+    pub fn find_state(&self, key: &[u8]) -> KeyRecord<'_> {
+        self.get_state(self.map.find_position(key))
+    }
+
     /// Stores the `record` of `key`, whose position is `position`.
     pub fn put(&mut self, position: Position, key: &[u8], mut record: KeyRecord) {
         if record.value.is_none() {

@@ -1,5 +1,6 @@
 //! The state of one range.
 
+mod batch_execution;
 mod chunks;
 mod execution;
 mod expired_intervals;
@@ -22,7 +23,6 @@ use crate::records::{KeyRecord, RequestRecord};
 use crate::request_id::NO_EXPIRY;
 use crate::{BackupItem, ReadResult, RestoredRecord, Scan, ScanEntry, ScanPage};
 pub use chunks::StoreChunks;
-pub use execution::KeyChange;
 use fingerprint_table::{FingerprintTable, copy_block_command_key, get_block_fingerprints};
 pub use fingerprint_table::{IdFingerprint, compute_id_fingerprint};
 pub use id_removal::is_id_in_sets;

@@ -15,7 +15,7 @@ pub const ACCESS_GROUP_SIZE: usize = PREFETCH_GROUP_SIZE / 2;
 pub enum Access<'a> {
     /// [`Store::get`] of this key.
     Get(&'a [u8]),
-    /// [`Store::apply`] of this payload.
+    /// [`Store::apply_command`] of this payload.
     Apply(&'a [u8]),
 }
 

@@ -1,17 +1,30 @@
 //! Property tests of the store against a reference, and of its copies against each other.
 
+mod batches;
 mod generator;
 mod reference;
 
 use bytes::Bytes;
 use epochkv_kv::{
-    Command, Condition, Operation, RestoredRecord, Scan, ScanEntry, Store, WriteResult,
-    WriteStatus, encode_command, format_request_id, get_encoded_key,
+    ApplySink, Command, CommandTime, Condition, DiscardingSink, KeyChange, Operation,
+    RestoredRecord, Scan, ScanEntry, Store, WriteResult, WriteStatus, encode_command,
+    format_request_id, get_encoded_key,
 };
 use generator::Generator;
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::Rng;
 use reference::Reference;
+
+#[derive(Default)]
+struct RecordingSink {
+    changes: Vec<(Vec<u8>, Option<Vec<u8>>, u64)>,
+}
+
+impl ApplySink for RecordingSink {
+    fn push_change(&mut self, change: KeyChange) {
+        self.changes.push((change.key.to_vec(), change.value.map(<[u8]>::to_vec), change.version))
+    }
+}
 
 fn encode(command: &Command) -> Vec<u8> {
     let mut payload = Vec::new();
@@ -21,11 +34,10 @@ fn encode(command: &Command) -> Vec<u8> {
 }
 
 fn apply(store: &mut Store, (command, horizon_s): &(Command, u32)) -> WriteResult {
-    let (before, mut changes) = (store.get(&command.key), Vec::new());
-    let mut record_change = |change: epochkv_kv::KeyChange| {
-        changes.push((change.key.to_vec(), change.value.map(<[u8]>::to_vec), change.version))
-    };
-    let result = store.apply_with_changes(&encode(command), *horizon_s, None, &mut record_change);
+    let (before, mut sink) = (store.get(&command.key), RecordingSink::default());
+    let outcome =
+        store.apply_command(&encode(command), CommandTime::new(*horizon_s, None), &mut sink);
+    let changes = sink.changes;
     let after = store.get(&command.key);
     let state = (command.key.to_vec(), after.value.as_deref().map(<[u8]>::to_vec), after.version);
     // A restored tombstone can have the version that the absent key had.
@@ -36,7 +48,7 @@ fn apply(store: &mut Store, (command, horizon_s): &(Command, u32)) -> WriteResul
     } else {
         assert_eq!(changes, []);
     }
-    result.unwrap()
+    outcome.unwrap().into_write_result().unwrap()
 }
 
 /// Applies `count` commands, with occasional expiry and purges.
@@ -232,7 +244,7 @@ proptest! {
                     bytes.truncate(index);
                 }
                 assert!(get_encoded_key(&bytes).len() <= bytes.len());
-                let _ = store.apply(&bytes, 0);
+                let _ = store.apply_command(&bytes, CommandTime::new(0, None), &mut DiscardingSink);
                 let _ = store.load_chunk(&bytes);
             }
             store.purge_tombstones(u32::MAX);

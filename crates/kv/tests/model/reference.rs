@@ -72,7 +72,12 @@ fn evaluate_operation(
             Ok(Some(sum.to_string().into()))
         }
         Operation::Resolve => Err(WriteStatus::Cancelled),
-        Operation::Restore(_) | Operation::RemoveRequestIds { .. } | Operation::Removal(_) => {
+        Operation::Restore(_)
+        | Operation::RemoveRequestIds { .. }
+        | Operation::Removal(_)
+        | Operation::Get
+        | Operation::Check { .. }
+        | Operation::Guard => {
             unreachable!("the generator makes only client operations")
         }
     }

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use epochkv_kv::{
-    Command, Operation, RestoredRecord, Store, WriteResult, encode_command, format_request_id,
+    Command, CommandTime, DiscardingSink, Operation, RestoredRecord, Store, WriteResult,
+    encode_command, format_request_id,
 };
 
 pub const NOW_S: u32 = 1_800_000_000;
@@ -27,7 +28,11 @@ pub fn execute_command(
     let [key, request_id] = [key, request_id].map(|text| Bytes::from(text.to_owned()));
     let mut payload = Vec::new();
     encode_command(&Command { key, request_id, operation }, &mut payload);
-    store.apply_at(&payload, horizon_s, time_s).unwrap()
+    store
+        .apply_command(&payload, CommandTime::new(horizon_s, time_s), &mut DiscardingSink)
+        .unwrap()
+        .into_write_result()
+        .unwrap()
 }
 
 pub fn increment_counter(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use epochkv_consensus::{EpochLog, LogPosition, RangeId, Record};
-use epochkv_kv::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
+use epochkv_kv::{ACCESS_GROUP_SIZE, Access, DiscardingSink, prefetch_accesses};
 
 use super::parallel::map_in_parallel;
 use crate::range::{Range, RangeTable};
@@ -65,7 +65,7 @@ fn apply_records(range: &mut Range, records: Vec<PositionedRecord>) -> Option<Lo
             if !is_applicable(range.replica.get_log(), &record) {
                 return Some(position);
             }
-            range.replay_record(record);
+            range.replay_record(record, &mut DiscardingSink);
         }
     }
     None

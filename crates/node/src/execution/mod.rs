@@ -85,7 +85,7 @@ fn run_group(
     requests: &mut RequestRouter,
     context: &mut NodeContext,
 ) {
-    run_batch(group, ranges, completions);
+    run_batch(group, ranges, completions, context.events.get_state_sink());
     for completion in completions.drain(..) {
         finish_completion(completion, ranges, requests, context);
     }

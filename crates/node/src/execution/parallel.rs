@@ -130,7 +130,7 @@ impl Executor {
     ) {
         // The last task is the last that a thread starts, and so the one that this thread is most likely to help with.
         for (task, mut changed_ranges) in self.tasks.drain(..).rev() {
-            let completions = task.take_completions();
+            let completions = task.take_completions(context.events.get_state_sink());
             completions
                 .iter()
                 .for_each(|completion| requests.prefetch_request(completion.request_number));

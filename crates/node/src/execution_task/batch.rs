@@ -3,13 +3,13 @@
 //! Each is a chain of cache misses. So they run in groups whose memory is prefetched together.
 
 use bytes::Bytes;
-use epochkv_consensus::{Proposal, RangeId, Release};
-use epochkv_kv::{ACCESS_GROUP_SIZE, Access, ReadResult, prefetch_accesses};
+use epochkv_consensus::{RangeId, Release};
+use epochkv_kv::{ACCESS_GROUP_SIZE, Access, ApplySink, ReadResult, prefetch_accesses};
 use rustc_hash::FxHashSet;
 
 use crate::SMALL_PAYLOAD_BYTES;
 use crate::events::{Execution, Work};
-use crate::state_machine::{ApplySink, Outcome, StateMachine, find_command};
+use crate::state_machine::{Outcome, StateMachine, find_command};
 
 /// The total size of a batch's large values, above which it leaves them to the node's response budget.
 pub(crate) const MAX_LARGE_RESULT_BYTES: usize = 1 << 20;
@@ -39,32 +39,12 @@ pub(crate) struct Completion {
     pub answer: Answer,
 }
 
-/// Collects what the state machine emits for one execution.
-struct CompletionSink<'a> {
-    execution: &'a Execution,
-    completions: &'a mut Vec<Completion>,
-}
-
-impl CompletionSink<'_> {
-    fn push_answer(&mut self, request_number: u64, answer: Answer) {
-        let &Execution { range, release, .. } = self.execution;
-        self.completions.push(Completion { range, request_number, release, answer });
-    }
-}
-
-impl ApplySink for CompletionSink<'_> {
-    fn push_outcome(&mut self, proposal: &Proposal, outcome: Outcome) {
-        if let Work::Command { is_origin: true, .. } = self.execution.work {
-            self.push_answer(proposal.request_number, Answer::Outcome(outcome));
-        }
-    }
-}
-
 /// Runs `executions` in order, and appends their `completions`.
 pub(crate) fn run_batch(
     executions: &[Execution],
     states: &mut impl StateSet,
     completions: &mut Vec<Completion>,
+    sink: &mut impl ApplySink,
 ) {
     let (mut large_bytes, first_index) = (0, completions.len());
     for group in executions.chunks(ACCESS_GROUP_SIZE) {
@@ -76,26 +56,25 @@ pub(crate) fn run_batch(
             };
             Some((states.get_state(execution.range).find_store()?, access))
         }));
-        for execution in group {
-            let (range, mut sink) = (execution.range, CompletionSink { execution, completions });
-            match &execution.work {
-                Work::Command { instance, .. } => {
-                    states.get_state_mut(range).apply(range, instance, &mut sink)
+        for &Execution { range, ref work, release } in group {
+            let (request_number, answer) = match work {
+                Work::Command { instance, is_origin } => {
+                    let outcome = states.get_state_mut(range).apply(range, instance, sink);
+                    if !is_origin {
+                        continue;
+                    }
+                    (instance.proposal.request_number, Answer::Outcome(outcome))
                 }
                 Work::Get { request_number, key } => {
                     let store = states
                         .get_state(range)
                         .find_store()
                         .expect("a get is routed to a key range");
-                    sink.push_answer(
-                        *request_number,
-                        limit_result(store.get(key), &mut large_bytes),
-                    );
+                    (*request_number, limit_result(store.get(key), &mut large_bytes))
                 }
-                Work::Read { request_number } => {
-                    sink.push_answer(*request_number, Answer::Deferred)
-                }
-            }
+                Work::Read { request_number } => (*request_number, Answer::Deferred),
+            };
+            completions.push(Completion { range, request_number, release, answer });
         }
     }
     // A deferred read sees the state at the end of the batch, so it waits for the sync if any part of that state does.

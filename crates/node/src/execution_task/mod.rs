@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use self::batch::{Completion, StateSet, run_batch};
 use crate::events::Execution;
+use crate::state_events::StateEvents;
 use crate::state_machine::StateMachine;
 
 /// The input and the output of a task.
@@ -25,6 +26,7 @@ pub(crate) struct TaskContents {
     executions: Vec<Execution>,
     /// `None` until the task has run.
     completions: Option<Vec<Completion>>,
+    state_events: StateEvents,
 }
 
 #[derive(Debug, Default)]
@@ -72,15 +74,18 @@ impl ExecutionTask {
         if contents.completions.is_none() {
             let executions = std::mem::take(&mut contents.executions);
             let mut completions = Vec::with_capacity(executions.len());
-            run_batch(&executions, &mut contents.states, &mut completions);
+            let TaskContents { states, state_events, .. } = &mut *contents;
+            run_batch(&executions, states, &mut completions, state_events);
             contents.completions = Some(completions);
         }
         contents
     }
 
-    /// Finishes the task, and returns its completions in the order of the executions.
-    pub(crate) fn take_completions(&self) -> Vec<Completion> {
-        self.lock_finished().completions.replace(Vec::new()).expect("the task has run")
+    /// Finishes the task, moves its events to `sink`, and returns its completions in the order of the executions.
+    pub(crate) fn take_completions(&self, sink: &mut StateEvents) -> Vec<Completion> {
+        let mut contents = self.lock_finished();
+        sink.append_events(std::mem::take(&mut contents.state_events));
+        contents.completions.replace(Vec::new()).expect("the task has run")
     }
 }
 
@@ -233,7 +238,7 @@ mod tests {
             let [
                 Completion { answer: Answer::Value(before), .. },
                 Completion { answer: Answer::Value(after), .. },
-            ] = &task.take_completions()[..]
+            ] = &task.take_completions(&mut StateEvents::default())[..]
             else {
                 panic!("the task has other results than its two reads");
             };
@@ -245,7 +250,7 @@ mod tests {
     fn task_keeps_a_bounded_size_of_large_values() {
         let gets = std::iter::repeat_with(create_get).take(600);
         let (_, task) = lend_new_state([create_put(2_048)].into_iter().chain(gets));
-        let results = task.take_completions();
+        let results = task.take_completions(&mut StateEvents::default());
         let read_count = results.iter().filter(|entry| matches!(entry.answer, Answer::Value(_)));
         assert_eq!((read_count.count(), results.len()), (MAX_LARGE_RESULT_BYTES / 2_048, 600));
     }
@@ -256,8 +261,11 @@ mod tests {
             let (_, task) = lend_new_state([Work::Read { request_number: 2 }, create_get()]);
             let put = Execution { range: RangeId(1), work: create_put(3), release };
             task.lock_contents().push_execution(put);
-            let releases =
-                Vec::from_iter(task.take_completions().iter().map(|completion| completion.release));
+            let releases = Vec::from_iter(
+                task.take_completions(&mut StateEvents::default())
+                    .iter()
+                    .map(|completion| completion.release),
+            );
             assert_eq!(releases, [release, Release::Immediately]);
         }
     }

@@ -91,10 +91,8 @@ fn check_versioned_values<T: Serialize + DeserializeOwned + VersionedContent>(na
 fn apply_payload(state: &mut StateMachine, payload: &[u8]) -> Outcome {
     let proposal =
         Proposal { key_hash: 0, origin: 0, request_number: 1, payload: payload.to_vec().into() };
-    let (instance, mut outcome) =
-        (Instance { proposal, horizon_s: HORIZON_S, order: Order::Slot }, None);
-    state.apply(RangeId(7), &instance, &mut outcome);
-    outcome.unwrap()
+    let instance = Instance { proposal, horizon_s: HORIZON_S, order: Order::Slot };
+    state.apply(RangeId(7), &instance, &mut epochkv_kv::DiscardingSink)
 }
 
 fn create_state(contents: Contents) -> StateMachine {

@@ -288,6 +288,7 @@ impl VersionedContent for Operation {
                 | Condition::VersionEquals(_) => V1,
             },
             Self::Add { .. } | Self::Resolve => V1,
+            Self::Get | Self::Check { .. } | Self::Guard => ClusterVersion::V5,
             Self::RemoveRequestIds { .. } => V2,
             Self::Removal(step) => match **step {
                 RemovalStep::RaiseStampFloor(_)

@@ -178,7 +178,13 @@ mod tests {
     fn create_store(value_size: usize) -> Store {
         let (mut store, mut payload) = (Store::new(0), Vec::new());
         epochkv_kv::encode_command(&create_put(value_size, Condition::Always, false), &mut payload);
-        store.apply(&payload, 0).unwrap();
+        store
+            .apply_command(
+                &payload,
+                epochkv_kv::CommandTime::new(0, None),
+                &mut epochkv_kv::DiscardingSink,
+            )
+            .unwrap();
         store
     }
 

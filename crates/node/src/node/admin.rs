@@ -335,7 +335,9 @@ impl Node {
             counters: context
                 .get_counters()
                 .iter()
-                .map(|(&name, &count)| (name.to_owned(), count))
+                .map(|(&name, &count)| (name, count))
+                .chain(context.events.get_state_events().iter_counters())
+                .map(|(name, count)| (name.to_owned(), count))
                 .collect(),
         }
     }

@@ -306,7 +306,8 @@ impl Node {
         {
             range.data.end_streams(context);
         }
-        for (request_number, outcome) in range.execute_closing(&closing, context.get_time_us()) {
+        let (now_us, sink) = (context.get_time_us(), context.events.get_state_sink());
+        for (request_number, outcome) in range.execute_closing(&closing, now_us, sink) {
             if let Some(latency_us) =
                 self.requests.finish_command(request_number, outcome, Release::AfterSync, context)
             {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use epochkv_consensus::{Instance, MemberIndex, Proposal, RangeId};
+use epochkv_kv::ApplySink;
 
 use super::role::Role;
 use super::{Range, RangeData};
@@ -65,11 +66,15 @@ impl RangeData {
     /// Applies `instance` to the state machine. Returns the outcome if a request of this boot may wait for it.
     ///
     /// The request numbers of an earlier boot repeat in this one, whose request would get another command's result.
-    pub fn execute_instance(&mut self, instance: &Instance, now_us: u64) -> Option<Outcome> {
-        let mut outcome = None;
+    pub fn execute_instance(
+        &mut self,
+        instance: &Instance,
+        now_us: u64,
+        sink: &mut impl ApplySink,
+    ) -> Option<Outcome> {
         self.sample_write(instance, now_us);
-        self.durable.state.apply(self.id, instance, &mut outcome);
-        outcome.filter(|_| self.role.find_named_index() == Some(instance.proposal.origin))
+        let outcome = self.durable.state.apply(self.id, instance, sink);
+        (self.role.find_named_index() == Some(instance.proposal.origin)).then_some(outcome)
     }
 
     /// Counts `instance` for the splits by load, if it writes a key.

@@ -273,7 +273,13 @@ mod tests {
             let command = Command { key: "key".into(), request_id, operation: Operation::Resolve };
             let mut payload = Vec::new();
             encode_command(&command, &mut payload);
-            store.apply_at(&payload, NOW_S, Some(NOW_S)).unwrap();
+            store
+                .apply_command(
+                    &payload,
+                    epochkv_kv::CommandTime::new(NOW_S, Some(NOW_S)),
+                    &mut epochkv_kv::DiscardingSink,
+                )
+                .unwrap();
         }
         let count_records = |&elapsed_s: &u32| {
             while let Some(change) = find_abandonment(&store, &(JUMPED_S..JUMPED_S + 3), elapsed_s)

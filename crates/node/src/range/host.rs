@@ -179,7 +179,11 @@ impl Application for RangeHost<'_> {
     fn execute_instance(&mut self, instance: &Instance, release: Release) {
         // The replica reads the horizon in the same poll, and nothing else of the state.
         if instance.proposal.request_number == HORIZON_REQUEST_NUMBER {
-            self.data.execute_instance(instance, self.context.get_time_us());
+            self.data.execute_instance(
+                instance,
+                self.context.get_time_us(),
+                self.context.events.get_state_sink(),
+            );
             return;
         }
         let is_origin = self.data.role.find_named_index() == Some(instance.proposal.origin);

@@ -9,6 +9,7 @@ use epochkv_consensus::{
 };
 use epochkv_control::EpochRecord;
 use epochkv_kv::Store;
+use epochkv_kv::{ApplySink, DiscardingSink};
 
 use super::table::RemovedRange;
 use super::{DurableState, Range, RangeTable, SnapshotBuilder, SnapshotError, VolatileState};
@@ -21,10 +22,15 @@ const TOMBSTONE_RETENTION_S: u32 = 600;
 
 impl Range {
     /// Executes the rest of the chosen `closing`. Returns the outcomes of this boot's commands by request number.
-    pub fn execute_closing(&mut self, closing: &Closing, now_us: u64) -> Vec<(u64, Outcome)> {
+    pub fn execute_closing(
+        &mut self,
+        closing: &Closing,
+        now_us: u64,
+        sink: &mut impl ApplySink,
+    ) -> Vec<(u64, Outcome)> {
         let mut outcomes = Vec::new();
         self.replica.execute_closing(closing, |instance| {
-            let outcome = self.data.execute_instance(instance, now_us);
+            let outcome = self.data.execute_instance(instance, now_us, sink);
             outcomes.extend(outcome.map(|outcome| (instance.proposal.request_number, outcome)));
         });
         outcomes
@@ -42,7 +48,7 @@ impl RangeTable {
         context: &NodeContext,
     ) -> EpochLog {
         let range = self.find_mut(id).expect("the range to close exists");
-        range.execute_closing(closing, context.get_time_us());
+        range.execute_closing(closing, context.get_time_us(), &mut DiscardingSink);
         self.open_successors(id, closing, trust, context)
     }
 

@@ -37,6 +37,7 @@ use epochkv_consensus::{
     MemberIndex, MemberSet, NodeId, ProtocolKind, RangeId, Record, Replica,
 };
 use epochkv_control::{EpochRecord, LoadSampler, RangePolicy};
+use epochkv_kv::ApplySink;
 use epochkv_kv::Store;
 use smallvec::SmallVec;
 
@@ -259,9 +260,9 @@ impl Range {
     }
 
     /// Applies a record from the write-ahead log or from a donor.
-    pub fn replay_record(&mut self, record: Record) {
+    pub fn replay_record(&mut self, record: Record, sink: &mut impl ApplySink) {
         if let Some(instance) = self.replica.replay_record(record) {
-            self.data.durable.state.apply(self.data.id, instance, &mut None);
+            self.data.durable.state.apply(self.data.id, instance, sink);
         }
         self.remove_expired_requests();
     }

@@ -370,7 +370,7 @@ fn follow_record(
     // The replica may have learned the closing before the donor, and executed the rest by itself.
     if range.data.epoch_number == epoch_number {
         range.run(context, |_, host| host.append_record(&record));
-        range.replay_record(record);
+        range.replay_record(record, context.events.get_state_sink());
     }
     Ok(())
 }

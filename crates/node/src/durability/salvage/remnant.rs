@@ -146,7 +146,7 @@ impl SalvagedRange {
             StateMachine { contents: Contents::Keys(std::mem::take(&mut self.store)), horizon_s };
         for id in closing.map(|closing| closing.sort_remaining(&log)).into_iter().flatten() {
             let instance = log.apply(Record::Execute(id)).expect("`Execute` returns its instance");
-            state.apply(range, instance, &mut None);
+            state.apply(range, instance, &mut epochkv_kv::DiscardingSink);
         }
         self.store = state.find_store().expect("the state has keys").clone();
         self.description.horizon_s =

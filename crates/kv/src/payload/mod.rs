@@ -1,7 +1,10 @@
 //! The encoding of a command as a consensus payload: key, request ID, operation.
 //!
-//! The operation starts with one byte: its kind in the low 4 bits, and flags above them. Request
-//! records keep a hash of the operation's bytes, so this encoding is part of the disk format.
+//! The operation starts with one byte: its kind in the low 4 bits, and flags above them. The kind
+//! [`EXTENSION`] is followed by a second byte. Request records keep a hash of the operation's
+//! bytes, so this encoding is part of the disk format.
+
+mod steps;
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -10,7 +13,10 @@ use crate::records::RequestRecord;
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{
     Command, Condition, IdFingerprint, MAX_KEY_SIZE, Operation, RemovalStep, RestoredRecord,
+    WriteStatus,
 };
+pub(crate) use steps::BatchView;
+pub use steps::encode_batch;
 
 const KIND_MASK: u8 = 0x0f;
 const PUT: u8 = 0;
@@ -24,6 +30,13 @@ const RESTORE_EXPIRY_FLOOR: u8 = 7;
 const REMOVE_REQUEST_IDS: u8 = 8;
 const REMOVAL_STEP: u8 = 9;
 const RESTORE_FINGERPRINTS: u8 = 10;
+// The remaining kinds exist since cluster version 5.
+const BATCH: u8 = 11;
+const EXTENSION: u8 = 15;
+
+const EXTENDED_GET: u8 = 0;
+const EXTENDED_CHECK: u8 = 1;
+const EXTENDED_GUARD: u8 = 2;
 
 const RETURNS_PREVIOUS_FLAG: u8 = 0x10;
 const MIN_FLAG: u8 = 0x10;
@@ -40,9 +53,19 @@ const VERSION_EQUALS: u8 = 4;
 
 /// Appends the payload of `command` to `output`. The payload does not delimit itself.
 pub fn encode_command(command: &Command, output: &mut Vec<u8>) {
-    output.write_sized(&command.key);
-    EncodedId::write(&command.request_id, output);
-    match &command.operation {
+    encode_header(&command.key, &command.request_id, output);
+    encode_operation(&command.operation, output);
+}
+
+#[inline]
+fn encode_header(key: &[u8], request_id: &[u8], output: &mut Vec<u8>) {
+    output.write_sized(key);
+    EncodedId::write(request_id, output);
+}
+
+#[inline]
+fn encode_operation(operation: &Operation, output: &mut Vec<u8>) {
+    match operation {
         Operation::Put { value, condition, returns_previous } => {
             output.push(PUT | select_flag(*returns_previous, RETURNS_PREVIOUS_FLAG));
             encode_condition(condition, output);
@@ -55,6 +78,12 @@ pub fn encode_command(command: &Command, output: &mut Vec<u8>) {
         &Operation::Add { delta, min, max, if_present } => {
             encode_addition(&Addition { delta, min, max, if_present }, output);
         }
+        Operation::Get => output.write_slice(&[EXTENSION, EXTENDED_GET]),
+        Operation::Check { condition } => {
+            output.write_slice(&[EXTENSION, EXTENDED_CHECK]);
+            encode_condition(condition, output);
+        }
+        Operation::Guard => output.write_slice(&[EXTENSION, EXTENDED_GUARD]),
         Operation::Resolve => output.push(RESOLVE),
         Operation::Restore(record) => encode_restored_record(record, output),
         Operation::RemoveRequestIds { end, min_age_s } => {
@@ -130,9 +159,34 @@ pub fn get_encoded_key(payload: &[u8]) -> &[u8] {
     Reader(payload).read_sized().unwrap_or_default()
 }
 
-/// Returns the last Unix second of the request ID in a payload from [`encode_command`], unless that ID is permanent.
+/// Returns the last Unix second of the request ID in `payload` that expires first, unless all are permanent.
 pub fn find_encoded_expiry_s(payload: &[u8]) -> Option<u32> {
-    Some(CommandView::decode(payload)?.id.expiry_s).filter(|&expiry_s| expiry_s != NO_EXPIRY)
+    let expiry_s = match PayloadView::decode(payload)? {
+        PayloadView::Command(command) => command.id.expiry_s,
+        PayloadView::Batch(batch) => {
+            batch.steps.iter().map(|step| step.command.id.expiry_s).min()?
+        }
+    };
+    (expiry_s != NO_EXPIRY).then_some(expiry_s)
+}
+
+/// A decoded payload, which borrows from its bytes.
+pub(crate) enum PayloadView<'a> {
+    Command(CommandView<'a>),
+    Batch(BatchView<'a>),
+}
+
+impl<'a> PayloadView<'a> {
+    #[inline]
+    pub fn decode(payload: &'a [u8]) -> Option<Self> {
+        let mut reader = Reader(payload);
+        let key = reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE)?;
+        let id = EncodedId::read(&mut reader)?;
+        match reader.0 {
+            [BATCH, rest @ ..] => BatchView::read(key, Reader(rest)).map(Self::Batch),
+            _ => CommandView::read(key, id, reader).map(Self::Command),
+        }
+    }
 }
 
 /// A command that borrows from its payload.
@@ -141,8 +195,6 @@ pub(crate) struct CommandView<'a> {
     pub id: EncodedId<'a>,
     operation_bytes: &'a [u8],
     pub operation: OperationView<'a>,
-    /// Whether its record may have a [`RequestRecord::first_use_s`]. It is no part of the payload.
-    pub keeps_first_use: bool,
 }
 
 pub(crate) enum OperationView<'a> {
@@ -157,11 +209,36 @@ pub(crate) enum OperationView<'a> {
     Removal(Box<RemovalStep>),
 }
 
-/// An operation that a client uses to change a key.
+impl OperationView<'_> {
+    /// Returns whether a batch ends after a step with this operation and `status`.
+    pub fn ends_batch(&self, status: WriteStatus) -> bool {
+        matches!(status, WriteStatus::IdExpired | WriteStatus::IdMismatch)
+            || (status == WriteStatus::Cancelled && !matches!(self, Self::Resolve))
+    }
+
+    /// Returns whether the result may have a `previous_value`.
+    pub fn may_return_value(&self) -> bool {
+        matches!(
+            self,
+            Self::Resolve | Self::Change(Change::Get | Change::Put { returns_previous: true, .. })
+        )
+    }
+}
+
+/// An operation that a client uses to read or change a key.
 pub(crate) enum Change<'a> {
+    Guard,
+    Get,
+    Check(ConditionView<'a>),
     Put { value: &'a [u8], condition: ConditionView<'a>, returns_previous: bool },
     Delete { condition: ConditionView<'a> },
     Add(Addition),
+}
+
+impl Change<'_> {
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Get | Self::Check(_))
+    }
 }
 
 pub(crate) struct Addition {
@@ -180,19 +257,12 @@ pub(crate) enum ConditionView<'a> {
 }
 
 impl<'a> CommandView<'a> {
-    pub fn decode(payload: &'a [u8]) -> Option<Self> {
-        let mut reader = Reader(payload);
-        let key = reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE)?;
-        let id = EncodedId::read(&mut reader)?;
+    /// Reads the operation, which must be all of `reader`.
+    #[inline]
+    fn read(key: &'a [u8], id: EncodedId<'a>, mut reader: Reader<'a>) -> Option<Self> {
         let operation_bytes = reader.0;
         let operation = read_operation(&mut reader)?;
-        reader.0.is_empty().then_some(Self {
-            key,
-            id,
-            operation_bytes,
-            operation,
-            keeps_first_use: false,
-        })
+        reader.0.is_empty().then_some(Self { key, id, operation_bytes, operation })
     }
 
     /// Returns the hash that tells a duplicate from another operation with the same request ID.
@@ -267,6 +337,12 @@ fn read_operation<'a>(reader: &mut Reader<'a>) -> Option<OperationView<'a>> {
             (step, reader.0) = postcard::take_from_bytes(reader.0).ok()?;
             OperationView::Removal(step)
         }
+        EXTENSION => OperationView::Change(match reader.read_byte()? {
+            EXTENDED_GUARD => Change::Guard,
+            EXTENDED_GET => Change::Get,
+            EXTENDED_CHECK => Change::Check(read_condition(reader)?),
+            _ => return None,
+        }),
         _ => return None,
     })
 }
