@@ -71,8 +71,13 @@ def report_failed_setup(script, cause):
 @pytest.mark.parametrize(
     "script",
     [
-        pytest.param(script, marks=pytest.mark.xfail(strict=script in DETERMINISTIC_SCRIPTS, raises=AssertionError))
-        for script in TIMING_DEPENDENT_SCRIPTS + DETERMINISTIC_SCRIPTS
+        pytest.param(
+            script,
+            id=f"{kind}:{script}",
+            marks=pytest.mark.xfail(strict=script in DETERMINISTIC_SCRIPTS, raises=AssertionError),
+        )
+        for kind, scripts in [("timing_dependent", TIMING_DEPENDENT_SCRIPTS), ("deterministic", DETERMINISTIC_SCRIPTS)]
+        for script in scripts
     ],
 )
 def test_bug_does_not_show(script, tmp_path):
