@@ -31,3 +31,5 @@ So `--drop-fingerprints` makes the earlier removal, and deletes the selected fin
 ID takes one more lookup in a range with fingerprints. A removed ID cannot be used again on its key.
 
 The expected failure for a removal without fingerprints is `retry_of_a_permanent_id_does_not_execute_after_a_removal_without_fingerprints` in `crates/kv/tests/id_removal.rs`.
+
+**The remaining limit has ended** with [a refusal](restore-refuses-what-it-cannot-know.md).

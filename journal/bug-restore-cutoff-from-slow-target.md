@@ -12,3 +12,5 @@ Found by reading the code, by a model, and then reproduced on processes.
 
 **Tests.** In `crates/epochkv/tests/upgrade/restores.rs`: `removed_id_does_not_execute_after_a_restore_into_a_target_with_slow_clocks` and `removed_id_does_not_execute_after_a_restore_while_every_clock_is_minutes_behind`.
 The case of the failed attempt is `removed_id_does_not_execute_after_a_restore_while_every_clock_is_a_day_behind`.
+
+**The remaining limit has ended** with [a refusal](restore-refuses-what-it-cannot-know.md).

@@ -22,3 +22,5 @@ An independent test of this fix, by a model, found that a starting endpoint repo
 **Tests.** In `crates/epochkv/tests/upgrade/restores.rs`: `backup_by_a_fast_command_line_expires_no_new_id`, `removed_id_does_not_execute_after_a_backup_by_a_slow_command_line` and
 `restore_of_an_earlier_backup_into_a_target_with_fast_clocks_is_refused`.
 `removed_id_does_not_execute_after_a_backup_and_a_restore_under_equally_slow_clocks` is the expected failure for three clocks that are equally behind.
+
+**The remaining limit has ended** with [a refusal](restore-refuses-what-it-cannot-know.md).

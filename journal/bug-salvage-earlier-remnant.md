@@ -14,3 +14,5 @@ whose record looks like that of a first attempt. Preferring the snapshot would d
 **Test.** `remnant_of_the_previous_release_does_not_hide_lost_request_records` of the upgrade suite fails without the fix.
 
 **Cost.** The restore of such a remnant expires unused earlier IDs, and needs cluster version 4.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

@@ -11,3 +11,5 @@ Found by an independent test of the [fix](bug-salvage-skipped-writes.md), by a m
 **Test.** `skipped_write_is_copied_after_a_skipped_write_that_had_failed` (`crates/epochkv/tests/request_ids/skipped_writes.rs`) fails without the fix.
 
 **Cost.** None beyond that of the prefix.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

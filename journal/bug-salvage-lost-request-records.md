@@ -25,3 +25,5 @@ two damaged chunks, and existing files lack it. An intact replica's directory av
 Both get *applied* without the fix.
 
 **Cost.** The report has no time for such a range, and the restore needs cluster version 4.
+
+**The remaining limit has ended** with [a refusal](restore-refuses-what-it-cannot-know.md).

@@ -11,3 +11,5 @@ Found by an independent test of the [earlier fix](bug-salvage-replays-retry.md),
 **Test.** `version_condition_is_skipped_if_it_depends_on_a_lost_version_floor` fails without the fix.
 
 **Cost.** Unless another directory has them, such an incomplete range lacks those conditional writes and their dependent writes, even if the floor was 0.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

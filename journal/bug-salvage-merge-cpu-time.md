@@ -23,3 +23,5 @@ by range and epoch number. That salvage now needs 2.1 s.
 ## Cost
 
 None is known. A fallback from before the split still executes its closing once for each part.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

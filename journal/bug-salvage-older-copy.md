@@ -20,3 +20,5 @@
 **What `salvage` claims.** With status 0 it prints, also in its JSON, that the backup is complete "provided that the directories are the nodes' latest ones". A directory that a start has found
 rolled back does not count. Neither does one that lacks the boot that a later epoch names for it, or one whose segments are older than its [synced position](bug-damaged-last-frame.md).
 A range is incomplete if [another directory has logged a commit](bug-salvage-ignores-lost-replica.md) that the majority lacks.
+
+**The remaining limit has ended** with [a refusal](restore-refuses-what-it-cannot-know.md).

@@ -13,3 +13,5 @@ Found by an independent test of `salvage`, by a model.
 **Test.** `intact_majority_outranks_a_remnant_of_an_epoch_without_commands` fails without the fix.
 
 **Cost.** None.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

@@ -16,3 +16,5 @@ Skipping those too would drop up to an hour of all acknowledged writes whenever 
 **Tests.** `logged_retry_is_not_applied_to_a_snapshot_that_has_lost_its_record` fails without the fix. `crates/kv/tests/lost_records.rs` covers the rules.
 
 **Cost.** Such an incomplete range also lacks the first attempts that cannot be told from retries, and the dependent writes of their keys.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

@@ -16,3 +16,5 @@ The expected failure is `skipped_write_is_copied_into_a_saved_remnant_after_a_sk
 `skipped_writes_are_copied_unless_a_later_write_has_replaced_them` again expects the write in a saved remnant.
 
 **Cost.** A salvage computes the digests of a saved remnant and its replay.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

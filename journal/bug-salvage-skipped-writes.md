@@ -21,3 +21,5 @@ Within one epoch, an intact replica that outranks the remnant by its skipped wri
 `lost_request_record_is_taken_from_an_intact_directory_of_an_earlier_epoch` (`crates/epochkv/tests/request_ids/salvages.rs`) is the expected failure for the unmerged request records.
 
 **Cost.** A salvage keeps such remnants and their second sources in memory until it has read every directory.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

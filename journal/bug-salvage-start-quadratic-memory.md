@@ -23,3 +23,5 @@ That start now peaks at 259 MiB.
 ## Cost
 
 One map entry per closed log.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

@@ -17,3 +17,5 @@ Only in the remnant's last epoch, which has no chosen closing, do all logged com
 
 **Cost.** Such a replay keeps those logs in memory. A leaderless source that cannot execute the closing, because it is too far behind, contributes only the commands whose execution it has logged.
 A second source that exists only as a `.salvaged` file contributes nothing unless its command count proves it to be a prefix. No earlier source is then tried.
+
+**Superseded** by [a replay that stops keys, and a merge by version](salvage-merges-by-version.md).

@@ -1,23 +1,18 @@
-//! Arguments that name a local file or directory.
+//! Arguments that name a local directory.
 
 use std::path::PathBuf;
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
 
-/// Returns the parser of a local path. It refuses a URL, which the operating system would take for a relative path.
-pub fn create_path_parser() -> impl TypedValueParser<Value = PathBuf> {
+/// Returns the parser of a local directory. It refuses `-` and URLs, which the operating system would take for relative paths.
+pub fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
     PathBufValueParser::new().try_map(|path| match path.to_string_lossy().split_once("://") {
         Some((scheme, _)) if !scheme.contains('/') => Err(format!(
-            "{scheme}:// URLs are not supported; give a local path, and transfer the files with another program"
+            "{scheme}:// URLs are not supported; give a local directory, and transfer its files with another program"
         )),
+        None if path.as_os_str() == "-" => Err(
+            "standard input and output are not supported; give a local directory, or ./- for one with that name".into(),
+        ),
         _ => Ok(path.clone()),
-    })
-}
-
-/// Returns the parser of a local directory. It also refuses `-`, which elsewhere means a standard stream.
-pub fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
-    create_path_parser().try_map(|path| match path.as_os_str() == "-" {
-        true => Err("standard input and output are not supported; give a local directory, or ./- for one with that name"),
-        false => Ok(path),
     })
 }

@@ -3,8 +3,12 @@
 //! Every range that the salvage calls complete must have the writes that were acknowledged until then. Without a lost
 //! disk, all directories together must give only complete ranges. Both also hold if one read fails or returns a wrong bit, and the
 //! first if a sector becomes unreadable during the salvage, unless that leaves a range with a majority only through an older copy.
+//! An incomplete range may be merged from several states, and must still show one history per key.
 
-use epochkv_consensus::RangeId;
+use std::collections::BTreeSet;
+
+use epochkv_consensus::{KeyInterval, RangeId};
+use epochkv_kv::{BackupItem, RestoredRecord, Store, WriteStatus};
 use epochkv_node::{SalvagedRange, salvage_directories};
 use epochkv_storage::{MemoryFileSystem, ReadFault};
 
@@ -16,6 +20,26 @@ use crate::{Failure, FailureKind};
 const SALVAGE_PROBABILITY: f64 = 0.02;
 /// The probability that one read of a salvage is faulty.
 const READ_FAULT_PROBABILITY: f64 = 0.5;
+
+/// Checks that each applied write to `keys` in `store` has a version of its own, which its key has reached.
+fn check_single_history(keys: &KeyInterval, store: &Store) -> Result<(), String> {
+    let mut versions = BTreeSet::new();
+    for BackupItem { key, record } in
+        store.iter_backup_items().filter(|item| keys.contains(&item.key))
+    {
+        if let RestoredRecord::Request { result, .. } = &record
+            && result.status == WriteStatus::Applied
+            && (result.version > store.get(&key).version
+                || !versions.insert((key.clone(), result.version)))
+        {
+            return Err(format!(
+                "key {key:?} has {:?}, which lacks the write of {record:?}",
+                store.get(&key)
+            ));
+        }
+    }
+    Ok(())
+}
 
 impl Simulation {
     /// Sometimes salvages all directories, or a random part of them. It takes nothing from the run's random numbers.
@@ -97,7 +121,7 @@ impl Simulation {
         for SalvagedRange { description, store, .. } in ranges {
             match &description.defect {
                 Some(defect) if is_whole => return Err(format!("it is incomplete: {defect}")),
-                Some(_) => {}
+                Some(_) => check_single_history(&description.intervals[0], store)?,
                 None if is_exempt(description.range) => {}
                 None => description.intervals.iter().try_for_each(|keys| {
                     self.backups.check_request_records(description.range, keys, store, u64::MAX)

@@ -545,3 +545,32 @@ fn salvage_is_complete_without_the_first_chunk_of_a_snapshot() {
     let range = ranges.iter().find(|range| range.store.get(b"z").value.is_some()).unwrap();
     assert_eq!(range.description.defect, None, "the salvage is incomplete");
 }
+
+/// Writes a salvaged file of range 2 as an earlier release does, in which a retry has applied `key` twice.
+fn write_earlier_remnant(data: &MemoryFileSystem, cluster_version: u8, horizon_s: u32) {
+    let mut range = salvage_directories(&[create_directory(2)]).unwrap().remove(0);
+    range.description.range.0 = 2;
+    range.description.epoch_number.0 = 99;
+    range.description.intervals[0].end = Some("m".into());
+    range.description.horizon_s = horizon_s;
+    let description = postcard::to_extend(&range.description, Vec::new()).unwrap();
+    let chunks = std::iter::once(description).chain(range.store.into_chunks(None));
+    let header = SnapshotHeader { cluster_version, ..Default::default() };
+    Snapshots::for_salvaged(data.clone()).write(header, [(2, chunks)]).unwrap();
+}
+
+/// Release 0.2.0 writes version 0 and records no loss of request records. Release 0.3.0 records one as horizon 0.
+#[test]
+fn remnant_of_an_earlier_release_that_may_repeat_a_write_replaces_no_exact_state() {
+    for (cluster_version, horizon_s, expected) in [(0, 100, "1"), (4, 0, "1"), (4, 100, "2")] {
+        let (data, only_file) = (create_directory(1), MemoryFileSystem::new());
+        write_earlier_remnant(&data, cluster_version, horizon_s);
+        assert_eq!(
+            salvage_key(&data, b"key").unwrap(),
+            expected,
+            "cluster_version {cluster_version}"
+        );
+        write_earlier_remnant(&only_file, cluster_version, horizon_s);
+        assert_eq!(salvage_key(&only_file, b"key").unwrap(), "2");
+    }
+}
