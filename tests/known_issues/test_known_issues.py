@@ -47,7 +47,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/remnants_need_disk_space.py",
     "tools/resent_write_without_id.py",
     "tools/return_to_staggered_copies.py",
-    "tools/rollback_beside_emptied_holders.py",
     "tools/slow_clocks_execute_expired_id.py",
     "tools/stalled_state_directory_blocks_start.py",
     "tools/two_undetected_rollbacks.py",

@@ -47,10 +47,6 @@ pub trait Environment {
     fn get_lease(&self) -> Option<Lease>;
     /// Returns the members that an operator has declared lost.
     fn get_lost_members(&self) -> MemberSet;
-    /// Returns whether this replica, if it is unverified, answers a switch with [`crate::DiskTrust::DroppedFrame`].
-    fn reports_dropped_frame(&self) -> bool {
-        false
-    }
 }
 
 /// The node's disk, links and counters.
@@ -102,9 +98,9 @@ pub trait Application {
     fn permits_successors(&self, _successors: &[Epoch]) -> bool {
         true
     }
-    /// Returns whether evidence from outside the members permits a closing whose reports may all have forgotten an earlier
-    /// one. While it is false the sealer proposes nothing, and the host polls the replica when that changes.
-    fn check_recorded_epoch(&mut self) -> bool {
+    /// Returns whether an unverified replica may close an epoch that has no other member to expose a loss of its records.
+    /// While it is false the sealer proposes nothing, and the host polls the replica when that changes.
+    fn check_only_replica(&mut self) -> bool {
         true
     }
     /// Observes reads that `member` has started.

@@ -492,7 +492,7 @@ impl Replica {
         let Role::Sealed(own_index, switch) = &mut self.role else { return };
         let own_index = *own_index;
         let trust = match self.trust {
-            DiskTrust::Unverified if host.reports_dropped_frame() => DiskTrust::DroppedFrame,
+            DiskTrust::Unverified => DiskTrust::UnverifiedAnswer,
             trust => trust,
         };
         let context = &mut SwitchContext { own_index, trust, log: &mut self.log, host };

@@ -2,6 +2,6 @@
 
 mod acceptor_copy;
 mod burst_memory;
-mod dropped_frames;
 mod interactions;
 mod partial_component;
+mod unverified_reports;

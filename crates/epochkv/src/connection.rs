@@ -59,6 +59,26 @@ impl ConnectionOptions {
         }
     }
 
+    /// Returns the options, quoted for a shell and each after a space, with which a printed command reaches the same cluster.
+    pub fn format_arguments(&self) -> String {
+        let format_path = |path: &Option<PathBuf>| Some(path.as_ref()?.display().to_string());
+        let endpoints = (!self.endpoints.is_empty()).then(|| self.endpoints.join(","));
+        let options = [
+            ("cluster", format_path(&self.cluster).filter(|_| endpoints.is_none())),
+            ("endpoints", endpoints),
+            ("cluster-id", self.cluster_id.map(|id| id.to_string())),
+            ("ca-file", format_path(&self.ca_file)),
+            ("token-file", format_path(&self.token_file)),
+        ];
+        let format_option = |(name, value): (&str, Option<String>)| {
+            Some(format!(
+                " --{name} {}",
+                shlex::try_quote(&value?).expect("an argument has no NUL")
+            ))
+        };
+        options.into_iter().filter_map(format_option).collect()
+    }
+
     /// Returns the location of the local cluster's `cluster.json`.
     pub fn get_cluster_path(&self) -> PathBuf {
         self.cluster.clone().unwrap_or_else(ClusterFile::get_default_path)

@@ -17,8 +17,7 @@ pub const MAX_CONCURRENT_CALLS: usize = 64;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The events of a sealer that waits for `cluster confirm-disks`.
-const CONFIRMATION_COUNTERS: [&str; 2] =
-    ["closing_awaits_confirmation", "closing_awaits_unrecorded_move"];
+const CONFIRMATION_COUNTERS: [&str; 2] = ["closing_awaits_confirmation", "closing_undecidable"];
 
 /// The replica counts of a range, highest first.
 const REPLICA_COUNTS: [u8; 3] = [5, 3, 1];

@@ -24,6 +24,8 @@ struct Checker {
     lost_members: MemberSet,
     /// A majority, less the disks that the scenario empties or rolls back.
     min_holder_count: usize,
+    /// The observations after the setup. Their executions bind every closing, even if all of their disks lose them.
+    initial_sets: [Id; MEMBER_COUNT],
     closings: Closings,
     chosen_by_withheld: FxHashMap<Id, Option<Arc<Closing>>>,
     checked: FxHashSet<(Arc<Closing>, [Id; MEMBER_COUNT])>,
@@ -52,9 +54,17 @@ pub fn check_choice(scenario: &Scenario) -> Result<Statistics, Violation> {
     let min_holder_count = QUORUM_SIZE - scenario.scripts.iter().filter(loses_data).count();
     let (closings, chosen_by_withheld, checked) = Default::default();
     let (epoch, lost_members) = (scenario.build_epoch(), scenario.lost_members);
-    let mut checker =
-        Checker { epoch, lost_members, min_holder_count, closings, chosen_by_withheld, checked };
     let initial = State::from_scenario(scenario, &mut sites);
+    let initial_sets = initial.get_observation_sets(&mut sites);
+    let mut checker = Checker {
+        epoch,
+        lost_members,
+        min_holder_count,
+        initial_sets,
+        closings,
+        chosen_by_withheld,
+        checked,
+    };
     let state_count =
         visit_states(initial, &mut sites, |state, sites| checker.check_state(state, sites))?;
     let closing_count = checker.checked.len();
@@ -90,7 +100,7 @@ impl Checker {
         );
         let suppliers = sets.into_iter().flat_map(iter_logs);
         let closing = self.closings.intern_closing(Closing::clone(&closing), suppliers);
-        self.closings.check_executions(closing, &sets, sites)
+        self.closings.check_executions(closing, &[sets, self.initial_sets].concat(), sites)
     }
 
     fn find_chosen_closing(

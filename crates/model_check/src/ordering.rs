@@ -86,10 +86,9 @@ impl Checker {
             let build_report = |(member, log)| (member, Report::from_log(log, DiskTrust::Trusted));
             let reports = logs.clone().map(build_report).collect_vec();
             let host = &mut ModelHost::new(self.epoch.clone(), 0);
-            let closing = Closing::from_reports(&self.epoch, &reports, false, &mut |name| {
-                host.count_event(name)
-            })
-            .expect("trusted reports give a closing");
+            let closing =
+                Closing::from_reports(&self.epoch, &reports, &mut |name| host.count_event(name))
+                    .expect("trusted reports give a closing");
             self.closings.intern_closing(closing, logs.map(|(_, log)| log))
         })
     }

@@ -25,7 +25,6 @@ pub enum Route {
 
 #[derive(Clone)]
 pub struct Scenario {
-    pub range: RangeId,
     pub protocol: ProtocolKind,
     /// The members that every host reports as declared lost.
     pub lost_members: MemberSet,
@@ -46,6 +45,6 @@ impl Scenario {
     pub fn build_epoch(&self) -> Epoch {
         let build_member = |index| Member { node: NodeId(index as u32), boot: Some(BootId(0)) };
         let members = (0..MEMBER_COUNT).map(build_member).collect();
-        Epoch::create_initial(self.range, members, self.protocol)
+        Epoch::create_initial(RangeId(1), members, self.protocol)
     }
 }

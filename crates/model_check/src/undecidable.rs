@@ -1,6 +1,5 @@
 //! Pairs of executions that acknowledge different commands and leave the same reports, so that no closing suits both.
 
-use epochkv_consensus::DiskTrust::{DroppedFrame, Unverified};
 use epochkv_consensus::{
     BootId, Closing, DiskTrust, Epoch, MemberIndex, MemberSet, NodeId, ProtocolKind, RangeId,
     Report,
@@ -32,11 +31,11 @@ fn deliver_inputs(
     inputs.flat_map(|(_, input)| member.handle_input(sender, input.clone())).collect()
 }
 
-/// Returns the reports of the members with `trust_levels`, after the write of `committing_origin`, if any, has executed
+/// Returns the reports of `reporter_count` unverified members, after the write of `committing_origin`, if any, has executed
 /// there. That origin has then lost its commit, and [`THIRD_VOTER`] its vote.
 fn run_execution(
     committing_origin: Option<MemberIndex>,
-    trust_levels: &[DiskTrust],
+    reporter_count: usize,
 ) -> Vec<(MemberIndex, Report)> {
     let epoch = create_epoch();
     let open_voter = |index| Member::open_voter(&epoch, index, MemberSet::default());
@@ -58,33 +57,28 @@ fn run_execution(
         }
     }
     let logs = members.iter().map(|member| member.host.observation.get_synced_log());
-    (0..).zip(logs.zip(trust_levels).map(|(log, &trust)| Report::from_log(log, trust))).collect()
+    (0..)
+        .zip(logs.take(reporter_count).map(|log| Report::from_log(log, DiskTrust::Unverified)))
+        .collect()
 }
 
 /// Requires the same reports whether either write has executed first or neither has, and no closing from them.
-fn assert_closing_is_undecidable(trust_levels: &[DiskTrust]) {
-    let reports = run_execution(None, trust_levels);
+fn assert_closing_is_undecidable(reporter_count: usize) {
+    let reports = run_execution(None, reporter_count);
     for origin in ORIGINS {
-        assert_eq!(run_execution(Some(origin), trust_levels), reports);
+        assert_eq!(run_execution(Some(origin), reporter_count), reports);
     }
-    assert_eq!(Closing::from_reports(&create_epoch(), &reports, true, &mut |_| {}), None);
+    assert_eq!(Closing::from_reports(&create_epoch(), &reports, &mut |_| {}), None);
 }
 
 /// One origin is rolled back, and the third voter is down or emptied.
 #[test]
 fn four_unverified_reports_do_not_show_which_write_has_executed() {
-    assert_closing_is_undecidable(&[Unverified; 4]);
+    assert_closing_is_undecidable(4);
 }
 
-/// One origin is rolled back or has a damaged last frame, and the third voter has a damaged last frame.
+/// One origin and the third voter are rolled back, or have damaged last frames.
 #[test]
-fn five_reports_with_a_dropped_frame_do_not_show_which_write_has_executed() {
-    assert_closing_is_undecidable(&[Unverified, Unverified, Unverified, Unverified, DroppedFrame]);
-    assert_closing_is_undecidable(&[
-        DroppedFrame,
-        Unverified,
-        DroppedFrame,
-        Unverified,
-        DroppedFrame,
-    ]);
+fn five_unverified_reports_do_not_show_which_write_has_executed() {
+    assert_closing_is_undecidable(5);
 }

@@ -50,6 +50,11 @@ fn one_closing_is_chosen_and_held() {
 }
 
 #[test]
+fn executed_write_survives_two_rollbacks_in_every_protocol() {
+    assert_bounds_hold(&["rollbacks-dependency", "rollbacks-multi-paxos", "rollbacks-timestamp"]);
+}
+
+#[test]
 fn cutover_has_one_closing_that_keeps_every_execution() {
     assert_bounds_hold(&[
         "cutover-dependency-2",

@@ -32,6 +32,8 @@ pub enum Family {
     LateCommands,
     /// Moves that are refused, interrupted or abandoned late, and the removal of their targets.
     AbandonedMoves,
+    /// Reboots of all holders of a write but one on older disks.
+    Rollbacks,
     /// The default scenarios, each with an upgrade from cluster version 4 on the state of version 1 or 2.
     OldestUpgrade,
 }
@@ -50,6 +52,7 @@ impl Scenario {
             Family::Streams => Self::draw_replicated(seed).with_shared_streams(random),
             Family::LateCommands => Self::draw_replicated(seed).with_late_commands(random),
             Family::AbandonedMoves => Self::draw_replicated(seed).with_abandoned_moves(random),
+            Family::Rollbacks => Self::draw_replicated(seed).with_holder_rollbacks(random),
             Family::OldestUpgrade => Self {
                 is_upgrade: true,
                 genesis_version: ClusterVersion::V2,
@@ -84,6 +87,20 @@ impl Scenario {
         self.duration_us = random.draw_uniform(14_000_000..=24_000_000);
         self.settings.max_log_bytes = random.draw_log_uniform(4_000..=60_000);
         self.settings.horizon_interval_ms = random.draw_log_uniform(200..=1_000);
+        self
+    }
+
+    fn with_holder_rollbacks(mut self, random: &mut Random) -> Self {
+        self.faults = vec![FaultKind::HolderRollbacks; 6];
+        self.faults.extend([
+            FaultKind::ClusterPowerLoss,
+            FaultKind::Node(NodeFault::Rollback),
+            FaultKind::Operator(OperatorCommand::Pin),
+            FaultKind::Operator(random.choose_item(&OperatorCommand::ALL)),
+        ]);
+        self.fault_interval_us = random.draw_uniform(500_000..=1_500_000);
+        self.max_fault_us = 1_500_000;
+        self.duration_us = self.duration_us.min(16_000_000);
         self
     }
 

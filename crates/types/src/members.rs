@@ -111,10 +111,11 @@ pub enum DiskTrust {
     Unverified,
     /// The disk was empty, damaged or older than a known position.
     Unusable,
-    /// Unverified, and the log has dropped a last frame that may have been synced. It is better than [`Self::Unusable`].
+    /// The form of [`Self::Unverified`] in the answers of a switch, where both mean the same. No replica stores it, and no
+    /// status reports it.
     ///
-    /// Only the answers of a switch have it, from cluster version 4. No replica stores it, and no status reports it.
-    DroppedFrame,
+    /// Release 0.3.0 takes four answers with the other form for a quorum, and never those with this one.
+    UnverifiedAnswer,
 }
 
 impl Ord for DiskTrust {
@@ -123,7 +124,7 @@ impl Ord for DiskTrust {
         let get_rank = |trust: &Self| match trust {
             Self::Trusted => 0,
             Self::Unverified => 1,
-            Self::DroppedFrame => 2,
+            Self::UnverifiedAnswer => 2,
             Self::Unusable => 3,
         };
         get_rank(self).cmp(&get_rank(other))

@@ -8,7 +8,7 @@ use super::dependency_rule::select_carried;
 use crate::leaderless::Graph;
 use crate::{
     Ballot, ClosingSummary, DiskTrust, Epoch, EpochLog, Frontier, InstanceId, MemberIndex,
-    ProtocolKind, Status,
+    MemberSet, ProtocolKind, Status,
 };
 
 /// What the closing rule of dependency order needs to know about one entry.
@@ -87,14 +87,23 @@ impl Closing {
     pub fn from_reports(
         epoch: &Epoch,
         reports: &[(MemberIndex, Report)],
-        is_complete: bool,
+        count_event: &mut dyn FnMut(&'static str),
+    ) -> Option<Self> {
+        Self::from_partly_intact_reports(epoch, reports, MemberSet::default(), count_event)
+    }
+
+    /// Like [`Self::from_reports`], but trusts the reporters in `presumed_intact` where the closing is ambiguous otherwise.
+    pub(super) fn from_partly_intact_reports(
+        epoch: &Epoch,
+        reports: &[(MemberIndex, Report)],
+        presumed_intact: MemberSet,
         count_event: &mut dyn FnMut(&'static str),
     ) -> Option<Self> {
         let base = reports.iter().map(|(_, report)| report.collected).reduce(Frontier::join)?;
         let end = reports.iter().map(|(_, report)| report.end).reduce(Frontier::join)?;
         let carried = match epoch.protocol {
             ProtocolKind::Dependency => {
-                Some(select_carried(epoch, reports, is_complete, base, count_event)?)
+                Some(select_carried(epoch, reports, presumed_intact, base, count_event)?)
             }
             ProtocolKind::MultiPaxos { .. } | ProtocolKind::Timestamp { .. } => None,
         };

@@ -20,6 +20,13 @@ struct Evidence {
     disagreed: MemberSet,
 }
 
+impl Evidence {
+    /// Returns whether `member` is the origin, or has agreed. A decision replaces the votes, so none of them counts then.
+    fn is_supported_by(&self, member: MemberIndex) -> bool {
+        self.entry.id.lane == member || (self.decided.is_none() && self.agreed.contains(member))
+    }
+}
+
 /// A carried instance with its dependencies.
 type Carried<'a> = (&'a Evidence, Frontier);
 
@@ -61,12 +68,10 @@ impl OrderIndex {
 struct Rule {
     quorum_size: usize,
     trusted: MemberSet,
-    unverified: MemberSet,
-    /// The unverified members that may lack their last synced frame.
-    with_dropped_frame: MemberSet,
     /// The named members without a usable report. An unnamed member never votes.
     absent: MemberSet,
-    reported: OrderIndex,
+    /// For each named member that is absent or unverified, the instances that it is known to have proposed or agreed to.
+    agreements: Vec<(MemberIndex, OrderIndex)>,
     decided: OrderIndex,
 }
 
@@ -95,45 +100,34 @@ impl Rule {
     fn resolve_ambiguity<'a>(
         mut self,
         unordered: &[Carried<'a>],
-        report_count: usize,
-        is_complete: bool,
+        presumed_intact: MemberSet,
         count_event: &mut dyn FnMut(&'static str),
     ) -> Option<Vec<Carried<'a>>> {
         assert!(
-            !self.unverified.is_empty(),
-            "trusted reports leave two carried instances unordered"
+            self.trusted.len() < self.quorum_size,
+            "a trusted majority leaves two carried instances unordered"
         );
         count_event("closing_ambiguous");
-        if !is_complete {
-            return None;
-        }
-        if report_count > self.quorum_size {
+        let instances = unordered.iter().map(|&(evidence, _)| evidence);
+        let instances = instances.filter(|evidence| self.may_have_intact_voter(evidence));
+        let (mut carried, unordered) = self.judge_instances(instances, count_event);
+        self.trusted.0 |= presumed_intact.0;
+        let (presumed_carried, unordered) =
+            self.judge_instances(unordered.iter().map(|&(evidence, _)| evidence), &mut |_| {});
+        if !unordered.is_empty() {
             count_event("closing_undecidable");
             return None;
         }
-        if !self.with_dropped_frame.is_empty() {
-            // With the unusable and lost members, a damaged frame would be the loss of a majority.
-            count_event("closing_assumes_torn_frames");
-            self.with_dropped_frame = MemberSet::default();
-            let (mut carried, unordered) =
-                self.judge_instances(unordered.iter().map(|&(evidence, _)| evidence), count_event);
-            if !unordered.is_empty() {
-                carried.extend(self.resolve_ambiguity(
-                    &unordered,
-                    report_count,
-                    true,
-                    count_event,
-                )?);
-            }
-            return Some(carried);
-        }
-        // If the unusable and lost members have lost their votes, the fault model leaves no rollback for a reporter. If they
-        // merely never opened the epoch, a commit had the vote of every reporter, and is ordered with all other instances.
-        count_event("closing_trusts_unverified");
-        self.trusted = MemberSet(self.trusted.0 | std::mem::take(&mut self.unverified).0);
-        let (carried, unordered) =
-            self.judge_instances(unordered.iter().map(|&(evidence, _)| evidence), count_event);
-        unordered.is_empty().then_some(carried)
+        carried.extend(presumed_carried);
+        Some(carried)
+    }
+
+    /// Returns false if a commit of the undecided instance implies that the disk of each of its voters was rolled back.
+    /// Those are a majority, whose loss is outside the fault model.
+    fn may_have_intact_voter(&self, evidence: &Evidence) -> bool {
+        let origin = MemberSet::from_member(evidence.entry.id.lane);
+        !evidence.agreed.subtract(origin).is_empty()
+            || !self.list_possible_voters(evidence).intersect(self.absent).is_empty()
     }
 
     /// Returns the name of the step that applies, and the dependencies if it carries the instance.
@@ -146,7 +140,7 @@ impl Rule {
         if self.trusted.contains(entry.id.lane) {
             return ("closing_step_2_origin_reported", None);
         }
-        if self.count_possible_votes(evidence) < self.quorum_size {
+        if self.list_possible_voters(evidence).len() < self.quorum_size {
             return ("closing_step_3_too_few_votes", None);
         }
         // Had a majority agreed, one of them would have voted on the decided instance too, and ordered the two.
@@ -156,20 +150,14 @@ impl Rule {
         ("closing_step_5_possibly_committed", Some(entry.initial))
     }
 
-    fn count_possible_votes(&self, evidence: &Evidence) -> usize {
+    /// Returns the members that may have agreed to the instance. An unverified one may have lost its vote, like an absent one.
+    fn list_possible_voters(&self, evidence: &Evidence) -> MemberSet {
         let entry = &evidence.entry;
-        // The origin of an unordered instance knew its own one first, so it did not agree.
-        let excluded = self.reported.find_unordered_lanes(entry, entry.initial);
-        let mut votes = MemberSet(evidence.agreed.0 | self.absent.subtract(excluded).0);
-        votes.insert(entry.id.lane);
-        // A dropped frame may have held a vote, or the origin's commit.
-        votes.0 |= self.with_dropped_frame.subtract(evidence.disagreed).subtract(excluded).0;
-        let may_lack_commit =
-            self.absent.contains(entry.id.lane) || self.with_dropped_frame.contains(entry.id.lane);
-        // At most one other disk is rolled back. If it is not the origin's, the origin has proved that it did not commit.
-        let may_have_forgotten =
-            self.unverified.subtract(votes).subtract(evidence.disagreed).subtract(excluded);
-        votes.len() + usize::from(may_lack_commit && !may_have_forgotten.is_empty())
+        // No member agrees to two unordered instances, because it knows one of them when the other arrives.
+        let unknown = (self.agreements.iter())
+            .filter(|(_, agreed)| agreed.find_unordered_lanes(entry, entry.initial).is_empty());
+        let voters = unknown.map(|&(member, _)| member).chain(evidence.agreed.iter());
+        voters.chain([entry.id.lane]).collect::<MemberSet>().subtract(evidence.disagreed)
     }
 }
 
@@ -198,49 +186,36 @@ fn collect_evidence(reports: &[(MemberIndex, Report)], base: Frontier) -> Vec<Ev
     instances.into_values().collect()
 }
 
-/// Returns the carried instances above `base` with their dependencies, sorted, or `None` if more reports are needed.
-///
-/// `is_complete` if every member has answered or is declared lost.
+/// Returns the carried instances above `base` with their dependencies, sorted, or `None` if the reports cannot tell
+/// which of two unordered ones has committed, even if the reporters in `presumed_intact` count as trusted.
 pub(super) fn select_carried(
     epoch: &Epoch,
     reports: &[(MemberIndex, Report)],
-    is_complete: bool,
+    presumed_intact: MemberSet,
     base: Frontier,
     count_event: &mut dyn FnMut(&'static str),
 ) -> Option<Vec<(InstanceId, Frontier)>> {
     let instances = collect_evidence(reports, base);
-    let get_reporters = |trust| {
-        reports
-            .iter()
-            .filter(|(_, report)| report.trust == trust)
-            .map(|&(member, _)| member)
-            .collect()
+    let reporters: MemberSet = reports.iter().map(|&(member, _)| member).collect();
+    let trusted = reports.iter().filter(|(_, report)| report.trust == DiskTrust::Trusted);
+    let trusted: MemberSet = trusted.map(|&(member, _)| member).collect();
+    let index_agreements = |member| {
+        let agreed = instances.iter().filter(|evidence| evidence.is_supported_by(member));
+        (member, OrderIndex::new(agreed.map(|evidence| (&evidence.entry, evidence.entry.initial))))
     };
-    let [trusted, unverified, with_dropped_frame]: [MemberSet; 3] =
-        [DiskTrust::Trusted, DiskTrust::Unverified, DiskTrust::DroppedFrame].map(get_reporters);
-    let unverified = MemberSet(unverified.0 | with_dropped_frame.0);
     let named = epoch.get_named_members();
     let rule = Rule {
         quorum_size: epoch.get_quorum_size(),
         trusted,
-        unverified: named.intersect(unverified),
-        with_dropped_frame: named.intersect(with_dropped_frame),
-        absent: named.subtract(trusted).subtract(unverified),
-        reported: OrderIndex::new(
-            instances.iter().map(|evidence| (&evidence.entry, evidence.entry.initial)),
-        ),
+        absent: named.subtract(reporters),
+        agreements: named.subtract(trusted).iter().map(index_agreements).collect(),
         decided: OrderIndex::new(
             instances.iter().filter_map(|evidence| Some((&evidence.entry, evidence.decided?))),
         ),
     };
     let (mut carried, unordered) = rule.judge_instances(instances.iter(), count_event);
     if !unordered.is_empty() {
-        carried.extend(rule.resolve_ambiguity(
-            &unordered,
-            reports.len(),
-            is_complete,
-            count_event,
-        )?);
+        carried.extend(rule.resolve_ambiguity(&unordered, presumed_intact, count_event)?);
         carried.sort_unstable_by_key(|(evidence, _)| evidence.entry.id);
     }
     Some(

@@ -10,29 +10,25 @@ use crate::{
 
 impl Closing {
     /// Returns the closing of `epoch` for the `reports` of at least a quorum, none of which is unusable, or `None` if
-    /// they leave it ambiguous. It has successors only if a member had accepted it. The members `with_dropped_frame` may lack their last
-    /// synced frame.
+    /// they leave it ambiguous. It has successors only if a member had accepted it.
+    ///
+    /// No marker vouches for a copied directory, so every reporter counts as unverified. The recorded trust levels of those
+    /// outside `may_lack_records` decide only what is ambiguous otherwise.
     pub fn from_stopped_members(
         epoch: &Epoch,
         reports: &[(MemberIndex, Report)],
-        with_dropped_frame: MemberSet,
+        may_lack_records: MemberSet,
     ) -> Option<Self> {
         let accepted = reports.iter().filter_map(|(_, report)| report.accepted.as_ref());
         if let Some((_, closing)) = accepted.max_by_key(|(ballot, _)| ballot) {
             return Some(Self::clone(closing));
         }
-        // No marker vouches for a copied directory. The recorded trust levels decide only what is ambiguous otherwise.
-        let apply_rule = |best_trust: DiskTrust| {
-            let mut reports = reports.to_vec();
-            for (member, report) in &mut reports {
-                report.trust = match with_dropped_frame.contains(*member) {
-                    true => DiskTrust::DroppedFrame,
-                    false => report.trust.max(best_trust),
-                };
-            }
-            Self::from_reports(epoch, &reports, true, &mut |_| {})
-        };
-        apply_rule(DiskTrust::Unverified).or_else(|| apply_rule(DiskTrust::Trusted))
+        let trusted = reports.iter().filter(|(_, report)| report.trust == DiskTrust::Trusted);
+        let trusted: MemberSet = trusted.map(|&(member, _)| member).collect();
+        let mut reports = reports.to_vec();
+        reports.iter_mut().for_each(|(_, report)| report.trust = DiskTrust::Unverified);
+        let presumed_intact = trusted.subtract(may_lack_records);
+        Self::from_partly_intact_reports(epoch, &reports, presumed_intact, &mut |_| {})
     }
 
     /// Returns a closing that carries every instance of `log`, for an epoch without a quorum of reports.

@@ -48,7 +48,7 @@ pub(crate) struct SwitchContext<'a> {
 
 impl SwitchContext<'_> {
     fn is_quorum(&self, answers: &Answers) -> bool {
-        answers.is_quorum(self.log.get_epoch(), self.host.get_lost_members())
+        answers.is_quorum(self.log.get_epoch())
     }
 
     fn permits_closing(&mut self, closing: &Closing) -> bool {
@@ -302,8 +302,9 @@ impl Switch {
             }
             return;
         }
-        if sealer.answers.assumes_no_rollback(context.log.get_epoch())
-            && !context.host.check_recorded_epoch()
+        if context.log.get_epoch().members.len() == 1
+            && context.trust != DiskTrust::Trusted
+            && !context.host.check_only_replica()
         {
             return;
         }
@@ -316,13 +317,9 @@ impl Switch {
             }
             None => {
                 let epoch = context.log.get_epoch();
-                let is_complete =
-                    sealer.answers.is_complete(epoch, context.host.get_lost_members());
-                let Some(closing) =
-                    Closing::from_reports(epoch, &sealer.reports, is_complete, &mut |name| {
-                        context.host.count_event(name)
-                    })
-                else {
+                let Some(closing) = Closing::from_reports(epoch, &sealer.reports, &mut |name| {
+                    context.host.count_event(name)
+                }) else {
                     return;
                 };
                 Arc::new(Closing {

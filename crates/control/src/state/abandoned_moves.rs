@@ -71,16 +71,6 @@ impl ConfigState {
             .max(abandoned.map_or(0, |moves| moves.last_change_id))
     }
 
-    /// Returns whether `range` has a planned move, an abandoned one, or a change from below version 4 that may be one.
-    /// The simulator checks the bound of [`crate::ConfigQuery::RangePageWithMoves`] against it.
-    pub fn has_unrecorded_move(&self, range: RangeId) -> bool {
-        self.get_cluster_version() < ClusterVersion::V4
-            || self.extension.abandoned_moves.contains_key(&range)
-            || self.iter_untracked_ranges().any(|untracked| untracked == range)
-            || (self.planned.get(&range))
-                .is_some_and(|planned| matches!(planned.change, Change::Move { .. }))
-    }
-
     /// Forgets the abandoned moves of `range` if its latest epoch excludes them, or all parts of its split are recorded.
     pub(super) fn forget_excluded_moves(&mut self, range: RangeId) {
         let Some(moves) = self.extension.abandoned_moves.get(&range) else { return };

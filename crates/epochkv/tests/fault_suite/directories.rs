@@ -70,6 +70,29 @@ pub async fn write_on_bare_majority(cluster: &TestCluster, load: &Load) {
     cluster.kill_nodes(&NODES).await.unwrap();
 }
 
+/// Starts all nodes after their reboots. Confirms disks only if the load's conflicting writes are undecidable, or node 3
+/// has detected its rollback, without which the other four are no quorum.
+async fn restart_rebooted_nodes(cluster: &TestCluster) {
+    const LISTINGS: [(&str, &str); 2] =
+        [("closing_undecidable", "1, 2, 3, 4, 5"), ("closing_awaits_confirmation", "1, 2, 4, 5")];
+    cluster.start_nodes(&NODES).await.unwrap();
+    common::wait_until("every node is ready, or the disks are confirmed", async || {
+        let mut is_ready = true;
+        for node in NODES {
+            let status = cluster.get_node(node).get_status().await.unwrap();
+            let stall = LISTINGS.iter().find(|(event, _)| status.counters.contains_key(*event));
+            if let Some((_, nodes)) = stall {
+                crate::membership::confirm_disks(cluster, nodes).await;
+                return true;
+            }
+            is_ready &= status.is_ready;
+        }
+        is_ready
+    })
+    .await;
+    common::wait_until_ready(cluster).await;
+}
+
 test_each_protocol!(crash_right_after_an_acknowledgement_loses_nothing_without_markers);
 async fn crash_right_after_an_acknowledgement_loses_nothing_without_markers(protocol: Protocol) {
     let (cluster, load) = TestCluster::start_loaded(common::create_options(5), protocol).await;
@@ -80,7 +103,7 @@ async fn crash_right_after_an_acknowledgement_loses_nothing_without_markers(prot
         recorder.write(load.get_client(round), &command).await.unwrap();
         cluster.kill_nodes(&NODES).await.unwrap();
         cluster.remove_markers().await.unwrap();
-        cluster.restart_nodes(&NODES).await;
+        restart_rebooted_nodes(&cluster).await;
         let result = recorder.read(load.get_client(0), &key).await.unwrap();
         assert_eq!(result.value, Some((round + 1).to_string().into()));
         load.wait_for_progress().await;
@@ -121,7 +144,10 @@ async fn check_rollback(protocol: Protocol, has_markers: bool) {
     }
     cluster.start_nodes(&NODES[2..]).await.unwrap();
     check_no_answers(&cluster, &load, &NODES[2..]).await;
-    cluster.restart_nodes(&NODES).await;
+    match has_markers {
+        true => cluster.restart_nodes(&NODES).await,
+        false => restart_rebooted_nodes(&cluster).await,
+    }
     cluster.finish_load(load).await;
 }
 

@@ -30,7 +30,7 @@ async fn read_cluster_command(cluster: &TestCluster, arguments: &[&str]) -> Stri
 }
 
 /// Waits until `confirm-disks` lists exactly `nodes`, and confirms that none of them was restored.
-async fn confirm_disks(cluster: &TestCluster, nodes: &str) {
+pub async fn confirm_disks(cluster: &TestCluster, nodes: &str) {
     let mut output = String::new();
     common::wait_until("confirm-disks lists the nodes", async || {
         output = read_cluster_command(cluster, &["confirm-disks"]).await;
@@ -103,8 +103,10 @@ async fn dead_nodes_are_replaced_within_their_regions(protocol: Protocol) {
     cluster.finish_load(load).await;
 }
 
-test_each_protocol!(rebooted_majority_serves_once_the_others_are_declared_lost);
-async fn rebooted_majority_serves_once_the_others_are_declared_lost(protocol: Protocol) {
+test_each_protocol!(rebooted_majority_beside_lost_members_serves_only_after_a_confirmation);
+async fn rebooted_majority_beside_lost_members_serves_only_after_a_confirmation(
+    protocol: Protocol,
+) {
     let cluster = TestCluster::start(common::create_options(6)).await;
     cluster.pin_protocol(protocol).await;
     let load = cluster.start_load().await;
@@ -112,11 +114,7 @@ async fn rebooted_majority_serves_once_the_others_are_declared_lost(protocol: Pr
     assert_eq!(list_first_members(&cluster).await, members);
     let (rebooted, (survivors, lost)) = (members[0], members.split_at(3));
     cluster.kill_nodes(&[lost, &[rebooted]].concat()).await.unwrap();
-    for entry in std::fs::read_dir(cluster.load_marker_directory().unwrap()).unwrap().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(&format!("node-{rebooted}-")) {
-            std::fs::remove_file(entry.path()).unwrap();
-        }
-    }
+    cluster.remove_node_markers(&[rebooted]);
     cluster.start_nodes(&[rebooted]).await.unwrap();
     // The configuration log keeps a trusted majority. Without a spare node, it plans no move of the key range.
     // A draining node is no spare, and its drain need not finish.
@@ -130,6 +128,8 @@ async fn rebooted_majority_serves_once_the_others_are_declared_lost(protocol: Pr
         })
         .await;
     }
+    check_no_answers(&cluster, &load, survivors).await;
+    confirm_disks(&cluster, "6").await;
     load.wait_for_progress().await;
     // The outage may outlast the clients' timeout, and two replicas remain missing.
     load.finish().await;

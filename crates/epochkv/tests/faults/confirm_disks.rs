@@ -1,4 +1,4 @@
-//! The stall of dependency order after a reboot of four members, and the command that ends it.
+//! The stall of dependency order after a reboot of all members, and the command that ends it.
 
 use std::process::Output;
 
@@ -23,7 +23,7 @@ fn has_logged_value(cluster: &TestCluster, node: NodeId, value: &str) -> bool {
         .any(|segment| segment.windows(value.len()).any(|window| window == value.as_bytes()))
 }
 
-/// Leaves two writes of one key with two votes each, reboots those four nodes, and keeps node 5 down.
+/// Leaves two writes of one key with two votes each, reboots all nodes, and stops node 5 once the range has stalled.
 async fn start_stalled_cluster() -> (TestCluster, [Command; 2]) {
     let cluster = TestCluster::start(common::create_options(5)).await;
     cluster.pin_protocol(Protocol::Dependency).await;
@@ -53,16 +53,18 @@ async fn start_stalled_cluster() -> (TestCluster, [Command; 2]) {
     cluster.kill_nodes(&NODES).await.unwrap();
     cluster.remove_markers().await.unwrap();
     cluster.heal_network().await.unwrap();
-    cluster.start_nodes(&NODES[..4]).await.unwrap();
-    common::wait_until("a sealer finds the reports ambiguous", async || {
-        let counts = NODES[..4].iter().map(|&id| cluster.get_event_count(id, "closing_ambiguous"));
+    cluster.start_nodes(&NODES).await.unwrap();
+    common::wait_until("a sealer finds the reports undecidable", async || {
+        let counts = NODES.map(|id| cluster.get_event_count(id, "closing_undecidable"));
         futures::future::join_all(counts).await.iter().any(|&count| count > 0)
     })
     .await;
+    wait_for_listing(&cluster, "1, 2, 3, 4, 5").await;
+    cluster.kill_nodes(&NODES[4..]).await.unwrap();
     (cluster, commands)
 }
 
-fn run_cluster_command(cluster: &TestCluster, arguments: &[&str]) -> (Option<i32>, String) {
+pub fn run_cluster_command(cluster: &TestCluster, arguments: &[&str]) -> (Option<i32>, String) {
     let mut command = common::create_client_command(cluster);
     let Output { status, stdout, stderr } =
         command.arg("cluster").args(arguments).output().unwrap();
@@ -70,7 +72,7 @@ fn run_cluster_command(cluster: &TestCluster, arguments: &[&str]) -> (Option<i32
 }
 
 /// Waits until `confirm-disks` lists exactly `nodes`, and returns the ID of that listing.
-async fn wait_for_listing(cluster: &TestCluster, nodes: &str) -> String {
+pub async fn wait_for_listing(cluster: &TestCluster, nodes: &str) -> String {
     let mut output = String::new();
     common::wait_until("confirm-disks lists the nodes", async || {
         output = run_cluster_command(cluster, &["confirm-disks"]).1;
@@ -80,8 +82,20 @@ async fn wait_for_listing(cluster: &TestCluster, nodes: &str) -> String {
     output.split_whitespace().skip_while(|&word| word != "--listing").nth(1).unwrap().to_owned()
 }
 
-fn send_statement(cluster: &TestCluster, listing: &str, statement: &str) -> (Option<i32>, String) {
+pub fn send_statement(
+    cluster: &TestCluster,
+    listing: &str,
+    statement: &str,
+) -> (Option<i32>, String) {
     run_cluster_command(cluster, &["confirm-disks", "--listing", listing, statement])
+}
+
+/// Starts all nodes, and states that none of `unverified_nodes`, which must be the listed ones, was restored.
+pub async fn start_and_confirm_nodes(cluster: &TestCluster, unverified_nodes: &str) {
+    cluster.start_nodes(&NODES).await.unwrap();
+    let listing = wait_for_listing(cluster, unverified_nodes).await;
+    let (code, output) = send_statement(cluster, &listing, "--none-restored");
+    assert_eq!(code, Some(0), "{output}");
 }
 
 async fn get_trust(cluster: &TestCluster, node: NodeId) -> DiskTrust {
@@ -172,6 +186,7 @@ async fn restored_node_is_rejected_although_its_marker_was_restored_too() {
     let (code, output) = send_statement(&cluster, &listing, "--restored=3");
     assert_eq!(code, Some(0), "{output}");
     assert_eq!(get_trust(&cluster, NODES[2]).await, DiskTrust::Unusable);
+    start_and_confirm_nodes(&cluster, "4, 5").await;
     check_value(&cluster, "new").await;
 }
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 use epochkv_consensus::{DiskTrust, NodeId};
 use tempfile::TempDir;
 
+use super::confirm_disks::start_and_confirm_nodes;
 use crate::common;
 use crate::scenario::{NODES, Protocol, TestCluster};
 
-const KEY: &str = "key";
+pub const KEY: &str = "key";
 
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
@@ -163,5 +164,7 @@ async fn check_reverted_node(cluster: &TestCluster, reverted: NodeId) {
     let read = tokio::time::timeout(Duration::from_secs(4), client.get(KEY)).await;
     assert!(read.is_err(), "three nodes without the write have answered {read:?}");
     assert_eq!(cluster.find_replica(reverted).await.unwrap().trust, DiskTrust::Unusable);
+    // The nodes share the marker directory, so the markers of the other two holders are stale.
+    start_and_confirm_nodes(cluster, "1, 2").await;
     check_value(cluster, "new").await;
 }

@@ -6,6 +6,7 @@ mod markers;
 mod moved_nodes;
 mod overlay;
 mod packet_loss;
+mod rollbacks;
 mod second_clock;
 mod unverified_disks;
 

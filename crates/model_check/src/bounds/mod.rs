@@ -3,10 +3,11 @@
 mod cutover;
 mod exact_timestamps;
 mod openings;
+mod rollbacks;
 mod streams;
 
 use epochkv_consensus::{
-    DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, RangeId, SwitchMessage, Timestamp,
+    DiskTrust, MemberIndex, MemberSet, Message, ProtocolKind, SwitchMessage, Timestamp,
 };
 
 use crate::choice::{check_choice, select_switch_route};
@@ -71,9 +72,8 @@ impl Bound {
             ProtocolKind::Timestamp { proposers } => proposers,
             ProtocolKind::Dependency => MemberSet::default(),
         });
-        let (range, (lost_members, setup, slow_openers)) = (RangeId(1), Default::default());
+        let (lost_members, setup, slow_openers) = Default::default();
         let scenario = Scenario {
-            range,
             protocol,
             lost_members,
             scripts,
@@ -104,10 +104,10 @@ impl Bound {
         self
     }
 
-    /// Makes the epoch one of the configuration log, whose last two members are declared lost.
-    fn with_lost_configuration_members(mut self) -> Self {
+    /// Declares the last two members of a Multi-Paxos epoch lost.
+    fn with_lost_members(mut self) -> Self {
         let scenario = &mut self.scenario;
-        (scenario.range, scenario.protocol) = (RangeId::CONFIGURATION, MULTI_PAXOS);
+        scenario.protocol = MULTI_PAXOS;
         scenario.lost_members = MemberSet::from_iter([3, 4]);
         scenario.select_route = select_partitioned_switch_route;
         self.without_symmetry()
@@ -139,6 +139,7 @@ pub fn list_bounds() -> Vec<Bound> {
         cutover::list_bounds(),
         exact_timestamps::list_bounds(),
         openings::list_bounds(),
+        rollbacks::list_bounds(),
         streams::list_bounds(),
     ];
     groups.into_iter().flatten().collect()
@@ -334,7 +335,7 @@ fn list_choice_bounds() -> Vec<Bound> {
         build_bound("choice-2-lease", &[0, 1], &[]).with_lease(),
         build_bound("choice-2-restart", &[0, 1], &[(2, restart.clone())]),
         build_bound("choice-2-rollback", &[0, 1], &rollback),
-        build_bound("choice-2-lost-members", &[0, 3], &rollback).with_lost_configuration_members(),
+        build_bound("choice-2-lost-members", &[0, 3], &rollback).with_lost_members(),
         build_bound("choice-2-empty-disk", &[0, 1], &[(2, Input::Restart(DiskTrust::Unusable))]),
         build_bound("choice-sealer-restart", &[0], &[(0, restart), (0, Input::StartSwitch)]),
     ]

@@ -16,8 +16,10 @@ use crate::{MEMBER_COUNT, Violation};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Quorum {
     pub reporters: MemberSet,
-    /// The reporter that may report any earlier state of each lane.
-    pub rolled_back: Option<MemberIndex>,
+    /// The reporters that may report any earlier state of each lane.
+    pub rolled_back: MemberSet,
+    /// Whether no other quorum of these reporters has more rollbacks.
+    pub has_max_rollbacks: bool,
 }
 
 /// One lane, as its origin and one quorum hold it.
@@ -131,8 +133,7 @@ impl Lanes {
         };
         let mut projections: IndexSet<_, FxBuildHasher> =
             outcomes.iter().map(project_outcome).collect();
-        if let Some(index) =
-            quorum.reporters.iter().position(|member| Some(member) == quorum.rolled_back)
+        for index in quorum.reporters.iter().positions(|member| quorum.rolled_back.contains(member))
         {
             let votes = projections[0].reported_logs[index];
             let mut earlier_logs = FxHashMap::default();

@@ -38,9 +38,9 @@ const CHUNK_SIZE: usize = 1 << 16;
 /// The reports that a staged search closes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reports {
-    /// Three or more with any usable trust levels, and among four or five, up to one from a rolled-back disk.
+    /// Three or more with any usable trust levels. One of four, or two of five, are from rolled-back disks.
     Unverified,
-    /// Like [`Self::Unverified`], from members 0, 1 and 2 with one rolled-back disk. The other two must never have voted.
+    /// Like [`Self::Unverified`], from members 0, 1 and 2 with two rolled-back disks. The other two must never have voted.
     AllVoters,
 }
 
@@ -171,11 +171,11 @@ impl Outcomes {
                 report.trust =
                     if is_unverified { DiskTrust::Unverified } else { DiskTrust::Trusted };
             }
-            // Complete answers give every closing that incomplete ones give.
-            let Some(closing) = Closing::from_reports(&self.epoch, &reports, true, &mut |name| {
-                host.count_event(name)
-            }) else {
-                ensure!(reports.len() == QUORUM_SIZE + 1, "no closing follows from {reports:?}");
+            let Some(closing) =
+                Closing::from_reports(&self.epoch, &reports, &mut |name| host.count_event(name))
+            else {
+                let trusted_count = reports.len() - unverified.len();
+                ensure!(trusted_count < QUORUM_SIZE, "no closing follows from {reports:?}");
                 continue;
             };
             closing_count += 1;
@@ -207,13 +207,12 @@ impl Outcomes {
     }
 
     fn list_unverified_sets(&self, quorum: Quorum) -> Vec<MemberSet> {
-        let sets = quorum.reporters.iter().powerset().map(MemberSet::from_iter);
-        match quorum.rolled_back {
-            Some(member) => sets.filter(|set| set.contains(member)).collect(),
-            None if quorum.reporters.len() == QUORUM_SIZE => sets.collect(),
-            // The quorums with a rollback include those in which it lost nothing.
-            None => vec![MemberSet::default()],
+        // The quorums with a further rollback include those in which it lost nothing.
+        if !quorum.has_max_rollbacks {
+            return vec![quorum.rolled_back];
         }
+        let sets = quorum.reporters.iter().powerset().map(MemberSet::from_iter);
+        sets.filter(|set| set.contains_all(quorum.rolled_back)).collect()
     }
 }
 
@@ -260,20 +259,22 @@ fn execute_commits(epoch: &Epoch, entries: &[ReportEntry], sites: &mut Sites) ->
     sites.observation_sets.intern_set(observations)
 }
 
-/// Returns the sets of reporters, each also once for every member that `reports` may roll back.
+/// Returns each set of reporters with each subset that `reports` may roll back.
 fn list_quorums(reports: Reports) -> Vec<Quorum> {
     let sets = (0..MEMBER_COUNT as MemberIndex).powerset().filter(|set| set.len() >= QUORUM_SIZE);
     let list_variants = |members: Vec<MemberIndex>| {
         let reporters = members.iter().copied().collect();
-        let rollbacks = match (reports, members.len() == QUORUM_SIZE) {
-            (Reports::Unverified, true) => vec![None],
-            (Reports::Unverified, false) => members.into_iter().map(Some).chain([None]).collect(),
-            (Reports::AllVoters, _) if members == [0, 1, 2] => {
-                members.into_iter().map(Some).collect()
-            }
-            _ => Vec::new(),
+        let max_count = match reports {
+            Reports::Unverified => members.len() - QUORUM_SIZE,
+            Reports::AllVoters => MEMBER_COUNT - QUORUM_SIZE,
         };
-        rollbacks.into_iter().map(move |rolled_back| Quorum { reporters, rolled_back })
+        let rollbacks = members.into_iter().powerset().map(MemberSet::from_iter);
+        rollbacks.filter(move |set| set.len() <= max_count).map(move |rolled_back| Quorum {
+            reporters,
+            rolled_back,
+            has_max_rollbacks: rolled_back.len() == max_count,
+        })
     };
+    let sets = sets.filter(|members| reports == Reports::Unverified || members == &[0, 1, 2]);
     sets.flat_map(list_variants).collect()
 }

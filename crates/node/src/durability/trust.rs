@@ -171,7 +171,7 @@ pub(super) fn assess_boot<F: FileSystem>(
         DiskTrust::Unverified if is_rejected => boot.0,
         DiskTrust::Trusted => recovered.log_id,
         // The log may now repeat positions of a copy from before a rollback, so the marker must not match that copy.
-        DiskTrust::Unverified | DiskTrust::DroppedFrame => {
+        DiskTrust::Unverified | DiskTrust::UnverifiedAnswer => {
             boot.0 << 32 | u64::from(get_lineage(recovered.log_id))
         }
         // The earlier marker stays, for the directory that should have been mounted.

@@ -43,7 +43,8 @@ fn load_bytes(name: &str) -> Vec<Vec<u8>> {
 
 /// Replaces the names of `version` in `json` by the current ones. Names are no part of the binary encoding.
 fn translate_names(json: &str, version: ClusterVersion) -> String {
-    const NAMES_UNTIL_V4: [(&str, &str); 3] = [
+    const NAMES_UNTIL_V4: [(&str, &str); 4] = [
+        (r#""DroppedFrame""#, r#""UnverifiedAnswer""#),
         (r#""Unwatch""#, r#""StopMonitoring""#),
         (r#""Watching""#, r#""Monitoring""#),
         (r#""WatcherReport""#, r#""MonitorReport""#),

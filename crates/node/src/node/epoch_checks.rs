@@ -1,11 +1,11 @@
 //! Reads the recorded epochs from the configuration log, for the sealers that need an [`EpochCheck`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use epochkv_consensus::{Epoch, KeyInterval, RangeId};
-use epochkv_control::{ClusterVersion, ConfigAnswer, ConfigQuery};
+use epochkv_control::{ConfigAnswer, ConfigQuery};
 
 use crate::range::{EpochCheck, PeerBoots};
 use crate::requests::Caller;
@@ -42,37 +42,22 @@ fn find_overlapping_epochs<'a>(
     is_covered.then(|| &page[first_index..end_index])
 }
 
-/// Returns the epochs of `answer`, and the bound on the move IDs of each range. Below cluster version 4 there is none.
-fn split_answer(answer: ConfigAnswer) -> Option<(Vec<Epoch>, BTreeMap<RangeId, u64>)> {
-    match answer {
-        ConfigAnswer::Ranges(page) => Some((page, BTreeMap::new())),
-        ConfigAnswer::RangesWithMoves(page) => {
-            let move_ids = page.iter().map(|(epoch, move_id)| (epoch.range, *move_id)).collect();
-            Some((page.into_iter().map(|(epoch, _)| epoch).collect(), move_ids))
-        }
-        ConfigAnswer::Summary(_) | ConfigAnswer::Epochs(_) => None,
-    }
-}
-
 impl Node {
     /// Runs before the polls of a flush. After a failed query, the range's next ballot requests its check again.
     pub(super) fn advance_epoch_checks(&mut self) {
         if let Some(response) = self.requests.take_query_response()
             && let Some((first, boots)) = self.epoch_queries.in_flight.take()
             && let Response::Query(answer) = response
-            && let Some((page, move_ids)) = split_answer(*answer)
+            && let ConfigAnswer::Ranges(page) = *answer
         {
-            self.apply_epoch_page(&page, &move_ids, first, &boots);
+            self.apply_epoch_page(&page, first, &boots);
         }
         if self.epoch_queries.in_flight.is_none()
             && let Some(first) = self.epoch_queries.waiting.pop_first()
         {
             let peers = self.context.links.iter_range_peers();
             let boots = peers.filter_map(|(node, peer)| Some((node, peer.get_boot()?))).collect();
-            let query = match self.context.get_cluster_version() >= ClusterVersion::V4 {
-                true => ConfigQuery::RangePageWithMoves(first.0.clone()),
-                false => ConfigQuery::RangePage(first.0.clone()),
-            };
+            let query = ConfigQuery::RangePage(first.0.clone());
             self.epoch_queries.in_flight = Some((first, Arc::new(boots)));
             self.context.count_event("recorded_epochs_requested");
             self.start_request(Request::Query(query), Caller::Internal);
@@ -82,7 +67,6 @@ impl Node {
     fn apply_epoch_page(
         &mut self,
         page: &[Epoch],
-        move_ids: &BTreeMap<RangeId, u64>,
         (start, first_id): (Bytes, RangeId),
         boots: &Arc<PeerBoots>,
     ) {
@@ -96,8 +80,7 @@ impl Node {
                 && let Some(recorded) = find_overlapping_epochs(page, &start, &range.data.interval)
             {
                 waiting.remove(&(range.data.interval.start.clone(), id));
-                let (epoch, now_us) = (range.get_epoch(), self.context.get_time_us());
-                let check = EpochCheck::new(epoch, recorded, move_ids, boots.clone(), now_us);
+                let check = EpochCheck::new(range.get_epoch(), recorded, boots.clone());
                 let range = self.ranges.schedule(id).expect("the range was just found");
                 range.data.supervision.epoch_check = check;
             }

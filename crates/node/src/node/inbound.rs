@@ -212,7 +212,7 @@ impl Node {
     }
 
     /// Tells `sealer` which members of range `id` are lost. If it has missed their declaration, it would wait for their
-    /// answers forever, and its ballots would preempt those of the other members.
+    /// answers without reporting that the range needs a confirmation of its disks.
     fn announce_lost_members(&mut self, sealer: NodeId, id: RangeId) {
         let members = self.ranges.find(id).into_iter().flat_map(|range| &range.data.nodes);
         let lost: Vec<_> = members.copied().filter(|&node| self.context.is_lost(node)).collect();

@@ -89,10 +89,6 @@ impl Environment for RangeHost<'_> {
         self.context.links.get_lease()
     }
 
-    fn reports_dropped_frame(&self) -> bool {
-        self.context.get_metadata().predates_dropped_frame(&self.data.durable.named_boots)
-    }
-
     fn get_lost_members(&self) -> MemberSet {
         (0..)
             .zip(&self.data.nodes)
@@ -212,7 +208,12 @@ impl Application for RangeHost<'_> {
         super::agrees_with_later_epochs(successors, later_epoch, self.context)
     }
 
-    fn check_recorded_epoch(&mut self) -> bool {
+    fn check_only_replica(&mut self) -> bool {
+        // The dropped frame may have been the only copy of a write.
+        if self.context.get_metadata().predates_dropped_frame(&self.data.durable.named_boots) {
+            self.context.count_event("closing_awaits_confirmation");
+            return false;
+        }
         self.data.check_recorded_epoch(self.context)
     }
 

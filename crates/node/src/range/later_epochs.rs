@@ -1,9 +1,8 @@
 //! Keeps the members of a closed epoch from choosing a second closing.
 //!
-//! A bare majority with an unverified disk may close an epoch once its other members are lost or unusable. If that disk was
-//! rolled back, no member may remember the chosen closing. After a move, the range is still intact on other nodes then. So
-//! a node that knows of a later epoch supports only a closing that can lead to it, and the sealer of such a quorum first
-//! asks the configuration log for a later epoch, and for a move that it has approved but not recorded.
+//! If the disks of all members that accepted the closing were rolled back, no member remembers it. After a move, the range
+//! is still intact on other nodes then. So a node that knows of a later epoch supports only a closing that can lead to it,
+//! and an unverified replica without other members first asks the configuration log for a later epoch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,9 +18,6 @@ use crate::context::NodeContext;
 /// The running boot of each peer.
 pub(crate) type PeerBoots = BTreeMap<NodeId, BootId>;
 
-/// The minimum interval between two queries of a sealer that waits for an unrecorded move.
-const MOVE_QUERY_INTERVAL_US: u64 = 5_000_000;
-
 /// What the configuration log has recorded after the epoch of a local replica.
 #[derive(Debug, Default)]
 pub(crate) enum EpochCheck {
@@ -31,9 +27,6 @@ pub(crate) enum EpochCheck {
     Requested,
     /// No later epoch was recorded when these boots ran. A member that restarts afterwards may have forgotten one.
     Latest(Arc<PeerBoots>),
-    /// No later epoch is recorded, but a move may have closed this one. A later answer can exclude that move, so a
-    /// ballot from `next_query_us` on sets `is_requested`.
-    UnrecordedMove { next_query_us: u64, is_requested: bool },
     /// A later epoch of the range is recorded, so a majority of its members has held that.
     Closed,
     /// A part of a split is recorded at this key. Another part may still depend on the closing.
@@ -42,46 +35,19 @@ pub(crate) enum EpochCheck {
 
 impl EpochCheck {
     /// Compares `epoch` with the `recorded` epochs of its keys, which were read after `boots` had started.
-    /// `move_ids` bounds the change IDs of each range's unrecorded moves. A range without a bound may have any move.
-    ///
-    /// A single member does not wait for a move, or it would need an operator after each reboot during one.
-    pub fn new(
-        epoch: &Epoch,
-        recorded: &[Epoch],
-        move_ids: &BTreeMap<RangeId, u64>,
-        boots: Arc<PeerBoots>,
-        now_us: u64,
-    ) -> Self {
+    pub fn new(epoch: &Epoch, recorded: &[Epoch], boots: Arc<PeerBoots>) -> Self {
         let mut later = recorded.iter().filter(|other| other.number > epoch.number);
         if later.clone().any(|other| other.range == epoch.range) {
             return Self::Closed;
         }
-        let may_have_moved =
-            |other: &Epoch| move_ids.get(&other.range).is_none_or(|&id| id > epoch.last_change_id);
         match later.next() {
             Some(part) => Self::Split(part.interval.start.clone().into()),
-            None if epoch.members.len() > 1 && recorded.iter().any(may_have_moved) => {
-                let next_query_us = now_us + MOVE_QUERY_INTERVAL_US;
-                Self::UnrecordedMove { next_query_us, is_requested: false }
-            }
             None => Self::Latest(boots),
-        }
-    }
-
-    /// Requests another query if the answer that has shown an unrecorded move is outdated at `now_us`.
-    fn request_move_query(&mut self, now_us: u64) {
-        if let Self::UnrecordedMove { next_query_us, is_requested } = self
-            && now_us >= *next_query_us
-        {
-            (*next_query_us, *is_requested) = (now_us + MOVE_QUERY_INTERVAL_US, true);
         }
     }
 
     /// Returns whether a query was requested since the last call.
     pub fn take_request(&mut self) -> bool {
-        if let Self::UnrecordedMove { is_requested, .. } = self {
-            return std::mem::take(is_requested);
-        }
         let is_requested = matches!(self, Self::Requested);
         if is_requested {
             *self = Self::Unchecked;
@@ -109,17 +75,9 @@ impl RangeData {
             _ if self.id == RangeId::CONFIGURATION => return true,
             EpochCheck::Latest(boots) if has_same_boots(boots) => return true,
             EpochCheck::Split(key) if is_routed_to_part(key) => return true,
-            // `agrees_with_later_epochs` then permits only the closing that leads to that epoch.
-            EpochCheck::UnrecordedMove { .. } if self.supervision.later_epoch.is_some() => {
-                return true;
-            }
             EpochCheck::Closed | EpochCheck::Split(_) => {
                 context.count_event("closing_of_recorded_epoch_refused");
                 context.events.report_stale_directory();
-            }
-            EpochCheck::UnrecordedMove { .. } => {
-                context.count_event("closing_awaits_unrecorded_move");
-                self.supervision.epoch_check.request_move_query(context.get_time_us());
             }
             _ => self.supervision.epoch_check = EpochCheck::Requested,
         }
@@ -205,24 +163,11 @@ mod tests {
     }
 
     #[test]
-    fn move_is_excluded_only_by_a_bound_that_the_local_epoch_has_reached() {
-        let members = [1, 2, 3].map(|node| Member { node: NodeId(node), boot: None }).into();
-        let epoch = Epoch { members, last_change_id: 7, ..create_epoch(2, 5) };
-        let check_moves = |move_id: Option<u64>| {
-            let move_ids = move_id.map(|id| (RangeId(2), id)).into_iter().collect();
-            EpochCheck::new(&epoch, &[create_epoch(2, 4)], &move_ids, Arc::default(), 0)
-        };
-        assert!(matches!(check_moves(Some(7)), EpochCheck::Latest(_)));
-        assert!(matches!(check_moves(Some(8)), EpochCheck::UnrecordedMove { .. }));
-        assert!(matches!(check_moves(None), EpochCheck::UnrecordedMove { .. }));
-    }
-
-    #[test]
     fn later_epoch_of_the_same_range_outweighs_a_part_of_a_split() {
         let check_epochs = |recorded: &[(u64, u64)]| {
             let recorded = recorded.iter().map(|&(range, number)| create_epoch(range, number));
             let recorded = Vec::from_iter(recorded);
-            EpochCheck::new(&create_epoch(2, 5), &recorded, &BTreeMap::new(), Arc::default(), 0)
+            EpochCheck::new(&create_epoch(2, 5), &recorded, Arc::default())
         };
         assert!(matches!(check_epochs(&[(1, 4)]), EpochCheck::Latest(_)));
         assert!(matches!(check_epochs(&[(2, 5)]), EpochCheck::Latest(_)));

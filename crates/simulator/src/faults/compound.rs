@@ -86,7 +86,7 @@ impl Simulation {
         self.block_link(second, first, until_us, true);
     }
 
-    fn cut_group(&mut self, group: &[usize], duration_us: u64) {
+    pub(super) fn cut_group(&mut self, group: &[usize], duration_us: u64) {
         let until_us = self.get_time_us() + duration_us;
         for outside in (0..self.machines.len()).filter(|index| !group.contains(index)) {
             group.iter().for_each(|&inside| self.cut_links([inside, outside], until_us));

@@ -1,24 +1,18 @@
 //! The limit on lost disks, without which no system keeps its promises.
 //!
-//! Only a minority of a range's replicas may have lost data, and only one of them in a way that can go undetected. A
+//! Only a minority of a range's replicas may have lost data, whether or not that can go undetected. A
 //! node counts until the latest epoch of each of its ranges names a boot that started after the damage. It counts
 //! again if a move that was already under way then makes it a member. The target of a move may be emptied in addition to
 //! a minority that the ranges have already left out.
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, DiskTrust, Epoch};
-use epochkv_node::{Node, ReplicaState, ReplicaStatus};
+use epochkv_consensus::{BootId, Epoch};
 
 use crate::Failure;
 use crate::machine::{get_machine_index, get_node_id};
 use crate::monitor::is_same_chain;
 use crate::simulation::Simulation;
-
-/// The time from the end of the faults until an operator looks at a stalled range.
-const OPERATOR_DELAY_US: u64 = 15_000_000;
-/// The further time until the operator accepts the dropped frames of nodes that a confirmation has left stalled.
-const ACCEPTANCE_DELAY_US: u64 = 2_000_000;
 
 /// How a node lost its data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,10 +70,9 @@ impl Simulation {
         self.observe_cluster()?;
         let mut damaged = self.faults.damaged.clone();
         damaged.insert(index, damage);
-        let rollback_count = damaged.values().filter(|&&damage| damage == Damage::Rollback).count();
-        let is_within_minority = damaged.len() <= self.get_minority_size() && rollback_count <= 1;
-        let is_permitted =
-            is_within_minority || (rollback_count == 0 && self.may_lose_target(index));
+        let has_rollback = damaged.values().any(|&damage| damage == Damage::Rollback);
+        let is_within_minority = damaged.len() <= self.get_minority_size();
+        let is_permitted = is_within_minority || (!has_rollback && self.may_lose_target(index));
         self.counters.add_count(
             "sim_target_lost_beyond_minority",
             u64::from(is_permitted && !is_within_minority),
@@ -158,51 +151,6 @@ impl Simulation {
                 self.faults.damaged.entry(index).or_insert(record.damage);
             }
         }
-    }
-
-    /// Runs `cluster confirm-disks` with the true answer, if a closing is undecidable although every node runs.
-    pub fn resolve_undecidable_closing(&mut self) -> Result<(), Failure> {
-        if self.faults.is_running
-            || self.faults.damaged.is_empty()
-            || self.get_time_us() < self.faults.end_us + OPERATOR_DELAY_US
-        {
-            return Ok(());
-        }
-        let is_stalled = |status: &ReplicaStatus| {
-            status.state == ReplicaState::Sealed && status.trust == DiskTrust::Unverified
-        };
-        let mut stalled = self.list_machines(|machine| machine.statuses.iter().any(is_stalled));
-        // The observation of a node with an unsynced batch may precede the last confirmation.
-        stalled.retain(|&index| {
-            let process = self.machines[index].process.as_mut();
-            process
-                .is_some_and(|process| process.node.get_replica_statuses().iter().any(is_stalled))
-        });
-        // The start counts the event once, and each confirmation that skips a replica counts it again.
-        let is_skipped =
-            |node: &Node| node.get_status().counters.get("log_frame_dropped") > Some(&1);
-        let may_accept =
-            self.get_time_us() >= self.faults.end_us + OPERATOR_DELAY_US + ACCEPTANCE_DELAY_US;
-        let is_reported = stalled.iter().any(|&index| {
-            self.machines[index].process.as_ref().is_some_and(|process| {
-                process.node.get_status().counters.contains_key("closing_undecidable")
-                    || is_skipped(&process.node)
-            })
-        });
-        if !is_reported {
-            return Ok(());
-        }
-        self.count_event(stalled[0], "sim_undecidable_closing_resolved");
-        for index in stalled {
-            let is_restored = self.faults.damaged.get(&index) == Some(&Damage::Rollback);
-            if let Some(process) = &mut self.machines[index].process {
-                if may_accept && is_skipped(&process.node) {
-                    process.node.accept_dropped_frame(process.boot).expect("the boot runs");
-                }
-                process.node.confirm_directory(process.boot, is_restored).expect("the boot runs");
-            }
-        }
-        Ok(())
     }
 
     /// Call it right after an observation of all machines.

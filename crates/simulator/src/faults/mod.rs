@@ -6,7 +6,7 @@
 mod abandoned_moves;
 mod clocks;
 mod compound;
-mod configuration_stall;
+mod confirmations;
 mod damage;
 mod damage_sequences;
 mod file_damage;
@@ -16,6 +16,7 @@ mod markers;
 mod network;
 mod node;
 mod read_faults;
+mod rollbacks;
 mod slow_syncs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,6 +74,8 @@ pub enum FaultKind {
     LateCommands,
     /// The moves to an added node are refused or interrupted, and an operator then removes it.
     AbandonedMove,
+    /// One majority commits alone, and all of its members but one then reboot on older disks.
+    HolderRollbacks,
 }
 
 impl FaultKind {
@@ -132,6 +135,7 @@ pub(crate) enum FaultEvent {
         pivot: usize,
         minority: Vec<usize>,
     },
+    FinishHolderRollbacks(Vec<usize>),
     CutLinks {
         ends: [usize; 2],
         until_us: u64,
@@ -203,6 +207,7 @@ impl Simulation {
             | FaultEvent::DamageStep(_)
             | FaultEvent::LateCommandStep
             | FaultEvent::FinishQuorumShift { .. }
+            | FaultEvent::FinishHolderRollbacks(_)
             | FaultEvent::CutLinks { .. }
                 if !self.faults.is_running => {}
             FaultEvent::Arrival => self.draw_fault(),
@@ -213,6 +218,7 @@ impl Simulation {
             FaultEvent::FinishQuorumShift { pivot, minority } => {
                 self.finish_quorum_shift(pivot, &minority)?
             }
+            FaultEvent::FinishHolderRollbacks(holders) => self.finish_holder_rollbacks(&holders)?,
             FaultEvent::CutLinks { ends, until_us } => self.cut_links(ends, until_us),
             FaultEvent::Unfreeze(index) => self.unfreeze_clock(index),
             FaultEvent::CorrectClock(index) => self.set_wall_offset(index, 0),
@@ -309,10 +315,12 @@ impl Simulation {
             | FaultKind::DamageAfterSplit
             | FaultKind::SlowOpening
             | FaultKind::AbandonedMove
+            | FaultKind::HolderRollbacks
                 if self.get_time_us() < self.faults.next_compound_us => {}
             FaultKind::DamageAfterCatchUp => self.start_damage_after_catch_up()?,
             FaultKind::DamageAfterSplit => self.start_damage_after_split()?,
             FaultKind::AbandonedMove => self.start_abandoned_move()?,
+            FaultKind::HolderRollbacks => self.start_holder_rollbacks(),
             FaultKind::SlowOpening => self.start_slow_opening()?,
             FaultKind::TornFlush => self.arm_torn_links(),
             FaultKind::QuorumShift => self.start_quorum_shift(),

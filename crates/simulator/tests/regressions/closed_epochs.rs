@@ -48,7 +48,7 @@ fn lost_former_member_does_not_complete_a_ballot_of_an_epoch_that_the_directory_
         initial_node_count: 6,
         ..create_move_scenario(&script)
     });
-    assert_ne!(counters.get_count("closing_of_recorded_epoch_refused"), 0);
+    assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
 }
 
 /// Node 5 or 7 replaces node 2 in the configuration log, which cannot be asked about its own epoch. The operator confirms
@@ -75,7 +75,7 @@ fn lost_former_member_does_not_complete_a_ballot_of_a_closed_epoch_of_the_config
 
 /// The keys move from node 4, and node 5 is emptied. Until 28 s, nodes 4 to 6 reach no node that knows of the move.
 #[test]
-fn emptied_member_does_not_complete_a_ballot_before_the_configuration_log_confirms_the_epoch() {
+fn emptied_member_does_not_complete_a_ballot_while_the_configuration_log_is_unreachable() {
     let (members, others) = ([4, 5, 6], [1, 2, 3, 7]);
     let script = [
         create_move_script(4, 6, 4),
@@ -92,7 +92,7 @@ fn emptied_member_does_not_complete_a_ballot_before_the_configuration_log_confir
         initial_node_count: 6,
         ..create_move_scenario(&script)
     });
-    assert_ne!(counters.get_count("recorded_epochs_requested"), 0);
+    assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
 }
 
 /// The range moves from nodes 1, 2 and 3 to nodes 4, 2 and 3. Nodes 1 and 3 cannot fetch a directory from node 2, whose
@@ -181,12 +181,12 @@ fn quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_an_unrecorde
     ];
     let mut scenario = create_unrecorded_move_scenario(faults.concat());
     scenario.settings.max_log_bytes = 1_000;
-    assert_ne!(assert_passes(scenario).get_count("closing_of_closed_epoch_refused"), 0);
+    assert_ne!(assert_passes(scenario).get_count("closing_awaits_confirmation"), 0);
 }
 
 #[test]
 fn emptied_member_does_not_complete_a_ballot_of_an_epoch_before_an_unrecorded_move() {
     let faults = inject_fault(17_000, &[5], NodeFault::Wipe, 1_000);
     let counters = assert_passes(create_unrecorded_move_scenario(faults));
-    assert_ne!(counters.get_count("closing_awaits_unrecorded_move"), 0);
+    assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
 }

@@ -7,7 +7,7 @@ use super::scripts::*;
 
 /// The keys are on nodes 6 to 10, and the configuration log on nodes 1 to 5.
 #[test]
-fn dependency_epoch_closes_after_two_emptied_disks_and_three_reboots() {
+fn key_range_waits_for_the_operator_after_two_emptied_disks_and_three_reboots() {
     let script = [
         cut_links(START_MS, &[6, 7], &[6, 7, 8, 9, 10], 100),
         send_puts(START_MS, &[6, 7], 1),
@@ -15,8 +15,27 @@ fn dependency_epoch_closes_after_two_emptied_disks_and_three_reboots() {
         inject_fault(START_MS + 50, &[9, 10], NodeFault::Wipe, 100),
     ];
     let counters = assert_passes(create_ten_node_scenario(&script));
-    assert_ne!(counters.get_count("closing_trusts_unverified"), 0);
-    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 0);
+    assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
+    assert_eq!(counters.get_count("sim_disk_confirmed"), 3);
+}
+
+/// Nodes 1 to 3 acknowledge a write, and node 3, the only one that keeps it, returns last.
+#[test]
+fn two_rolled_back_holders_wait_for_the_third() {
+    for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency, PinnedProtocol::Timestamp]
+    {
+        let script = [
+            [1, 2].map(|node| create_script(START_MS, Action::Backup(NodeId(node)))).concat(),
+            inject_fault(START_MS, &[4, 5], NodeFault::Kill, 4_100),
+            send_puts(START_MS + 3_000, &[1], 1),
+            inject_fault(START_MS + 4_000, &[1, 2], NodeFault::PowerLoss, 100),
+            inject_fault(START_MS + 4_000, &[1, 2], NodeFault::Rollback, 100),
+            inject_fault(START_MS + 4_000, &[3], NodeFault::Kill, 8_000),
+            send_reads(START_MS + 8_000..START_MS + 8_001, 4),
+        ];
+        let scenario = create_idle_scenario(protocol, &script);
+        assert_passes(Scenario { duration_us: 16_000_000, ..scenario });
+    }
 }
 
 #[test]
@@ -29,7 +48,7 @@ fn configuration_log_waits_for_the_operator_after_two_emptied_disks_and_three_re
     ];
     let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
     assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
-    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 3);
+    assert_eq!(counters.get_count("sim_disk_confirmed"), 3);
 }
 
 #[test]
@@ -38,11 +57,10 @@ fn undecidable_closing_waits_for_the_operator() {
         cut_links(START_MS, &[1, 2], &[3, 4, 5], 100),
         cut_links(START_MS, &[3, 4], &[1, 2, 5], 100),
         send_puts(START_MS, &[1, 3], 1),
-        inject_fault(START_MS + 50, &[1, 2, 3, 4], NodeFault::PowerLoss, 100),
-        inject_fault(START_MS + 50, &[5], NodeFault::Wipe, 100),
+        inject_fault(START_MS + 50, &[1, 2, 3, 4, 5], NodeFault::PowerLoss, 100),
     ];
     let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
-    assert_eq!(counters.get_count("sim_undecidable_closing_resolved"), 1);
+    assert_eq!(counters.get_count("sim_disk_confirmed_for_undecidable_closing"), 5);
 }
 
 #[test]
@@ -190,7 +208,8 @@ fn sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others() {
         inject_fault(START_MS, &[6, 7, 8], NodeFault::PowerLoss, 100),
         inject_fault(START_MS, &[9, 10], NodeFault::PowerLoss, 50_000),
         [(7, 9), (7, 10), (8, 9), (8, 10)].map(fence_nodes).concat(),
-        send_reads(40_000..40_020, 7),
+        [6, 7, 8].map(|node| create_script(40_000, Action::ConfirmDisk(NodeId(node)))).concat(),
+        send_reads(49_000..49_020, 7),
         [9, 10].map(|node| create_script(50_000, Action::DeclareLost(NodeId(node)))).concat(),
     ];
     let counters = assert_last_request_is_answered(Scenario {
@@ -198,7 +217,8 @@ fn sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others() {
         initial_node_count: 10,
         ..create_idle_scenario(pin_leader_to_node_1(), &script)
     });
-    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 0);
+    assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
+    assert_eq!(counters.get_count("sim_disk_confirmed"), 0);
 }
 
 #[test]
@@ -367,9 +387,17 @@ fn run_with_full_member(faults: Script) -> RunReport {
     })
 }
 
+/// Returns whether the emptied member has answered a switch of the key range, which it does only once it holds the replica.
+fn has_full_member_answered(report: &RunReport) -> bool {
+    report.load_counters.get_count("closing_awaits_confirmation") > 0
+}
+
 #[test]
 fn full_member_fetches_its_replica_after_a_reboot_of_a_voter() {
-    let report = run_with_full_member(inject_fault(14_000, &[2], NodeFault::PowerLoss, 100));
+    let reboot = inject_fault(14_000, &[2], NodeFault::PowerLoss, 100);
+    let confirmation = create_script(20_000, Action::ConfirmDisk(NodeId(2)));
+    let report = run_with_full_member([reboot, confirmation].concat());
+    assert!(has_full_member_answered(&report), "Liveness at 20 s: node 3 has not answered");
     let latency_us = report.scripted_requests.last().expect("the script has a request").latency_us;
     assert!(latency_us.is_some_and(|us| us < 3_000_000), "Liveness at latency_us {latency_us:?}");
 }
@@ -391,8 +419,7 @@ fn full_member_fetches_its_replica_only_if_twice_its_size_is_free() {
         let space = create_script(13_000, Action::ReportFreeDiskSpace(NodeId(3), free_mib << 20));
         let reboot = inject_fault(14_000, &[2], NodeFault::PowerLoss, 100);
         let report = run_with_full_member([space, reboot].concat());
-        let latency_us = report.scripted_requests.last().expect("it has a request").latency_us;
-        assert_eq!(latency_us.is_some_and(|us| us < 3_000_000), is_fetched, "free_mib {free_mib}");
+        assert_eq!(has_full_member_answered(&report), is_fetched, "free_mib {free_mib}");
     }
 }
 
@@ -432,5 +459,5 @@ fn late_observation_of_an_old_epoch_does_not_count_a_repaired_rollback_again() {
     ];
     let counters = assert_passes(create_idle_scenario(PinnedProtocol::Timestamp, &script));
     assert_ne!(counters.get_count("sim_epoch_before_recovery_observed"), 0);
-    assert_eq!(counters.get_count("sim_configuration_disk_confirmed"), 1);
+    assert_eq!(counters.get_count("sim_disk_confirmed"), 1);
 }

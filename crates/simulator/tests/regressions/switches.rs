@@ -116,22 +116,22 @@ fn proposal_that_its_leader_has_not_logged_is_no_vote() {
 }
 
 /// The leader gets the progress of node 5 late, so the closing of its cutover has a base below the followers' collected
-/// prefix. Node 3 is rolled back to that base, and can fetch the last write from nobody. After the reboots and the loss of
-/// node 1, the others need its answer.
+/// prefix. Nodes 1 and 3 are rolled back to that base, and can fetch the last write from nobody. After the reboots, the
+/// others need their answers.
 #[test]
 fn rolled_back_member_takes_a_copy_when_the_others_have_collected_what_it_fetches() {
     let (followers, mut detection_count) = ([2, 3, 4, 5], 0);
     for cut_ms in (5_100..5_400).step_by(20) {
         let script = [
             send_puts(START_MS, &[1], 8),
-            create_script(4_000, Action::Backup(NodeId(3))),
+            [1, 3].map(|node| create_script(4_000, Action::Backup(NodeId(node)))).concat(),
             create_script(4_000, Action::DelayLink(NodeId(5), NodeId(1), 450_000)),
             send_puts(5_000, &[1], 8),
             send_command(5_000, 1, ConfigCommand::Verify),
             cut_links(cut_ms, &followers, &[1, 2, 3, 4, 5], 1_000),
             inject_fault(5_800, &[1, 2, 3, 4, 5], NodeFault::PowerLoss, 1_000),
             create_script(5_900, Action::DelayLink(NodeId(5), NodeId(1), 0)),
-            inject_fault(5_900, &[1], NodeFault::Wipe, 1_000),
+            inject_fault(5_900, &[1], NodeFault::Rollback, 1_000),
             inject_fault(5_900, &[3], NodeFault::Rollback, 1_000),
         ];
         let counters = assert_passes(create_idle_scenario(pin_leader_to_node_1(), &script));

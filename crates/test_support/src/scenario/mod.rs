@@ -176,6 +176,16 @@ impl TestCluster {
         crate::wait_until_ready(self).await;
     }
 
+    /// Removes the markers of the stopped `nodes`, as their reboots would.
+    pub fn remove_node_markers(&self, nodes: &[NodeId]) {
+        for entry in self.load_marker_directory().unwrap().read_dir().unwrap().flatten() {
+            let name = entry.file_name().into_string().unwrap();
+            if nodes.iter().any(|node| name.starts_with(&format!("node-{node}-"))) {
+                std::fs::remove_file(entry.path()).unwrap();
+            }
+        }
+    }
+
     /// Asserts that all replicas of every range are present and equal, as `cluster verify` does.
     pub async fn verify_replicas(&self) {
         let verification = self.admin.verify_replicas(TIMEOUT).await.unwrap();

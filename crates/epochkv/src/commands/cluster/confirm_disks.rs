@@ -7,6 +7,7 @@ use epochkv_api::{DiskTrust, Health, NodeId, NodeStatus, Problem};
 use epochkv_client::{AdminClient, Error, Survey, find_unverified_disks};
 use serde_json::json;
 
+use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 use crate::output::{format_count, note_output_error, print_diagnostic, print_outcome};
 
@@ -35,7 +36,7 @@ pub struct ConfirmDisksArguments {
 pub(super) async fn run_confirm_disks(
     arguments: ConfirmDisksArguments,
     admin: &AdminClient,
-    is_json: bool,
+    connection: &ConnectionOptions,
 ) -> Result<ExitStatus> {
     let survey = admin.survey_cluster().await?;
     let restored: BTreeSet<_> = arguments.restored.into_iter().map(NodeId).collect();
@@ -51,12 +52,12 @@ pub(super) async fn run_confirm_disks(
                 None => "--listing is required; ",
                 Some(_) => "the nodes or their boots differ from those of --listing; ",
             };
-            let message = format!("{reason}{}", format_question(stall, &listed));
+            let message = format!("{reason}{}", format_question(stall, &listed, connection));
             return Err(ExitStatus::Refused.into_error(message));
         }
     } else if restored.is_empty() {
         let document = json!({"confirmed": [], "restored": []});
-        print_outcome(is_json, document, "no range waits for a disk to be confirmed")?;
+        print_outcome(connection.json, document, "no range waits for a disk to be confirmed")?;
         return Ok(ExitStatus::Success);
     } else {
         // A node in `restored` may have been rebuilt since an earlier listing, and a rejection is irreversible.
@@ -95,7 +96,7 @@ pub(super) async fn run_confirm_disks(
         "restored": restored,
         "unconfirmed": list_ids(&unconfirmed),
     });
-    note_output_error(print_outcome(is_json, document, text));
+    note_output_error(print_outcome(connection.json, document, text));
     if !accepts_dropped_frames {
         format_dropped_frames(&unconfirmed).for_each(print_diagnostic);
     }
@@ -224,7 +225,11 @@ fn format_listing_id(statuses: &[&NodeStatus]) -> String {
 }
 
 /// Returns what the operator must find out, and the command for each answer.
-fn format_question(stall: &Problem, statuses: &[&NodeStatus]) -> String {
+fn format_question(
+    stall: &Problem,
+    statuses: &[&NodeStatus],
+    connection: &ConnectionOptions,
+) -> String {
     let suspects = statuses.iter().filter(|node| node.counters.contains_key("marker_distrusted"));
     let suspects = suspects.map(|node| {
         format!(
@@ -236,15 +241,22 @@ fn format_question(stall: &Problem, statuses: &[&NodeStatus]) -> String {
     });
     let conditions = format_dropped_frames(statuses).chain(format_moved_directories(statuses));
     let conditions = conditions.map(|line| format!("\n{line}"));
-    let listing_id = format_listing_id(statuses);
+    let mut command = format!(
+        "epochkv cluster confirm-disks{} --listing {}",
+        connection.format_arguments(),
+        format_listing_id(statuses)
+    );
+    if statuses.iter().any(|node| has_moved_directory(node)) {
+        command.push_str(" --originals-emptied");
+    }
     format!(
         "{}. Nothing was changed.\n\
          Starting the missing nodes with their data also ends the stall. Otherwise, find out whether \
          one of these data directories was restored from a backup or a disk snapshot. A wrong answer \
          can lose acknowledged writes. If a node runs on a copy of its directory or a clone of its \
          machine, empty the original first: its start can lose them too.{}\n  \
-         None was:   epochkv cluster confirm-disks --listing {listing_id} --none-restored\n  \
-         Node N was: epochkv cluster confirm-disks --listing {listing_id} --restored N",
+         None was:   {command} --none-restored\n  \
+         Node N was: {command} --restored N",
         stall.message,
         suspects.chain(conditions).collect::<String>()
     )

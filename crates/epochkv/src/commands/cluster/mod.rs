@@ -80,7 +80,7 @@ pub async fn run_cluster_command(
         }
         ClusterCommand::CanStop(arguments) => status::run_can_stop(arguments, admin, is_json).await,
         ClusterCommand::ConfirmDisks(arguments) => {
-            confirm_disks::run_confirm_disks(arguments, admin, is_json).await
+            confirm_disks::run_confirm_disks(arguments, admin, connection).await
         }
         ClusterCommand::DeclareLost(arguments) => {
             membership::run_declare_lost(arguments, admin, is_json).await

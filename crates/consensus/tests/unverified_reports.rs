@@ -1,6 +1,6 @@
-//! The closing rule of dependency order, for reporters that may have lost their last synced frame.
+//! The closing rule of dependency order, for reporters that may have lost their last records.
 
-use epochkv_consensus::DiskTrust::{DroppedFrame, Trusted, Unverified};
+use epochkv_consensus::DiskTrust::{Trusted, Unverified};
 use epochkv_consensus::*;
 
 /// Each member has a trust level, and may have agreed to one lane's command.
@@ -24,42 +24,63 @@ fn create_reports(members: Members) -> (Epoch, Vec<(MemberIndex, Report)>) {
 
 fn list_carried_lanes(members: Members) -> Vec<MemberIndex> {
     let (epoch, reports) = create_reports(members);
-    let closing = Closing::from_reports(&epoch, &reports, true, &mut |_| {}).unwrap();
+    let closing = Closing::from_reports(&epoch, &reports, &mut |_| {}).unwrap();
     closing.carried.unwrap().iter().map(|(id, _)| id.lane).collect()
 }
 
 #[test]
 fn command_is_carried_if_its_commit_and_one_vote_may_be_lost() {
     let (voter, other) = ((Unverified, Some(0)), (Unverified, None));
-    let list_lanes = |origin_trust, trust| {
-        list_carried_lanes([(origin_trust, Some(0)), (trust, None), voter, other, other])
-    };
-    assert_eq!(list_lanes(DroppedFrame, DroppedFrame), [0]);
-    assert_eq!(list_lanes(DroppedFrame, Unverified), [0]);
-    assert_eq!(list_lanes(Unverified, DroppedFrame), [0]);
-    assert_eq!(list_lanes(Unverified, Unverified), []);
+    assert_eq!(list_carried_lanes([voter, other, voter, other, other]), [0]);
+    assert_eq!(list_carried_lanes([(Trusted, Some(0)), other, voter, other, other]), []);
+    let trusted = (Trusted, None);
+    assert_eq!(list_carried_lanes([voter, trusted, voter, trusted, trusted]), []);
 }
 
 /// Either origin may have committed with member 4.
 const CONFLICT: Members = [
-    (DroppedFrame, Some(0)),
+    (Unverified, Some(0)),
     (Unverified, Some(1)),
     (Unverified, Some(0)),
     (Unverified, Some(1)),
-    (DroppedFrame, None),
+    (Unverified, None),
 ];
 
 #[test]
-fn conflicting_commands_beside_dropped_frames_have_no_closing() {
+fn conflicting_commands_beside_a_member_without_a_vote_have_no_closing() {
     let (epoch, reports) = create_reports(CONFLICT);
-    assert_eq!(Closing::from_reports(&epoch, &reports, true, &mut |_| {}), None);
+    assert_eq!(Closing::from_reports(&epoch, &reports, &mut |_| {}), None);
 }
 
 /// `confirm-disks` without `--accept-dropped-frames` makes only the other members trusted.
 #[test]
 fn conflicting_command_survives_two_damaged_frames() {
-    let confirm_disk = |(trust, lane)| (if trust == Unverified { Trusted } else { trust }, lane);
-    assert_eq!(list_carried_lanes(CONFLICT.map(confirm_disk)), [0]);
+    let mut members = CONFLICT;
+    members[1..4].iter_mut().for_each(|(trust, _)| *trust = Trusted);
+    assert_eq!(list_carried_lanes(members), [0]);
+}
+
+#[test]
+fn member_that_agreed_to_one_command_has_lost_no_vote_for_the_other() {
+    let mut members = CONFLICT;
+    members[4].1 = Some(1);
+    assert_eq!(list_carried_lanes(members), [1]);
+}
+
+#[test]
+fn command_that_only_its_origin_holds_yields_to_a_conflicting_one() {
+    let mut members = CONFLICT;
+    members[3].1 = None;
+    assert_eq!(list_carried_lanes(members), [0]);
+}
+
+/// Release 0.3.0 sends both forms.
+#[test]
+fn both_forms_of_an_unverified_report_may_lack_a_commit() {
+    for trust in [Unverified, DiskTrust::UnverifiedAnswer] {
+        let (voter, other) = ((trust, Some(0)), (trust, None));
+        assert_eq!(list_carried_lanes([voter, voter, other, other, other]), [0], "{trust:?}");
+    }
 }
 
 #[test]
