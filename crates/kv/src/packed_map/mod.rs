@@ -158,6 +158,19 @@ impl PackedMap {
         self.split_full_branch(cursor.branch);
     }
 
+    /// Inserts or replaces the entry of `key`.
+    pub fn put_entry(&mut self, key: &[u8], value: &[u8]) {
+        self.put(self.find_position(key), key, value);
+    }
+
+    /// Inserts or replaces sorted, non-empty `entries`.
+    pub fn put_entries(&mut self, entries: &[Entry]) {
+        if self.ends_before(entries[0]) {
+            return self.append_entries(entries);
+        }
+        entries.iter().for_each(|entry| self.put_entry(&entry.copy_key(), entry.value));
+    }
+
     fn split_full_branch(&mut self, index: usize) {
         let Some(root) = &mut self.root else { return };
         let page_count = root.children[index].children.len();

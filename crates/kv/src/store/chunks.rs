@@ -4,26 +4,14 @@
 //! the store-wide fields. Every other section is a run of sorted records of one table: a common key
 //! prefix, a count, and (key suffix, record) pairs.
 
-use super::Store;
-use super::fingerprint_table::is_valid_block_entry;
 use super::id_removal::IdRemoval;
 use super::key_table::PurgeState;
-use super::request_table::split_request_key;
-use crate::MAX_KEY_SIZE;
+use super::table::section_tags;
+use super::{Store, TABLE_COUNT};
 use crate::codec::{DecodeError, Reader, Writer};
-use crate::packed_map::{Entry, PackedMap, Page, PageCursor};
-use crate::records::{KeyRecord, RequestRecord, get_stamp_s};
+use crate::packed_map::{Entry, PackedMap, PageCursor};
 
 const FORMAT_VERSION: u8 = 1;
-const FIELDS_KIND: u8 = 0;
-const KEYS_KIND: u8 = 1;
-const REQUESTS_KIND: u8 = 2;
-/// Since cluster version 2. It precedes the fields, whose floor removes records by the expired intervals.
-const RETENTION_KIND: u8 = 3;
-/// Since cluster version 3. It follows the fields.
-const REMOVAL_KIND: u8 = 4;
-/// Since cluster version 4. It follows the request records.
-const FINGERPRINTS_KIND: u8 = 5;
 
 /// A chunk ends with the page that takes it to this size.
 const TARGET_CHUNK_SIZE: usize = 120 << 10;
@@ -33,12 +21,9 @@ const MAX_CHUNK_PAGE_COUNT: usize = 512;
 /// The chunks of a store; see [`Store::into_chunks`].
 pub struct StoreChunks {
     store: Store,
-    /// The store's request records, all in pages.
-    requests: PackedMap,
-    since_s: u32,
-    key_cursor: PageCursor,
-    request_cursor: PageCursor,
-    fingerprint_cursor: PageCursor,
+    /// The entries of each table, with the next page.
+    maps: [(PackedMap, PageCursor); TABLE_COUNT],
+    since_s: Option<u32>,
     has_started: bool,
 }
 
@@ -53,19 +38,16 @@ impl Store {
     /// There is at least one chunk, and each takes bounded work.
     pub fn into_chunks(self, since_s: Option<u32>) -> StoreChunks {
         StoreChunks {
-            requests: self.requests.get_map().to_tree(),
+            maps: self.list_tables().map(|table| (table.export_map(), PageCursor::default())),
             store: self,
-            since_s: since_s.unwrap_or(0),
-            key_cursor: PageCursor::default(),
-            request_cursor: PageCursor::default(),
-            fingerprint_cursor: PageCursor::default(),
+            since_s,
             has_started: false,
         }
     }
 
     /// Returns whether `chunk` starts an export, so that no record precedes it.
     pub fn is_first_chunk(chunk: &[u8]) -> bool {
-        matches!(chunk, [FORMAT_VERSION, FIELDS_KIND | RETENTION_KIND, ..])
+        matches!(chunk, [FORMAT_VERSION, section_tags::FIELDS | section_tags::RETENTION, ..])
     }
 
     /// Imports the next chunk: of a full export into `Store::new(0)`, or of a delta into an older
@@ -79,36 +61,29 @@ impl Store {
         let mut entries = Vec::new();
         while let Some(tag) = reader.read_byte() {
             match tag {
-                FIELDS_KIND => {
+                section_tags::FIELDS => {
                     self.load_fields(&mut reader).ok_or(DecodeError::Malformed("store fields"))?;
                 }
-                RETENTION_KIND => {
+                section_tags::RETENTION => {
                     let retention =
                         reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
                     self.requests.retention =
                         retention.ok_or(DecodeError::Malformed("retention"))?;
                 }
-                REMOVAL_KIND => {
+                section_tags::REMOVAL => {
                     let removal =
                         reader.read_sized().and_then(IdRemoval::decode_changes).map(Box::new);
                     self.requests.removal = removal.ok_or(DecodeError::Malformed("removal"))?;
                 }
-                KEYS_KIND => {
-                    read_entries(&mut reader, is_valid_key_entry, &mut entries)
-                        .ok_or(DecodeError::Malformed("key records"))?;
-                    self.keys.load_entries(&entries);
+                _ => {
+                    let mut tables = self.list_tables_mut().into_iter();
+                    let table = tables
+                        .find(|table| table.get_section_tag() == tag)
+                        .ok_or(DecodeError::Malformed("section tag"))?;
+                    read_entries(&mut reader, |entry| table.is_valid_entry(entry), &mut entries)
+                        .ok_or(DecodeError::Malformed("table records"))?;
+                    table.load_entries(&entries);
                 }
-                REQUESTS_KIND => {
-                    read_entries(&mut reader, is_valid_request_entry, &mut entries)
-                        .ok_or(DecodeError::Malformed("request records"))?;
-                    self.requests.load_entries(&entries);
-                }
-                FINGERPRINTS_KIND => {
-                    read_entries(&mut reader, is_valid_block_entry, &mut entries)
-                        .ok_or(DecodeError::Malformed("fingerprints"))?;
-                    self.fingerprints.load_entries(&entries);
-                }
-                _ => return Err(DecodeError::Malformed("section tag")),
             }
         }
         Ok(())
@@ -117,17 +92,17 @@ impl Store {
     fn write_fields(&self, chunk: &mut Vec<u8>) {
         let state = self.keys.purge_state;
         if let Some(retention) = self.requests.retention.encode_changes() {
-            chunk.push(RETENTION_KIND);
+            chunk.push(section_tags::RETENTION);
             chunk.write_sized(&retention);
         }
-        chunk.push(FIELDS_KIND);
+        chunk.push(section_tags::FIELDS);
         chunk.write_varint(state.version_floor);
         chunk.write_varint(state.requested_version_floor);
         for field in [state.purged_before_s, state.complete_since_s, self.requests.get_floor_s()] {
             chunk.write_slice(&field.to_le_bytes());
         }
         if let Some(removal) = self.requests.removal.encode_changes() {
-            chunk.push(REMOVAL_KIND);
+            chunk.push(section_tags::REMOVAL);
             chunk.write_sized(&removal);
         }
     }
@@ -157,33 +132,24 @@ impl Iterator for StoreChunks {
         if !std::mem::replace(&mut self.has_started, true) {
             self.store.write_fields(&mut chunk);
         }
-        let mut entries = Vec::new();
         for _ in 0..MAX_CHUNK_PAGE_COUNT {
-            let (keys, requests) = (&self.store.keys, &self.requests);
-            let fingerprints = self.store.fingerprints.get_map();
-            let (tag, page) = if let Some(page) = keys.get_map().read_page(&mut self.key_cursor) {
-                (KEYS_KIND, page)
-            } else if let Some(page) = requests.read_page(&mut self.request_cursor) {
-                (REQUESTS_KIND, page)
-            } else if let Some(page) = fingerprints.read_page(&mut self.fingerprint_cursor) {
-                (FINGERPRINTS_KIND, page)
-            } else {
-                break;
-            };
+            let mut tables = self.store.list_tables().into_iter().zip(&mut self.maps);
+            let next =
+                tables.find_map(|(table, (map, cursor))| Some((table, map.read_page(cursor)?)));
+            let Some((table, page)) = next else { break };
             has_progress = true;
-            select_entries(page, self.since_s, &mut entries);
-            write_entries(tag, &entries, &mut chunk);
+            let is_selected = |&entry: &Entry| {
+                self.since_s.is_none_or(|since_s| table.is_in_delta(entry, since_s))
+            };
+            let mut entries = Vec::with_capacity(page.get_entry_count());
+            entries.extend(page.iter_entries().filter(is_selected));
+            write_entries(table.get_section_tag(), &entries, &mut chunk);
             if chunk.len() >= TARGET_CHUNK_SIZE {
                 break;
             }
         }
         has_progress.then_some(chunk)
     }
-}
-
-fn select_entries<'a>(page: &'a Page, since_s: u32, entries: &mut Vec<Entry<'a>>) {
-    entries.clear();
-    entries.extend(page.iter_entries().filter(|entry| get_stamp_s(entry.value) >= since_s));
 }
 
 /// Writes a section of `entries`, which are from one page, unless there are none.
@@ -214,13 +180,4 @@ fn read_entries<'a>(
         entries.push(entry);
     }
     (!entries.is_empty()).then_some(())
-}
-
-fn is_valid_key_entry(entry: Entry) -> bool {
-    entry.get_key_size() <= MAX_KEY_SIZE && KeyRecord::decode(entry.value).is_some()
-}
-
-fn is_valid_request_entry(entry: Entry) -> bool {
-    split_request_key(&entry.copy_key()).is_some_and(|(_, key)| key.len() <= MAX_KEY_SIZE)
-        && RequestRecord::decode(entry.value).is_some()
 }

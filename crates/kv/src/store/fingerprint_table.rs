@@ -15,11 +15,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::MAX_KEY_SIZE;
+use super::table::{StoreTable, partition_table, section_tags};
 use crate::codec::{Reader, Scratch, Writer};
-use crate::packed_map::{Entry, PackedMap};
+use crate::packed_map::{Entry, PackedMap, Page};
 use crate::records::get_stamp_s;
 use crate::request_id::{EncodedId, NO_EXPIRY, find_case_variants};
+use crate::{MAX_KEY_SIZE, RestoredRecord};
 
 /// The XXH3 hash of a removed permanent request ID, with its UUID in lower case. It is part of the disk format.
 pub type IdFingerprint = [u8; 8];
@@ -77,12 +78,6 @@ pub(super) fn copy_block_command_key(entry: Entry) -> Bytes {
 /// Returns the fingerprints in the value of a stored block.
 pub(super) fn get_block_fingerprints(block: &[u8]) -> &[IdFingerprint] {
     block[size_of::<u32>()..].as_chunks().0
-}
-
-pub(super) fn is_valid_block_entry(entry: Entry) -> bool {
-    let chunks = entry.value.get(size_of::<u32>()..).map(<[u8]>::as_chunks::<8>);
-    decode_block_key(&entry.copy_key()).is_some()
-        && chunks.is_some_and(|(fingerprints, rest)| rest.is_empty() && fingerprints.is_sorted())
 }
 
 impl FingerprintBatch {
@@ -163,21 +158,9 @@ impl FingerprintTable {
             for (index, block) in merged.rchunks(merged.len().div_ceil(block_count)).enumerate() {
                 let bound = if index == 0 { upper_bound } else { block.last().copied() };
                 let value = [&stamp_s.to_le_bytes(), block.as_flattened()].concat();
-                self.put_entry(&encode_block_key(key, bound), &value);
+                self.map.put_entry(&encode_block_key(key, bound), &value);
             }
         }
-    }
-
-    fn put_entry(&mut self, block_key: &[u8], value: &[u8]) {
-        self.map.put(self.map.find_position(block_key), block_key, value);
-    }
-
-    /// Inserts or replaces sorted, non-empty `entries` that hold valid blocks.
-    pub fn load_entries(&mut self, entries: &[Entry]) {
-        if self.map.ends_before(entries[0]) {
-            return self.map.append_entries(entries);
-        }
-        entries.iter().for_each(|entry| self.put_entry(&entry.copy_key(), entry.value));
     }
 
     /// Removes the blocks for which `is_selected` holds. Returns whether there was one.
@@ -186,12 +169,41 @@ impl FingerprintTable {
         self.map.remove_entries(is_selected);
         self.map.get_size() < initial_size
     }
+}
 
-    pub fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
-        let maps = self.map.partition_entries(split_keys.len() + 1, |entry| {
-            let key = copy_block_command_key(entry);
-            Some(split_keys.partition_point(|split_key| *split_key <= key))
-        });
-        maps.into_iter().map(|map| Self { map })
+impl StoreTable for FingerprintTable {
+    fn get_section_tag(&self) -> u8 {
+        section_tags::FINGERPRINTS
+    }
+
+    fn get_size(&self) -> u64 {
+        self.map.get_size()
+    }
+
+    fn export_map(&self) -> PackedMap {
+        self.map.clone()
+    }
+
+    fn copy_command_key(&self, entry: Entry) -> Bytes {
+        copy_block_command_key(entry)
+    }
+
+    fn is_valid_entry(&self, entry: Entry) -> bool {
+        let chunks = entry.value.get(size_of::<u32>()..).map(<[u8]>::as_chunks::<8>);
+        decode_block_key(&entry.copy_key()).is_some()
+            && chunks
+                .is_some_and(|(fingerprints, rest)| rest.is_empty() && fingerprints.is_sorted())
+    }
+
+    fn load_entries(&mut self, entries: &[Entry]) {
+        self.map.put_entries(entries);
+    }
+
+    fn find_backup_record(&self, entry: Entry, _: &Page) -> Option<RestoredRecord> {
+        Some(RestoredRecord::Fingerprints(get_block_fingerprints(entry.value).to_vec()))
+    }
+
+    fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
+        partition_table(self, split_keys).into_iter().map(|map| Self { map })
     }
 }

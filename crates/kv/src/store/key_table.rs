@@ -1,11 +1,14 @@
 //! The key records of a range, with their statistics and the version floor.
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::StoreStats;
+use super::table::{StoreTable, hash_entry, section_tags};
 use crate::codec::Scratch;
-use crate::packed_map::{Entry, PackedMap, Position};
+use crate::packed_map::{Entry, PackedMap, Page, Position};
 use crate::records::KeyRecord;
+use crate::{MAX_KEY_SIZE, RestoredRecord};
 
 /// The size that a tombstone counts for, beside its key.
 const TOMBSTONE_OVERHEAD: u64 = 16;
@@ -79,20 +82,6 @@ impl KeyTable {
         }
     }
 
-    /// Inserts or replaces sorted, non-empty `entries` that hold valid records.
-    pub fn load_entries(&mut self, entries: &[Entry]) {
-        if self.map.ends_before(entries[0]) {
-            for entry in entries {
-                self.count_record(entry.get_key_size(), KeyRecord::decode_stored(entry.value));
-            }
-            return self.map.append_entries(entries);
-        }
-        for entry in entries {
-            let key = entry.copy_key();
-            self.put(self.map.find_position(&key), &key, KeyRecord::decode_stored(entry.value));
-        }
-    }
-
     /// Returns whether a purge with `before_s` may remove anything.
     pub fn has_tombstones_before(&self, before_s: u32) -> bool {
         self.stats.tombstone_bytes > 0 && self.oldest_tombstone_s < Some(before_s)
@@ -129,8 +118,55 @@ impl KeyTable {
         // overwrote before its purge, and that must not raise the version floor.
         self.purge_state = other;
     }
+}
 
-    pub fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
+impl StoreTable for KeyTable {
+    fn get_section_tag(&self) -> u8 {
+        section_tags::KEYS
+    }
+
+    fn get_size(&self) -> u64 {
+        self.map.get_size()
+    }
+
+    fn export_map(&self) -> PackedMap {
+        self.map.clone()
+    }
+
+    fn copy_command_key(&self, entry: Entry) -> Bytes {
+        Bytes::copy_from_slice(&entry.copy_key())
+    }
+
+    fn is_valid_entry(&self, entry: Entry) -> bool {
+        entry.get_key_size() <= MAX_KEY_SIZE && KeyRecord::decode(entry.value).is_some()
+    }
+
+    fn load_entries(&mut self, entries: &[Entry]) {
+        if self.map.ends_before(entries[0]) {
+            for entry in entries {
+                self.count_record(entry.get_key_size(), KeyRecord::decode_stored(entry.value));
+            }
+            return self.map.append_entries(entries);
+        }
+        for entry in entries {
+            let key = entry.copy_key();
+            self.put(self.map.find_position(&key), &key, KeyRecord::decode_stored(entry.value));
+        }
+    }
+
+    fn hash_state(&self, _: u32, hasher: &mut Xxh3Default) {
+        hasher.update(&self.purge_state.version_floor.to_le_bytes());
+        self.map.iter_entries().for_each(|entry| hash_entry(entry, hasher));
+        // No key has this size, so the boundary between the tables is unambiguous.
+        hasher.update(&u64::MAX.to_le_bytes());
+    }
+
+    fn find_backup_record(&self, entry: Entry, page: &Page) -> Option<RestoredRecord> {
+        let KeyRecord { value, version, .. } = KeyRecord::decode_stored(entry.value);
+        Some(RestoredRecord::Key { value: value.map(|value| page.share_bytes(value)), version })
+    }
+
+    fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
         let mut stats = vec![StoreStats::default(); split_keys.len() + 1];
         let mut index = 0;
         let maps = self.map.partition_entries(stats.len(), |entry| {

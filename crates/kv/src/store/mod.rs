@@ -13,28 +13,32 @@ mod merge;
 mod prefetch;
 mod request_table;
 mod retention;
+mod table;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::packed_map::Entry;
-use crate::records::{KeyRecord, RequestRecord};
+use crate::packed_map::PageCursor;
+use crate::records::KeyRecord;
 use crate::request_id::NO_EXPIRY;
-use crate::{BackupItem, ReadResult, RestoredRecord, Scan, ScanEntry, ScanPage};
+use crate::{BackupItem, ReadResult, Scan, ScanEntry, ScanPage};
 pub use chunks::StoreChunks;
-use fingerprint_table::{FingerprintTable, copy_block_command_key, get_block_fingerprints};
+use fingerprint_table::FingerprintTable;
 pub use fingerprint_table::{IdFingerprint, compute_id_fingerprint};
 pub use id_removal::is_id_in_sets;
 use key_table::KeyTable;
 pub use lost_records::LostRecords;
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
 pub use request_table::PermanentRequestStats;
-use request_table::{RequestTable, split_request_key};
+use request_table::RequestTable;
 pub use retention::ExpiryChange;
+use table::StoreTable;
 
 /// A larger value has a page of its own, which a read shares without a copy.
 pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::MAX_HEAP_SIZE;
+
+const TABLE_COUNT: usize = 3;
 
 /// A scan page ends after this many entries.
 const MAX_SCAN_ENTRY_COUNT: usize = 10_000;
@@ -83,6 +87,16 @@ impl std::fmt::Debug for Store {
 }
 
 impl Store {
+    /// Returns the tables in their order in exports and digests.
+    #[inline]
+    fn list_tables(&self) -> [&dyn StoreTable; TABLE_COUNT] {
+        [&self.keys, &self.requests, &self.fingerprints]
+    }
+
+    fn list_tables_mut(&mut self) -> [&mut dyn StoreTable; TABLE_COUNT] {
+        [&mut self.keys, &mut self.requests, &mut self.fingerprints]
+    }
+
     /// Creates an empty store whose absent keys have the version `version_floor`.
     pub fn new(version_floor: u64) -> Self {
         let mut store = Self::default();
@@ -185,10 +199,10 @@ impl Store {
 
     /// Returns the size that counts towards the limits of a node and of a range, in constant time.
     pub fn get_memory_use(&self) -> MemoryUse {
-        let request_bytes =
-            self.requests.get_map().get_size() + self.fingerprints.get_map().get_size();
+        let stored_bytes = self.list_tables().iter().map(|table| table.get_size()).sum();
+        let request_bytes = self.requests.get_size() + self.fingerprints.get_size();
         MemoryUse {
-            stored_bytes: self.keys.get_map().get_size() + request_bytes,
+            stored_bytes,
             record_bytes: self.keys.get_stats().tombstone_bytes + request_bytes,
         }
     }
@@ -219,49 +233,22 @@ impl Store {
     /// Replicas agree if none has called [`Self::remove_expired_requests`] with a higher floor.
     pub fn compute_digest_with_requests(&self, floor_s: u32) -> u128 {
         let mut hasher = Xxh3Default::new();
-        hasher.update(&self.get_version_floor().to_le_bytes());
-        for entry in self.keys.get_map().iter_entries() {
-            hash_entry(entry, &mut hasher);
-        }
-        // No key has this size, so the boundary between the tables is unambiguous.
-        hasher.update(&u64::MAX.to_le_bytes());
-        self.requests.iter_unexpired(floor_s).for_each(|entry| hash_entry(entry, &mut hasher));
-        hasher.update(&self.requests.retention.encode_changes().unwrap_or_default());
-        hasher.update(&self.requests.removal.encode_changes().unwrap_or_default());
-        self.fingerprints.get_map().iter_entries().for_each(|entry| hash_entry(entry, &mut hasher));
+        self.list_tables().iter().for_each(|table| table.hash_state(floor_s, &mut hasher));
         hasher.digest128()
     }
 
     /// Iterates over all key records, tombstones included, then all request records, and then all fingerprints.
     pub fn iter_backup_items(&self) -> impl Iterator<Item = BackupItem> + '_ {
-        let keys = self.keys.get_map().iter_entries_from(&[]).map(|(entry, page)| {
-            let KeyRecord { value, version, .. } = KeyRecord::decode_stored(entry.value);
-            let value = value.map(|value| page.share_bytes(value));
-            let key = Bytes::copy_from_slice(&entry.copy_key());
-            BackupItem { key, record: RestoredRecord::Key { value, version } }
-        });
-        let requests = self.requests.get_map().iter_entries_from(&[]).map(|entry| {
-            let request_key = entry.copy_key();
-            let (id, key) = split_request_key(&request_key).expect("a stored request key is valid");
-            let stored = RequestRecord::decode_stored(entry.value);
-            let record = RestoredRecord::Request {
-                request_id: id.format_text(),
-                fingerprint: stored.fingerprint,
-                result: stored.to_result(),
+        self.list_tables().into_iter().flat_map(|table| {
+            let (map, mut cursor) = (table.export_map(), PageCursor::default());
+            let read_page_items = move || {
+                let page = map.read_page(&mut cursor)?;
+                Some(Vec::from_iter(page.iter_entries().filter_map(|entry| {
+                    let record = table.find_backup_record(entry, page)?;
+                    Some(BackupItem { key: table.copy_command_key(entry), record })
+                })))
             };
-            BackupItem { key: Bytes::copy_from_slice(key), record }
-        });
-        let fingerprints = self.fingerprints.get_map().iter_entries().map(|entry| BackupItem {
-            key: copy_block_command_key(entry),
-            record: RestoredRecord::Fingerprints(get_block_fingerprints(entry.value).to_vec()),
-        });
-        keys.chain(requests).chain(fingerprints)
-    }
-}
-
-fn hash_entry(entry: Entry, hasher: &mut Xxh3Default) {
-    let sizes = (entry.get_key_size() as u64) << 32 | entry.value.len() as u64;
-    for part in [&sizes.to_le_bytes()[..], entry.prefix, entry.suffix, entry.value] {
-        hasher.update(part);
+            std::iter::from_fn(read_page_items).flatten()
+        })
     }
 }

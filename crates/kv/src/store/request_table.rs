@@ -8,13 +8,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::id_removal::IdRemoval;
 use super::retention::Retention;
+use super::table::{StoreTable, hash_entry, section_tags};
 use crate::codec::{Reader, Scratch};
-use crate::packed_map::{BufferedMap, BufferedPosition, Entry, KeyBuffer};
+use crate::packed_map::{BufferedMap, BufferedPosition, Entry, KeyBuffer, PackedMap, Page};
 use crate::records::RequestRecord;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY, find_case_variants};
+use crate::{MAX_KEY_SIZE, RestoredRecord};
 
 /// The most records with a longer lifetime than the default that one search for a lifetime reads. A full range repeats it.
 const MAX_LONG_LIVED_SAMPLE_COUNT: usize = 20_000;
@@ -149,24 +152,6 @@ impl RequestTable {
         }
     }
 
-    /// Inserts sorted, non-empty `entries` that hold valid records.
-    pub fn load_entries(&mut self, entries: &[Entry]) {
-        let is_needed = |&entry: &Entry| {
-            !self.retention.intervals.contains_expiry(get_expiry_s(entry), self.floor_s)
-        };
-        if self.map.merge_buffer().ends_before(entries[0]) && entries.iter().all(is_needed) {
-            for &entry in entries {
-                self.summary.count_record(split_stored_key(&entry.copy_key()).0, entry);
-            }
-            return self.map.merge_buffer().append_entries(entries);
-        }
-        for entry in entries {
-            let request_key = entry.copy_key();
-            let (id, key) = split_stored_key(&request_key);
-            self.insert(&self.find_slot(id, key), entry.value);
-        }
-    }
-
     /// Raises the floor to the horizon `floor_s`, and removes the records that no command can need any longer.
     pub fn remove_expired(&mut self, floor_s: u32) {
         self.floor_s = self.floor_s.max(floor_s);
@@ -269,8 +254,63 @@ impl RequestTable {
     pub fn has_expiring_records(&self) -> bool {
         self.map.iter_entries_from(&[]).next().is_some_and(|entry| get_expiry_s(entry) != NO_EXPIRY)
     }
+}
 
-    pub fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
+impl StoreTable for RequestTable {
+    fn get_section_tag(&self) -> u8 {
+        section_tags::REQUESTS
+    }
+
+    fn get_size(&self) -> u64 {
+        self.map.get_size()
+    }
+
+    fn export_map(&self) -> PackedMap {
+        self.map.to_tree()
+    }
+
+    fn copy_command_key(&self, entry: Entry) -> Bytes {
+        Bytes::copy_from_slice(split_stored_key(&entry.copy_key()).1)
+    }
+
+    fn is_valid_entry(&self, entry: Entry) -> bool {
+        split_request_key(&entry.copy_key()).is_some_and(|(_, key)| key.len() <= MAX_KEY_SIZE)
+            && RequestRecord::decode(entry.value).is_some()
+    }
+
+    fn load_entries(&mut self, entries: &[Entry]) {
+        let is_needed = |&entry: &Entry| {
+            !self.retention.intervals.contains_expiry(get_expiry_s(entry), self.floor_s)
+        };
+        if self.map.merge_buffer().ends_before(entries[0]) && entries.iter().all(is_needed) {
+            for &entry in entries {
+                self.summary.count_record(split_stored_key(&entry.copy_key()).0, entry);
+            }
+            return self.map.merge_buffer().append_entries(entries);
+        }
+        for entry in entries {
+            let request_key = entry.copy_key();
+            let (id, key) = split_stored_key(&request_key);
+            self.insert(&self.find_slot(id, key), entry.value);
+        }
+    }
+
+    fn hash_state(&self, floor_s: u32, hasher: &mut Xxh3Default) {
+        self.iter_unexpired(floor_s).for_each(|entry| hash_entry(entry, hasher));
+        hasher.update(&self.retention.encode_changes().unwrap_or_default());
+        hasher.update(&self.removal.encode_changes().unwrap_or_default());
+    }
+
+    fn find_backup_record(&self, entry: Entry, _: &Page) -> Option<RestoredRecord> {
+        let stored = RequestRecord::decode_stored(entry.value);
+        Some(RestoredRecord::Request {
+            request_id: split_stored_key(&entry.copy_key()).0.format_text(),
+            fingerprint: stored.fingerprint,
+            result: stored.to_result(),
+        })
+    }
+
+    fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
         let mut summaries = vec![Summary::default(); split_keys.len() + 1];
         let maps = self.map.to_tree().partition_entries(summaries.len(), |entry| {
             let request_key = entry.copy_key();

@@ -12,6 +12,7 @@ mod forwarding_in_moves;
 mod full_disk_images;
 mod id_lifetime;
 mod id_removal;
+mod key_changes;
 mod lease_variants;
 mod leases;
 mod moves;
