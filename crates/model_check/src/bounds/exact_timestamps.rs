@@ -8,6 +8,8 @@ use crate::host::Command;
 use crate::member::{Input, READ_KEY_HASH};
 
 /// Returns one write per member and timestamp. `None` takes the timestamp from the member's clock.
+///
+/// A refused write must be the last: it sends nothing, so the search never starts the next one.
 fn build_writes_at(writes: &[(MemberIndex, Option<u64>)]) -> Script {
     let build_input = |(&(member, timestamp), request_number): (&(_, Option<u64>), _)| {
         let command = Command { key_hash: READ_KEY_HASH, request_number };
@@ -35,10 +37,10 @@ pub(super) fn list_bounds() -> Vec<Bound> {
     };
     vec![
         build_ordering("exact-equal", &[build_writes_at(&[(1, Some(1)), (1, Some(1)), (0, None)])]),
-        build_ordering("exact-ahead", &[build_writes_at(&[(0, Some(3)), (0, Some(2)), (0, None)])]),
+        build_ordering("exact-ahead", &[build_writes_at(&[(0, Some(3)), (0, None), (0, Some(2))])]),
         build_ordering(
             "exact-promised",
-            &[build_promise(0), build_writes_at(&[(0, Some(1)), (0, Some(2))])],
+            &[build_promise(0), build_writes_at(&[(1, Some(1)), (0, Some(1))])],
         ),
         build_ordering(
             "exact-read",
