@@ -12,6 +12,8 @@ pub enum Value {
     Integer(i64),
     /// The hash of any other bytes.
     Hash(u64),
+    /// The hold with this ID; see [`crate::Action::CreateHold`].
+    Hold(u64),
 }
 
 impl Value {
@@ -166,6 +168,7 @@ impl fmt::Display for Value {
         match self {
             Self::Integer(integer) => write!(formatter, "{integer}"),
             Self::Hash(hash) => write!(formatter, "#{hash:016x}"),
+            Self::Hold(hold_id) => write!(formatter, "hold {hold_id:x}"),
         }
     }
 }

@@ -4,16 +4,19 @@
 //! |---|---|
 //! | Header | magic (8 bytes), format version (u64), event count (u64) |
 //! | Chunk | shard index (u64), size (u64), XXH3 of the events seeded with the shard index (u64), events |
+//!
+//! Version 2 adds the shards of transaction events, from index 256. A history without them is written as version 1.
 
 use std::io::{self, Read, Write};
 
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::History;
-use crate::history::decode_chunk;
+use crate::history::{SHARD_COUNT, decode_chunk, decode_values};
+use crate::{History, TransactionEvent};
 
 const MAGIC: &[u8; 8] = b"EKVHIST\n";
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
 const MAX_CHUNK_SIZE: u64 = 16 << 20;
 
 /// Why a history file could not be read.
@@ -26,7 +29,7 @@ pub enum HistoryFileError {
     #[error("the file is not a history file")]
     NotAHistory,
     /// The file has another format version.
-    #[error("format_version {0} is not the supported version {FORMAT_VERSION}")]
+    #[error("format_version {0} is outside the supported versions 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u64),
     /// A chunk has an invalid header, checksum or encoding.
     #[error("the chunk after event {0} is corrupt")]
@@ -37,7 +40,8 @@ impl History {
     /// Writes the history file.
     pub fn write_to(&self, mut writer: impl Write) -> io::Result<()> {
         writer.write_all(MAGIC)?;
-        write_integers(&mut writer, &[FORMAT_VERSION, self.event_count])?;
+        let format_version = if self.has_transactions() { FORMAT_VERSION } else { 1 };
+        write_integers(&mut writer, &[format_version, self.event_count])?;
         for (shard_index, shard) in (0..).zip(&self.shards) {
             for chunk in shard.iter_chunks() {
                 let checksum = xxh3_64_with_seed(chunk, shard_index);
@@ -54,7 +58,7 @@ impl History {
             return Err(HistoryFileError::NotAHistory);
         }
         let format_version = read_integer(&mut reader)?;
-        if format_version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&format_version) {
             return Err(HistoryFileError::UnsupportedVersion(format_version));
         }
         let expected_event_count = read_integer(&mut reader)?;
@@ -83,10 +87,12 @@ impl History {
         if xxh3_64_with_seed(&chunk, shard_index) != checksum {
             return Err(create_error());
         }
-        for event in decode_chunk(&chunk) {
-            event.map_err(|_| create_error())?;
-            self.event_count += 1;
-        }
+        let event_count = if (shard_index as usize) < SHARD_COUNT {
+            decode_chunk(&chunk).process_results(|events| events.count())
+        } else {
+            decode_values::<TransactionEvent>(&chunk).process_results(|events| events.count())
+        };
+        self.event_count += event_count.map_err(|_| create_error())? as u64;
         shard.closed_chunks.push(chunk);
         Ok(())
     }

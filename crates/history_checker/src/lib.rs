@@ -9,6 +9,8 @@
 //! The cost is O(n log n) at any concurrency. Only writes whose outcome stays unknown need a search. The search is
 //! bounded, and gives [`ViolationKind::Undecided`] at its bound.
 //!
+//! The keys of any [`TransactionEvent`] are checked together instead, by `transactions`.
+//!
 //! The model is written from the data model's specification, and shares no logic with the store. The versions in
 //! results with the status `Cancelled` or `IdMismatch` are not checked, and that of `IdExpired` only against its ID's result.
 //!
@@ -31,6 +33,7 @@ mod history;
 mod model;
 mod replay;
 mod requests;
+mod transactions;
 mod violation;
 
 pub use check::{CheckOptions, CheckReport, check_history};
@@ -39,4 +42,8 @@ pub use event::{
 };
 pub use file::HistoryFileError;
 pub use history::History;
+pub use transactions::{
+    Action, Call, Step, StepResult, TransactionEvent, TransactionMethod, TransactionReport,
+    TransactionStatus,
+};
 pub use violation::{Violation, ViolationKind};

@@ -26,10 +26,10 @@ impl KeyState {
             }
             Operation::Put { value, condition, returns_previous } => {
                 result.previous_value = self.value.filter(|_| returns_previous);
-                self.check_condition(condition).map(|()| Some(value))
+                self.check_write(condition).map(|()| Some(value))
             }
             Operation::Delete { condition } => self
-                .check_condition(condition)
+                .check_write(condition)
                 .and_then(|()| self.value.ok_or(Status::NotFound))
                 .map(|_| None),
             Operation::Add { delta, min, max, if_present } => {
@@ -50,7 +50,17 @@ impl KeyState {
         }
     }
 
-    fn check_condition(self, condition: Condition) -> Result<(), Status> {
+    /// Only a write that names a hold may replace it.
+    fn check_write(self, condition: Condition) -> Result<(), Status> {
+        match self.value {
+            Some(hold @ Value::Hold(_)) if condition != Condition::ValueEquals(hold) => {
+                Err(Status::ConditionFailed)
+            }
+            _ => self.check_condition(condition),
+        }
+    }
+
+    pub(crate) fn check_condition(self, condition: Condition) -> Result<(), Status> {
         let holds = match condition {
             Condition::Always => true,
             Condition::Absent => self.value.is_none(),
@@ -66,7 +76,7 @@ impl KeyState {
             None if if_present => Err(Status::NotFound),
             None => Ok(0),
             Some(Value::Integer(current)) => Ok(current),
-            Some(Value::Hash(_)) => Err(Status::NotAnInteger),
+            Some(Value::Hash(_) | Value::Hold(_)) => Err(Status::NotAnInteger),
         }
     }
 }

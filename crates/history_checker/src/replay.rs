@@ -17,7 +17,7 @@ use crate::requests::Operations;
 use crate::{CheckOptions, Event, Operation, Outcome, Violation, ViolationKind};
 
 /// By default the search visits at most this many operations, plus [`STEP_LIMIT_PER_OPERATION`] for each operation.
-const BASE_STEP_LIMIT: usize = 20_000_000;
+pub(crate) const BASE_STEP_LIMIT: usize = 20_000_000;
 const STEP_LIMIT_PER_OPERATION: usize = 16;
 /// The steps that are charged for a queued prefix, so that the step limit also bounds the memory.
 const STEPS_PER_PREFIX: usize = 8;

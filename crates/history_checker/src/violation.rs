@@ -17,7 +17,21 @@ pub enum ViolationKind {
     UnexplainedVersion,
     /// The answers for one request ID contradict each other.
     RequestId,
-    /// The search over writes with an unknown outcome reached its bound. This counts as a failure.
+    /// A transaction was visible on only some of its keys, or its status contradicts its results.
+    Atomicity,
+    /// No permitted serial order of the transactions gives their results.
+    Serializability,
+    /// A counter, or a total of counters, differs from the sum of its adds.
+    Conservation,
+    /// Applied adds took a counter past their bound.
+    Oversold,
+    /// An add failed, though every possible value of the counter permitted it.
+    FalseSoldOut,
+    /// A hold was confirmed or released more often than it was created.
+    Hold,
+    /// A snapshot has only a part of a transaction.
+    Snapshot,
+    /// A search reached its bound. This counts as a failure.
     Undecided,
 }
 
@@ -43,6 +57,17 @@ impl Violation {
     ) -> Self {
         let events = events.iter().map(|&&event| event).collect();
         Self { key: Vec::new(), kind, explanation: explanation.into(), events }
+    }
+
+    /// Returns a violation whose evidence is `lines` of text, because it is no single-key events.
+    pub(crate) fn from_lines(
+        key: &[u8],
+        kind: ViolationKind,
+        explanation: &str,
+        lines: impl IntoIterator<Item = impl fmt::Display>,
+    ) -> Self {
+        let explanation = format!("{explanation}\n    {}", itertools::join(lines, "\n    "));
+        Self { key: key.to_vec(), kind, explanation, events: Vec::new() }
     }
 }
 

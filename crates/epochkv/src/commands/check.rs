@@ -40,7 +40,11 @@ pub fn run_check(arguments: CheckArguments, connection: &ConnectionOptions) -> R
     let clock_uncertainty_us = u64::from(arguments.clock_uncertainty_ms.unwrap_or(0)) * 1000;
     let report = check_history(
         &history,
-        &CheckOptions { clock_uncertainty_us, has_unknown_initial_state: true, step_limit: None },
+        &CheckOptions {
+            clock_uncertainty_us,
+            has_unknown_initial_state: true,
+            ..CheckOptions::default()
+        },
     );
     let (verdict, status) =
         if report.is_ok() { ("ok", ExitStatus::Success) } else { ("failed", ExitStatus::Failure) };
