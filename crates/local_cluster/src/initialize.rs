@@ -53,9 +53,11 @@ pub async fn initialize_cluster_with(
         return Err(Error::Refused(describe_orphaned_data(status.info.id)));
     }
     let min_version = epochkv_api::ClusterVersion::OLDEST_RUNNING;
-    if let Some(status) = statuses.iter().find(|status| status.supported_version < min_version) {
+    if let Some(status) = statuses.iter().find(|status| status.supported_version < min_version)
+        && statuses.iter().any(|status| status.supported_version > min_version)
+    {
         return Err(Error::Refused(format!(
-            "node {} supports cluster version {}, expected at least {min_version}; upgrade it",
+            "node {} supports cluster version {}, and other nodes need at least {min_version}; upgrade it",
             status.info.id, status.supported_version
         )));
     }

@@ -1,5 +1,6 @@
 //! Tests the gRPC API and the Rust client against node processes.
 
+mod earlier_clients;
 mod endpoints;
 mod failover;
 mod limits;

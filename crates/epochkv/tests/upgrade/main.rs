@@ -1,18 +1,17 @@
-//! Upgrades from the real executables of earlier releases. `.ci/suites/upgrade` builds those and runs these tests.
+//! Upgrades from the executable of release 0.3.0, which `.ci/suites/upgrade` builds, and from the data directories and
+//! backups of every earlier release in `testdata`.
 
 #[path = "../request_ids/cluster.rs"]
 mod clock_cluster;
 
-mod earlier_commands;
-#[cfg(target_arch = "x86_64")]
 mod future_horizon;
+mod recorder;
+mod recording;
 mod releases;
-#[cfg(target_arch = "x86_64")]
-mod remnants;
-#[cfg(target_arch = "x86_64")]
 mod removed_ids;
 mod restores;
 mod rolling;
+mod salvages;
 mod stored_data;
 
 use epochkv_test_support::{self as common, scenario};

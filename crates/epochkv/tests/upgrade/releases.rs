@@ -1,4 +1,4 @@
-//! Runs the nodes and the commands of any release.
+//! Runs the nodes and the commands of this release or the previous one.
 
 use std::path::PathBuf;
 use std::process::{Command, Output};
@@ -12,11 +12,7 @@ use crate::scenario::{TestCluster, create_options};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Release {
-    /// Commit `d8188ae`, which supports cluster version 1. Its clusters stop for an upgrade.
-    First,
-    /// Commit `9e211bb`, which supports cluster version 2.
-    Second,
-    /// Commit `2370959`, which supports cluster version 3.
+    /// Release 0.3.0, which supports cluster version 4.
     Previous,
     Current,
 }
@@ -24,8 +20,6 @@ pub enum Release {
 impl Release {
     pub fn get_binary(self) -> PathBuf {
         let name = match self {
-            Self::First => "EPOCHKV_FIRST_BINARY",
-            Self::Second => "EPOCHKV_SECOND_BINARY",
             Self::Previous => "EPOCHKV_PREVIOUS_BINARY",
             Self::Current => return common::get_binary_path().into(),
         };
@@ -35,9 +29,7 @@ impl Release {
 
     pub fn get_supported_version(self) -> ClusterVersion {
         match self {
-            Self::First => ClusterVersion::V1,
-            Self::Second => ClusterVersion::V2,
-            Self::Previous => ClusterVersion::V3,
+            Self::Previous => ClusterVersion::V4,
             Self::Current => ClusterVersion::LATEST,
         }
     }

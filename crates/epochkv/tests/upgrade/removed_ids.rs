@@ -1,93 +1,85 @@
-//! IDs with a long lifetime that the second release has removed without a trace, while the clocks are far from the expiry time.
-
-use epochkv_node::ClusterVersion;
+//! Request IDs that cluster version 2 has removed without a trace.
 
 use crate::clock_cluster::{TestCluster, create_request_id};
 use crate::common::wait_until;
-use crate::releases::Release::{Current, Second};
+use crate::recording::{RecordedCluster, wait_for_status};
 
-const DAY_S: i64 = 86_400;
+pub const DAY_S: i64 = 86_400;
+const PERMANENT_BOOKING: &str = "add a 1 --request-id permanent --timeout 1s";
 
-fn create_booking(offset_s: i64) -> String {
-    format!("add seats 1 --timeout 1s --request-id {}", create_request_id(offset_s, 30 * 86_400))
+/// Checks that neither removed ID of `source` executes again in `cluster`, or counts as cancelled.
+pub async fn check_removed_ids(source: &RecordedCluster, cluster: &TestCluster) {
+    assert_ne!(cluster.run_line(PERMANENT_BOOKING).0, 0, "the retry applies again");
+    assert_eq!(wait_for_status(cluster, source.get_note("booking")).await, "id_expired");
+    assert_ne!(cluster.run_line(PERMANENT_BOOKING).0, 0, "the retry applies again");
+    assert_eq!(cluster.run_line("resolve a permanent").1["status"], "id_expired");
+    for key in ["a", "seats"] {
+        assert_eq!(cluster.run_successfully(&format!("get {key}"))["value"], "1");
+    }
 }
 
-/// Removes `booking` under clocks that are ahead by `removal_offset_s`, and upgrades under `upgrade_offset_s`. Checks that
-/// its first retry at version 4 has no effect.
-async fn upgrade_after_removal(
-    booking: &str,
-    removal_offset_s: i64,
-    upgrade_offset_s: i64,
-) -> TestCluster {
-    let cluster = TestCluster::start_binary(&Second.get_binary(), 1, &[]).await;
-    cluster.restart_with_offset(removal_offset_s).await;
-    wait_until("the booking is applied", async || cluster.run_line(booking).0 == 0).await;
-    cluster.run_successfully("request-id remove --all --older-than 0s");
-    cluster.install_binary(&Current.get_binary());
-    cluster.restart_with_offset(upgrade_offset_s).await;
-    let admin = cluster.local.create_admin_client().unwrap();
-    wait_until("the cluster version has risen", async || {
-        admin.survey_cluster().await.is_ok_and(|survey| {
-            let status = survey.nodes[0].status.as_ref();
-            status.is_ok_and(|status| status.cluster_version == ClusterVersion::LATEST)
-        })
-    })
-    .await;
-    assert_ne!(cluster.run_line(booking).0, 0);
-    let mut index = 0;
-    wait_until("the range has a trace", async || {
-        index += 1;
-        cluster.run_line(&format!("resolve seats unused-{index}")).1["status"] == "id_expired"
-    })
-    .await;
-    cluster
+pub fn check_new_permanent_id_after_reopening(cluster: &TestCluster) {
+    cluster.run_successfully("request-id reopen --all");
+    cluster.run_successfully("add a 1 --request-id next-booking");
 }
 
-async fn assert_only_new_ids_execute(cluster: &TestCluster, booking: &str, offset_s: i64) {
-    wait_until("the booking has expired", async || {
-        cluster.run_line(booking).1["status"] == "id_expired"
+async fn check_upgrade(name: &str) {
+    let cluster = RecordedCluster::start(2, name, &[]).await;
+    check_removed_ids(&cluster, &cluster).await;
+    cluster.wait_for_rise().await;
+    check_new_permanent_id_after_reopening(&cluster);
+    cluster.restart_nodes(0).await;
+    cluster.run_successfully("add a 1 --request-id booking-after-restart");
+    cluster.run_successfully("cluster verify");
+}
+
+#[tokio::test]
+async fn removed_ids_stay_expired_after_an_upgrade() {
+    check_upgrade("removal").await;
+}
+
+#[tokio::test]
+async fn purge_in_the_log_does_not_hide_a_removal() {
+    check_upgrade("removal-and-purge-in-log").await;
+}
+
+#[tokio::test]
+async fn purge_in_a_snapshot_does_not_hide_a_removal() {
+    check_upgrade("removal-and-purge-in-snapshot").await;
+}
+
+#[tokio::test]
+async fn removed_ids_stay_expired_before_the_last_node_is_upgraded() {
+    let cluster = RecordedCluster::load(2, "removal", &[]).await;
+    cluster.local.start_nodes(&cluster.nodes[..2]).await.unwrap();
+    wait_until("the upgraded nodes serve", async || cluster.run_line("get a").0 == 0).await;
+    check_removed_ids(&cluster, &cluster).await;
+}
+
+/// Upgrades under clocks that are `lead_s` ahead, and so far from the expiry time. Then lets them settle at `final_lead_s`.
+async fn check_upgrade_under_unsettled_clocks(name: &str, lead_s: i64, final_lead_s: i64) {
+    let cluster = RecordedCluster::load(2, name, &[]).await;
+    let booking = format!("{} --timeout 1s", cluster.get_note("booking"));
+    cluster.restart_nodes(lead_s).await;
+    assert_ne!(cluster.run_line(&booking).0, 0);
+    assert_eq!(wait_for_status(&cluster, "resolve seats unused").await, "id_expired");
+    assert_ne!(cluster.run_line(&booking).0, 0);
+    cluster.local.add_override("clock_settling_ms=500").await.unwrap();
+    cluster.restart_nodes(final_lead_s).await;
+    check_removed_ids(&cluster, &cluster).await;
+    wait_until("a new ID executes", async || {
+        let request_id = create_request_id(cluster.offset_s + final_lead_s, 30 * 86_400);
+        cluster.run_line(&format!("add seats 1 --timeout 1s --request-id {request_id}")).0 == 0
     })
     .await;
-    assert_eq!(cluster.run_successfully("get seats")["value"], "1");
-    wait_until("a new ID executes", async || cluster.run_line(&create_booking(offset_s)).0 == 0)
-        .await;
 }
 
 #[tokio::test]
 async fn id_that_was_removed_after_a_downtime_never_executes_after_an_upgrade() {
-    let booking = create_booking(3 * DAY_S - 5);
-    let cluster = upgrade_after_removal(&booking, 3 * DAY_S, 3 * DAY_S).await;
-    assert_ne!(cluster.run_line(&booking).0, 0);
-    cluster.local.add_override("clock_settling_ms=500").await.unwrap();
-    cluster.restart_with_offset(3 * DAY_S).await;
-    assert_only_new_ids_execute(&cluster, &booking, 3 * DAY_S).await;
+    check_upgrade_under_unsettled_clocks("removal-after-downtime", 3 * DAY_S, 3 * DAY_S).await;
 }
 
 #[tokio::test]
 async fn upgrade_under_fast_clocks_expires_no_later_id() {
-    let booking = create_booking(-5);
-    let cluster = upgrade_after_removal(&booking, 0, DAY_S).await;
-    cluster.local.add_override("clock_settling_ms=500").await.unwrap();
-    cluster.restart_with_offset(0).await;
-    assert_only_new_ids_execute(&cluster, &booking, 0).await;
-}
-
-/// An expected failure: a node of the second release has no check for removed IDs, and clients retry a refusal there.
-#[tokio::test]
-#[should_panic(expected = "the retry applies again")]
-async fn removed_id_does_not_execute_while_a_node_of_the_second_release_runs() {
-    let cluster = Second.start_cluster(3, &[]).await;
-    // Without a leader, the old node proposes the write itself.
-    Second.run_line(&cluster, "range pin --all --protocol leaderless --strict").await;
-    let booking = format!("add seats 1 --json --request-id {}", create_request_id(-5, 30 * 86_400));
-    Second.run_line(&cluster, &booking).await;
-    Second.run_line(&cluster, "request-id remove --all --older-than 0s").await;
-    let upgraded_nodes = &cluster.list_nodes()[..2];
-    for &node in upgraded_nodes {
-        Current.install_on_node(&cluster, node).await;
-    }
-    let has_result = async || !Current.try_line(&cluster, &booking).await.stdout.is_empty();
-    wait_until("the retry has a result", has_result).await;
-    let seat_count = Current.run_line(&cluster, "get seats").await;
-    assert_eq!(seat_count.trim_end(), "1", "the retry applies again");
+    check_upgrade_under_unsettled_clocks("removal", DAY_S, 0).await;
 }

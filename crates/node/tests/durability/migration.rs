@@ -80,3 +80,20 @@ fn migrated_node_lacks_the_earlier_clock_jumps() {
     let since_s = status.clock_jumps_since_s;
     assert!(since_s >= Some((CREATED_AT_MS / 1000) as u32 + 3_600), "{since_s:?}");
 }
+
+#[test]
+fn frame_below_version_4_is_refused_unless_its_sender_has_no_cluster() {
+    let mut process = Process::initialize(&MemoryFileSystem::new(), &MemoryFileSystem::new());
+    // A clock probe of node 2, after the version and the optional cluster ID.
+    let mut handle_probe =
+        |prefix: &[u8]| process.node.handle_frame(&[prefix, &[2, 1, 5, 5]].concat());
+    for version in 1..=3 {
+        let error = handle_probe(&[version, 1, 1]).unwrap_err().to_string();
+        assert!(
+            error.contains(&format!("version {version}, and this node supports 4 to 5")),
+            "{error}"
+        );
+    }
+    handle_probe(&[4, 1, 1]).unwrap();
+    handle_probe(&[1, 0]).unwrap();
+}
