@@ -22,6 +22,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// An interval within one range.
 #[derive(Clone, Debug, PartialEq)]
 struct Part {
+    /// The index in [`IdRemovalPlan::queries`].
+    query_index: usize,
     keys: KeyInterval,
     stats: SelectionStats,
     /// Whether the range has adopted [`IdRemovalPlan::removed_ids`].
@@ -50,7 +52,8 @@ pub struct IdRemovalOptions {
 /// The request IDs that a removal will remove. Its cutoff is fixed.
 #[derive(Clone, Debug)]
 pub struct IdRemovalPlan {
-    query: SelectionQuery,
+    /// They select disjoint records, and the first has the cutoff.
+    queries: Vec<SelectionQuery>,
     /// What the ranges treat as removed afterwards, even without a selected record: a removal of cluster version 2 may
     /// have deleted it, and left no trace. It is empty without [`IdRemovalOptions::is_repetition`].
     removed_ids: RemovedIdSet,
@@ -87,20 +90,30 @@ impl IdRemovalPlan {
             created_before_s: cutoff_s,
         };
         let exemptions = IdExemptions {
-            keeps_cancellations: !includes_cancellations,
+            keeps_cancellations: true,
             permanent_from_s: (min_age_s.filter(|&min_age_s| min_age_s > 0))
                 .and_then(|_| find_lowest_stamp_s(survey, cutoff_s)),
             time_s: Some(now_s),
         };
+        let mut queries = vec![SelectionQuery { selection: selection.clone(), exemptions }];
+        if includes_cancellations {
+            // Only a permanent ID leaves a fingerprint. Without its record, a short-lived ID that was answered as expired
+            // would execute under slow clocks.
+            queries[0].exemptions.permanent_from_s = Some(0);
+            queries.push(SelectionQuery {
+                selection: IdSelection { created_before_s: 0, ..selection },
+                exemptions: IdExemptions { keeps_cancellations: false, ..exemptions },
+            });
+        }
         let mut plan = Self {
-            query: SelectionQuery { selection, exemptions },
+            queries,
             removed_ids: match is_repetition {
                 true => RemovedIdSet::from_interval(keys.clone(), cutoff_s.min(now_s)),
                 false => RemovedIdSet::default(),
             },
             parts: Vec::new(),
         };
-        plan.parts = plan.measure_parts(admin, vec![keys], progress).await?;
+        plan.parts = plan.measure_parts(admin, |_| vec![keys.clone()], progress).await?;
         if let Some(stamp_s) = exemptions.permanent_from_s
             && plan.get_id_count() > 0
             && !trusts_past_clocks
@@ -109,14 +122,16 @@ impl IdRemovalPlan {
         }
         // Every later record gets at least this stamp, so it must be no higher than necessary.
         let max_stamp_s = plan.parts.iter().map(|part| part.stats.max_stamp_s).max();
-        plan.query.selection.stamped_before_s = (plan.query.selection.stamped_before_s)
-            .min(max_stamp_s.map_or(0, |stamp_s| stamp_s.saturating_add(1)));
+        for SelectionQuery { selection, .. } in &mut plan.queries {
+            selection.stamped_before_s = (selection.stamped_before_s)
+                .min(max_stamp_s.map_or(0, |stamp_s| stamp_s.saturating_add(1)));
+        }
         Ok(plan)
     }
 
     /// Returns the Unix second before which the selected IDs were first used.
     pub fn get_cutoff_s(&self) -> u32 {
-        self.query.selection.created_before_s
+        self.queries[0].selection.created_before_s
     }
 
     /// Returns the count of the selected IDs.
@@ -165,8 +180,11 @@ impl IdRemovalPlan {
             });
             write_operations(client, writes, "removal").await?;
             tokio::time::sleep(ROUND_INTERVAL).await;
-            let intervals = parts.iter().map(|part| part.keys.clone()).collect();
-            let remaining = self.measure_parts(admin, intervals, progress).await?;
+            let list_intervals = |query_index| {
+                let selected = parts.iter().filter(|part| part.query_index == query_index);
+                selected.map(|part| part.keys.clone()).collect()
+            };
+            let remaining = self.measure_parts(admin, list_intervals, progress).await?;
             if remaining != parts {
                 (parts, changed_at) = (remaining, Instant::now());
             }
@@ -176,7 +194,7 @@ impl IdRemovalPlan {
 
     /// The records are removed only after the stamp floor was seen, so no delay of that step lets it reach a later record.
     fn iter_next_steps(&self, part: &Part) -> impl Iterator<Item = RemovalStep> {
-        let SelectionQuery { selection, exemptions } = &self.query;
+        let SelectionQuery { selection, exemptions } = &self.queries[part.query_index];
         let cutoff_s = selection.stamped_before_s;
         let adoption =
             (!part.has_removed_ids).then(|| RemovalStep::AdoptRemovedIds(self.removed_ids.clone()));
@@ -188,21 +206,41 @@ impl IdRemovalPlan {
         adoption.into_iter().chain(removal).filter(|_| !part.stats.has_pending_steps)
     }
 
-    /// Returns the unfinished parts of `intervals`.
+    /// Returns the unfinished parts of the intervals that `list_intervals` gives for each query's index.
     async fn measure_parts(
         &self,
         admin: &AdminClient,
+        list_intervals: impl Fn(usize) -> Vec<KeyInterval>,
+        progress: &dyn ProgressReporter,
+    ) -> Result<Vec<Part>> {
+        let mut parts = Vec::new();
+        for index in 0..self.queries.len() {
+            parts.extend(self.measure_query(admin, index, list_intervals(index), progress).await?);
+        }
+        Ok(parts)
+    }
+
+    async fn measure_query(
+        &self,
+        admin: &AdminClient,
+        query_index: usize,
         intervals: Vec<KeyInterval>,
         progress: &dyn ProgressReporter,
     ) -> Result<Vec<Part>> {
-        let query = Some(&self.query);
+        let query = Some(&self.queries[query_index]);
         let parts = read_interval_copies(admin, intervals, query, progress, async |copy, keys| {
             let message = "a node runs a release that cannot count request IDs; upgrade every node";
             let stats = copy
                 .selection_stats
                 .ok_or_else(|| create_refusal(RefusalReason::Invalid, message))?;
             let has_removed_ids = copy.removed_ids.contains_set(&self.removed_ids);
-            Ok(Part { keys: keys.clone(), stats, has_removed_ids, epoch_number: copy.epoch.number })
+            Ok(Part {
+                query_index,
+                keys: keys.clone(),
+                stats,
+                has_removed_ids,
+                epoch_number: copy.epoch.number,
+            })
         });
         let is_unfinished = |part: &Part| part.stats.record_count > 0 || !part.has_removed_ids;
         Ok(parts.await?.into_iter().filter(is_unfinished).collect())

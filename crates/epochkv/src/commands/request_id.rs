@@ -81,7 +81,7 @@ pub struct RemoveArguments {
     /// Every ID that exists when its range is counted, also if wrong clocks have dated it in the future; stop the writers first
     #[arg(long, group = "age")]
     any_age: bool,
-    /// Also the IDs that were answered as cancelled or expired
+    /// Also the permanent IDs that were answered as cancelled or expired
     #[arg(long)]
     include_cancelled: bool,
     /// Repeat a removal of cluster version 2: treat every ID before the cutoff as removed, even if no record is selected

@@ -197,6 +197,23 @@ async fn cancelled_id_stays_cancelled_unless_the_operator_includes_it() {
 }
 
 #[tokio::test]
+async fn id_that_was_answered_as_expired_does_not_execute_after_a_removal_and_under_slow_clocks() {
+    let cluster = TestCluster::start(1, &[]).await;
+    let now_ms = epochkv_client::get_unix_ms();
+    let [late_write, long_lived_write] = [60, 86_400].map(|lifetime_s| {
+        let id = epochkv_kv::format_request_id_with_lifetime(now_ms - 600_000, 1, lifetime_s);
+        format!("add seats 1 --request-id {}", String::from_utf8_lossy(&id))
+    });
+    assert_eq!(cluster.run_line(&late_write).0, ID_EXPIRED);
+    cluster.run_successfully(&long_lived_write);
+    cluster.run_successfully("add seats 1 --request-id booking");
+    let removed = cluster.run_successfully("request-id remove --all --any-age --include-cancelled");
+    cluster.restart_with_offset(-900).await;
+    assert_eq!(cluster.run_line(&late_write).0, ID_EXPIRED);
+    assert_eq!(removed["selected_id_count"], 2);
+}
+
+#[tokio::test]
 async fn removal_without_a_selected_record_expires_no_id() {
     let cluster = TestCluster::start(1, &[]).await;
     cluster.restart_with_offset(YEAR_S).await;
