@@ -84,14 +84,17 @@ impl Admin for AdminService {
         let since_version = self.admit_call(request, Role::Read).await?.since_version;
         let cluster_id = self.get_node().get_cluster_id().await;
         // A client that is up to date, or only asks for the cluster's ID, must not wait behind whole directories.
-        let read_state = |node: &Node| {
+        let info = self.gate.context.info.clone();
+        let read_state = move |node: &Node| {
             (
                 node.get_directory().get_version(),
                 node.get_cluster_time_ms(),
                 node.is_time_outdated(),
+                (node.get_directory().get_node(info.id))
+                    .is_some_and(|entry| entry.info.grpc_address != info.grpc_address),
             )
         };
-        let (version, unix_ms, is_time_outdated) =
+        let (version, unix_ms, is_time_outdated, is_address_unlisted) =
             self.read_node(self.get_node().read_status(read_state)).await?;
         let permit = match since_version < version {
             true => {
@@ -115,6 +118,7 @@ impl Admin for AdminService {
             request_id_time_ms: self.get_node().find_request_id_time_ms(),
             expired_times,
             is_time_outdated,
+            is_address_unlisted,
             max_batch_requests: self.gate.context.limits.max_batch_requests as u64,
             max_message_bytes: self.gate.context.limits.max_message_bytes as u64,
             max_requests_per_connection: self.gate.context.limits.max_requests_per_connection

@@ -9,7 +9,8 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::Event;
-use crate::{AdminClient, Error, NodeClient, proto::decode_json, transport::Connector};
+use crate::proto::{GetDirectoryResponse, decode_json};
+use crate::{AdminClient, Error, NodeClient, transport::Connector};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// The most nodes that one search for the cluster's time asks, and the least time between two searches.
@@ -23,39 +24,46 @@ pub(super) fn iter_live_nodes(directory: &Directory) -> impl Iterator<Item = &No
 }
 
 /// Polls for changes until the dispatcher ends. After a failure it also asks the advertised
-/// addresses, so that the client outlives the user's endpoints.
+/// addresses, so that the client outlives the user's endpoints, once an endpoint's own address was among them.
 pub(super) async fn refresh_directory(
     mut admin: AdminClient,
     connector: Connector,
     mut directory: Directory,
+    mut is_source_listed: bool,
     events: mpsc::Sender<Event>,
 ) {
     let mut next_search_at = Instant::now();
     while !events.is_closed() {
         tokio::time::sleep(REFRESH_INTERVAL).await;
-        let Ok((delta, is_time_outdated)) = fetch_delta(&admin, directory.get_version()).await
-        else {
-            admin = create_fallback_client(connector.clone(), &directory);
+        let Ok((delta, answer)) = fetch_delta(&admin, directory.get_version()).await else {
+            if is_source_listed {
+                admin = create_fallback_client(connector.clone(), &directory);
+            }
             continue;
         };
+        let is_newly_listed = !is_source_listed && !answer.is_address_unlisted;
+        is_source_listed |= is_newly_listed;
         if delta.get_version() > directory.get_version() {
             directory.apply_delta(delta.clone());
             let _ = events.send(Event::Directory(delta)).await;
         }
-        if is_time_outdated && Instant::now() >= next_search_at {
+        if is_newly_listed {
+            let _ = events.send(Event::EndpointListed).await;
+        }
+        if answer.is_time_outdated && is_source_listed && Instant::now() >= next_search_at {
             admin = find_time_source(&connector, &directory).await.unwrap_or(admin);
             next_search_at = Instant::now() + TIME_SEARCH_INTERVAL;
         }
     }
 }
 
-/// Returns the changes, and whether the node's time is outdated.
+/// Returns the decoded changes, and the whole answer.
 async fn fetch_delta(
     admin: &AdminClient,
     since_version: u64,
-) -> Result<(DirectoryDelta, bool), Error> {
+) -> Result<(DirectoryDelta, GetDirectoryResponse), Error> {
     let answer = admin.get_directory_delta(since_version).await?;
-    Ok((decode_json(&answer.delta)?, answer.is_time_outdated))
+    Ok((decode_json(&answer.delta)?, answer))
 }
 
 /// Reads the time from some nodes and endpoints, and returns a client that prefers the first whose time is not outdated.

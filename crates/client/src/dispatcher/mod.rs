@@ -81,6 +81,8 @@ enum Event {
     Responses(ConnectionIndex, ResponseBatch),
     Closed(ConnectionIndex, Error),
     Directory(DirectoryDelta),
+    /// The node list now has the address of the node that it comes from.
+    EndpointListed,
 }
 
 pub(crate) struct Dispatcher {
@@ -115,7 +117,7 @@ impl Dispatcher {
         let answer = admin.get_directory_delta(0).await?;
         let mut directory = Directory::default();
         directory.apply_delta(decode_json(&answer.delta)?);
-        if answer.is_time_outdated {
+        if answer.is_time_outdated && !answer.is_address_unlisted {
             admin = directory::find_time_source(&connector, &directory).await.unwrap_or(admin);
         }
         // The first endpoint may be restarting. The region of the one that answered would then stay for good.
@@ -130,13 +132,19 @@ impl Dispatcher {
             answer.max_message_bytes,
             answer.max_requests_per_connection,
         );
-        let router = Router::new(&connector.options.endpoints, region, directory.clone());
+        let router = Router::new(
+            &connector.options.endpoints,
+            region,
+            directory.clone(),
+            !answer.is_address_unlisted,
+        );
         let dispatcher =
             Self::new(connector.clone().require_identity(), router, limits, in_flight_count);
         tokio::spawn(refresh_directory(
             admin,
             connector,
             directory,
+            !answer.is_address_unlisted,
             dispatcher.event_sender.clone(),
         ));
         Ok(dispatcher)
@@ -329,6 +337,10 @@ impl Dispatcher {
                 }
             }
             Event::Closed(index, error) => self.handle_closed(index, error),
+            Event::EndpointListed => {
+                self.router.uses_listed_addresses = true;
+                self.router.update_directory(|_| {});
+            }
             Event::Directory(delta) => {
                 self.router.update_directory(|directory| directory.apply_delta(delta));
             }

@@ -26,6 +26,8 @@ pub(super) struct Router {
     endpoint_count: usize,
     region: String,
     directory: Directory,
+    /// False while the directory's addresses may be those of the original of a copied cluster.
+    pub(super) uses_listed_addresses: bool,
     node_connections: FxHashMap<NodeId, ConnectionIndex>,
     local_connections: Vec<ConnectionIndex>,
     /// Spreads the choices among equally good connections.
@@ -33,12 +35,18 @@ pub(super) struct Router {
 }
 
 impl Router {
-    pub(super) fn new(endpoints: &[String], region: String, directory: Directory) -> Self {
+    pub(super) fn new(
+        endpoints: &[String],
+        region: String,
+        directory: Directory,
+        uses_listed_addresses: bool,
+    ) -> Self {
         let mut router = Self {
             connections: endpoints.iter().cloned().map(NodeConnection::new).collect(),
             endpoint_count: endpoints.len(),
             region,
             directory: Directory::default(),
+            uses_listed_addresses,
             node_connections: FxHashMap::default(),
             local_connections: Vec::new(),
             rotation: rand::random::<u16>().into(),
@@ -58,7 +66,7 @@ impl Router {
         self.local_connections.clear();
         let mut indexes: FxHashMap<String, ConnectionIndex> =
             self.connections.iter().map(|connection| connection.address.clone()).zip(0..).collect();
-        for entry in iter_live_nodes(&self.directory) {
+        for entry in iter_live_nodes(&self.directory).filter(|_| self.uses_listed_addresses) {
             let address = &entry.info.grpc_address;
             let index = *indexes.entry(address.clone()).or_insert_with(|| {
                 self.connections.push(NodeConnection::new(address.clone()));
@@ -246,7 +254,7 @@ pub(super) mod tests {
             nodes,
         });
         let endpoints: Vec<_> = endpoints.iter().map(ToString::to_string).collect();
-        Router::new(&endpoints, "a".into(), directory)
+        Router::new(&endpoints, "a".into(), directory, true)
     }
 
     /// Returns the addresses that a request tries while no node answers.

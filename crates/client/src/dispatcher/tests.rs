@@ -29,7 +29,7 @@ struct Harness {
 impl Harness {
     fn new() -> Self {
         let options = ClientOptions::new(["first", "second"]);
-        let router = Router::new(&options.endpoints, String::new(), Directory::default());
+        let router = Router::new(&options.endpoints, String::new(), Directory::default(), true);
         let mut dispatcher = Dispatcher::new(
             Connector::new(options).unwrap(),
             router,
@@ -391,7 +391,7 @@ fn stream_to_a_node_without_a_majority_ends_only_at_an_address_that_no_node_adve
 #[tokio::test]
 async fn malformed_address_is_a_retryable_failure() {
     let options = ClientOptions::new(["::1:7000"]);
-    let router = Router::new(&options.endpoints, String::new(), Directory::default());
+    let router = Router::new(&options.endpoints, String::new(), Directory::default(), true);
     let limits = BatchLimits::new(4096, 8 << 20, 16_384);
     let mut dispatcher =
         Dispatcher::new(Connector::new(options).unwrap(), router, limits, Arc::default());

@@ -135,3 +135,26 @@ async fn admin_commands_use_the_cluster_id_of_the_cluster_file() {
     output.assert_error_contains("cluster_id is");
     runner.run_line("get a", 1);
 }
+
+#[tokio::test]
+async fn write_for_a_copy_with_the_same_name_does_not_execute_on_the_original() {
+    for (node_count, nodes) in [(1, "1"), (3, "1 2 3")] {
+        let (original, copy) = (Runner::start(node_count).await, Runner::start(node_count).await);
+        original.run_line(format!("fault stop {nodes}"), 0);
+        copy.run_line(format!("fault wipe {nodes}"), 0);
+        copy.cluster.remove_markers().await.unwrap();
+        let [source, target] = [&original, &copy].map(|runner| {
+            runner.set_cluster_name("shared");
+            runner.cluster.load_cluster_file().unwrap().nodes.remove(0)
+        });
+        run_command(Command::new("cp").arg("-rT").args([&source.data_dir, &target.data_dir]), 0);
+        original.run_line(format!("fault start {nodes}"), 0);
+        original.run_line("cluster status --wait 1m", 0);
+        copy.run_line("fault start 1", 0);
+
+        let line = format!("put a 1 --endpoints {} --timeout 2s", target.grpc);
+        let output = copy.create_command(line).output().unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 3 | 4)), "{output:?}");
+        original.run_line("get a", 1);
+    }
+}

@@ -190,10 +190,7 @@ async fn import_into_a_copy_neither_resumes_nor_supersedes_the_checkpoint_of_the
 
 /// Starts the only node, which is stopped, with `cluster_name`.
 fn start_with_cluster_name(runner: &Runner, cluster_name: &str) {
-    let path = runner.cluster.get_layout().get_directory().join("state.json");
-    let mut state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    state["cluster_name"] = cluster_name.into();
-    epochkv_storage::replace_file(&path, state.to_string().as_bytes()).unwrap();
+    runner.set_cluster_name(cluster_name);
     runner.run_line("fault start 1", 0);
     runner.run_line("cluster status --wait 1m", 0);
 }
