@@ -1,9 +1,9 @@
-//! Finds the file that an output path stands for.
+//! Finds the file that an output path stands for, and prepares its replacement.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 /// The limit of Linux.
@@ -27,4 +27,15 @@ pub fn is_redirected_stdout(path: &Path) -> bool {
     let stdout = io::stdout().as_fd().try_clone_to_owned().and_then(|fd| File::from(fd).metadata());
     let (Ok(stdout), Ok(file)) = (stdout, path.metadata()) else { return false };
     file.is_file() && (file.dev(), file.ino()) == (stdout.dev(), stdout.ino())
+}
+
+/// Gives `replacement` the mode of the file at `path`, if that exists, and its owner and group as far as this user may.
+pub fn copy_access_rights(path: &Path, replacement: &File) -> io::Result<()> {
+    let Ok(metadata) = path.metadata() else { return Ok(()) };
+    // Another group must not get the permissions of the original's.
+    let mask = fchown(replacement, None, Some(metadata.gid())).map_or(0o707, |()| 0o777);
+    replacement.set_permissions(Permissions::from_mode(metadata.mode() & mask))?;
+    // Only root can change the owner.
+    _ = fchown(replacement, Some(metadata.uid()), None);
+    Ok(())
 }

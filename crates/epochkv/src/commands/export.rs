@@ -15,7 +15,7 @@ use crate::byte_arguments::IntervalArguments;
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 use crate::output::{escape_control_characters, format_count, note_output_error, print_outcome};
-use crate::output_file::{is_redirected_stdout, resolve_links};
+use crate::output_file::{copy_access_rights, is_redirected_stdout, resolve_links};
 use crate::progress::Progress;
 
 /// The arguments of `export`.
@@ -60,6 +60,7 @@ pub(super) async fn run_export(
         let directory_file = File::open(directory).with_context(describe_failure)?;
         let mut file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
         let record_count = export_records(&mut file).await?;
+        copy_access_rights(&target, file.as_file()).with_context(describe_failure)?;
         file.as_file().sync_all().with_context(describe_failure)?;
         file.persist(&target).with_context(describe_failure)?;
         directory_file.sync_all().map_err(|error| {

@@ -1,7 +1,7 @@
 //! `import` and `export`. The `epochkv-bulk-data` crate tests the formats themselves.
 
 use std::fs::{self, File};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -578,6 +578,18 @@ async fn max_rate_limits_a_small_import() {
     common::wait_until("the last record is written", is_rewritten).await;
     assert!(started_at.elapsed() >= Duration::from_millis(1_500));
     assert!(import.wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn export_creates_a_private_file_and_keeps_the_mode_of_an_existing_one() {
+    let runner = Runner::start(1).await;
+    let export_and_get_mode = || {
+        runner.run_line("export --output all.csv", 0);
+        runner.get_path("all.csv").metadata().unwrap().permissions().mode() & 0o777
+    };
+    assert_eq!(export_and_get_mode(), 0o600);
+    fs::set_permissions(runner.get_path("all.csv"), fs::Permissions::from_mode(0o664)).unwrap();
+    assert_eq!(export_and_get_mode(), 0o664);
 }
 
 #[tokio::test]
