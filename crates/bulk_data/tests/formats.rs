@@ -120,7 +120,9 @@ fn json_values_that_are_not_strings_keep_their_text() {
 #[test]
 fn errors_name_the_line_and_the_cause() {
     let long_key = format!("key,value\n{},1\n", "k".repeat(4097));
-    let cases: [(Format, &[u8], &str); 11] = [
+    let cases: [(Format, &[u8], &str); 13] = [
+        (Format::Csv, b"\x1f\x8b\x08\0\0\0", "expected CSV text, found binary data"),
+        (Format::Csv, b"PK\x03\x04\x14\0", "expected CSV text, found binary data"),
         (Format::Csv, b"a,1\nb,2\n", "line 1: expected a header row"),
         (Format::Csv, b"key,value\r\na,1\r\n\r\nb,2,3\r\n", "line 4: field_count 3"),
         (Format::Csv, b"key,value\na,\"1\n2\"\nb\n", "line 4: field_count 1"),

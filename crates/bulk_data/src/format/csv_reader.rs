@@ -221,6 +221,9 @@ fn find_header(preamble: &[u8]) -> Result<Header, FormatError> {
         rows.zip(1..).find_map(|(row, row_count)| parse_header(&row, delimiter, row_count))
     });
     candidates.min_by_key(|header| header.row_count).ok_or_else(|| {
+        if preamble.contains(&0) {
+            return FormatError::BinaryData;
+        }
         let text = String::from_utf8_lossy(preamble);
         let first_line = text.lines().next().unwrap_or_default();
         FormatError::MissingHeader(first_line.chars().take(80).collect())

@@ -52,6 +52,12 @@ pub enum FormatError {
     /// A CSV file has no header row.
     #[error("line 1: expected a header row with a \"key\" and a \"value\" column, found {0:?}")]
     MissingHeader(String),
+    /// A CSV file has no header row, and has a zero byte.
+    #[error(
+        "expected CSV text, found binary data; decompress the file, save a spreadsheet as CSV, \
+         or pass --charset utf-16 for UTF-16 without a byte order mark"
+    )]
+    BinaryData,
     /// A complete and a faulty file could both have these rows. Each message names a line.
     #[error("{}; pass --accept-ambiguous-rows if the file is right as it is", .0.join("; "))]
     AmbiguousRows(Vec<String>),

@@ -4,6 +4,7 @@ mod blocks;
 mod checkpoint;
 mod input_path;
 mod lock;
+mod near_counters;
 mod receipts;
 mod source;
 

@@ -6,6 +6,7 @@ use std::sync::mpsc;
 use rayon::slice::ParallelSliceMut;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed, xxh3_128};
 
+use super::near_counters::is_near_counter;
 use crate::format::{Charset, Format, FormatError, Record, Records};
 use crate::load::KeySample;
 use crate::temporary_copy::ChecksumReader;
@@ -67,11 +68,16 @@ impl ImportSource {
         let (mut key_hashes, mut hasher, mut sample) =
             (Vec::new(), Xxh3::new(), KeySample::default());
         let mut record_hashes = Vec::new();
+        let (mut near_counter_count, mut first_near_counter) = (0_u64, None);
         let (sender, ambiguities) = mpsc::channel();
         for record in
             self.format.read_records_and_ambiguities(self.open_file()?, self.charset, sender)?
         {
-            let Record { key, value, .. } = record?;
+            let Record { key, value, line_number } = record?;
+            if is_near_counter(&value) {
+                near_counter_count += 1;
+                first_near_counter.get_or_insert_with(|| (line_number, value.clone()));
+            }
             let key_hash = xxh3_128(&key);
             hasher.update(&key_hash.to_le_bytes());
             hasher.update(&value);
@@ -98,6 +104,13 @@ impl ImportSource {
         let ambiguities = Vec::from_iter(ambiguities.try_iter());
         if !ambiguities.is_empty() && !self.accepts_ambiguous_rows {
             return Err(FormatError::AmbiguousRows(ambiguities).into());
+        }
+        if let Some((line_number, value)) = first_near_counter {
+            progress.report_notice(&format!(
+                "line {line_number}: the value {:?} is stored as text, on which add and reserve fail \
+                 (value_count {near_counter_count}); write a counter as plain digits, such as 1250",
+                String::from_utf8_lossy(&value)
+            ));
         }
         Ok(CheckedFile { record_hashes, content_hash: hasher.digest128(), sample })
     }

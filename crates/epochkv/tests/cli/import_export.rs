@@ -120,6 +120,16 @@ async fn file_that_may_lack_data_is_refused() {
     assert_eq!(scan_keys(&runner), ["berths", "cabins", "seats"]);
 }
 
+#[tokio::test]
+async fn formatted_integer_stays_text_and_is_reported() {
+    let runner = Runner::start(1).await;
+    runner.write_file("a.csv", "key,value\na,40\nb,\"1,250\"\nc,500.0\n");
+    let output = runner.run_line("import a.csv", 0);
+    output.assert_error_contains("line 3: the value \"1,250\" is stored as text");
+    output.assert_error_contains("value_count 2");
+    assert_eq!(runner.run_line("get b", 0).get_text(), "1,250");
+}
+
 /// Returns the checkpoint of `a.csv`, or null.
 fn read_checkpoint(runner: &Runner) -> Value {
     let text = fs::read(runner.get_path("a.csv.progress"));
