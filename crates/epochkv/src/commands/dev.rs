@@ -120,7 +120,6 @@ fn format_examples(file: &ClusterFile, cluster_path: &Path) -> String {
          epochkv fault kill {}\n  \
          {redis} -p {redis_port} GET voyage/17\n\n\
          Dashboard: {scheme}://{}/\n\
-         This cluster allows Redis counter updates without ONCE, so a client's retry can apply one twice.\n\
          Press Ctrl-C to stop every node.\n",
         last.region, last.id, first.http
     )
