@@ -86,7 +86,8 @@ async fn import_is_refused_after_a_rollback_of_overwritten_keys() {
     runner.run_line("import b.csv", 0);
     roll_back_import(&runner, "--overwrite").await;
     // The last finished key gets the version and the value that the import had given it.
-    runner.run_line(format!("put {} 500", list_receipts(&runner)[0].0), 0);
+    let last_index = read_checkpoint(&runner)["finished_count"].as_u64().unwrap() - 1;
+    runner.run_line(format!("put cap/{last_index:06} 500"), 0);
     assert_refusal_and_remedy(&runner, "--overwrite");
 }
 
