@@ -4,8 +4,6 @@
 //! Every state of the range that has the cancellation therefore has those writes, whatever clients did to the keys since.
 //! A copy of the cluster from before the receipt lacks it, and so does a range that was rolled back.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use epochkv_api::KeyInterval;
 use epochkv_client::{Client, Condition, Error as ClientError, WriteStatus};
@@ -51,10 +49,10 @@ impl Receipts {
     ) -> Result<()> {
         let starts = client.list_range_starts(KeyInterval::from_prefix(b""), usize::MAX).await;
         let find_range_index = |key: &Bytes| starts.partition_point(|start| start <= key);
-        let mut last_keys = BTreeMap::new();
-        last_keys.extend(keys.map(|key| (find_range_index(key), key)));
+        let mut last_keys = vec![None; starts.len() + 1];
+        keys.for_each(|key| last_keys[find_range_index(key)] = Some(key));
         let request_id = client.create_request_id(RECEIPT_LIFETIME_DAYS * 86_400);
-        let resolves = stream::iter(last_keys.values()).map(async |&key| {
+        let resolves = stream::iter(last_keys.iter().flatten()).map(async |&key| {
             client.resolve(key.clone(), request_id.clone()).await?;
             Ok(Receipt {
                 key: key.clone(),
@@ -63,7 +61,7 @@ impl Receipts {
         });
         let receipts = resolves.buffered(MAX_CONCURRENT_REQUEST_COUNT).try_collect::<Vec<_>>();
         let receipts = receipts.await.map_err(|error| create_error("store", &error))?;
-        self.0.retain(|receipt| !last_keys.contains_key(&find_range_index(&receipt.key)));
+        self.0.retain(|receipt| last_keys[find_range_index(&receipt.key)].is_none());
         self.0.extend(receipts);
         Ok(())
     }
