@@ -16,7 +16,7 @@ use super::requests::{Header, NEVER};
 use super::summary::{Effect, Summary};
 use super::table::{Part, Table};
 use crate::replay::BASE_STEP_LIMIT;
-use crate::{CheckOptions, Violation, ViolationKind};
+use crate::{CheckOptions, Value, Violation, ViolationKind};
 
 /// The steps that are charged for a visited state, so that the step limit also bounds the memory.
 const STEPS_PER_STATE: usize = 16;
@@ -48,6 +48,10 @@ struct Key {
     observations: BTreeSet<(i64, usize)>,
     /// The versions that exact results have seen.
     versions: BTreeSet<(u64, usize)>,
+    /// The part of `completions` that has certainly changed the key.
+    write_completions: BTreeSet<(i64, usize)>,
+    /// The value and the latest invocation of all exact results, ordered or not, by the version that they have seen.
+    results: FxHashMap<u64, (Option<Option<Value>>, i64)>,
     /// All reads of snapshots, ordered or not.
     snapshot_nodes: Vec<usize>,
 }
@@ -131,6 +135,11 @@ impl<'a> Search<'a> {
                 }
                 let summary = Summary::from_steps(&part.steps, part.is_aborted());
                 search.nodes[node_index].parts.push((key_index, part, summary));
+                if let Some(version) = summary.version_before {
+                    let (value, invoked_us) = key.results.entry(version).or_default();
+                    (*value, *invoked_us) =
+                        (value.or(summary.value_before), part.header.invoked_us.max(*invoked_us));
+                }
                 key.snapshot_nodes.extend(part.header.snapshot_id.map(|_| node_index));
             }
             search.keys.push(key);
@@ -150,6 +159,10 @@ impl<'a> Search<'a> {
             let key = &mut self.keys[*key_index];
             toggle_entry(&mut key.invocations, Some((header.invoked_us, index)));
             toggle_entry(&mut key.completions, completion);
+            toggle_entry(
+                &mut key.write_completions,
+                completion.filter(|_| summary.is_effect_certain),
+            );
             toggle_entry(
                 &mut key.observations,
                 summary.is_observer.then_some((header.observed_us, index)),
@@ -280,9 +293,9 @@ impl<'a> Search<'a> {
     /// Returns the executions of a node in the present state that give its results.
     fn list_node_moves(&self, node_index: usize) -> Vec<Move> {
         let parts = &self.nodes[node_index].parts;
-        let executions = parts
-            .iter()
-            .map(|(key_index, part, summary)| self.keys[*key_index].list_executions(part, summary));
+        let executions = parts.iter().map(|(key_index, part, summary)| {
+            self.keys[*key_index].list_executions(node_index, part, summary)
+        });
         let create_move = |executions: Vec<Execution>| {
             let changed =
                 parts.iter().zip(&executions).filter(|(_, execution)| execution.has_changed_key);
@@ -337,7 +350,20 @@ struct Execution {
 }
 
 impl Key {
-    fn list_executions(&self, part: &Part, summary: &Summary) -> Vec<Execution> {
+    /// Returns whether the remaining exact results with the lowest version can follow a node that leaves `state`.
+    fn permits_next_results(&self, node_index: usize, state: PartialState) -> bool {
+        let Some(&(version, _)) = self.versions.iter().find(|entry| entry.1 != node_index) else {
+            return true;
+        };
+        let Some(free_count) = version.checked_sub(state.min_version) else { return false };
+        let (value, invoked_us) = self.results[&version];
+        let earlier_writes =
+            self.write_completions.range(..(invoked_us, 0)).filter(|entry| entry.1 != node_index);
+        earlier_writes.count() as u64 <= free_count
+            && (free_count > 0 || value.is_none_or(|value| value == state.value))
+    }
+
+    fn list_executions(&self, node_index: usize, part: &Part, summary: &Summary) -> Vec<Execution> {
         let last_invoked_us = self.prefix.last_invoked_us.max(part.header.invoked_us);
         if part.header.completed_us < last_invoked_us {
             return Vec::new();
@@ -361,12 +387,9 @@ impl Key {
                 may_abort: true,
             }];
         };
-        // The part's own entry is the lowest, unless the part is out of order.
-        let next_version = self.versions.iter().nth(summary.version_before.is_some().into());
         let mut transitions = state.list_transitions(&part.steps, part.is_aborted());
-        transitions.retain(|transition| {
-            next_version.is_none_or(|entry| transition.next_state.min_version <= entry.0)
-        });
+        transitions
+            .retain(|transition| self.permits_next_results(node_index, transition.next_state));
         let create_execution = |transition: &Transition| Execution {
             prefix: KeyPrefix { state: Some(transition.next_state), last_invoked_us },
             has_changed_key: transition.has_changed_key,
