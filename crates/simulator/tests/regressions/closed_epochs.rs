@@ -181,7 +181,16 @@ fn quarantined_member_does_not_complete_a_ballot_of_an_epoch_before_an_unrecorde
     ];
     let mut scenario = create_unrecorded_move_scenario(faults.concat());
     scenario.settings.max_log_bytes = 1_000;
-    assert_ne!(assert_passes(scenario).get_count("closing_awaits_confirmation"), 0);
+    // An isolation draws its directions. If node 6 cannot send, its monitor's report postpones the move beyond the faults.
+    scenario
+        .script
+        .retain(|(_, action)| !matches!(action, Action::Fault(_, NodeFault::Isolation, _)));
+    scenario.script.extend(cut_links(3_600, &[1, 2, 3, 4, 5, 7], &[6], 2_000));
+    let count_waiting_ballots = |seed| {
+        assert_passes(Scenario { seed, ..scenario.clone() })
+            .get_count("closing_awaits_confirmation")
+    };
+    assert_ne!((0..8).map(count_waiting_ballots).sum::<u64>(), 0);
 }
 
 #[test]
