@@ -3,12 +3,12 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochkv_api::{KeyInterval, KeySet};
+use epochkv_api::{ClusterVersion, KeyInterval, KeySet};
 use epochkv_client::{AdminClient, Operation};
 use epochkv_kv::RemovalStep;
 
 use super::range_copies::read_interval_copies;
-use super::target::{LOWEST_KEY, POLL_INTERVAL, TIMEOUT, write_operations};
+use super::target::{LOWEST_KEY, POLL_INTERVAL, TIMEOUT, check_cluster_version, write_operations};
 use crate::load::connect_bulk_client;
 use crate::{Error, ProgressReporter, Result};
 
@@ -27,6 +27,7 @@ pub async fn reopen_keys(
     keys: &KeySet,
     progress: &dyn ProgressReporter,
 ) -> Result<KeySet> {
+    check_cluster_version(&admin.survey_cluster().await?, ClusterVersion::V5)?;
     let (client, started_at) = (connect_bulk_client(admin).await?, Instant::now());
     let mut remaining = read_fenced_intervals(admin, keys, progress).await?;
     let fenced_keys = remaining.iter().cloned().collect();

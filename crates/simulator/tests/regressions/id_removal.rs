@@ -32,6 +32,7 @@ fn send_removal(time_ms: u64, node: u32, cutoff_s: u32) -> Script {
     send_write(time_ms, node, "removal", Operation::Removal(Box::new(step)))
 }
 
+/// Without it, the fence would hide a removal that takes too many records.
 fn send_reopening(time_ms: u64, node: u32) -> Script {
     let step = RemovalStep::ReopenPermanentIds((&KeyInterval::default()).into());
     send_write(time_ms, node, "removal", Operation::Removal(Box::new(step)))
@@ -43,6 +44,7 @@ fn assert_young_id_stays(script: &[Script]) {
     let removal = [
         send_stamp_floor(121_000, 3, cutoff_s),
         send_removal(123_500, 3, cutoff_s),
+        send_reopening(125_000, 3),
         send_booking(127_000, 3),
     ];
     let counters = assert_passes(create_idle_scenario(LEADER, &[script, &removal].concat()));
@@ -59,6 +61,7 @@ fn late_duplicate_of_a_removal_keeps_later_request_ids() {
         send_removal(4_010, 5, cutoff_s),
         send_removal(5_000, 2, cutoff_s),
         send_booking(9_000, 2),
+        send_reopening(15_000, 2),
         send_booking(18_000, 2),
     ];
     let counters = assert_passes(create_idle_scenario(LEADER, &script));
@@ -70,6 +73,7 @@ fn removal_without_its_stamp_floor_has_no_effect() {
     let script = [
         send_booking(3_000, 2),
         send_removal(4_000, 2, START_WALL_S + 3_600),
+        send_reopening(6_500, 2),
         send_booking(9_000, 2),
     ];
     assert_passes(create_idle_scenario(LEADER, &script));
