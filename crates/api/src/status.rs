@@ -23,6 +23,9 @@ pub struct NodeStatus {
     /// For a node without a cluster, the one that its machine has recorded for its ID and data directory.
     #[serde(default)]
     pub previous_cluster_id: Option<u64>,
+    /// The `cluster_id` of its configuration file.
+    #[serde(default)]
+    pub configured_cluster_id: Option<u64>,
     /// The other nodes that its configuration names as seeds.
     #[serde(default)]
     pub seeds: Vec<NodeId>,

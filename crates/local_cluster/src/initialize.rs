@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use epochkv_api::Genesis;
 use epochkv_client::{AdminClient, Error as ClientError, NodeClient, Refusal, RefusalReason};
-use epochkv_node::{check_genesis_seeds, describe_orphaned_data};
+use epochkv_node::{check_first_installation, check_genesis_seeds, describe_orphaned_data};
 use futures::{StreamExt, stream};
 
 use crate::error::{Error, Result};
@@ -26,7 +26,7 @@ const REPLICA_COUNTS: [u8; 3] = [5, 3, 1];
 ///
 /// `replica_count` is 1, 3 or 5, or `None` for the highest that the node count allows.
 /// Each call is retried for the client's timeout. It fails if a node already belongs to a cluster,
-/// has belonged to one with the same data directory, or has a seed that is no endpoint.
+/// has belonged to one with the same data directory, has a configured `cluster_id`, or has a seed that is no endpoint.
 pub async fn initialize_cluster(admin: &AdminClient, replica_count: Option<u8>) -> Result<Genesis> {
     initialize_cluster_with(admin, replica_count, false).await
 }
@@ -72,6 +72,8 @@ pub async fn initialize_cluster_with(
     };
     // Each node checks this too, but the others would then already have accepted the genesis.
     for status in &statuses {
+        check_first_installation(status.info.id, status.configured_cluster_id)
+            .map_err(Error::Refused)?;
         check_genesis_seeds(&genesis, status.info.id, &status.seeds).map_err(Error::Refused)?;
     }
     let previous = statuses.iter().find_map(|s| Some((s.info.id, s.previous_cluster_id?)));

@@ -65,7 +65,7 @@ pub use admission::{Cycle, Intake};
 pub use api::*;
 pub use batch::{Batch, Outputs, SyncedBatch};
 pub use clock::second_clock::SIMULATED_HOST_PREFIX;
-pub use cluster_choice::{check_genesis_seeds, describe_orphaned_data};
+pub use cluster_choice::{check_first_installation, check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
 pub use durability::{
     DirectorySurvey, OpenError, PositionFiles, PositionRecorder, SalvageDescription, SalvagePlan,

@@ -108,6 +108,20 @@ fn emptied_node_joins_only_its_previous_cluster_even_if_its_seed_is_down_or_empt
 }
 
 #[test]
+fn empty_node_joins_only_its_configured_cluster() {
+    let join_cluster = |previous_cluster_id, seed, other_cluster_id| {
+        let mut node = start_node(1, 1, &[2]);
+        node.set_configured_cluster_id(Some(100));
+        node.set_previous_cluster_id(previous_cluster_id);
+        exchange_frames(node, seed, start_member(3, other_cluster_id))
+    };
+    for previous_cluster_id in [None, Some(200)] {
+        assert_eq!(join_cluster(previous_cluster_id, None, 100), Some(100));
+        assert_eq!(join_cluster(previous_cluster_id, Some(start_member(2, 200)), 200), None);
+    }
+}
+
+#[test]
 fn empty_node_that_restarts_before_it_joins_reports_that_it_lacks_the_earlier_clock_jumps() {
     let file_systems = [(); 2].map(|()| MemoryFileSystem::new());
     let (mut node, mut storage) = open_directory(1, 1, &[2], &file_systems);

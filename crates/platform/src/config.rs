@@ -43,6 +43,8 @@ pub enum ConfigError {
 pub struct ServerConfig {
     /// Nodes with another name are rejected.
     pub cluster_name: String,
+    /// The ID that `cluster init` has printed. With it the node joins no other cluster, and refuses an initialization.
+    pub cluster_id: Option<u64>,
     /// The node's identity, unique in the cluster and never used again.
     pub id: NodeId,
     /// A range's replicas are spread over regions.

@@ -25,6 +25,14 @@ pub enum ServerError {
     /// The marker would be rolled back together with the data.
     #[error("marker_directory {0:?} must be outside data_directory")]
     MarkerInsideData(PathBuf),
+    /// The data directory is of another cluster than the configured one.
+    #[error("data_directory belongs to cluster {actual}, but cluster_id is {expected}")]
+    ForeignDataDirectory {
+        /// The cluster of the data directory.
+        actual: u64,
+        /// The configured `cluster_id`.
+        expected: u64,
+    },
     /// The configuration log would reject the node's start reports, and placement relies on the listed region.
     #[error(
         "region {actual:?} differs from region {expected:?} of this node's id in the node list; correct it, or use a new id and an empty data_directory"

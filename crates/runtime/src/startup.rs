@@ -172,6 +172,12 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
         position_files,
         clock::get_time(),
     )?;
+    if let Some((actual, expected)) = node.get_cluster_id().zip(config.cluster_id)
+        && actual != expected
+    {
+        return Err(ServerError::ForeignDataDirectory { actual, expected });
+    }
+    node.set_configured_cluster_id(config.cluster_id);
     if detect_moved_directory(config, &data_directory, &canonical_markers, &state_directories)
         .map_err(|cause| ServerError::System { action: "list the data directory", cause })?
     {

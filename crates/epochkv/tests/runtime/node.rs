@@ -68,6 +68,41 @@ async fn init_is_refused_after_a_reboot_without_the_volume_and_without_xdg_state
     check_init_after_reboot(false).await;
 }
 
+#[tokio::test]
+async fn configured_cluster_id_refuses_another_cluster_and_init_after_the_loss_of_all_files() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let port = ports.get_base_port();
+    let create_command = |lines: &str| create_node_command(directory.path(), port, lines);
+    let start_node = |lines: &str| Process::spawn(create_command(lines).stderr(Stdio::null()));
+    let connect_client = async || Client::connect(create_client_options(port)).await.unwrap();
+    let create_admin = || AdminClient::new(create_client_options(port)).unwrap();
+    let mut node = start_node("");
+    let mut genesis = initialize_cluster(&create_admin(), None).await.unwrap();
+    connect_client().await.put("key", "value").await.unwrap();
+    assert!(node.stop(Signal::TERM).await.success());
+
+    let expected = format!("belongs to cluster {}, but cluster_id is 7", genesis.cluster_id);
+    check_failure(&mut create_command("cluster_id = 7"), 1, &expected);
+    let line = format!("cluster_id = {}", genesis.cluster_id);
+    let mut node = start_node(&line);
+    assert_eq!(connect_client().await.get("key").await.unwrap().value, Some("value".into()));
+    assert!(node.stop(Signal::TERM).await.success());
+
+    for name in ["data", "markers", "state"] {
+        std::fs::remove_dir_all(directory.path().join(name)).unwrap();
+    }
+    let _node = start_node(&line);
+    let mut init = common::create_command();
+    init.args(["cluster", "init", "--force", "--timeout", "1m", "--endpoints"]);
+    check_failure(init.arg(format!("127.0.0.1:{port}")), 3, "in its configuration file");
+
+    // The command line of an earlier release sends the genesis without that check.
+    let node = create_admin().get_node(&format!("127.0.0.1:{port}"));
+    genesis.nodes[0].1 = node.get_status().await.unwrap().boot;
+    let error = node.initialize(&genesis).await.unwrap_err();
+    assert!(error.to_string().contains("in its configuration file"), "{error}");
+}
+
 async fn check_init_after_reboot(has_state_home: bool) {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
     let mut command = create_node_command(directory.path(), ports.get_base_port(), "");

@@ -33,6 +33,7 @@ impl Node {
         if self.has_held_replicas() {
             return Ok(());
         }
+        crate::check_first_installation(own_id, self.cluster_choice.configured_cluster_id)?;
         // Another boot may have voted in the first epochs and lost its disk, so only the named one may create them empty.
         if !genesis.nodes.iter().any(|(info, named_boot)| info.id == own_id && *named_boot == boot)
         {
@@ -301,6 +302,7 @@ impl Node {
             boot: context.get_boot(),
             cluster_id: context.get_metadata().cluster_id,
             has_orphaned_data: self.has_orphaned_data(),
+            configured_cluster_id: self.cluster_choice.configured_cluster_id,
             previous_cluster_id: self
                 .cluster_choice
                 .previous_cluster_id

@@ -8,6 +8,11 @@ impl Node {
         self.cluster_choice.previous_cluster_id = cluster_id;
     }
 
+    /// Sets the `cluster_id` of the configuration file. An empty node then joins only that cluster, and starts none.
+    pub fn set_configured_cluster_id(&mut self, cluster_id: Option<u64>) {
+        self.cluster_choice.configured_cluster_id = cluster_id;
+    }
+
     /// Returns whether this node has no replica, and suspects all the nodes that it asks for the time.
     pub(super) fn is_isolated_without_replicas(&self) -> bool {
         let links = &self.context.links;

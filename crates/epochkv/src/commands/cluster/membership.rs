@@ -112,7 +112,15 @@ pub(super) async fn run_add(
         if status.cluster_id.is_some_and(|id| id != summary.cluster_id) {
             return Err(ExitStatus::Refused.into_error(format!("{address} is in another cluster")));
         }
-        if let Some(id) = status.previous_cluster_id.filter(|&id| id != summary.cluster_id) {
+        if let Some(id) = status.configured_cluster_id.filter(|&id| id != summary.cluster_id) {
+            return Err(ExitStatus::Refused.into_error(format!(
+                "{address} has cluster_id {id} in its configuration file, expected {}",
+                summary.cluster_id
+            )));
+        }
+        if status.configured_cluster_id.is_none()
+            && let Some(id) = status.previous_cluster_id.filter(|&id| id != summary.cluster_id)
+        {
             return Err(ExitStatus::Refused.into_error(format!(
                 "{address} belonged to cluster {id}, and its data directory is now empty. If that is intended, stop it, \
                  delete the file node-{}-cluster-* with that ID from its marker_directory and its state directory, and start it again",
