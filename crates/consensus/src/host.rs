@@ -98,9 +98,9 @@ pub trait Application {
     fn permits_successors(&self, _successors: &[Epoch]) -> bool {
         true
     }
-    /// Returns whether an unverified replica may close an epoch that has no other member to expose a loss of its records.
+    /// Returns whether evidence from outside the reports permits a closing by a quorum without a trusted majority.
     /// While it is false the sealer proposes nothing, and the host polls the replica when that changes.
-    fn check_only_replica(&mut self) -> bool {
+    fn check_unverified_quorum(&mut self) -> bool {
         true
     }
     /// Observes reads that `member` has started.

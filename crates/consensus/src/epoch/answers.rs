@@ -26,7 +26,11 @@ impl Answers {
     /// Any unverified disk may be rolled back. So without a trusted majority, a member that is absent or unusable may be
     /// the only one whose answer would have shown the decision.
     pub fn is_quorum(&self, epoch: &Epoch) -> bool {
-        self.trusted.len() >= epoch.get_quorum_size() || self.usable == epoch.get_all_members()
+        self.has_trusted_majority(epoch) || self.usable == epoch.get_all_members()
+    }
+
+    pub fn has_trusted_majority(&self, epoch: &Epoch) -> bool {
+        self.trusted.len() >= epoch.get_quorum_size()
     }
 
     /// Returns whether only an operator's confirmation of the disks can make these answers a quorum: they include a usable

@@ -302,9 +302,8 @@ impl Switch {
             }
             return;
         }
-        if context.log.get_epoch().members.len() == 1
-            && context.trust != DiskTrust::Trusted
-            && !context.host.check_only_replica()
+        if !sealer.answers.has_trusted_majority(context.log.get_epoch())
+            && !context.host.check_unverified_quorum()
         {
             return;
         }

@@ -79,6 +79,44 @@ async fn rolled_back_holder_beside_emptied_holders_does_not_serve() {
     assert_range_stalls(&cluster, &members).await;
 }
 
+/// The switch after the copies keeps the range's route, so the directory does not show it.
+#[tokio::test]
+async fn members_that_are_all_rolled_back_behind_a_recorded_epoch_do_not_serve() {
+    let (cluster, members) = start_with_separate_configuration_log().await;
+    cluster.pin_protocol(Protocol::Dependency).await;
+    let copies = members.map(|node| DirectorySnapshot::from_data(&cluster, node));
+    write_value(&cluster, "acknowledged").await;
+    let copied_number = cluster.find_replica(members[0]).await.unwrap().epoch.number;
+    cluster.verify_replicas().await;
+    common::wait_until("the configuration log has recorded the switch", async || {
+        cluster.admin.list_ranges().await.unwrap()[0].number > copied_number
+    })
+    .await;
+    cluster.kill_nodes(&cluster.list_nodes()).await.unwrap();
+    copies.iter().for_each(DirectorySnapshot::restore_files);
+    cluster.remove_node_markers(&members);
+
+    cluster.start_nodes(&NODES).await.unwrap();
+    cluster.admin.get_summary().await.unwrap();
+    cluster.start_nodes(&members).await.unwrap();
+    assert_range_stalls(&cluster, &members).await;
+}
+
+#[tokio::test]
+async fn members_that_have_all_rebooted_serve_without_the_configuration_log() {
+    let (cluster, members) = start_with_separate_configuration_log().await;
+    cluster.kill_nodes(&cluster.list_nodes()).await.unwrap();
+    cluster.remove_markers().await.unwrap();
+    cluster.start_nodes(&members).await.unwrap();
+    let (client, mut result) = (cluster.connect_node(members[0]), None);
+    common::wait_until("the range serves", async || {
+        result = client.read(&Recorder::new(), &KEY.into()).await;
+        result.is_some()
+    })
+    .await;
+    assert_eq!(result.unwrap().value, Some("old".into()));
+}
+
 #[tokio::test]
 async fn printed_command_ends_the_stalls_of_all_ranges_after_a_power_loss_with_dead_machines() {
     let (cluster, _) = start_with_separate_configuration_log().await;

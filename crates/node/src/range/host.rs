@@ -208,9 +208,11 @@ impl Application for RangeHost<'_> {
         super::agrees_with_later_epochs(successors, later_epoch, self.context)
     }
 
-    fn check_only_replica(&mut self) -> bool {
+    fn check_unverified_quorum(&mut self) -> bool {
         // The dropped frame may have been the only copy of a write.
-        if self.context.get_metadata().predates_dropped_frame(&self.data.durable.named_boots) {
+        if self.data.nodes.len() == 1
+            && self.context.get_metadata().predates_dropped_frame(&self.data.durable.named_boots)
+        {
             self.context.count_event("closing_awaits_confirmation");
             return false;
         }

@@ -2,7 +2,7 @@
 //!
 //! If the disks of all members that accepted the closing were rolled back, no member remembers it. After a move, the range
 //! is still intact on other nodes then. So a node that knows of a later epoch supports only a closing that can lead to it,
-//! and an unverified replica without other members first asks the configuration log for a later epoch.
+//! and a sealer without a trusted majority first asks the configuration log for a later epoch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +27,8 @@ pub(crate) enum EpochCheck {
     Requested,
     /// No later epoch was recorded when these boots ran. A member that restarts afterwards may have forgotten one.
     Latest(Arc<PeerBoots>),
+    /// A query has failed when these boots ran. All members of a range can close it without the configuration log.
+    Unanswered(Arc<PeerBoots>),
     /// A later epoch of the range is recorded, so a majority of its members has held that.
     Closed,
     /// A part of a split is recorded at this key. Another part may still depend on the closing.
@@ -73,7 +75,9 @@ impl RangeData {
         };
         match &self.supervision.epoch_check {
             _ if self.id == RangeId::CONFIGURATION => return true,
-            EpochCheck::Latest(boots) if has_same_boots(boots) => return true,
+            EpochCheck::Latest(boots) | EpochCheck::Unanswered(boots) if has_same_boots(boots) => {
+                return true;
+            }
             EpochCheck::Split(key) if is_routed_to_part(key) => return true,
             EpochCheck::Closed | EpochCheck::Split(_) => {
                 context.count_event("closing_of_recorded_epoch_refused");

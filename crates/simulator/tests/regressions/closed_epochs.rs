@@ -95,6 +95,31 @@ fn emptied_member_does_not_complete_a_ballot_while_the_configuration_log_is_unre
     assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
 }
 
+/// The keys move from node 4 to node 7. Nodes 4 and 5 then start on copies from before the move, so every member of the
+/// closed epoch is usable. They reach each other before they reach a node that knows of the move.
+#[test]
+fn rolled_back_current_and_former_members_ask_the_configuration_log() {
+    let (members, others) = ([4, 5, 6], [1, 2, 3, 7]);
+    let script = [
+        create_script(3_600, Action::Backup(NodeId(4))),
+        create_move_script(5, 6, 4),
+        inject_fault(11_000, &[4], NodeFault::PowerLoss, 7_000),
+        inject_fault(11_000, &[4], NodeFault::Rollback, 7_000),
+        // The restarts erase the log positions that the peers have seen.
+        inject_fault(15_200, &others, NodeFault::Kill, 100),
+        cut_links(15_000, &members, &others, 5_500),
+        cut_links(15_000, &others, &members, 5_500),
+        send_reads(20_000..20_020, 6),
+    ];
+    let counters = assert_passes(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0, 1, 2, 0],
+        initial_node_count: 6,
+        ..create_move_scenario(&script)
+    });
+    assert_ne!(counters.get_count("recorded_epochs_requested"), 0);
+}
+
 /// The range moves from nodes 1, 2 and 3 to nodes 4, 2 and 3. Nodes 1 and 3 cannot fetch a directory from node 2, whose
 /// log is damaged, before their ballots.
 #[test]
