@@ -35,7 +35,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "core/contended_key_with_slow_disks.py",
     "core/transfer_floods_slow_policer.py",
     "tools/slow_upload_times_out.py",
-    "tools/rebooted_majority_awaits_confirmation.py",
     "tools/slow_scan_times_out.py",
     "tools/add_old_node_during_rise.py",
     "tools/idle_readers_exclude_clients.py",
@@ -50,7 +49,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/slow_clocks_execute_expired_id.py",
     "tools/stalled_state_directory_blocks_start.py",
     "tools/two_undetected_rollbacks.py",
-    "tools/undecidable_closing_after_reboots.py",
     "clients/redis_client_pauses_in_pipeline.py",
 ]
 # These must show their bug.
