@@ -67,16 +67,18 @@ impl Process {
 
     /// Runs the node and its jobs for 2 s.
     fn run_jobs(&mut self) {
-        for _ in 0..40 {
-            self.now.monotonic_us += 50_000;
-            self.node.set_time(self.now);
-            let outputs = self.node.flush();
-            if let Some(batch) = outputs.batch {
-                self.node.finish_sync(self.storage.persist_batch(batch).unwrap());
-            }
-            for job in outputs.jobs {
-                self.node.handle_job_result(self.worker.run(job, drop));
-            }
+        (0..40).for_each(|_| self.run_step(50_000));
+    }
+
+    fn run_step(&mut self, elapsed_us: u64) {
+        self.now.monotonic_us += elapsed_us;
+        self.node.set_time(self.now);
+        let outputs = self.node.flush();
+        if let Some(batch) = outputs.batch {
+            self.node.finish_sync(self.storage.persist_batch(batch).unwrap());
+        }
+        for job in outputs.jobs {
+            self.node.handle_job_result(self.worker.run(job, drop));
         }
     }
 
@@ -157,6 +159,12 @@ fn removal_that_precedes_the_first_entry_follows_the_rules_of_version_4() {
     let directory = extract_data_directory(ClusterVersion::V3);
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 1).unwrap();
     process.node.accept_dropped_frame(BootId(1)).unwrap();
+    // The requests must arrive between the opening of the epoch and the leader's first tick.
+    let has_opened = (0..10_000).any(|_| {
+        process.run_step(1_000);
+        process.node.get_replica_statuses()[0].state == epochkv_node::ReplicaState::Voting
+    });
+    assert!(has_opened);
     let info = NodeInfo { id: NodeId(2), ..process.node.get_status().info };
     process.node.handle_request(2, Request::Configure(ConfigCommand::AddNode(info)));
     let removal = ConfigCommand::SetNodeState { node: NodeId(2), state: NodeState::Removed };

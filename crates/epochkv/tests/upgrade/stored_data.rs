@@ -176,12 +176,12 @@ async fn node_that_is_emptied_during_the_upgrade_is_not_full() {
     cluster.run_successfully("put new-1 1");
 }
 
-/// Those releases have counted their request records.
+/// Those releases have counted their request records. The nodes are full, because an exemption ends otherwise.
 #[tokio::test]
 async fn migration_from_a_later_format_exempts_no_request_record() {
     for version in [2, 3] {
-        let setting = format!("max_data_bytes={MAX_DATA_BYTES}");
-        let cluster = RecordedCluster::start(version, "under-load", &[&setting]).await;
-        assert_eq!(cluster.get_status(cluster.nodes[0]).await.max_data_bytes, MAX_DATA_BYTES);
+        let cluster = RecordedCluster::load(version, "under-load", &["max_data_bytes=1000"]).await;
+        cluster.restart_with_offset(cluster.offset_s).await;
+        assert_eq!(cluster.get_status(cluster.nodes[0]).await.max_data_bytes, 1000);
     }
 }
