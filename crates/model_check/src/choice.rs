@@ -24,8 +24,8 @@ struct Checker {
     lost_members: MemberSet,
     /// A majority, less the disks that the scenario empties or rolls back.
     min_holder_count: usize,
-    /// The observations after the setup. Their executions bind every closing, even if all of their disks lose them.
-    initial_sets: [Id; MEMBER_COUNT],
+    /// The observations of the members that the setup made execute a command. It binds every closing, even if all disks lose it.
+    initial_sets: Vec<Id>,
     closings: Closings,
     chosen_by_withheld: FxHashMap<Id, Option<Arc<Closing>>>,
     checked: FxHashSet<(Arc<Closing>, [Id; MEMBER_COUNT])>,
@@ -55,7 +55,10 @@ pub fn check_choice(scenario: &Scenario) -> Result<Statistics, Violation> {
     let (closings, chosen_by_withheld, checked) = Default::default();
     let (epoch, lost_members) = (scenario.build_epoch(), scenario.lost_members);
     let initial = State::from_scenario(scenario, &mut sites);
-    let initial_sets = initial.get_observation_sets(&mut sites);
+    let mut initial_sets = initial.get_observation_sets(&mut sites).to_vec();
+    initial_sets.retain(|&set| {
+        sites.observation_sets[set].iter().any(|&id| !sites.observations[id].executed.is_empty())
+    });
     let mut checker = Checker {
         epoch,
         lost_members,
@@ -100,7 +103,7 @@ impl Checker {
         );
         let suppliers = sets.into_iter().flat_map(iter_logs);
         let closing = self.closings.intern_closing(Closing::clone(&closing), suppliers);
-        self.closings.check_executions(closing, &[sets, self.initial_sets].concat(), sites)
+        self.closings.check_executions(closing, &[&sets[..], &self.initial_sets].concat(), sites)
     }
 
     fn find_chosen_closing(
