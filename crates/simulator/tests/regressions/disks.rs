@@ -217,7 +217,8 @@ fn sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others() {
         initial_node_count: 10,
         ..create_idle_scenario(pin_leader_to_node_1(), &script)
     });
-    assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
+    let report_count = counters.get_count("closing_awaits_confirmation");
+    assert!(report_count > 0, "Liveness at 40 s: no sealer has requested a confirmation");
     assert_eq!(counters.get_count("sim_disk_confirmed"), 0);
 }
 
