@@ -1,12 +1,14 @@
 //! The inputs and outputs of [`Store::apply_command`](crate::Store::apply_command).
 
-use crate::WriteResult;
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, EntryNumber, QueueEvent, WriteResult};
 
 /// A record has a separate first use if its horizon is further ahead of the origin's time.
 const MAX_HORIZON_LEAD_S: u32 = 60;
 
 /// The times that a logged command carries. Execution reads no clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommandTime {
     pub(crate) horizon_s: u32,
     pub(crate) origin_s: Option<u32>,
@@ -35,10 +37,20 @@ impl CommandTime {
 /// What is known about a command at its log position.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CommandOutcome {
-    /// The result of a [`Command`](crate::Command).
+    /// The result of a [`Command`](crate::Command), or of a [`Part`](crate::Part) without a vote.
     Write(WriteResult),
     /// The results of a non-empty prefix of the steps of a [`Batch`](crate::Batch).
     Batch(Vec<WriteResult>),
+    /// The command has joined its key's queue. Its result follows from an evaluation of that queue, at the latest in
+    /// [`QueueEvent::Drained`].
+    Queued(EntryNumber),
+    /// The command is a part that was not admitted.
+    Rejected {
+        /// The attempt that a retry must exceed.
+        key_timestamp: Attempt,
+    },
+    /// The command is a [`Settle`](crate::Settle).
+    Settled,
 }
 
 impl CommandOutcome {
@@ -66,6 +78,9 @@ pub struct KeyChange<'a> {
 pub trait ApplySink {
     /// Takes the new state of a key. The changes of one key arrive in version order, and a duplicate has none.
     fn push_change(&mut self, change: KeyChange);
+
+    /// Takes a change of the queue of `key`, after the changes of the key that it causes.
+    fn push_queue_event(&mut self, key: &[u8], event: QueueEvent);
 }
 
 /// The sink for a store that nothing observes.
@@ -74,4 +89,6 @@ pub struct DiscardingSink;
 
 impl ApplySink for DiscardingSink {
     fn push_change(&mut self, _: KeyChange) {}
+
+    fn push_queue_event(&mut self, _: &[u8], _: QueueEvent) {}
 }

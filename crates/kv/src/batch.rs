@@ -65,10 +65,10 @@ impl Batch {
     /// Returns the count of steps whose request record keeps the key's value.
     pub fn count_stored_values(&self) -> usize {
         let operations = self.steps.iter().rev().map(|step| &step.operation);
-        let stores_value = |operation: &&Operation| {
-            matches!(operation, Operation::Get | Operation::Put { returns_previous: true, .. })
-        };
-        operations.skip_while(|operation| operation.is_read()).filter(stores_value).count()
+        operations
+            .skip_while(|operation| operation.is_read())
+            .filter(|operation| operation.returns_value())
+            .count()
     }
 
     /// Checks the limits of the batch, and the arguments of each step.

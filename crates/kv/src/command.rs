@@ -83,6 +83,11 @@ impl Operation {
         matches!(self, Self::Get | Self::Check { .. })
     }
 
+    /// Returns whether the result has the key's value.
+    pub fn returns_value(&self) -> bool {
+        matches!(self, Self::Get | Self::Put { returns_previous: true, .. })
+    }
+
     /// Returns whether this is a get, check, put, delete or add.
     pub fn is_key_operation(&self) -> bool {
         self.is_read() || matches!(self, Self::Put { .. } | Self::Delete { .. } | Self::Add { .. })

@@ -1,10 +1,12 @@
-//! The effect of one operation on the state of a key.
+//! The effect of operations on the state of a key.
 
 use bytes::Bytes;
 
-use crate::payload::{Addition, Change, ConditionView};
+use crate::payload::{Addition, BatchView, Change, ConditionView, PartOperationView};
+use crate::queue::StoredResult;
 use crate::records::{KeyRecord, parse_counter};
-use crate::{WriteResult, WriteStatus};
+use crate::transaction::PartResultWriter;
+use crate::{MAX_VALUE_SIZE, ReadResult, WriteResult, WriteStatus};
 
 /// Returns the result of `change` on `state`, and the new state if it changes the key. `digits` holds a new counter value.
 #[inline]
@@ -48,8 +50,79 @@ pub(crate) fn evaluate_change<'a>(
         return (result, None);
     }
     result.version = state.version.saturating_add(1);
-    let record = KeyRecord { stamp_s, version: result.version, value };
+    let record = KeyRecord::new(stamp_s, result.version, value);
     (result, Some(record))
+}
+
+/// Returns the result of a part with `operations` on `state`, and the state after all that succeed. The status says whether
+/// every required one has.
+pub(crate) fn evaluate_part(
+    operations: &[PartOperationView],
+    state: &ReadResult,
+) -> (WriteResult, ReadResult) {
+    let (mut summary, mut new_state) =
+        (describe_state(WriteStatus::Applied, state.into()), state.clone());
+    let (mut writer, mut digits) = (PartResultWriter::default(), itoa::Buffer::new());
+    for PartOperationView { change, is_required } in operations {
+        // Each operation starts from the version before the part, so that they raise it by 1 together.
+        let (result, record) = evaluate_change(
+            change,
+            KeyRecord::new(0, state.version, new_state.value.as_deref()),
+            0,
+            &mut digits,
+        );
+        if let Some(record) = record {
+            new_state = ReadResult {
+                value: record.value.map(Bytes::copy_from_slice),
+                version: record.version,
+            };
+        }
+        if *is_required && result.status != WriteStatus::Applied {
+            summary.status = WriteStatus::ConditionFailed;
+        }
+        writer.push_result(WriteResult { version: new_state.version, ..result });
+    }
+    if summary.status == WriteStatus::Applied {
+        summary.version = new_state.version;
+    }
+    (writer.finish_result(summary), new_state)
+}
+
+/// Collects the results of the steps of `batch` by their index, until the batch ends or `find_result` gives `None`.
+pub(crate) fn collect_batch_results(
+    batch: &BatchView,
+    step_count: usize,
+    mut find_result: impl FnMut(usize) -> Option<WriteResult>,
+) -> Option<Vec<WriteResult>> {
+    let (mut results, mut value_bytes) = (Vec::with_capacity(step_count), 0);
+    for (index, step) in batch.steps[..step_count].iter().enumerate() {
+        if value_bytes >= MAX_VALUE_SIZE && step.command.operation.may_return_value() {
+            break;
+        }
+        let result = find_result(index)?;
+        value_bytes += result.previous_value.as_ref().map_or(0, |value| value.len());
+        let is_last = step.command.operation.ends_batch(result.status);
+        results.push(result);
+        if is_last {
+            break;
+        }
+    }
+    Some(results)
+}
+
+/// Returns the answer to a duplicate of the request that has `stored` its result. A resolve has no `fingerprint`.
+pub(crate) fn answer_duplicate(
+    stored: StoredResult,
+    fingerprint: Option<u64>,
+    state: KeyRecord,
+) -> WriteResult {
+    let is_match = stored.result.status == WriteStatus::Cancelled
+        || fingerprint.is_none_or(|fingerprint| fingerprint == stored.fingerprint);
+    match stored.result.status {
+        WriteStatus::IdExpired => describe_state(WriteStatus::IdExpired, state),
+        _ if is_match => stored.result,
+        _ => describe_state(WriteStatus::IdMismatch, state),
+    }
 }
 
 /// Returns the result of a command that leaves the key in `state`.

@@ -1,7 +1,7 @@
 //! Commands, results and the key-value state machine.
 //!
-//! A [`Store`] holds one range: its key records and its request records. It is deterministic, and
-//! the state of a key depends only on that key's own command sequence, because leaderless replicas
+//! A [`Store`] holds one range: its key records, request records and queues. It is deterministic,
+//! and the state of a key depends only on that key's own command sequence, because leaderless replicas
 //! execute different keys in different orders.
 
 mod apply;
@@ -13,10 +13,12 @@ mod evaluation;
 mod expired_ids;
 mod packed_map;
 mod payload;
+mod queue;
 mod records;
 mod removal;
 mod request_id;
 mod store;
+mod transaction;
 mod validation;
 
 pub use apply::{ApplySink, CommandOutcome, CommandTime, DiscardingSink, KeyChange};
@@ -26,7 +28,14 @@ pub use codec::DecodeError;
 pub use command::*;
 pub use expired_ids::ExpiredIdSet;
 pub use packed_map::prefetch_value;
-pub use payload::{encode_batch, encode_command, find_encoded_expiry_s, get_encoded_key};
+pub use payload::{
+    encode_batch, encode_command, encode_part, encode_settle, find_encoded_expiry_s,
+    get_encoded_key,
+};
+pub use queue::{
+    AttemptKnowledge, AttemptStatus, DrainedEntry, EntryEvaluation, EntryNumber, KeyQueue,
+    PartHeader, QueueEntry, QueueEvaluator, QueueEvent, RetainedOutcome, Vote, evaluate_queue,
+};
 pub use records::parse_counter;
 pub use removal::{
     IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,
@@ -37,7 +46,12 @@ pub use request_id::{
 };
 pub use store::{
     ACCESS_GROUP_SIZE, Access, ExpiryChange, IdFingerprint, LostRecords, MAX_COPIED_VALUE_SIZE,
-    MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats, compute_id_fingerprint,
-    is_id_in_sets, prefetch_accesses,
+    MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats, TransactionProgress,
+    compute_id_fingerprint, is_id_in_sets, prefetch_accesses,
+};
+pub use transaction::{
+    Attempt, AttemptOutcome, MAX_PART_RESULT_BYTES, MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_OPERATION_COUNT, Part, PartOperation, Settle,
+    Transaction, TransactionOperation,
 };
 pub use validation::{InvalidCommand, validate_key, validate_lifetime};

@@ -5,7 +5,14 @@
 use bytes::Bytes;
 
 use crate::codec::{Reader, Writer, select_flag};
-use crate::{WriteResult, WriteStatus};
+use crate::queue::StoredResult;
+use crate::transaction::EncodedAttempt;
+use crate::{ReadResult, WriteResult, WriteStatus};
+
+/// The flags of a key record. 0x04 is reserved for a deadline, and 0x08 for a hold.
+const VALUE_FLAG: u8 = 0x01;
+/// Since cluster version 5.
+const TIMESTAMP_FLAG: u8 = 0x02;
 
 const STATUS_MASK: u8 = 0x0f;
 /// Since cluster version 5: the status code is in the next byte.
@@ -47,26 +54,49 @@ pub(crate) fn get_stamp_s(record: &[u8]) -> u32 {
 /// Returns whether `record`, read as a key record, has no value. Any bytes are accepted.
 #[inline]
 pub(crate) fn is_tombstone(record: &[u8]) -> bool {
-    // A stamp and the longest version.
-    const MAX_TOMBSTONE_SIZE: usize = 4 + 10;
+    // A stamp, the longest version, the flags and a timestamp.
+    const MAX_TOMBSTONE_SIZE: usize = 4 + 10 + 1 + size_of::<EncodedAttempt>();
     record.len() <= MAX_TOMBSTONE_SIZE
         && KeyRecord::decode(record).is_some_and(|record| record.value.is_none())
 }
 
 /// The state of a key. Without a value it is a tombstone, which keeps the version.
+///
+/// ```text
+/// stamp | version | flags, unless 0 | timestamp, if flagged | value, if flagged
+/// ```
 #[derive(Clone, Copy)]
 pub(crate) struct KeyRecord<'a> {
     pub stamp_s: u32,
     pub version: u64,
     pub value: Option<&'a [u8]>,
+    /// The highest attempt that the key has admitted or fenced.
+    pub timestamp: Option<&'a EncodedAttempt>,
+}
+
+impl<'a> From<&'a ReadResult> for KeyRecord<'a> {
+    fn from(state: &'a ReadResult) -> Self {
+        Self::new(0, state.version, state.value.as_deref())
+    }
 }
 
 impl<'a> KeyRecord<'a> {
+    pub fn new(stamp_s: u32, version: u64, value: Option<&'a [u8]>) -> Self {
+        Self { stamp_s, version, value, timestamp: None }
+    }
+
     pub fn write(&self, output: &mut impl Writer) {
         output.write_slice(&self.stamp_s.to_le_bytes());
         output.write_varint(self.version);
+        let flags = select_flag(self.value.is_some(), VALUE_FLAG)
+            | select_flag(self.timestamp.is_some(), TIMESTAMP_FLAG);
+        if flags != 0 {
+            output.write_byte(flags);
+        }
+        if let Some(timestamp) = self.timestamp {
+            output.write_slice(timestamp);
+        }
         if let Some(value) = self.value {
-            output.write_byte(1);
             output.write_slice(value);
         }
     }
@@ -76,7 +106,17 @@ impl<'a> KeyRecord<'a> {
         let mut reader = Reader(bytes);
         let stamp_s = reader.read_u32()?;
         let version = reader.read_varint()?;
-        Some(Self { stamp_s, version, value: reader.0.get(1..) })
+        let (timestamp, value) = match reader.0 {
+            [VALUE_FLAG, value @ ..] => (None, Some(value)),
+            [] => (None, None),
+            [TIMESTAMP_FLAG, timestamp @ ..] => (Some(timestamp.try_into().ok()?), None),
+            [flags, rest @ ..] => {
+                let (timestamp, value) =
+                    rest.split_first_chunk().filter(|_| *flags == VALUE_FLAG | TIMESTAMP_FLAG)?;
+                (Some(timestamp), Some(value))
+            }
+        };
+        Some(Self { stamp_s, version, value, timestamp })
     }
 
     /// Decodes a record from a store's table, which holds only valid ones.
@@ -154,6 +194,10 @@ impl<'a> RequestRecord<'a> {
     /// Decodes a record from a store's table, which holds only valid ones.
     pub fn decode_stored(bytes: &'a [u8]) -> Self {
         Self::decode(bytes).expect("a stored request record is valid")
+    }
+
+    pub fn to_stored_result(&self) -> StoredResult {
+        StoredResult { fingerprint: self.fingerprint, result: self.to_result() }
     }
 
     pub fn to_result(&self) -> WriteResult {

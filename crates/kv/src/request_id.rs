@@ -227,6 +227,16 @@ impl<'a> EncodedId<'a> {
         }
     }
 
+    /// Returns the binary form with a UUID in lower case, which is the same for every spelling of the ID.
+    pub fn copy_in_lowercase(self) -> Bytes {
+        if !self.has_uppercase_uuid() {
+            return Bytes::copy_from_slice(self.bytes);
+        }
+        let mut bytes = Vec::new();
+        Self::write(&normalize_request_id(&self.format_text()), &mut bytes);
+        bytes.into()
+    }
+
     /// Returns the ID as the client sent it.
     pub fn format_text(self) -> Bytes {
         let mut reader = Reader(&self.bytes[size_of::<u32>()..]);

@@ -2,8 +2,9 @@
 
 use crate::request_id::find_embedded_time;
 use crate::{
-    Command, Condition, MAX_BATCH_BYTES, MAX_BATCH_STEP_COUNT, MAX_KEY_SIZE, MAX_REQUEST_ID_SIZE,
-    MAX_VALUE_SIZE, Operation, RestoredRecord,
+    Command, Condition, MAX_BATCH_BYTES, MAX_BATCH_STEP_COUNT, MAX_KEY_SIZE, MAX_PART_RESULT_BYTES,
+    MAX_REQUEST_ID_SIZE, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_BYTES,
+    MAX_TRANSACTION_OPERATION_COUNT, MAX_VALUE_SIZE, Operation, RestoredRecord,
 };
 
 /// How far the time in a request ID may be ahead of the node's clock.
@@ -62,6 +63,23 @@ pub enum InvalidCommand {
     /// A batch is too large.
     #[error("batch_size {0} exceeds max_batch_size {MAX_BATCH_BYTES}")]
     BatchSize(usize),
+    /// A transaction is empty or has too many operations.
+    #[error("operation_count {0} is outside 1 to {MAX_TRANSACTION_OPERATION_COUNT}")]
+    TransactionOperationCount(usize),
+    /// The distinct keys of a transaction are too large.
+    #[error("total_key_size {0} exceeds max_transaction_key_size {MAX_TRANSACTION_KEY_BYTES}")]
+    TransactionKeySize(usize),
+    /// A transaction is too large.
+    #[error("transaction_size {0} exceeds max_transaction_size {MAX_TRANSACTION_BYTES}")]
+    TransactionSize(usize),
+    /// An operation of a transaction has an invalid argument.
+    #[error("the operation at index {index} is invalid: {cause}")]
+    TransactionOperation {
+        /// The operation's index in the transaction.
+        index: usize,
+        /// The error of that operation alone.
+        cause: Box<InvalidCommand>,
+    },
     /// An operation in a list can only be a command of its own.
     #[error("the operation at index {index} cannot be combined with other operations")]
     UnsupportedOperation {
@@ -94,7 +112,7 @@ pub fn validate_lifetime(request_id: &[u8]) -> Result<(), InvalidCommand> {
     }
 }
 
-fn validate_request_id_size(request_id: &[u8]) -> Result<(), InvalidCommand> {
+pub(crate) fn validate_request_id_size(request_id: &[u8]) -> Result<(), InvalidCommand> {
     match request_id.len() {
         1..=MAX_REQUEST_ID_SIZE => Ok(()),
         size => Err(InvalidCommand::RequestIdSize(size)),
@@ -128,30 +146,7 @@ impl Command {
     pub fn validate_arguments(&self) -> Result<(), InvalidCommand> {
         validate_key(&self.key)?;
         validate_request_id_size(&self.request_id)?;
-        if let Some(size) =
-            self.operation.get_value_sizes().into_iter().find(|&size| size > MAX_VALUE_SIZE)
-        {
-            return Err(InvalidCommand::ValueSize(size));
-        }
-        match &self.operation {
-            Operation::RemoveRequestIds { .. } => Err(InvalidCommand::RemovalByAge),
-            &Operation::Add { min: Some(min), max: Some(max), .. } if min > max => {
-                Err(InvalidCommand::EmptyBounds { min, max })
-            }
-            Operation::Restore(record) => match &**record {
-                RestoredRecord::Request { request_id, .. } => validate_request_id_size(request_id),
-                &(RestoredRecord::Key { version, .. } | RestoredRecord::VersionFloor(version))
-                    if version > MAX_RESTORED_VERSION =>
-                {
-                    Err(InvalidCommand::RestoredVersion(version))
-                }
-                RestoredRecord::Key { .. }
-                | RestoredRecord::VersionFloor(_)
-                | RestoredRecord::Fingerprints(_)
-                | RestoredRecord::ExpiryFloor(_) => Ok(()),
-            },
-            _ => Ok(()),
-        }
+        self.operation.validate_arguments()
     }
 
     /// Returns whether a node at its memory or disk limit must refuse this command.
@@ -181,6 +176,35 @@ impl Command {
 }
 
 impl Operation {
+    /// Checks sizes and bounds.
+    pub(crate) fn validate_arguments(&self) -> Result<(), InvalidCommand> {
+        let is_part_record = matches!(self, Operation::Restore(record)
+            if matches!(&**record, RestoredRecord::Request { result, .. } if result.is_part_result()));
+        let max_size = if is_part_record { MAX_PART_RESULT_BYTES } else { MAX_VALUE_SIZE };
+        if let Some(size) = self.get_value_sizes().into_iter().find(|&size| size > max_size) {
+            return Err(InvalidCommand::ValueSize(size));
+        }
+        match self {
+            Operation::RemoveRequestIds { .. } => Err(InvalidCommand::RemovalByAge),
+            &Operation::Add { min: Some(min), max: Some(max), .. } if min > max => {
+                Err(InvalidCommand::EmptyBounds { min, max })
+            }
+            Operation::Restore(record) => match &**record {
+                RestoredRecord::Request { request_id, .. } => validate_request_id_size(request_id),
+                &(RestoredRecord::Key { version, .. } | RestoredRecord::VersionFloor(version))
+                    if version > MAX_RESTORED_VERSION =>
+                {
+                    Err(InvalidCommand::RestoredVersion(version))
+                }
+                RestoredRecord::Key { .. }
+                | RestoredRecord::VersionFloor(_)
+                | RestoredRecord::Fingerprints(_)
+                | RestoredRecord::ExpiryFloor(_) => Ok(()),
+            },
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the total size of the values, in bytes.
     pub fn get_size(&self) -> usize {
         self.get_value_sizes().iter().sum()

@@ -161,9 +161,9 @@ fn a_purge_raises_the_version_floor_and_rules_out_older_deltas() {
     let mut store = Store::new(5);
     apply(&mut store, &create_put("key", "put", 1), 10);
     apply(&mut store, &create_delete("key"), 20);
-    store.purge_tombstones(20);
+    store.purge_tombstones(20, 20);
     assert_eq!((store.get(b"other").version, store.can_export_since(0)), (5, true));
-    store.purge_tombstones(30);
+    store.purge_tombstones(30, 30);
     assert_eq!((store.get(b"other").version, store.get_stats().tombstone_bytes), (7, 0));
     assert!(!store.can_export_since(20) && store.can_export_since(21));
 }
@@ -209,7 +209,7 @@ fn tombstones_and_expiring_records_count_as_memory_and_move_the_median() {
     }
     store.remove_expired_requests(UUID_TIME_S + 61);
     assert!((50..100).contains(&store.get_memory_use().stored_bytes));
-    store.purge_tombstones(1);
+    store.purge_tombstones(1, 1);
     assert_eq!(store.get_memory_use(), MemoryUse::default());
 }
 
@@ -220,7 +220,7 @@ fn a_delta_does_not_raise_the_version_floor_over_an_overwritten_tombstone() {
     apply(&mut store, &create_delete("key"), 10);
     let mut follower = store.clone();
     apply(&mut store, &create_put("key", "second", 1), 20);
-    store.purge_tombstones(15);
+    store.purge_tombstones(15, 15);
     store.clone().into_chunks(Some(20)).for_each(|chunk| follower.load_chunk(&chunk).unwrap());
     assert_eq!(follower.get_version_floor(), 0);
     assert_eq!(follower.compute_digest(), store.compute_digest());

@@ -79,7 +79,7 @@ fn loss_of_keys_alone_skips_nothing_before_a_purge() {
     assert!(!remnant.has_lost_records());
     assert_eq!(execute_at(&mut remnant, "new", "id", INCREMENT, NOW_S), WriteStatus::Applied);
     // A lost tombstone may have raised the version floor.
-    remnant.purge_tombstones(NOW_S + 1);
+    remnant.purge_tombstones(NOW_S + 1, NOW_S + 1);
     assert_eq!(execute_at(&mut remnant, "new", "later", INCREMENT, NOW_S), WriteStatus::Applied);
     assert_eq!(execute_at(&mut remnant, "other", "id", INCREMENT, NOW_S), WriteStatus::IdExpired);
 }
@@ -109,7 +109,7 @@ fn merge_keeps_a_deletion_whose_tombstone_was_purged() {
         Operation::Delete { condition: Condition::Always },
         NOW_S,
     );
-    later.purge_tombstones(NOW_S + 1);
+    later.purge_tombstones(NOW_S + 1, NOW_S + 1);
     for stores in [[&earlier, &later], [&later, &earlier]] {
         assert_eq!(merge_stores(stores).get(b"deleted"), later.get(b"deleted"));
     }
@@ -139,7 +139,7 @@ impl Step {
             4 => create_put(value, Condition::VersionEquals(version)),
             5 => Operation::Delete { condition: Condition::Always },
             6 => Operation::Resolve,
-            _ => return store.purge_tombstones(NOW_S + 1),
+            _ => return store.purge_tombstones(NOW_S + 1, NOW_S + 1),
         };
         // A resolve names the ID of a delete.
         let id_number = self.id_number - u8::from(operation == Operation::Resolve);

@@ -36,7 +36,7 @@ fn check_resolve_after_purge(purged_before_s: u32) {
         execute_command(&mut store, "a", request_id, operation, NOW_S, Some(NOW_S));
     }
     close_epoch(&mut store, NOW_S);
-    store.purge_tombstones(purged_before_s);
+    store.purge_tombstones(purged_before_s, purged_before_s);
     let command =
         Command { key: "a".into(), request_id: "booking".into(), operation: Operation::Resolve };
     assert!(store.needs_complete_trace(&command), "the applied write would be cancelled");

@@ -55,7 +55,8 @@ pub(crate) enum Outcome {
     Write(WriteResult),
     Batch(#[expect(dead_code, reason = "no request proposes a batch yet")] Vec<WriteResult>),
     Configuration(Vec<ConfigResult>),
-    Horizon,
+    /// A horizon or a `Settle` has no result. That of a part or a queued command follows in a queue event.
+    Absent,
 }
 
 impl From<CommandOutcome> for Outcome {
@@ -64,6 +65,9 @@ impl From<CommandOutcome> for Outcome {
         match outcome {
             CommandOutcome::Write(result) => Self::Write(result),
             CommandOutcome::Batch(results) => Self::Batch(results),
+            CommandOutcome::Queued(_)
+            | CommandOutcome::Rejected { .. }
+            | CommandOutcome::Settled => Self::Absent,
         }
     }
 }
@@ -193,12 +197,12 @@ impl StateMachine {
                 let (horizon_s, change) = decode_exact(expiry).map_err(PayloadError::Horizon)?;
                 store.request_expiry_change(change, horizon_s);
                 self.horizon_s = self.horizon_s.max(horizon_s);
-                Outcome::Horizon
+                Outcome::Absent
             }
             (Some((&HORIZON_KIND, horizon)), _) => {
                 let horizon_s = decode_exact(horizon).map_err(PayloadError::Horizon)?;
                 self.horizon_s = self.horizon_s.max(horizon_s);
-                Outcome::Horizon
+                Outcome::Absent
             }
             _ => return Err(PayloadError::Kind(payload.first().copied())),
         })

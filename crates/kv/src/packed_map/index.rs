@@ -83,6 +83,13 @@ impl<T> Index<T> {
         }
     }
 
+    /// Removes the child at `index`, which must not be the only one. A neighbour takes over its keys.
+    pub fn remove_child(&mut self, index: usize) {
+        self.children.remove(index);
+        self.separators.remove(index.saturating_sub(1));
+        self.recompute_heads();
+    }
+
     fn recompute_heads(&mut self) {
         self.prefix.clear();
         if let (Some(first), Some(last)) = (self.separators.first(), self.separators.last()) {

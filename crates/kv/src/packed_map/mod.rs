@@ -1,8 +1,8 @@
 //! An ordered, copy-on-write map of byte strings.
 //!
 //! It is a B+ tree of fixed height: a root of any size, branches of up to 64 pages, and pages of a
-//! few KiB. A clone shares the root; a later write copies one path. Entries are removed only in
-//! bulk, by expiry, purge and split, so there is no rebalancing.
+//! few KiB. A clone shares the root; a later write copies one path. There is no rebalancing: bulk
+//! removals rebuild the tree, and the removal of an interval only drops the pages that it empties.
 
 mod buffered;
 mod entry;
@@ -293,6 +293,46 @@ impl PackedMap {
         }
         map.append_entries(&kept);
         *self = Self { size, ..map };
+    }
+
+    /// Returns the entry with the highest key below `key`.
+    pub fn find_entry_before(&self, key: &[u8]) -> Option<Entry<'_>> {
+        let Position { cursor, slot: Ok(slot) | Err(slot) } = self.find_position(key);
+        if let Some(slot) = slot.checked_sub(1) {
+            return Some(self.get_page(cursor)?.get_entry(slot));
+        }
+        let branches = &self.root.as_ref()?.children;
+        let page = branches[cursor.branch].children[..cursor.page].last();
+        Some(page.or_else(|| branches[..cursor.branch].last()?.children.last())?.get_last_entry())
+    }
+
+    /// Removes the entries with keys from `start` until before `end`. It copies only their pages and the paths to those.
+    pub fn remove_interval(&mut self, start: &[u8], end: &[u8]) {
+        while let Some(last_key) =
+            self.find_entry_before(end).map(Entry::copy_key).filter(|key| key[..] >= *start)
+        {
+            let Position { cursor, slot: Ok(last_slot) | Err(last_slot) } =
+                self.find_position(&last_key);
+            let root = Arc::make_mut(self.root.as_mut().expect("the map has last_key"));
+            let branch = Arc::make_mut(&mut root.children[cursor.branch]);
+            let page = &branch.children[cursor.page];
+            let (Ok(first_slot) | Err(first_slot)) = page.find_slot(start);
+            let kept_slots = (0..first_slot).chain(last_slot + 1..page.get_entry_count());
+            let kept = Vec::from_iter(kept_slots.map(|slot| page.get_entry(slot)));
+            let removed_size: u64 =
+                (first_slot..=last_slot).map(|slot| measure_entry(page.get_entry(slot))).sum();
+            if !kept.is_empty() {
+                let pages = pack_pages(&kept);
+                replace_page(branch, cursor.page, pages);
+            } else if branch.children.len() > 1 {
+                branch.remove_child(cursor.page);
+            } else if root.children.len() > 1 {
+                root.remove_child(cursor.branch);
+            } else {
+                self.root = None;
+            }
+            self.size -= removed_size;
+        }
     }
 
     /// Removes the entries whose keys are below `key`.

@@ -5,6 +5,7 @@
 //! bytes, so this encoding is part of the disk format.
 
 mod steps;
+mod transaction;
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,10 +14,12 @@ use crate::records::RequestRecord;
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{
     Command, Condition, IdFingerprint, MAX_KEY_SIZE, Operation, RemovalStep, RestoredRecord,
-    WriteStatus,
+    Settle, WriteStatus,
 };
 pub(crate) use steps::BatchView;
 pub use steps::encode_batch;
+pub(crate) use transaction::{PartOperationView, PartView};
+pub use transaction::{encode_part, encode_settle};
 
 const KIND_MASK: u8 = 0x0f;
 const PUT: u8 = 0;
@@ -32,6 +35,8 @@ const REMOVAL_STEP: u8 = 9;
 const RESTORE_FINGERPRINTS: u8 = 10;
 // The remaining kinds exist since cluster version 5.
 const BATCH: u8 = 11;
+const PART: u8 = 12;
+const SETTLE: u8 = 13;
 const EXTENSION: u8 = 15;
 
 const EXTENDED_GET: u8 = 0;
@@ -163,9 +168,7 @@ pub fn get_encoded_key(payload: &[u8]) -> &[u8] {
 pub fn find_encoded_expiry_s(payload: &[u8]) -> Option<u32> {
     let expiry_s = match PayloadView::decode(payload)? {
         PayloadView::Command(command) => command.id.expiry_s,
-        PayloadView::Batch(batch) => {
-            batch.steps.iter().map(|step| step.command.id.expiry_s).min()?
-        }
+        payload => payload.list_recorded_ids().iter().map(|(id, _)| id.expiry_s).min()?,
     };
     (expiry_s != NO_EXPIRY).then_some(expiry_s)
 }
@@ -174,6 +177,8 @@ pub fn find_encoded_expiry_s(payload: &[u8]) -> Option<u32> {
 pub(crate) enum PayloadView<'a> {
     Command(CommandView<'a>),
     Batch(BatchView<'a>),
+    Part(Box<PartView<'a>>),
+    Settle(&'a [u8], Box<Settle>),
 }
 
 impl<'a> PayloadView<'a> {
@@ -184,7 +189,63 @@ impl<'a> PayloadView<'a> {
         let id = EncodedId::read(&mut reader)?;
         match reader.0 {
             [BATCH, rest @ ..] => BatchView::read(key, Reader(rest)).map(Self::Batch),
+            [tag, ..] if tag & KIND_MASK == PART => {
+                Some(Self::Part(PartView::read(key, id, reader)?.into()))
+            }
+            [SETTLE, rest @ ..] => match postcard::take_from_bytes(rest) {
+                Ok((settle, [])) => Some(Self::Settle(key, settle)),
+                _ => None,
+            },
             _ => CommandView::read(key, id, reader).map(Self::Command),
+        }
+    }
+
+    #[inline]
+    pub fn get_key(&self) -> &'a [u8] {
+        match self {
+            Self::Command(command) => command.key,
+            Self::Batch(batch) => batch.steps[0].command.key,
+            Self::Part(part) => part.key,
+            Self::Settle(key, _) => key,
+        }
+    }
+
+    /// Returns whether the payload must wait in the queue of its key, if that has one.
+    pub fn joins_queue(&self) -> bool {
+        match self {
+            Self::Command(command) => {
+                matches!(command.operation, OperationView::Change(_) | OperationView::Resolve)
+            }
+            Self::Batch(_) | Self::Part(_) => true,
+            Self::Settle(..) => false,
+        }
+    }
+
+    /// Returns the request IDs that may get a record, each with whether its operation is a resolve.
+    pub fn list_recorded_ids(&self) -> Vec<(EncodedId<'a>, bool)> {
+        let get_id = |command: &CommandView<'a>| {
+            (command.id, matches!(command.operation, OperationView::Resolve))
+        };
+        match self {
+            Self::Command(command) => vec![get_id(command)],
+            Self::Batch(batch) => batch.steps[..batch.recorded_step_count]
+                .iter()
+                .map(|step| get_id(&step.command))
+                .collect(),
+            Self::Part(part) => part.id.iter().map(|&id| (id, false)).collect(),
+            Self::Settle(..) => Vec::new(),
+        }
+    }
+
+    /// Returns the operations that read or change the key, in order.
+    pub fn list_changes(&self) -> Vec<&Change<'a>> {
+        match self {
+            Self::Command(command) => command.operation.find_change().into_iter().collect(),
+            Self::Batch(batch) => {
+                batch.steps.iter().filter_map(|step| step.command.operation.find_change()).collect()
+            }
+            Self::Part(part) => part.operations.iter().map(|item| &item.change).collect(),
+            Self::Settle(..) => Vec::new(),
         }
     }
 }
@@ -209,7 +270,11 @@ pub(crate) enum OperationView<'a> {
     Removal(Box<RemovalStep>),
 }
 
-impl OperationView<'_> {
+impl<'a> OperationView<'a> {
+    pub fn find_change(&self) -> Option<&Change<'a>> {
+        if let Self::Change(change) = self { Some(change) } else { None }
+    }
+
     /// Returns whether a batch ends after a step with this operation and `status`.
     pub fn ends_batch(&self, status: WriteStatus) -> bool {
         matches!(status, WriteStatus::IdExpired | WriteStatus::IdMismatch)
@@ -283,6 +348,15 @@ impl<'a> CommandView<'a> {
             _ => xxh3_64(self.operation_bytes),
         }
     }
+}
+
+/// Returns the [`CommandView::compute_fingerprint`] of a command with `operation`.
+pub(crate) fn compute_operation_fingerprint(operation: &Operation) -> u64 {
+    let mut bytes = Vec::new();
+    encode_operation(operation, &mut bytes);
+    let command =
+        CommandView::read(&[], EncodedId { expiry_s: NO_EXPIRY, bytes: &[] }, Reader(&bytes));
+    command.expect("an encoded operation decodes").compute_fingerprint()
 }
 
 /// An unknown flag would change the operation on a replica of a later release, so it must not be ignored.

@@ -1,33 +1,9 @@
 //! The execution of a [`Batch`].
 
 use super::Store;
-use crate::evaluation::{describe_state, evaluate_change};
+use crate::evaluation::{collect_batch_results, describe_state, evaluate_change};
 use crate::payload::{BatchView, Change, OperationView, PayloadView};
-use crate::{
-    ApplySink, Batch, CommandTime, MAX_VALUE_SIZE, WriteResult, WriteStatus, encode_batch,
-};
-
-/// Collects the results of the steps of `batch` by their index, until the batch ends or `find_result` gives `None`.
-pub(crate) fn collect_batch_results(
-    batch: &BatchView,
-    step_count: usize,
-    mut find_result: impl FnMut(usize) -> Option<WriteResult>,
-) -> Option<Vec<WriteResult>> {
-    let (mut results, mut value_bytes) = (Vec::with_capacity(step_count), 0);
-    for (index, step) in batch.steps[..step_count].iter().enumerate() {
-        if value_bytes >= MAX_VALUE_SIZE && step.command.operation.may_return_value() {
-            break;
-        }
-        let result = find_result(index)?;
-        value_bytes += result.previous_value.as_ref().map_or(0, |value| value.len());
-        let is_last = step.command.operation.ends_batch(result.status);
-        results.push(result);
-        if is_last {
-            break;
-        }
-    }
-    Some(results)
-}
+use crate::{ApplySink, Batch, CommandTime, WriteResult, WriteStatus, encode_batch};
 
 impl Store {
     pub(super) fn execute_batch(

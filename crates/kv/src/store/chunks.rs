@@ -75,6 +75,12 @@ impl Store {
                         reader.read_sized().and_then(IdRemoval::decode_changes).map(Box::new);
                     self.requests.removal = removal.ok_or(DecodeError::Malformed("removal"))?;
                 }
+                section_tags::TRANSACTION_FIELDS => {
+                    let fields =
+                        reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
+                    (self.keys.purge_state.timestamp_floor, self.progress) =
+                        fields.ok_or(DecodeError::Malformed("transaction fields"))?;
+                }
                 _ => {
                     let mut tables = self.list_tables_mut().into_iter();
                     let table = tables
@@ -105,6 +111,10 @@ impl Store {
             chunk.push(section_tags::REMOVAL);
             chunk.write_sized(&removal);
         }
+        if let Some(fields) = self.encode_transaction_fields() {
+            chunk.push(section_tags::TRANSACTION_FIELDS);
+            chunk.write_sized(&fields);
+        }
     }
 
     fn load_fields(&mut self, reader: &mut Reader) -> Option<()> {
@@ -113,8 +123,12 @@ impl Store {
             requested_version_floor: reader.read_varint()?,
             purged_before_s: reader.read_u32()?,
             complete_since_s: reader.read_u32()?,
+            // Its section follows.
+            timestamp_floor: None,
         };
         self.requests.remove_expired(reader.read_u32()?);
+        // The export that starts here has all their entries.
+        (self.queues, self.retained) = Default::default();
         match &mut self.lost_records {
             Some(lost) => lost.add_delta(self.keys.purge_state, state),
             None => self.keys.adopt_purge_state(state),

@@ -7,15 +7,23 @@ use super::id_removal::is_removable;
 use super::request_table::RequestSlot;
 use super::retention::RemovalByAge;
 use crate::codec::{Reader, Scratch};
-use crate::evaluation::{describe_state, evaluate_change};
+use crate::evaluation::{answer_duplicate, describe_state, evaluate_change};
 use crate::packed_map::Position;
 use crate::payload::{Change, CommandView, OperationView, PayloadView};
+use crate::queue::StoredResult;
 use crate::records::{KeyRecord, RequestRecord};
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{
     ApplySink, Command, CommandOutcome, CommandTime, DecodeError, KeyChange, WriteResult,
     WriteStatus, encode_command,
 };
+
+/// What a store says about a request ID at a log position.
+pub(super) enum IdCheck {
+    Fresh,
+    Stored,
+    Expired,
+}
 
 impl Store {
     /// Executes a logged `payload`, at most once per request ID, and gives the changes of its key to `sink`.
@@ -39,14 +47,22 @@ impl Store {
         time: CommandTime,
         sink: &mut dyn ApplySink,
     ) -> Result<CommandOutcome, DecodeError> {
-        Ok(match &PayloadView::decode(payload) {
-            Some(PayloadView::Command(command)) => {
+        let decoded = PayloadView::decode(payload);
+        let view = decoded.as_ref().ok_or(DecodeError::Malformed("command"))?;
+        Ok(match view {
+            PayloadView::Settle(key, settle) => {
+                self.execute_settle(key, settle, time.horizon_s, sink);
+                CommandOutcome::Settled
+            }
+            PayloadView::Command(command)
+                if self.find_queue_end(command.key).is_none() || !view.joins_queue() =>
+            {
                 CommandOutcome::Write(self.execute_command(command, time, sink))
             }
-            Some(PayloadView::Batch(batch)) => {
+            PayloadView::Batch(batch) if self.find_queue_end(view.get_key()).is_none() => {
                 CommandOutcome::Batch(self.execute_batch(batch, time, sink))
             }
-            None => return Err(DecodeError::Malformed("command")),
+            _ => self.enqueue_payload(view, payload, time, sink),
         })
     }
 
@@ -63,8 +79,13 @@ impl Store {
                 self.execute_once(command, Some(change), position, time, sink)
             }
             OperationView::Resolve => self.execute_once(command, None, position, time, sink),
+            OperationView::RestoreKey { .. } | OperationView::RestoreRequest { .. }
+                if self.find_queue_end(command.key).is_some() =>
+            {
+                describe_state(WriteStatus::ConditionFailed, self.keys.get_state(position))
+            }
             &OperationView::RestoreKey { value, version } => {
-                let record = KeyRecord { stamp_s: horizon_s, version, value };
+                let record = KeyRecord::new(horizon_s, version, value);
                 self.restore_key(position, command.key, record, sink)
             }
             OperationView::RestoreRequest { id, record } => {
@@ -137,9 +158,13 @@ impl Store {
             }
         };
         if is_expired || self.requests.is_given_up(id) {
-            return Some(describe_state(WriteStatus::IdExpired, state));
+            // An entry that joined the queue with this ID still executes.
+            return self
+                .find_queue_end(command.key)
+                .is_none()
+                .then(|| describe_state(WriteStatus::IdExpired, state));
         }
-        Some(answer_duplicate(&record?, fingerprint, state))
+        Some(answer_duplicate(record?.to_stored_result(), fingerprint, state))
     }
 
     /// Returns whether the ID of `command` is expired only by state that can be deleted: a fingerprint, or a horizon that
@@ -169,36 +194,57 @@ impl Store {
             Some(_) => self.requests.find_slot_in_any_case(command.id, command.key),
             None => self.requests.find_slot(command.id, command.key),
         };
-        let (id, time_s) = (slot.get_id(), time_s.unwrap_or(0));
-        let is_given_up = self.requests.retention.has_given_up(id, horizon_s);
-        if is_given_up {
-            self.requests.retention.record_rejection(time_s, horizon_s);
-        }
-        let is_expired = is_given_up || id.expiry_s < time_s;
+        let check = self.check_request_id(&slot, command.id, command.key, change.is_none(), time);
         let fingerprint = command.compute_fingerprint();
-        if let Some(record) = self.requests.get_record(&slot) {
-            let state = self.keys.get_state(position);
-            return match is_expired {
-                true => describe_state(WriteStatus::IdExpired, state),
-                false => answer_duplicate(&record, change.map(|_| fingerprint), state),
-            };
-        }
-        let is_removed = self.requests.removal.must_expire(id, command.key, change.is_none())
-            || self.fingerprints.contains_id(command.id, command.key)
-            || self.skip_replayed_command(id, command.key, change.is_some() && !is_expired);
-        let state = self.keys.get_state(position);
-        // An expired ID gets a record too: a slower attempt with a lower horizon or time must not execute.
-        let result = match change {
-            _ if is_expired || is_removed => describe_state(WriteStatus::IdExpired, state),
-            None => describe_state(WriteStatus::Cancelled, state),
-            Some(Change::Guard) => return describe_state(WriteStatus::Applied, state),
-            Some(change) => self.execute_change(command.key, change, position, horizon_s, sink),
+        let describe_key = |status| describe_state(status, self.keys.get_state(position));
+        let result = match (check, change) {
+            (IdCheck::Stored, _) => {
+                let (stored, state) =
+                    (self.get_stored_result(&slot), self.keys.get_state(position));
+                return answer_duplicate(stored, change.map(|_| fingerprint), state);
+            }
+            // An expired ID gets a record too: a slower attempt with a lower horizon or time must not execute.
+            (IdCheck::Expired, _) => describe_key(WriteStatus::IdExpired),
+            (IdCheck::Fresh, None) => describe_key(WriteStatus::Cancelled),
+            (IdCheck::Fresh, Some(Change::Guard)) => return describe_key(WriteStatus::Applied),
+            (IdCheck::Fresh, Some(change)) => {
+                self.execute_change(command.key, change, position, horizon_s, sink)
+            }
         };
         self.store_result(&slot, fingerprint, &result, time);
         result
     }
 
-    fn store_result(
+    /// Decides about `sent_id` on `key`, whose record is or belongs in `slot`.
+    #[inline(always)]
+    pub(super) fn check_request_id(
+        &mut self,
+        slot: &RequestSlot,
+        sent_id: EncodedId,
+        key: &[u8],
+        is_resolve: bool,
+        time: CommandTime,
+    ) -> IdCheck {
+        let (id, time_s) = (slot.get_id(), time.origin_s.unwrap_or(0));
+        let is_given_up = self.requests.retention.has_given_up(id, time.horizon_s);
+        if is_given_up {
+            self.requests.retention.record_rejection(time_s, time.horizon_s);
+        }
+        let is_expired = is_given_up || id.expiry_s < time_s;
+        if self.requests.get_record(slot).is_some() {
+            return if is_expired { IdCheck::Expired } else { IdCheck::Stored };
+        }
+        let is_removed = self.requests.removal.must_expire(id, key, is_resolve)
+            || self.fingerprints.contains_id(sent_id, key)
+            || self.skip_replayed_command(id, key, !is_resolve && !is_expired);
+        if is_expired || is_removed { IdCheck::Expired } else { IdCheck::Fresh }
+    }
+
+    pub(super) fn get_stored_result(&self, slot: &RequestSlot) -> StoredResult {
+        self.requests.get_record(slot).expect("the slot has a record").to_stored_result()
+    }
+
+    pub(super) fn store_result(
         &mut self,
         slot: &RequestSlot,
         fingerprint: u64,
@@ -271,20 +317,5 @@ impl Store {
         }
         self.store_result(&slot, record.fingerprint, &record.to_result(), time);
         WriteStatus::Applied
-    }
-}
-
-/// Returns the answer to a duplicate of the request `record`. A resolve has no `fingerprint`.
-fn answer_duplicate(
-    record: &RequestRecord,
-    fingerprint: Option<u64>,
-    state: KeyRecord,
-) -> WriteResult {
-    let is_match = record.status == WriteStatus::Cancelled
-        || fingerprint.is_none_or(|fingerprint| fingerprint == record.fingerprint);
-    match record.status {
-        WriteStatus::IdExpired => describe_state(WriteStatus::IdExpired, state),
-        _ if is_match => record.to_result(),
-        _ => describe_state(WriteStatus::IdMismatch, state),
     }
 }

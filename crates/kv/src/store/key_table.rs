@@ -5,10 +5,10 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::StoreStats;
 use super::table::{StoreTable, hash_entry, section_tags};
-use crate::codec::Scratch;
+use crate::codec::{Reader, Scratch};
 use crate::packed_map::{Entry, PackedMap, Page, Position};
 use crate::records::KeyRecord;
-use crate::{MAX_KEY_SIZE, RestoredRecord};
+use crate::{Attempt, MAX_KEY_SIZE, RestoredRecord};
 
 /// The size that a tombstone counts for, beside its key.
 const TOMBSTONE_OVERHEAD: u64 = 16;
@@ -24,6 +24,8 @@ pub(super) struct PurgeState {
     pub purged_before_s: u32,
     /// The highest stamp of a purged tombstone plus 1, or 0 if none was purged.
     pub complete_since_s: u32,
+    /// The timestamp of a key that stores none: at least that of every purged tombstone.
+    pub timestamp_floor: Option<Attempt>,
 }
 
 #[derive(Clone, Default)]
@@ -51,7 +53,7 @@ impl KeyTable {
     /// Returns the record at `position`, or else the equivalent tombstone.
     pub fn get_state(&self, position: Position) -> KeyRecord<'_> {
         let version = self.purge_state.version_floor;
-        self.get_record(position).unwrap_or(KeyRecord { stamp_s: 0, version, value: None })
+        self.get_record(position).unwrap_or(KeyRecord::new(0, version, None))
     }
 
     /// Returns the record of `key`, or else the equivalent tombstone.
@@ -59,18 +61,57 @@ impl KeyTable {
         self.get_state(self.map.find_position(key))
     }
 
-    /// Stores the `record` of `key`, whose position is `position`.
+    pub fn find_timestamp(&self, position: Position) -> Option<Attempt> {
+        let stored =
+            self.get_state(position).timestamp.and_then(|bytes| Attempt::read(&mut Reader(bytes)));
+        stored.or(self.purge_state.timestamp_floor)
+    }
+
+    /// Raises the timestamp of `key` to `attempt`, or returns the one that is not below it. The record gets the stamp
+    /// `horizon_s`, because a delta would otherwise omit the change.
+    pub fn raise_timestamp(
+        &mut self,
+        key: &[u8],
+        attempt: Attempt,
+        horizon_s: u32,
+    ) -> Result<(), Attempt> {
+        let position = self.map.find_position(key);
+        if let Some(timestamp) =
+            self.find_timestamp(position).filter(|&timestamp| timestamp >= attempt)
+        {
+            return Err(timestamp);
+        }
+        let KeyRecord { version, value, .. } = self.get_state(position);
+        let value = value.map(Scratch::from_slice);
+        let record = KeyRecord::new(horizon_s, version, value.as_deref());
+        self.put(position, key, KeyRecord { timestamp: Some(&attempt.encode()), ..record });
+        Ok(())
+    }
+
+    /// Keeps the tombstone of `key` from a purge with `before_s`, here and on a replica that repeats the purge with a delta.
+    pub fn restamp_tombstone(&mut self, key: &[u8], before_s: u32, horizon_s: u32) {
+        let position = self.map.find_position(key);
+        if let Some(KeyRecord { stamp_s, version, value: None, .. }) = self.get_record(position)
+            && stamp_s < before_s
+        {
+            self.put(position, key, KeyRecord::new(horizon_s.max(before_s), version, None));
+        }
+    }
+
+    /// Stores the `record` of `key`, whose position is `position`. Unless it has a timestamp, the key keeps its own.
     pub fn put(&mut self, position: Position, key: &[u8], mut record: KeyRecord) {
         if record.value.is_none() {
             // A replica that repeats an earlier purge after a delta must not remove this tombstone.
             record.stamp_s = record.stamp_s.max(self.purge_state.purged_before_s);
         }
-        if let Some(old) = self.get_record(position) {
+        let old = self.get_record(position);
+        let mut bytes = Scratch::new();
+        KeyRecord { timestamp: record.timestamp.or(old.and_then(|old| old.timestamp)), ..record }
+            .write(&mut bytes);
+        if let Some(old) = old {
             self.stats.subtract(measure_record(key.len(), old));
         }
         self.count_record(key.len(), record);
-        let mut bytes = Scratch::new();
-        record.write(&mut bytes);
         self.map.put(position, key, &bytes);
     }
 
@@ -104,6 +145,8 @@ impl KeyTable {
                 return false;
             }
             state.version_floor = state.version_floor.max(record.version);
+            let timestamp = record.timestamp.and_then(|bytes| Attempt::read(&mut Reader(bytes)));
+            state.timestamp_floor = state.timestamp_floor.max(timestamp);
             state.complete_since_s = state.complete_since_s.max(record.stamp_s + 1);
             self.stats.subtract(measure_record(entry.get_key_size(), record));
             true

@@ -2,6 +2,7 @@
 
 mod batch_execution;
 mod chunks;
+mod entry_table;
 mod execution;
 mod expired_intervals;
 mod fingerprint_table;
@@ -11,6 +12,8 @@ mod lost_records;
 mod median;
 mod merge;
 mod prefetch;
+mod queue_execution;
+mod queue_queries;
 mod request_table;
 mod retention;
 mod table;
@@ -22,14 +25,16 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::packed_map::PageCursor;
 use crate::records::KeyRecord;
 use crate::request_id::NO_EXPIRY;
-use crate::{BackupItem, ReadResult, Scan, ScanEntry, ScanPage};
+use crate::{BackupItem, QueueEntry, ReadResult, RetainedOutcome, Scan, ScanEntry, ScanPage};
 pub use chunks::StoreChunks;
+use entry_table::EntryTable;
 use fingerprint_table::FingerprintTable;
 pub use fingerprint_table::{IdFingerprint, compute_id_fingerprint};
 pub use id_removal::is_id_in_sets;
 use key_table::KeyTable;
 pub use lost_records::LostRecords;
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
+pub use queue_execution::TransactionProgress;
 pub use request_table::PermanentRequestStats;
 use request_table::RequestTable;
 pub use retention::ExpiryChange;
@@ -38,7 +43,7 @@ use table::StoreTable;
 /// A larger value has a page of its own, which a read shares without a copy.
 pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::MAX_HEAP_SIZE;
 
-const TABLE_COUNT: usize = 3;
+const TABLE_COUNT: usize = 5;
 
 /// A scan page ends after this many entries.
 const MAX_SCAN_ENTRY_COUNT: usize = 10_000;
@@ -62,7 +67,7 @@ pub struct StoreStats {
 /// The size of everything in a [`Store`]. Replicas differ in it until each has removed the expired request records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MemoryUse {
-    /// The size of keys, values, tombstones and request records, with the overhead of each.
+    /// The size of keys, values, tombstones, request records, queues and retained outcomes, with the overhead of each.
     pub stored_bytes: u64,
     /// The size of the tombstones and request records alone.
     pub record_bytes: u64,
@@ -76,6 +81,9 @@ pub struct Store {
     keys: KeyTable,
     requests: RequestTable,
     fingerprints: FingerprintTable,
+    queues: EntryTable<QueueEntry>,
+    retained: EntryTable<RetainedOutcome>,
+    progress: TransactionProgress,
     /// `None` unless the store comes from a damaged snapshot.
     lost_records: Option<Box<LostRecords>>,
 }
@@ -90,11 +98,17 @@ impl Store {
     /// Returns the tables in their order in exports and digests.
     #[inline]
     fn list_tables(&self) -> [&dyn StoreTable; TABLE_COUNT] {
-        [&self.keys, &self.requests, &self.fingerprints]
+        [&self.keys, &self.requests, &self.fingerprints, &self.queues, &self.retained]
     }
 
     fn list_tables_mut(&mut self) -> [&mut dyn StoreTable; TABLE_COUNT] {
-        [&mut self.keys, &mut self.requests, &mut self.fingerprints]
+        [
+            &mut self.keys,
+            &mut self.requests,
+            &mut self.fingerprints,
+            &mut self.queues,
+            &mut self.retained,
+        ]
     }
 
     /// Creates an empty store whose absent keys have the version `version_floor`.
@@ -166,8 +180,12 @@ impl Store {
 
     /// Removes the tombstones stamped before `before_s`, and raises the version floor over them.
     ///
-    /// Every replica must call this at the same point in the order of commands.
-    pub fn purge_tombstones(&mut self, before_s: u32) {
+    /// Every replica must call this at the same point in the order of commands, whose horizon is `horizon_s`.
+    pub fn purge_tombstones(&mut self, before_s: u32, horizon_s: u32) {
+        // A purge changes the version of its keys, on which the votes and results in a queue depend.
+        for key in self.list_unsettled_keys() {
+            self.keys.restamp_tombstone(&key, before_s, horizon_s);
+        }
         match &mut self.lost_records {
             Some(lost) => lost.add_purge(before_s),
             None => self.keys.purge_tombstones(before_s),
@@ -185,16 +203,23 @@ impl Store {
     /// Divides the keys and their request records in one pass. Each of the ascending `split_keys` starts a store
     /// after the first.
     pub fn split_at_keys(&self, split_keys: &[Bytes]) -> Vec<Store> {
-        let parts =
-            self.keys.split_at_keys(split_keys).zip(self.requests.split_at_keys(split_keys));
-        (parts.zip(self.fingerprints.split_at_keys(split_keys)))
-            .map(|((keys, requests), fingerprints)| Store {
-                keys,
-                requests,
-                fingerprints,
+        let mut keys = self.keys.split_at_keys(split_keys);
+        let mut requests = self.requests.split_at_keys(split_keys);
+        let mut fingerprints = self.fingerprints.split_at_keys(split_keys);
+        let mut queues = self.queues.split_at_keys(split_keys);
+        let mut retained = self.retained.split_at_keys(split_keys);
+        let take_part = || {
+            Some(Store {
+                keys: keys.next()?,
+                requests: requests.next()?,
+                fingerprints: fingerprints.next()?,
+                queues: queues.next()?,
+                retained: retained.next()?,
+                progress: self.progress,
                 lost_records: self.lost_records.clone(),
             })
-            .collect()
+        };
+        std::iter::from_fn(take_part).collect()
     }
 
     /// Returns the size that counts towards the limits of a node and of a range, in constant time.
@@ -221,7 +246,7 @@ impl Store {
         stats
     }
 
-    /// Hashes the version floor, the key records and the request records that never expire.
+    /// Hashes the state, without the request records that expire.
     ///
     /// The digest depends neither on the page layout nor on [`Self::remove_expired_requests`].
     pub fn compute_digest(&self) -> u128 {
@@ -234,6 +259,7 @@ impl Store {
     pub fn compute_digest_with_requests(&self, floor_s: u32) -> u128 {
         let mut hasher = Xxh3Default::new();
         self.list_tables().iter().for_each(|table| table.hash_state(floor_s, &mut hasher));
+        hasher.update(&self.encode_transaction_fields().unwrap_or_default());
         hasher.digest128()
     }
 

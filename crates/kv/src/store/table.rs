@@ -72,4 +72,9 @@ pub(super) mod section_tags {
     pub const REMOVAL: u8 = 4;
     /// Since cluster version 4. It follows the request records.
     pub const FINGERPRINTS: u8 = 5;
+    /// Since cluster version 5, like the following ones.
+    pub const QUEUES: u8 = 6;
+    pub const RETAINED_OUTCOMES: u8 = 7;
+    /// It follows the fields.
+    pub const TRANSACTION_FIELDS: u8 = 8;
 }

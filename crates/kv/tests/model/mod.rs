@@ -6,7 +6,7 @@ mod reference;
 
 use bytes::Bytes;
 use epochkv_kv::{
-    ApplySink, Command, CommandTime, Condition, DiscardingSink, KeyChange, Operation,
+    ApplySink, Command, CommandTime, Condition, DiscardingSink, KeyChange, Operation, QueueEvent,
     RestoredRecord, Scan, ScanEntry, Store, WriteResult, WriteStatus, encode_command,
     format_request_id, get_encoded_key,
 };
@@ -18,11 +18,16 @@ use reference::Reference;
 #[derive(Default)]
 struct RecordingSink {
     changes: Vec<(Vec<u8>, Option<Vec<u8>>, u64)>,
+    queue_events: Vec<QueueEvent>,
 }
 
 impl ApplySink for RecordingSink {
     fn push_change(&mut self, change: KeyChange) {
         self.changes.push((change.key.to_vec(), change.value.map(<[u8]>::to_vec), change.version))
+    }
+
+    fn push_queue_event(&mut self, _: &[u8], event: QueueEvent) {
+        self.queue_events.push(event);
     }
 }
 
@@ -56,7 +61,10 @@ fn advance_store(store: &mut Store, generator: &mut Generator, count: usize) {
     for _ in 0..count {
         apply(store, &generator.create_command());
         match generator.rng.random_range(0..300) {
-            0 => store.purge_tombstones(generator.floor_s + 5 - generator.rng.random_range(0..40)),
+            0 => store.purge_tombstones(
+                generator.floor_s + 5 - generator.rng.random_range(0..40),
+                generator.floor_s,
+            ),
             1..5 => store.remove_expired_requests(generator.floor_s),
             _ => {}
         }
@@ -126,7 +134,7 @@ proptest! {
                 }
             }
             let before_s = generator.floor_s + 5 - generator.rng.random_range(0..100);
-            store.purge_tombstones(before_s);
+            store.purge_tombstones(before_s, generator.floor_s);
             reference.purge_tombstones(before_s);
             assert_matches_reference(&store, &reference, &mut generator);
             assert_eq!(snapshot.compute_digest_with_requests(0), digest);
@@ -247,7 +255,7 @@ proptest! {
                 let _ = store.apply_command(&bytes, CommandTime::new(0, None), &mut DiscardingSink);
                 let _ = store.load_chunk(&bytes);
             }
-            store.purge_tombstones(u32::MAX);
+            store.purge_tombstones(u32::MAX, u32::MAX);
             let mut copy = Store::new(0);
             load_chunks(&mut copy, &store, None);
             assert_equal_stores(&copy, &store);

@@ -7,7 +7,7 @@ mod parallel;
 
 use bytes::Bytes;
 use epochkv_consensus::{RangeId, Release};
-use epochkv_kv::{Scan, prefetch_value};
+use epochkv_kv::{Command, Scan, Store, prefetch_value};
 use smallvec::SmallVec;
 
 pub(crate) use self::parallel::Executor;
@@ -141,6 +141,9 @@ fn compute_response(
 ) -> Option<Response> {
     let contents = &range.data.durable.state.contents;
     let response = match (requests.find_request(request_number), contents) {
+        (Some(request), Contents::Keys(store)) if is_blocked(request, store) => {
+            Response::Refused(Refusal::Unavailable)
+        }
         (Some(Request::Get(key)), Contents::Keys(store)) => Response::Get(store.get(key)),
         (Some(Request::Scan(_)), _) if !requests.has_response_room(request_number, context) => {
             Response::Refused(Refusal::Overloaded)
@@ -180,6 +183,19 @@ fn compute_response(
     Some(response)
 }
 
+/// Returns whether the answer to `request` depends on queued commands, which the records of `store` lack.
+fn is_blocked(request: &Request, store: &Store) -> bool {
+    match request {
+        Request::Get(key) | Request::Write(Command { key, .. }) => {
+            store.find_queue_end(key).is_some()
+        }
+        Request::Scan(scan) => store
+            .iter_queued_keys()
+            .any(|key| key >= scan.start && scan.end.as_ref().is_none_or(|end| key < end)),
+        _ => store.iter_queued_keys().next().is_some(),
+    }
+}
+
 fn find_next_range_start(range: &Range, scan: &Scan) -> Option<Bytes> {
     range
         .data
@@ -187,4 +203,58 @@ fn find_next_range_start(range: &Range, scan: &Scan) -> Option<Bytes> {
         .end
         .clone()
         .filter(|next_start| scan.end.as_ref().is_none_or(|end| next_start < end))
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::{BootId, NodeId, Timestamp};
+    use epochkv_kv::{
+        Attempt, CommandTime, Condition, DiscardingSink, Operation, Transaction,
+        TransactionOperation, encode_part,
+    };
+
+    use super::*;
+
+    impl StateSet for StateMachine {
+        fn get_state(&self, _: RangeId) -> &StateMachine {
+            self
+        }
+
+        fn get_state_mut(&mut self, _: RangeId) -> &mut StateMachine {
+            self
+        }
+    }
+
+    #[test]
+    fn reads_of_a_key_with_a_queue_are_blocked() {
+        let operations = ["b", "z"].map(|key| TransactionOperation {
+            key: key.into(),
+            operation: Operation::Delete { condition: Condition::Always },
+            is_required: false,
+        });
+        let transaction = Transaction {
+            request_id: "id".into(),
+            operations: operations.into(),
+            returns_values: false,
+        };
+        let attempt =
+            Attempt { stamp: Timestamp(1), origin_node: NodeId(1), boot: BootId(1), counter: 0 };
+        let (mut store, mut payload) = (Store::new(0), Vec::new());
+        encode_part(&transaction.create_parts(attempt)[0], &mut payload);
+        store
+            .apply_command(&payload, CommandTime::with_first_use(0, 0), &mut DiscardingSink)
+            .unwrap();
+        for (key, end, expected) in [("a", "b", false), ("b", "c", true), ("c", "d", false)] {
+            let scan =
+                Scan { start: key.into(), end: Some(end.into()), limit: 1, omits_values: false };
+            assert_eq!(is_blocked(&Request::Scan(scan), &store), expected);
+            assert_eq!(is_blocked(&Request::Get(key.into()), &store), expected);
+            let work = Work::Get { request_number: 1, key: key.as_bytes().into() };
+            let execution = Execution { range: RangeId(1), work, release: Release::Immediately };
+            let mut state = StateMachine { contents: Contents::Keys(store.clone()), horizon_s: 0 };
+            let mut completions = Vec::new();
+            run_batch(&[execution], &mut state, &mut completions, &mut DiscardingSink);
+            assert_eq!(matches!(completions[0].answer, Answer::Deferred), expected);
+        }
+    }
 }

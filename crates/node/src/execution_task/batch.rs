@@ -26,7 +26,8 @@ pub(crate) trait StateSet {
 pub(crate) enum Answer {
     Outcome(Outcome),
     Value(ReadResult),
-    /// A read that needs more than its state machine, or a value for which [`MAX_LARGE_RESULT_BYTES`] has no room.
+    /// A read that needs more than its state machine, a get whose key has a queue, or a value for which
+    /// [`MAX_LARGE_RESULT_BYTES`] has no room.
     Deferred,
 }
 
@@ -70,7 +71,10 @@ pub(crate) fn run_batch(
                         .get_state(range)
                         .find_store()
                         .expect("a get is routed to a key range");
-                    (*request_number, limit_result(store.get(key), &mut large_bytes))
+                    match store.find_queue_end(key) {
+                        None => (*request_number, limit_result(store.get(key), &mut large_bytes)),
+                        Some(_) => (*request_number, Answer::Deferred),
+                    }
                 }
                 Work::Read { request_number } => (*request_number, Answer::Deferred),
             };

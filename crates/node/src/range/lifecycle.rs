@@ -233,10 +233,10 @@ fn apply_transition(store: &mut Store, transition: Option<Transition>, horizon_s
         Some(Transition::Verification) => store.activate_version_floor(),
         Some(Transition::Compaction) => {
             store.advance_request_removal(horizon_s);
-            store.purge_tombstones(horizon_s.saturating_sub(TOMBSTONE_RETENTION_S));
+            store.purge_tombstones(horizon_s.saturating_sub(TOMBSTONE_RETENTION_S), horizon_s);
         }
         Some(Transition::Purge) => {
-            store.purge_tombstones(horizon_s);
+            store.purge_tombstones(horizon_s, horizon_s);
         }
         None => {}
     }

@@ -45,7 +45,7 @@ impl RequestRouter {
             Outcome::Configuration(results) => {
                 self.finish_configuration_entry(request_number, results, context)
             }
-            Outcome::Batch(_) | Outcome::Horizon => {}
+            Outcome::Batch(_) | Outcome::Absent => {}
         }
         None
     }

@@ -1,5 +1,6 @@
 //! Every replica reports each change that it executes, in any role.
 
+use epochkv_consensus::NodeId;
 use epochkv_control::ConfigCommand;
 use epochkv_simulator::{Action, OperationKind, Scenario};
 
@@ -34,7 +35,14 @@ fn voters_tasks_and_closings_report_each_change_once() {
 
 #[test]
 fn follower_reports_changes_beside_the_five_voters() {
-    let replacement = [create_script(START_MS, Action::AddNode), drain_node(START_MS + 1_000, 5)];
+    // Node 6 follows until its delayed report of readiness arrives.
+    let delay_link =
+        |node| create_script(START_MS + 1_000, Action::DelayLink(NodeId(6), NodeId(node), 200_000));
+    let replacement = [
+        create_script(START_MS, Action::AddNode),
+        (1..=5).flat_map(delay_link).collect(),
+        drain_node(START_MS + 1_000, 5),
+    ];
     let change_count = count_reported_changes(replacement.concat(), 0);
     // Five voters execute each put, so only the follower can exceed this count.
     assert!(change_count > 5 * PUT_COUNT, "change_count {change_count}");

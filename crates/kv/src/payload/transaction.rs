@@ -1,0 +1,88 @@
+//! The encodings of a part and of a `Settle`.
+//!
+//! ```text
+//! part:   key | request ID | PART and flags | attempt, if any | fingerprint (u64) | count | other keys | steps
+//! settle: key | empty request ID | SETTLE | postcard encoding
+//! ```
+//!
+//! The steps of a part have no request IDs, and their flag is `is_required`.
+
+use super::steps::{encode_steps, read_steps};
+use super::{Change, KIND_MASK, OperationView, PART, SETTLE, encode_header, read_operation};
+use crate::codec::{Reader, Writer, select_flag};
+use crate::request_id::EncodedId;
+use crate::{Attempt, MAX_KEY_SIZE, Part, Settle};
+
+const ATTEMPT_FLAG: u8 = 0x10;
+const RETURNS_VALUES_FLAG: u8 = 0x20;
+const READ_PART_FLAG: u8 = 0x40;
+
+/// Appends the payload of `part` to `output`.
+pub fn encode_part(part: &Part, output: &mut Vec<u8>) {
+    encode_header(&part.key, &part.request_id, output);
+    output.push(
+        PART | select_flag(part.attempt.is_some(), ATTEMPT_FLAG)
+            | select_flag(part.returns_values, RETURNS_VALUES_FLAG)
+            | select_flag(part.request_id.is_empty(), READ_PART_FLAG),
+    );
+    output.extend(part.attempt.into_iter().flat_map(Attempt::encode));
+    output.write_slice(&part.fingerprint.to_le_bytes());
+    output.write_varint(part.other_keys.len() as u64);
+    part.other_keys.iter().for_each(|key| output.write_sized(key));
+    encode_steps(
+        part.operations.iter().map(|item| (item.is_required, None, &item.operation)),
+        output,
+    );
+}
+
+/// Appends the payload of `settle` on `key` to `output`.
+pub fn encode_settle(key: &[u8], settle: &Settle, output: &mut Vec<u8>) {
+    encode_header(key, &[], output);
+    output.push(SETTLE);
+    *output =
+        postcard::to_extend(settle, std::mem::take(output)).expect("encoding to a Vec cannot fail");
+}
+
+/// A [`Part`] that borrows from its payload.
+pub(crate) struct PartView<'a> {
+    pub key: &'a [u8],
+    /// `None` for a read part.
+    pub id: Option<EncodedId<'a>>,
+    pub attempt: Option<Attempt>,
+    pub fingerprint: u64,
+    pub returns_values: bool,
+    pub other_keys: Vec<&'a [u8]>,
+    pub operations: Vec<PartOperationView<'a>>,
+}
+
+pub(crate) struct PartOperationView<'a> {
+    pub change: Change<'a>,
+    pub is_required: bool,
+}
+
+impl<'a> PartView<'a> {
+    /// Reads the part from its operation code on.
+    pub(super) fn read(key: &'a [u8], id: EncodedId<'a>, mut reader: Reader<'a>) -> Option<Self> {
+        let known_bits = KIND_MASK | ATTEMPT_FLAG | RETURNS_VALUES_FLAG | READ_PART_FLAG;
+        let tag = reader.read_byte().filter(|tag| tag & !known_bits == 0)?;
+        let id = (tag & READ_PART_FLAG == 0).then_some(id);
+        let attempt =
+            if tag & ATTEMPT_FLAG == 0 { None } else { Some(Attempt::read(&mut reader)?) };
+        let fingerprint = u64::from_le_bytes(reader.read_array()?);
+        let other_keys = (0..reader.read_varint()?)
+            .map(|_| reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE))
+            .collect::<Option<_>>()?;
+        let operations = read_steps(reader, |is_required, mut body| {
+            let OperationView::Change(change) = read_operation(&mut body)? else { return None };
+            (body.0.is_empty() && (id.is_some() || change.is_read()))
+                .then_some(PartOperationView { change, is_required })
+        })?;
+        let returns_values = tag & RETURNS_VALUES_FLAG != 0;
+        Some(Self { key, id, attempt, fingerprint, returns_values, other_keys, operations })
+    }
+
+    /// Returns the attempt, if the part votes and waits for an outcome.
+    pub fn find_voting_attempt(&self) -> Option<Attempt> {
+        self.attempt.filter(|_| self.id.is_some())
+    }
+}

@@ -1,0 +1,383 @@
+//! The evaluation of a queue, one entry at a time.
+//!
+//! The *cursor* is the last position at which the key's state is known. Up to it, entries execute on a copy of that state.
+//! Beyond it, only bounds of a counter are known, which suffice for most votes. Whatever an evaluation reports is final:
+//! more knowledge only fills in what was `None`.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::bounds::{CounterBounds, find_early_vote};
+use super::{AttemptKnowledge, IdState, QueueEntry, QueuedId, StoredResult, Vote};
+use crate::evaluation::{
+    answer_duplicate, collect_batch_results, describe_state, evaluate_change, evaluate_part,
+};
+use crate::payload::{Change, CommandView, OperationView, PartView, PayloadView};
+use crate::{Attempt, AttemptOutcome, CommandOutcome, ReadResult, WriteResult, WriteStatus};
+
+type KnowledgeSource<'a> = &'a dyn Fn(Attempt) -> AttemptKnowledge;
+
+/// What an entry does to a request ID that had no record.
+#[derive(Clone, Debug)]
+enum IdUse {
+    Stored(StoredResult),
+    /// It stores this result if the attempt is aborted, and nothing if that is void.
+    StoredIfAborted(Attempt, StoredResult),
+    /// Only beyond the cursor.
+    Undecided,
+}
+
+/// What is known about one entry.
+#[derive(Clone, Debug, Default)]
+pub struct EntryEvaluation {
+    /// The vote of a part that has an attempt and a request ID.
+    pub vote: Option<Vote>,
+    /// For such a part with a fresh ID: its result if the other parts vote yes.
+    pub tentative_result: Option<WriteResult>,
+    /// The answer to the entry's request. A part with a fresh ID has none if its attempt is void.
+    pub outcome: Option<CommandOutcome>,
+    /// The state of the key after the entry. The cursor can pass the entry exactly if this is known.
+    pub state_after: Option<ReadResult>,
+    /// Whether this is a part that votes, and whose outcome is unknown.
+    pub awaits_outcome: bool,
+    /// The state after each change of the key.
+    pub(crate) changes: Vec<ReadResult>,
+    /// By request ID, with the index of that ID in the entry.
+    id_uses: BTreeMap<Bytes, (usize, IdUse)>,
+    /// Only beyond the cursor.
+    bounds_after: Option<CounterBounds>,
+}
+
+impl EntryEvaluation {
+    /// Iterates over the request records that the entry stores, each with the index of its ID in the entry.
+    pub(crate) fn iter_records(&self) -> impl Iterator<Item = (usize, &StoredResult)> {
+        self.id_uses.values().filter_map(|(index, id_use)| match id_use {
+            IdUse::Stored(stored) => Some((*index, stored)),
+            IdUse::StoredIfAborted(..) | IdUse::Undecided => None,
+        })
+    }
+
+    /// The first record of an ID stays, as in the store.
+    fn use_id(&mut self, entry: &QueueEntry, index: usize, id_use: IdUse) {
+        self.id_uses.entry(entry.ids[index].id.clone()).or_insert((index, id_use));
+    }
+}
+
+/// What is known at one position of a queue. Each step takes time independent of the queue's length, but for a lookup.
+///
+/// A view keeps one at the cursor, which passes an entry once its `state_after` is known, and one at the end, for the early
+/// votes of new entries. The latter stays correct when knowledge grows, and a new pass from the cursor gives it narrower
+/// bounds. A drain ends both, because the store then decides about the drained request IDs.
+#[derive(Clone, Debug)]
+pub struct QueueEvaluator {
+    /// `None` beyond the cursor.
+    state: Option<ReadResult>,
+    bounds: Option<CounterBounds>,
+    id_uses: BTreeMap<Bytes, IdUse>,
+}
+
+impl QueueEvaluator {
+    /// Starts before the first entry, where the key has `state`.
+    pub fn new(state: ReadResult) -> Self {
+        Self { state: Some(state), bounds: None, id_uses: BTreeMap::new() }
+    }
+
+    /// Moves past the next entry, whose `evaluation` is from [`Self::evaluate_entry`].
+    pub fn pass_entry(&mut self, evaluation: &EntryEvaluation) {
+        (self.state, self.bounds) = (evaluation.state_after.clone(), evaluation.bounds_after);
+        for (id, (_, id_use)) in &evaluation.id_uses {
+            self.id_uses.insert(id.clone(), id_use.clone());
+        }
+    }
+
+    /// Evaluates the next `entry`, with its logged outcome or else with what `get_knowledge` returns.
+    ///
+    /// # Panics
+    ///
+    /// If no store has produced `entry`.
+    pub fn evaluate_entry(
+        &self,
+        entry: &QueueEntry,
+        get_knowledge: &dyn Fn(Attempt) -> AttemptKnowledge,
+    ) -> EntryEvaluation {
+        let payload = PayloadView::decode(&entry.payload).expect("a queued payload is valid");
+        let earlier_results: Option<Vec<_>> = entry
+            .ids
+            .iter()
+            .map(|queued| self.find_earlier_result(&queued.id, get_knowledge))
+            .collect();
+        match (&payload, &self.state, earlier_results) {
+            (PayloadView::Part(part), _, Some(earlier_results)) => self.evaluate_part_entry(
+                entry,
+                part,
+                earlier_results.first().copied().flatten(),
+                get_knowledge,
+            ),
+            (_, Some(state), Some(earlier_results)) => {
+                let evaluation = EntryEvaluation::default();
+                StepExecutor { entry, earlier_results, state: state.clone(), evaluation }
+                    .execute_payload(&payload)
+            }
+            _ => self.defer_entry(entry, &payload, get_knowledge),
+        }
+    }
+
+    pub(super) fn find_stored_result(&self, id: &[u8]) -> Option<&StoredResult> {
+        self.find_earlier_result(id, &|_| AttemptKnowledge::Undecided).flatten()
+    }
+
+    /// Returns the record, if any, that the earlier entries store under `id`. The outer `None` means undecided.
+    fn find_earlier_result(
+        &self,
+        id: &[u8],
+        get_knowledge: KnowledgeSource,
+    ) -> Option<Option<&StoredResult>> {
+        match self.id_uses.get(id) {
+            None => Some(None),
+            Some(IdUse::Stored(stored)) => Some(Some(stored)),
+            Some(IdUse::StoredIfAborted(attempt, stored)) => Some(
+                (get_knowledge(*attempt).find_outcome()? != AttemptOutcome::Void).then_some(stored),
+            ),
+            Some(IdUse::Undecided) => None,
+        }
+    }
+
+    fn get_bounds(&self) -> Option<CounterBounds> {
+        self.state
+            .as_ref()
+            .map_or(self.bounds, |state| CounterBounds::from_value(state.value.as_deref()))
+    }
+
+    fn widen_bounds<'a>(
+        &self,
+        changes: impl IntoIterator<Item = &'a Change<'a>>,
+    ) -> Option<CounterBounds> {
+        changes.into_iter().try_fold(self.get_bounds()?, CounterBounds::include_change)
+    }
+
+    /// Evaluates an entry that has neither a vote nor a result yet, because the key's state or one of its IDs is undecided.
+    fn defer_entry(
+        &self,
+        entry: &QueueEntry,
+        payload: &PayloadView,
+        get_knowledge: KnowledgeSource,
+    ) -> EntryEvaluation {
+        let awaits_outcome = matches!(payload, PayloadView::Part(part)
+            if part.find_voting_attempt().is_some_and(|attempt| get_entry_knowledge(entry, attempt, get_knowledge).find_outcome().is_none()));
+        let bounds_after = self.widen_bounds(payload.list_changes());
+        let mut evaluation = EntryEvaluation { awaits_outcome, bounds_after, ..Default::default() };
+        (0..entry.ids.len()).for_each(|index| evaluation.use_id(entry, index, IdUse::Undecided));
+        evaluation
+    }
+
+    /// Evaluates a `part` under whose ID the earlier entries store `earlier_result`.
+    fn evaluate_part_entry(
+        &self,
+        entry: &QueueEntry,
+        part: &PartView,
+        earlier_result: Option<&StoredResult>,
+        get_knowledge: KnowledgeSource,
+    ) -> EntryEvaluation {
+        let attempt = part.find_voting_attempt();
+        let knowledge = attempt.map(|attempt| get_entry_knowledge(entry, attempt, get_knowledge));
+        let mut evaluation = EntryEvaluation {
+            awaits_outcome: knowledge.is_some_and(|knowledge| knowledge.find_outcome().is_none()),
+            state_after: self.state.clone(),
+            bounds_after: self.bounds,
+            ..Default::default()
+        };
+        let used_id = entry
+            .ids
+            .first()
+            .filter(|queued| queued.state != IdState::Fresh || earlier_result.is_some());
+        let vote = match (used_id, &self.state) {
+            (Some(queued), Some(state)) => {
+                let result = answer_used_id(queued, earlier_result, Some(part.fingerprint), state)
+                    .expect("an ID that is not fresh has an answer");
+                if queued.state == IdState::Expired && earlier_result.is_none() {
+                    let stored =
+                        StoredResult { fingerprint: part.fingerprint, result: result.clone() };
+                    evaluation.use_id(entry, 0, IdUse::Stored(stored));
+                }
+                evaluation.outcome = Some(CommandOutcome::Write(result));
+                Some(Vote::Void)
+            }
+            (Some(queued), None) => {
+                if queued.state == IdState::Expired && earlier_result.is_none() {
+                    evaluation.use_id(entry, 0, IdUse::Undecided);
+                }
+                Some(Vote::Void)
+            }
+            (None, Some(state)) => {
+                Some(self.execute_fresh_part(entry, part, state, knowledge, &mut evaluation))
+            }
+            (None, None) => {
+                let vote = find_early_vote(&part.operations, self.bounds);
+                self.defer_fresh_part(
+                    entry,
+                    part,
+                    vote,
+                    knowledge.unwrap_or_default(),
+                    &mut evaluation,
+                );
+                vote
+            }
+        };
+        EntryEvaluation { vote: vote.filter(|_| attempt.is_some()), ..evaluation }
+    }
+
+    /// Completes the `evaluation` of a `part` whose effect or result is undecided.
+    fn defer_fresh_part(
+        &self,
+        entry: &QueueEntry,
+        part: &PartView,
+        vote: Option<Vote>,
+        knowledge: AttemptKnowledge,
+        evaluation: &mut EntryEvaluation,
+    ) {
+        use AttemptKnowledge::{Decided, Undecided};
+        if vote != Some(Vote::No)
+            && matches!(knowledge, Undecided | Decided(AttemptOutcome::Applied))
+        {
+            evaluation.state_after = None;
+            evaluation.bounds_after =
+                self.widen_bounds(part.operations.iter().map(|item| &item.change));
+        }
+        if part.id.is_some() && knowledge != Decided(AttemptOutcome::Void) {
+            evaluation.use_id(entry, 0, IdUse::Undecided);
+        }
+    }
+
+    /// Completes the `evaluation` of a `part` on `state`, and returns its vote. Without `knowledge`, that vote decides.
+    fn execute_fresh_part(
+        &self,
+        entry: &QueueEntry,
+        part: &PartView,
+        state: &ReadResult,
+        knowledge: Option<AttemptKnowledge>,
+        evaluation: &mut EntryEvaluation,
+    ) -> Vote {
+        let (mut result, new_state) = evaluate_part(&part.operations, state);
+        let vote = if result.status == WriteStatus::Applied { Vote::Yes } else { Vote::No };
+        evaluation.tentative_result = knowledge.map(|_| result.clone());
+        let knowledge = knowledge.unwrap_or(AttemptKnowledge::from_votes([Some(vote)]));
+        match (vote, knowledge) {
+            (Vote::Yes, AttemptKnowledge::Undecided) => {
+                self.defer_fresh_part(entry, part, Some(vote), knowledge, evaluation);
+                return vote;
+            }
+            (_, AttemptKnowledge::Decided(AttemptOutcome::Void)) => return vote,
+            (Vote::Yes, AttemptKnowledge::Decided(AttemptOutcome::Applied)) => {
+                evaluation.changes.extend((new_state != *state).then(|| new_state.clone()));
+                evaluation.state_after = Some(new_state);
+            }
+            _ => (result.status, result.version) = (WriteStatus::ConditionFailed, state.version),
+        }
+        let awaited_attempt = part.attempt.filter(|_| evaluation.awaits_outcome);
+        evaluation.outcome =
+            awaited_attempt.is_none().then(|| CommandOutcome::Write(result.clone()));
+        let stored = StoredResult { fingerprint: part.fingerprint, result };
+        match awaited_attempt {
+            Some(attempt) => evaluation.use_id(entry, 0, IdUse::StoredIfAborted(attempt, stored)),
+            None if part.id.is_some() => evaluation.use_id(entry, 0, IdUse::Stored(stored)),
+            None => {}
+        }
+        vote
+    }
+}
+
+fn get_entry_knowledge(
+    entry: &QueueEntry,
+    attempt: Attempt,
+    get_knowledge: KnowledgeSource,
+) -> AttemptKnowledge {
+    entry.outcome.map_or_else(|| get_knowledge(attempt), AttemptKnowledge::Decided)
+}
+
+/// Returns the answer to a request on `state`, unless its ID is fresh. A resolve has no `fingerprint`.
+fn answer_used_id(
+    queued: &QueuedId,
+    earlier_result: Option<&StoredResult>,
+    fingerprint: Option<u64>,
+    state: &ReadResult,
+) -> Option<WriteResult> {
+    let stored = match &queued.state {
+        IdState::Expired => return Some(describe_state(WriteStatus::IdExpired, state.into())),
+        IdState::Stored(stored) => stored,
+        IdState::Fresh => earlier_result?,
+    };
+    Some(answer_duplicate(stored.clone(), fingerprint, state.into()))
+}
+
+/// Executes a plain command or a batch at the cursor, with the results that it has on a key without a queue.
+struct StepExecutor<'a> {
+    entry: &'a QueueEntry,
+    /// For each ID of the entry.
+    earlier_results: Vec<Option<&'a StoredResult>>,
+    state: ReadResult,
+    evaluation: EntryEvaluation,
+}
+
+impl StepExecutor<'_> {
+    fn execute_payload(mut self, payload: &PayloadView) -> EntryEvaluation {
+        let outcome = match payload {
+            PayloadView::Command(command) => {
+                Some(CommandOutcome::Write(self.execute_step(0, command)))
+            }
+            PayloadView::Batch(batch) => {
+                let execute_step =
+                    |index: usize| Some(self.execute_step(index, &batch.steps[index].command));
+                collect_batch_results(batch, batch.steps.len(), execute_step)
+                    .map(CommandOutcome::Batch)
+            }
+            PayloadView::Part(_) | PayloadView::Settle(..) => {
+                unreachable!("the payload has no steps")
+            }
+        };
+        EntryEvaluation { outcome, state_after: Some(self.state), ..self.evaluation }
+    }
+
+    fn execute_step(&mut self, index: usize, command: &CommandView) -> WriteResult {
+        let Some(queued) = self.entry.ids.get(index) else {
+            return self.execute_operation(&command.operation);
+        };
+        let earlier_result = match self.evaluation.id_uses.get(&queued.id) {
+            Some((_, IdUse::Stored(stored))) => Some(stored),
+            _ => self.earlier_results[index],
+        };
+        let fingerprint = command.compute_fingerprint();
+        let compared_fingerprint = command.operation.find_change().map(|_| fingerprint);
+        let (result, stores_record) =
+            match answer_used_id(queued, earlier_result, compared_fingerprint, &self.state) {
+                Some(result) => {
+                    (result, queued.state == IdState::Expired && earlier_result.is_none())
+                }
+                None => (
+                    self.execute_operation(&command.operation),
+                    !matches!(command.operation, OperationView::Change(Change::Guard)),
+                ),
+            };
+        if stores_record {
+            let stored = StoredResult { fingerprint, result: result.clone() };
+            self.evaluation.use_id(self.entry, index, IdUse::Stored(stored));
+        }
+        result
+    }
+
+    fn execute_operation(&mut self, operation: &OperationView) -> WriteResult {
+        let (state, mut digits) = ((&self.state).into(), itoa::Buffer::new());
+        let Some(change) = operation.find_change() else {
+            return describe_state(WriteStatus::Cancelled, state);
+        };
+        let (result, record) = evaluate_change(change, state, 0, &mut digits);
+        if let Some(record) = record {
+            self.state = ReadResult {
+                value: record.value.map(Bytes::copy_from_slice),
+                version: record.version,
+            };
+            self.evaluation.changes.push(self.state.clone());
+        }
+        result
+    }
+}

@@ -1,0 +1,205 @@
+//! The queue of a key: the commands that wait for the outcome of a transaction.
+//!
+//! A queue starts with a part that votes. While it exists, every write, batch and resolve on its key joins it. Entries
+//! leave it only at a logged [`Settle`](crate::Settle), so a key's state stays a function of that key's own commands.
+//!
+//! Evaluation is pure. A store drains with the logged outcomes alone. A replica's view and a snapshot evaluate a copy with
+//! the votes that they know, and so find the same results earlier.
+
+mod bounds;
+mod evaluator;
+mod votes;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::payload::{PartView, PayloadView};
+use crate::{Attempt, AttemptOutcome, CommandTime, ReadResult, WriteResult};
+pub use evaluator::{EntryEvaluation, QueueEvaluator};
+pub use votes::{AttemptKnowledge, AttemptStatus, Vote};
+
+/// The position of an entry among all that its key ever queues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EntryNumber {
+    /// The attempt of the entry, or else of the last part before it.
+    pub attempt: Attempt,
+    /// The distance from that part.
+    pub offset: u32,
+}
+
+impl From<Attempt> for EntryNumber {
+    fn from(attempt: Attempt) -> Self {
+        Self { attempt, offset: 0 }
+    }
+}
+
+/// The content of a request record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StoredResult {
+    pub fingerprint: u64,
+    pub result: WriteResult,
+}
+
+/// What the store said about a request ID at an entry's log position. At the drain, replicas would differ in which
+/// expired records they still hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum IdState {
+    Fresh,
+    Stored(StoredResult),
+    Expired,
+}
+
+/// One request ID of an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct QueuedId {
+    /// The binary form, with a UUID in lower case.
+    pub id: Bytes,
+    pub time: CommandTime,
+    pub state: IdState,
+}
+
+/// A command in the queue of its key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueueEntry {
+    pub(crate) outcome: Option<AttemptOutcome>,
+    /// One for each item of [`PayloadView::list_recorded_ids`].
+    pub(crate) ids: Vec<QueuedId>,
+    pub(crate) payload: Bytes,
+}
+
+/// What a replica needs to send the vote and the results of a part.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartHeader {
+    /// The attempt, which names the origin.
+    pub attempt: Attempt,
+    /// The keys of the other parts.
+    pub other_keys: Vec<Bytes>,
+    /// Whether the origin waits for the results of the operations.
+    pub returns_values: bool,
+    /// Whether the part has no vote and no outcome.
+    pub is_read_part: bool,
+}
+
+impl PartHeader {
+    pub(crate) fn from_part(part: &PartView) -> Option<Self> {
+        Some(Self {
+            attempt: part.attempt?,
+            other_keys: part.other_keys.iter().copied().map(Bytes::copy_from_slice).collect(),
+            returns_values: part.returns_values,
+            is_read_part: part.id.is_none(),
+        })
+    }
+}
+
+impl QueueEntry {
+    /// Returns the outcome that a `Settle` has given to this part.
+    pub fn get_logged_outcome(&self) -> Option<AttemptOutcome> {
+        self.outcome
+    }
+
+    /// Returns the header, if this is a part with an attempt.
+    pub fn find_part_header(&self) -> Option<PartHeader> {
+        let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
+        PartHeader::from_part(&part)
+    }
+}
+
+/// The outcome of a drained part, which its key keeps until no other key can ask for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetainedOutcome {
+    /// `Applied` or `Aborted`.
+    pub outcome: AttemptOutcome,
+    /// The keys of the other parts.
+    pub other_keys: Vec<Bytes>,
+}
+
+/// An entry that has left its queue.
+#[derive(Clone, Debug)]
+pub struct DrainedEntry {
+    /// Its former position.
+    pub number: EntryNumber,
+    /// The entry.
+    pub entry: QueueEntry,
+    /// Its final evaluation.
+    pub evaluation: EntryEvaluation,
+}
+
+/// A change of a key's queue. The events of a key are enough to maintain a copy of its [`KeyQueue`].
+#[derive(Clone, Debug)]
+pub enum QueueEvent {
+    /// A command has joined the queue.
+    Joined {
+        /// Its position, which is the last.
+        number: EntryNumber,
+        /// The command.
+        entry: QueueEntry,
+        /// The state of the key, if the queue was empty.
+        initial_state: Option<ReadResult>,
+    },
+    /// A part was at or below the key's timestamp. It has no effect, and votes void.
+    Rejected {
+        /// The part.
+        header: PartHeader,
+        /// The attempt that a retry must exceed.
+        key_timestamp: Attempt,
+    },
+    /// A queued part has got its outcome.
+    OutcomeLogged(Attempt, AttemptOutcome),
+    /// [`KeyQueue::drain_entries`] has removed these entries, with only the logged outcomes.
+    Drained(Vec<DrainedEntry>),
+}
+
+/// A copy of the queue of one key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyQueue {
+    /// The state of the key before the first entry.
+    pub state: ReadResult,
+    /// The entries, in ascending order.
+    pub entries: Vec<(EntryNumber, QueueEntry)>,
+}
+
+/// Evaluates each entry of `queue`, in order, with what `get_knowledge` returns for its attempt.
+pub fn evaluate_queue(
+    queue: &KeyQueue,
+    get_knowledge: impl Fn(Attempt) -> AttemptKnowledge,
+) -> impl Iterator<Item = EntryEvaluation> {
+    let mut evaluator = QueueEvaluator::new(queue.state.clone());
+    queue.entries.iter().map(move |(_, entry)| {
+        let evaluation = evaluator.evaluate_entry(entry, &get_knowledge);
+        evaluator.pass_entry(&evaluation);
+        evaluation
+    })
+}
+
+impl KeyQueue {
+    /// Removes the entries before the first voting part whose outcome is neither logged nor known, and applies them to
+    /// `state`. The remaining entries get the results that those have stored under their request IDs.
+    pub fn drain_entries(
+        &mut self,
+        get_knowledge: impl Fn(Attempt) -> AttemptKnowledge,
+    ) -> Vec<DrainedEntry> {
+        let (mut evaluator, mut evaluations) =
+            (QueueEvaluator::new(self.state.clone()), Vec::new());
+        for (_, entry) in &self.entries {
+            let evaluation = evaluator.evaluate_entry(entry, &get_knowledge);
+            let Some(state) =
+                evaluation.state_after.as_ref().filter(|_| !evaluation.awaits_outcome)
+            else {
+                break;
+            };
+            self.state = state.clone();
+            evaluator.pass_entry(&evaluation);
+            evaluations.push(evaluation);
+        }
+        let remaining_ids =
+            self.entries[evaluations.len()..].iter_mut().flat_map(|(_, entry)| &mut entry.ids);
+        for queued in remaining_ids.filter(|queued| queued.state == IdState::Fresh) {
+            if let Some(stored) = evaluator.find_stored_result(&queued.id) {
+                queued.state = IdState::Stored(stored.clone());
+            }
+        }
+        (self.entries.drain(..evaluations.len()).zip(evaluations))
+            .map(|((number, entry), evaluation)| DrainedEntry { number, entry, evaluation })
+            .collect()
+    }
+}
