@@ -47,8 +47,11 @@ endif
 lint model-check: fetch
 simulator: build-simulator
 mutants model-check-mutants: setup-mutants
-$(COMPUTE_STAGES) mutants model-check-mutants:
+lint:
 	$(run_untimed) nice .ci/suites/$@
+# No stage waits for these, so they have the lowest priority.
+simulator model-check mutants model-check-mutants:
+	$(run_untimed) nice -n 19 .ci/suites/$@
 
 # Timed stages. Each CPU set has at least twice the CPUs that its stages use on average.
 
