@@ -85,7 +85,7 @@ async def read_reply(reader: asyncio.StreamReader) -> Reply:
 def decode_error(message: str) -> tuple[Outcome, Result | None]:
     """Classifies an error by its documented code."""
     # The audit records each attempt by itself, so only the outcome of this one counts.
-    if message.startswith(("TRYAGAIN", "OOM")) or "This one was refused:" in message:
+    if message.startswith("UNAVAILABLE") or "This one was refused:" in message:
         return "refused", None
     if message.startswith("UNKNOWN"):
         return "unknown", None

@@ -44,12 +44,10 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/machine_reverted_with_marker.py",
     "tools/partial_rebuild_exhausts_disk.py",
     "tools/remnants_need_disk_space.py",
-    "tools/resent_write_without_id.py",
     "tools/return_to_staggered_copies.py",
     "tools/slow_clocks_execute_expired_id.py",
     "tools/stalled_state_directory_blocks_start.py",
     "tools/two_undetected_rollbacks.py",
-    "clients/redis_client_pauses_in_pipeline.py",
 ]
 # These must show their bug.
 DETERMINISTIC_SCRIPTS = [

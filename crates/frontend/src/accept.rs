@@ -14,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
 use super::connection_table::{ConnectionLimitError, ConnectionTable, ExcessConnection};
-use super::{ConnectionActivity, TlsSocket, plaintext};
+use super::{ConnectionActivity, plaintext};
 use crate::{ClientConnection, FrontendContext};
 
 /// The time that a client has for the TLS handshake, and for reading a refusal.
@@ -155,7 +155,7 @@ async fn accept_tls(
 ) -> io::Result<ClientConnection> {
     let mut first_byte = [0];
     if socket.peek(&mut first_byte).await? == 0 || first_byte == [TLS_HANDSHAKE_TYPE] {
-        return Ok(Either::Right(Box::new(acceptor.accept(TlsSocket::new(socket)).await?)));
+        return Ok(Either::Right(Box::new(acceptor.accept(socket).await?)));
     }
     match interface {
         Interface::Grpc => plaintext::refuse_plaintext_calls(socket).await?,

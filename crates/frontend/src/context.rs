@@ -11,12 +11,12 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
+use crate::FrontendThreads;
 use crate::health::LatestHealth;
-use crate::{FrontendThreads, TlsSocket};
 
 /// An accepted connection, after its TLS handshake. It is `AsyncRead + AsyncWrite + Unpin + Send`,
 /// and must be flushed after writing.
-pub type ClientConnection = Either<TcpStream, Box<TlsStream<TlsSocket>>>;
+pub type ClientConnection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// What a frontend needs to serve clients.
 #[derive(Clone)]
@@ -45,6 +45,10 @@ pub struct FrontendContext {
     pub limits: Limits,
     /// Whether the Redis protocol accepts a counter update outside `ONCE`.
     pub allows_counters_without_id: bool,
+    /// Whether a write without a request ID is refused.
+    pub requires_request_ids: bool,
+    /// The configured `request_timeout_ms`.
+    pub request_timeout: std::time::Duration,
     /// The size of the stored data above which the node refuses growth. Metrics report it.
     pub max_data_bytes: u64,
     /// Cancelled on SIGTERM. The process serves for a short time afterwards, so a frontend should
@@ -75,6 +79,10 @@ impl FrontendContext {
             http_port: 0,
             limits: Default::default(),
             allows_counters_without_id: false,
+            requires_request_ids: false,
+            request_timeout: std::time::Duration::from_millis(
+                epochkv_node::Settings::default().request_timeout_ms,
+            ),
             max_data_bytes: 0,
             shutdown: Default::default(),
         }

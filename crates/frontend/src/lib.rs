@@ -9,9 +9,7 @@ pub mod listing_budget;
 mod plaintext;
 pub mod read_ahead;
 mod threads;
-mod tls_socket;
 
 pub use connection_table::ConnectionActivity;
 pub use context::{ClientConnection, FrontendContext};
 pub use threads::{FrontendThreads, Placement};
-pub use tls_socket::TlsSocket;

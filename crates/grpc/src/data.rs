@@ -32,6 +32,7 @@ impl DataService {
             Some(operation),
             role,
             self.gate.context.node.get_request_id_time_ms(),
+            self.gate.context.requires_request_ids,
         )?;
         let node = &self.gate.context.node;
         call.record_submission();

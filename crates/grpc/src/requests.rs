@@ -23,11 +23,12 @@ pub struct PreparedRequest {
     pub generated_id: Bytes,
 }
 
-/// Checks the role and the limits, and gives a write without a request ID a new one.
+/// Checks the role and the limits, and gives a write without a request ID a new one unless `requires_request_ids`.
 pub fn prepare_request(
     operation: Option<Operation>,
     role: Role,
     unix_ms: u64,
+    requires_request_ids: bool,
 ) -> Result<PreparedRequest, Refusal> {
     let operation = operation.ok_or_else(|| Refusal::invalid("operation is not set"))?;
     role.require_role(match operation {
@@ -37,8 +38,15 @@ pub fn prepare_request(
         }
         Operation::Restore(_) => Role::Admin,
     })?;
+    // A restore is idempotent without an ID.
+    let is_restore = matches!(operation, Operation::Restore(_));
     let mut request = epochkv_client::Request::try_from(operation)?;
     let generated_id = request.assign_request_id(unix_ms).cloned().unwrap_or_default();
+    if requires_request_ids && !generated_id.is_empty() && !is_restore {
+        return Err(Refusal::invalid(
+            "request_id is empty, and the node has require_request_ids set",
+        ));
+    }
     let refuse = |error: InvalidCommand| Refusal::invalid(error.to_string());
     let request = match request {
         epochkv_client::Request::Get(key) => {
@@ -108,8 +116,10 @@ pub fn encode_outcome(response: Response, generated_id: Bytes) -> Outcome {
         Response::Write(result) => Reply::Write(result).into(),
         Response::Scan(page) => Reply::Scan(page).into(),
         Response::Refused(refusal) => refusal.into(),
-        Response::Unknown | Response::Configure(_) | Response::Query(_) | Response::Copy(_) => {
-            Outcome::Unknown(proto::UnknownOutcome { request_id: generated_id })
-        }
+        Response::Unknown
+        | Response::Batch(_)
+        | Response::Configure(_)
+        | Response::Query(_)
+        | Response::Copy(_) => Outcome::Unknown(proto::UnknownOutcome { request_id: generated_id }),
     }
 }

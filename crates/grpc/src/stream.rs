@@ -239,13 +239,16 @@ impl Session {
         self.requests.increase(request_count);
         let (serving, unix_ms) =
             (self.gate.check_serving(), self.gate.context.node.get_request_id_time_ms());
+        let requires_request_ids = self.gate.context.requires_request_ids;
         let mut submissions = Vec::with_capacity(request_count);
         for (position, proto::Request { tag, operation }) in (1..).zip(batch.requests) {
             let admission = match position * REQUEST_OVERHEAD <= room_bytes {
                 true => serving.clone(),
                 false => Err(create_memory_refusal(size)),
             };
-            match admission.and_then(|()| prepare_request(operation, role, unix_ms)) {
+            match admission
+                .and_then(|()| prepare_request(operation, role, unix_ms, requires_request_ids))
+            {
                 Err(refusal) => self.queue_response(tag, refusal.into(), 0),
                 Ok(PreparedRequest { request, generated_id }) => {
                     let node_tag = self.register_caller(Caller { tag, generated_id });

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use epochkv_api::Refusal;
 use epochkv_consensus::NodeId;
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, ConfigResult};
-use epochkv_kv::{Command, Operation, ReadResult, Scan, ScanPage, WriteResult};
+use epochkv_kv::{Batch, Command, Operation, ReadResult, Scan, ScanPage, WriteResult};
 use serde::{Deserialize, Serialize};
 
 use crate::range_copy::reject_encoding;
@@ -38,6 +38,8 @@ pub enum Request {
     /// Reads a whole key range. It is refused unless this node's own replica can confirm the read.
     #[serde(skip_serializing, deserialize_with = "reject_encoding")]
     Copy(CopyRequest),
+    /// Executes several steps on one key in one log entry. Its refusal says nothing about earlier attempts of their IDs.
+    Batch(Batch),
 }
 
 impl Request {
@@ -45,6 +47,7 @@ impl Request {
     pub fn get_size(&self) -> usize {
         match self {
             Self::Write(command) => command.get_size(),
+            Self::Batch(batch) => batch.get_size(),
             Self::Get(key) => key.len(),
             Self::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
             Self::Configure(_) | Self::Query(_) | Self::Copy(_) => 0,
@@ -65,7 +68,32 @@ impl Request {
 
     /// Returns whether the request can change anything.
     pub fn has_effect(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::Configure(_))
+        matches!(self, Self::Write(_) | Self::Batch(_) | Self::Configure(_))
+    }
+
+    /// Returns the key of a write or a batch.
+    pub fn find_written_key(&self) -> Option<&Bytes> {
+        match self {
+            Self::Write(Command { key, .. }) | Self::Batch(Batch { key, .. }) => Some(key),
+            _ => None,
+        }
+    }
+
+    /// Calls `check` for the command of a write or for each step of a batch, and returns its first error.
+    pub(crate) fn check_commands<E>(
+        &self,
+        mut check: impl FnMut(&Command) -> Result<(), E>,
+    ) -> Result<(), E> {
+        match self {
+            Self::Write(command) => check(command),
+            Self::Batch(batch) => batch.iter_commands().try_for_each(|command| check(&command)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether `predicate` holds for the command of a write or for a step of a batch.
+    pub(crate) fn has_command(&self, predicate: impl Fn(&Command) -> bool) -> bool {
+        self.check_commands(|command| if predicate(command) { Err(()) } else { Ok(()) }).is_err()
     }
 }
 
@@ -89,6 +117,8 @@ pub enum Response {
     /// Answers [`Request::Copy`].
     #[serde(skip_serializing, deserialize_with = "reject_encoding")]
     Copy(Box<RangeCopy>),
+    /// Answers [`Request::Batch`] with the results of its leading steps. The other steps have not executed, and never will.
+    Batch(Vec<WriteResult>),
 }
 
 impl Response {
@@ -96,7 +126,10 @@ impl Response {
     pub fn get_size(&self) -> usize {
         match self {
             Self::Get(result) => result.value.as_ref().map_or(0, Bytes::len),
-            Self::Write(result) => result.previous_value.as_ref().map_or(0, Bytes::len),
+            Self::Write(_) | Self::Batch(_) => {
+                let results = self.get_write_results().iter();
+                results.map(|result| result.previous_value.as_ref().map_or(0, Bytes::len)).sum()
+            }
             Self::Scan(page) => {
                 let entries = page.entries.iter();
                 entries.map(|entry| size_of_val(entry) + entry.key.len() + entry.value.len()).sum()
@@ -105,11 +138,20 @@ impl Response {
         }
     }
 
+    /// Returns the result of a write, or the results of a batch.
+    pub fn get_write_results(&self) -> &[WriteResult] {
+        match self {
+            Self::Write(result) => std::slice::from_ref(result),
+            Self::Batch(results) => results,
+            _ => &[],
+        }
+    }
+
     /// Returns what replaces a response for which there is no memory.
     pub fn into_discarded(self) -> Self {
         match self {
             // The write has executed. Its retry gets the stored result.
-            Self::Write(_) => Self::Unknown,
+            Self::Write(_) | Self::Batch(_) => Self::Unknown,
             _ => Self::Refused(Refusal::Overloaded),
         }
     }

@@ -53,7 +53,7 @@ enum PayloadError {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Write(WriteResult),
-    Batch(#[expect(dead_code, reason = "no request proposes a batch yet")] Vec<WriteResult>),
+    Batch(Vec<WriteResult>),
     Configuration(Vec<ConfigResult>),
     /// A horizon or a `Settle` has no result. That of a part or a queued command follows in a queue event.
     Absent,
@@ -101,7 +101,6 @@ pub(crate) fn encode_write(command: &Command, time_s: u32) -> Bytes {
 }
 
 /// Since cluster version 5. Steps with a permanent ID get `permanent_time_s`, and the others `time_s`.
-#[expect(dead_code, reason = "no request proposes a batch yet")]
 pub(crate) fn encode_batch(batch: &Batch, time_s: u32, permanent_time_s: u32) -> Bytes {
     let mut payload = Vec::with_capacity(batch.get_size() + 40);
     payload.push(FIRST_USE_COMMAND_KIND);

@@ -63,6 +63,11 @@ pub struct ServerConfig {
     /// Whether the Redis protocol accepts a counter update outside `ONCE`.
     #[serde(default)]
     pub allow_counters_without_id: bool,
+    /// Whether every interface refuses a write without a request ID. With it, a library's resend cannot apply a write twice.
+    /// It is off because a plain `SET` from any Redis tool would fail. Turn it on once every client sends IDs; the Rust and
+    /// Python clients and the command line always do. See `journal/redis-resends.md`.
+    #[serde(default)]
+    pub require_request_ids: bool,
     /// The addresses to bind.
     #[serde(default)]
     pub listen: ListenAddresses,

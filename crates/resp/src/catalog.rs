@@ -32,6 +32,13 @@ pub enum Handler {
     Scan,
 }
 
+impl Handler {
+    /// Returns whether the command can change a key or the record of a request ID.
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Write(_) | Self::Once | Self::Resolve)
+    }
+}
+
 /// One supported command.
 #[derive(Debug)]
 pub struct Specification {

@@ -1,7 +1,7 @@
 //! Moves bytes between one client's socket and its pipeline.
 //!
-//! A connection at its limits stops reading, so TCP slows the client down. If the client does not read either, its
-//! further commands are refused, which takes only one bit each. The connection is closed only after
+//! A connection at its limits stops reading, so TCP slows the client down. If the client does not read either, or at
+//! an [`InputDeadline`], its further commands are refused, which takes only one bit each. The connection is closed only after
 //! a framing error, at an eviction, at [`MAX_REFUSED_COUNT`], or when the client holds shared memory or is unauthenticated, and stalls.
 
 use std::io;
@@ -10,19 +10,21 @@ use std::time::{Duration, Instant};
 use bytes::{BufMut, BytesMut};
 use epochkv_frontend::read_ahead::extend_sparse_page;
 use epochkv_frontend::{ClientConnection, ConnectionActivity};
-use epochkv_node::Response;
+use epochkv_node::{Request, Response};
 use epochkv_runtime::{
     Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, NodeHandle, REQUEST_OVERHEAD, Submitter,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{sleep, sleep_until, timeout_at};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::ListenerState;
+use super::command_queue::{MIN_VALUE_ESTIMATE, PRECHARGED_REPLY_SIZE};
 use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
-use super::error_release::{ErrorRelease, InputState, Outcome};
+use super::input_deadline::InputDeadline;
+use super::key_queue::RequestOptions;
 use super::output::Output;
-use super::pipeline::{MIN_VALUE_ESTIMATE, PRECHARGED_REPLY_SIZE, Pipeline};
-use super::refused_commands::{RefusedCommands, is_under_once};
+use super::pipeline::Pipeline;
+use super::refused_commands::{RefusedCommands, may_write};
 use super::reply::Reply;
 use super::session::{Action, Session};
 
@@ -52,7 +54,7 @@ struct Connection<'a> {
     session: Session<'a>,
     decoder: Decoder,
     pipeline: Pipeline,
-    error_release: ErrorRelease,
+    input_deadline: InputDeadline,
     input: BytesMut,
     output: Output,
     memory: &'a ClientMemory,
@@ -63,10 +65,8 @@ struct Connection<'a> {
     is_input_blocked: bool,
     /// Set when no further command is admitted. The admitted ones still get their replies.
     is_closing: bool,
-    /// Set from the node's shutdown; see [`Self::has_ended_admission`].
-    is_stopping: bool,
-    /// Set once the stopping connection drains. It closes when that drain ends.
-    has_final_drain: bool,
+    /// The last time at which a command failed beside other commands.
+    failed_at: Option<Instant>,
     /// Set from a [`DEADLOCK_TIMEOUT`] until the socket takes further output.
     is_refusing: bool,
     /// The refused commands that follow those in the pipeline.
@@ -82,6 +82,7 @@ pub async fn serve_connection(
 ) -> io::Result<()> {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let (sink, mut receiver) = NodeHandle::create_response_channel(memory);
+    sink.set_ordered();
     let mut submitter = Submitter::new(
         listener_state.context.node.clone(),
         sink,
@@ -90,37 +91,41 @@ pub async fn serve_connection(
     let mut shutdown = std::pin::pin!(listener_state.context.shutdown.cancelled());
     let cluster_id = listener_state.context.node.get_cluster_id().await;
     let mut connection = Connection::new(listener_state, activity, cluster_id, memory);
-    if listener_state.context.shutdown.is_cancelled() {
-        connection.record_shutdown();
-    }
+    connection.is_closing = listener_state.context.shutdown.is_cancelled();
     let mut needs_flush = false;
+    // Deadlines mostly rise, so the timer is not reset for each command. It fires early instead.
+    let mut timer = std::pin::pin!(sleep(Duration::ZERO));
+    let mut timer_deadline = None;
     loop {
-        let now = tokio::time::Instant::now().into_std();
-        let mut input_state = connection.process_commands(now);
-        let needs_input = matches!(input_state, InputState::Idle | InputState::Busy)
-            || connection.is_discarding_input();
-        if input_state == InputState::Idle && connection.pipeline.has_releasable_failure() {
-            let stream = reader.unsplit(writer);
-            if has_unread_input(&stream)? {
-                input_state = InputState::Busy;
-                connection.error_release.record_input();
+        let now = get_time();
+        connection.process_commands(now);
+        if connection.is_idle() {
+            let mut unread_size = 0;
+            if connection.input_deadline.has_backlog() {
+                (reader, writer, unread_size) = get_unread_size(reader, writer)?;
             }
-            (reader, writer) = tokio::io::split(stream);
+            if unread_size == 0 {
+                connection.input_deadline = InputDeadline::default();
+            }
         }
-        let Connection { error_release, pipeline, .. } = &mut connection;
-        let outcome =
-            error_release.apply_rules(pipeline, input_state, &listener_state.cursors, now);
-        let Outcome::Wait(deadline) = outcome else { continue };
-        let needs_admission = submitter.submit_requests(now, || {
-            connection.pipeline.take_requests(listener_state.context.node.get_request_id_time_ms())
-        });
+        let needs_input = !(connection.is_closing || connection.is_input_blocked);
+        let needs_admission = submitter.submit_requests(now, || connection.take_requests(now));
+        // While requests wait for admission, background resolutions stay due.
+        let min_deadline = now + Submitter::RETRY_INTERVAL * u32::from(needs_admission);
+        if let Some(deadline) =
+            connection.find_deadline(now).map(|deadline| deadline.max(min_deadline))
+            && timer_deadline.is_none_or(|timer_deadline| deadline < timer_deadline)
+        {
+            timer.as_mut().reset(deadline.into());
+            timer_deadline = Some(deadline);
+        }
         let needs_write = needs_flush || connection.output.get_size() > 0;
         let needs_response = connection.pipeline.needs_response();
         if !(needs_input || needs_write || needs_response) {
             break;
         }
         let has_stall_timeout = !needs_response && connection.has_stall_timeout();
-        let may_deadlock = !(needs_input || needs_response || connection.has_ended_admission())
+        let may_deadlock = !(needs_input || needs_response || connection.is_closing)
             && connection.session.is_authenticated();
         let missing_size =
             connection.decoder.get_announced_size().saturating_sub(connection.input.len());
@@ -130,29 +135,43 @@ pub async fn serve_connection(
             result = connection.output.write_part(&mut writer), if needs_write => {
                 (needs_flush, connection.is_refusing) = (result?, false);
             }
-            mut responses = receiver.receive(), if needs_response => {
-                // A scan is the connection's only unanswered command.
-                if let Some(scan) = connection.pipeline.find_submitted_scan().cloned()
-                    && let [(_, Response::Scan(page))] = &mut responses[..]
-                {
-                    extend_sparse_page(&listener_state.context.node, memory, scan, page).await;
+            mut responses = receiver.receive(), if needs_response || connection.pipeline.has_background_request() => {
+                for (tag, response) in &mut responses {
+                    if let Response::Scan(page) = response
+                        && let Some((scan, deadline)) = connection.pipeline.find_scan(*tag)
+                    {
+                        // The page is valid without its extension, and the commands behind the scan need the remaining time.
+                        let extension = extend_sparse_page(&listener_state.context.node, memory, scan, page);
+                        _ = timeout(deadline.saturating_duration_since(get_time()) / 2, extension).await;
+                    }
                 }
                 connection.handle_responses(responses);
             }
+            () = &mut timer, if timer_deadline.is_some() => {
+                timer_deadline = None;
+                let now = get_time();
+                let tags = submitter.withdraw_requests(connection.pipeline.get_commands().get_expired_end(now));
+                connection.pipeline.refuse_requests(tags, &listener_state.cursors);
+                connection.pipeline.expire_commands(now);
+                if connection.input_deadline.find_deadline().is_some_and(|deadline| deadline <= now) {
+                    let unread_size;
+                    (reader, writer, unread_size) = get_unread_size(reader, writer)?;
+                    connection.input_deadline.handle_deadline(unread_size);
+                }
+            }
             result = reader.read_buf(&mut input), if needs_input => connection.record_input(result?),
-            () = async { sleep_until(deadline.unwrap_or(now).into()).await }, if deadline.is_some() => {}
-            () = &mut shutdown, if !connection.is_stopping => connection.record_shutdown(),
+            () = &mut shutdown, if !connection.is_closing => connection.is_closing = true,
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
             () = async { sleep(STALL_TIMEOUT).await }, if has_stall_timeout => {
-                // An idle client only holds unresolved IDs, which the next passes let expire.
+                // An idle client only holds unresolved IDs, which are resolved in the background.
                 if !(connection.session.is_authenticated() && connection.is_between_commands() && !needs_write) {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
             }
         }
     }
-    let linger_deadline = connection.get_linger_deadline(tokio::time::Instant::now().into_std());
+    let linger_deadline = connection.get_linger_deadline(get_time());
     drop(connection);
     // Input for a closed socket resets it, and the client could lose the last replies.
     let linger = async {
@@ -162,21 +181,23 @@ pub async fn serve_connection(
     timeout_at(linger_deadline.into(), linger).await?
 }
 
-/// Returns whether the kernel or the TLS session has input. After a pause of the process, the runtime fires its timers before it
-/// updates a socket's readiness, so a pending read does not show that the client was silent.
-fn has_unread_input(stream: &ClientConnection) -> io::Result<bool> {
-    let socket = match stream {
+/// Returns the time of the runtime's timers.
+fn get_time() -> Instant {
+    tokio::time::Instant::now().into_std()
+}
+
+/// Returns its arguments, and the size of the input that the kernel holds for their socket.
+fn get_unread_size(
+    reader: ReadHalf<ClientConnection>,
+    writer: WriteHalf<ClientConnection>,
+) -> io::Result<(ReadHalf<ClientConnection>, WriteHalf<ClientConnection>, u64)> {
+    let stream = reader.unsplit(writer);
+    let unread_size = rustix::io::ioctl_fionread(match &stream {
         ClientConnection::Left(socket) => socket,
-        ClientConnection::Right(stream) => {
-            let (socket, session) = stream.get_ref();
-            // A session wants no read while it has decrypted input.
-            if socket.has_partial_record() || !session.wants_read() {
-                return Ok(true);
-            }
-            socket.get_socket()
-        }
-    };
-    Ok(rustix::io::ioctl_fionread(socket)? > 0)
+        ClientConnection::Right(stream) => stream.get_ref().0,
+    })?;
+    let (reader, writer) = tokio::io::split(stream);
+    Ok((reader, writer, unread_size))
 }
 
 impl<'a> Connection<'a> {
@@ -191,8 +212,8 @@ impl<'a> Connection<'a> {
             activity,
             session: Session::new(listener_state, cluster_id),
             decoder: Decoder::default(),
-            pipeline: Pipeline::default(),
-            error_release: ErrorRelease::default(),
+            pipeline: Pipeline::new(listener_state.context.request_timeout),
+            input_deadline: InputDeadline::default(),
             input: BytesMut::new(),
             output: Output::default(),
             memory,
@@ -200,8 +221,7 @@ impl<'a> Connection<'a> {
             transfer_charge: memory.create_charge(0, Awaited::Client),
             is_input_blocked: false,
             is_closing: false,
-            is_stopping: false,
-            has_final_drain: false,
+            failed_at: None,
             is_refusing: false,
             refused_commands: RefusedCommands::default(),
         }
@@ -210,115 +230,105 @@ impl<'a> Connection<'a> {
     /// Handles a read of `size` bytes from the socket. 0 is the end of the input.
     fn record_input(&mut self, size: usize) {
         self.is_closing = size == 0;
-        self.error_release.record_input();
+        self.input_deadline.record_input(size);
         // Discarded input would let a client keep its unread replies for as long as it sends.
         if !self.is_discarding_input() {
             self.memory.record_progress(size);
         }
     }
 
-    fn record_shutdown(&mut self) {
-        self.is_stopping = true;
-        self.error_release.record_shutdown();
-    }
-
     /// Returns the time until which the closing connection waits for the client's close. Only that shows that the client has
     /// read all errors of a key. After a part of them, it would resend the later commands ahead of the failed one.
     fn get_linger_deadline(&self, now: Instant) -> Instant {
-        let error_deadline =
-            self.error_release.find_last_error_time().map(|time| time + STALL_TIMEOUT);
+        let error_deadline = self.failed_at.map(|time| time + STALL_TIMEOUT);
         error_deadline.unwrap_or(now).max(now + LINGER_TIMEOUT)
     }
 
-    /// Starts a stopping connection's drain at its first failure, and closes the connection at the end of that drain. So
-    /// the whole pipeline is refused, and no repetition is.
-    fn update_final_drain(&mut self) {
-        if self.has_final_drain {
-            self.is_closing |= !self.pipeline.is_draining();
-        } else if self.pipeline.is_draining() || self.pipeline.has_releasable_failure() {
-            self.pipeline.start_drain();
-            self.has_final_drain = true;
-        }
+    fn take_requests(&mut self, now: Instant) -> Vec<(u64, Request)> {
+        let node = &self.listener_state.context.node;
+        let options = RequestOptions {
+            unix_ms: node.get_request_id_time_ms(),
+            supports_batches: node.supports_batches(),
+        };
+        self.pipeline.take_requests(options, now)
     }
 
-    /// Admits buffered commands and encodes finished replies.
-    fn process_commands(&mut self, now: Instant) -> InputState {
-        self.pipeline.remove_expired_ids(now);
+    fn find_deadline(&self, now: Instant) -> Option<Instant> {
+        self.pipeline
+            .find_deadline(now)
+            .into_iter()
+            .chain(self.input_deadline.find_deadline())
+            .min()
+    }
+
+    /// Admits buffered commands, which count as arriving at `now`, and encodes finished replies.
+    fn process_commands(&mut self, now: Instant) {
         self.session.refresh_role();
+        if self.pipeline.take_has_failure() {
+            self.failed_at = Some(now);
+        }
         // What the socket has taken counts as progress only if it is released before the output is refilled.
         self.update_charge();
-        let blocked_state = loop {
+        let has_capacity = loop {
             self.output.encode_replies(&mut self.pipeline, MAX_CONNECTION_SIZE / 2);
             self.update_charge();
-            if self.is_stopping {
-                self.update_final_drain();
-            }
             // Other threads change the result, and a second call could admit a command ahead of the refused ones.
-            let blocked_state = self.find_blocked_state();
-            let has_capacity = blocked_state.is_none();
-            if has_capacity && let Some(is_under_once) = self.refused_commands.pop_command() {
-                let reply = Reply::from_error(
-                    "TRYAGAIN not executed: the connection has too many unread replies",
-                )
-                .qualify_refusal(is_under_once);
-                self.pipeline.push_discarded(&[], reply, self.session.get_version());
+            let has_capacity = self.has_capacity();
+            if has_capacity && let Some(is_write) = self.refused_commands.pop_command() {
+                let cause = "the connection has too many unanswered commands or unread replies";
+                self.pipeline
+                    .push_reply(Reply::from_refusal(is_write, cause), self.session.get_version());
                 continue;
             }
-            if self.has_ended_admission() || !has_capacity {
+            if self.is_closing || !has_capacity {
                 if self.is_discarding_input() {
                     self.refuse_input();
                 }
-                break blocked_state;
+                break has_capacity;
             }
-            let Some(action) = self.decode_action() else { break None };
-            let action = match self.activity.record_request(|| self.session.find_role()) {
-                Ok(()) => action,
-                Err(error) => Action::Close(Reply::from_error(error.format_redis_error())),
-            };
-            let version = self.session.get_version();
-            self.is_closing = matches!(action, Action::Close(_));
-            match action {
-                Action::Submit(task) => self.pipeline.push_task(task, version),
-                Action::Discard(arguments, reply) => {
-                    self.pipeline.push_discarded(&arguments, reply, version)
-                }
-                Action::Reply(reply) | Action::Close(reply) => {
-                    self.pipeline.push_reply(reply, version);
-                }
-            }
+            let Some(action) = self.decode_action() else { break true };
+            self.admit_action(action, now);
         };
-        self.is_input_blocked = blocked_state.is_some() && !self.is_discarding_input();
+        self.is_input_blocked = !has_capacity && !self.is_discarding_input();
         if self.is_input_blocked {
+            self.input_deadline
+                .record_blocked_input(now, self.listener_state.context.request_timeout);
             // The client may read only after it has sent the rest. Without further events, `DEADLOCK_TIMEOUT` ends this state.
             self.memory.record_progress(CONNECTION_ALLOWANCE);
         }
         self.update_charge();
         self.release_large_buffer();
-        if blocked_state.is_none() || self.is_discarding_input() {
+        if !self.is_input_blocked {
             self.input.reserve(READ_SIZE);
         }
-        match blocked_state {
-            _ if self.has_ended_admission() => InputState::Discarding,
-            _ if !self.is_stopping
-                && (self.is_refusing || self.refused_commands.get_count() > 0) =>
-            {
-                InputState::Discarding
+    }
+
+    fn admit_action(&mut self, action: Action, now: Instant) {
+        let action = match self.activity.record_request(|| self.session.find_role()) {
+            Ok(()) => action,
+            Err(error) => Action::Close(Reply::from_error(error.format_redis_error())),
+        };
+        let version = self.session.get_version();
+        self.is_closing = matches!(action, Action::Close(_));
+        match action {
+            Action::Submit(task) => {
+                if task.is_write() && !task.has_client_id() {
+                    self.input_deadline.record_write_without_id();
+                }
+                self.pipeline.push_task(task, version, now);
             }
-            Some(state) if !self.is_stopping => state,
-            _ if self.is_between_commands() => InputState::Idle,
-            _ => InputState::Busy,
+            Action::Reply(reply) | Action::Close(reply) => self.pipeline.push_reply(reply, version),
         }
     }
 
-    /// Returns whether the remaining input gets no replies. At the shutdown, a drain first refuses the commands behind a
-    /// failed one: a client resends the commands without a reply before its application can repeat the failed one.
-    fn has_ended_admission(&self) -> bool {
-        self.is_closing || (self.is_stopping && !self.pipeline.is_draining())
+    /// Returns whether the socket has taken the reply of every received command.
+    fn is_idle(&self) -> bool {
+        self.pipeline.get_commands().get_count() == 0 && self.is_between_commands()
     }
 
-    /// Returns whether the connection reads even if it has no capacity. The final drain does, to find the pipeline's end.
+    /// Returns whether the connection reads even if it has no capacity.
     fn is_discarding_input(&self) -> bool {
-        (self.is_refusing || self.is_stopping) && !self.has_ended_admission()
+        (self.is_refusing || self.input_deadline.is_overdue()) && !self.is_closing
     }
 
     /// Discards the buffered commands, and counts them.
@@ -326,7 +336,12 @@ impl<'a> Connection<'a> {
         while !self.is_closing {
             match self.decoder.decode_input(&mut self.input, MAX_DISCARDED_SIZE) {
                 Ok(Some(input)) => {
-                    self.refused_commands.push_command(matches!(&input, Input::Command(arguments) | Input::TooLarge(_, arguments) if is_under_once(arguments)));
+                    self.refused_commands.push_command(match &input {
+                        Input::Command(arguments) | Input::TooLarge(_, arguments) => {
+                            may_write(arguments)
+                        }
+                        Input::TooManyArguments(_) => false,
+                    });
                     if let Input::Command(command) = input {
                         self.is_closing = self.session.handle_discarded_command(&command);
                     }
@@ -373,9 +388,8 @@ impl<'a> Connection<'a> {
             }
             Ok(Some(Input::TooLarge(size, arguments))) => {
                 self.memory.record_refusal();
-                let message = format!("TRYAGAIN no buffer is free for a command of {size} bytes");
-                let reply = Reply::from_error(message).qualify_refusal(is_under_once(&arguments));
-                return Some(Action::Discard(arguments, reply));
+                let cause = format_args!("no buffer is free for a command of {size} bytes");
+                return Some(Action::Reply(Reply::from_refusal(may_write(&arguments), cause)));
             }
             Err(error) => {
                 let reply = Reply::from_error(format_args!("ERR Protocol error: {error}"));
@@ -386,35 +400,36 @@ impl<'a> Connection<'a> {
     }
 
     fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
-        let available_size = self.pipeline.get_size() + self.memory.get_room_bytes();
+        let available_size = self.pipeline.get_commands().get_size() + self.memory.get_room_bytes();
         let max_size = available_size.max(CONNECTION_ALLOWANCE);
-        let ListenerState { context, cursors, .. } = self.listener_state;
-        let unix_ms = context.node.get_request_id_time_ms();
+        let cursors = &self.listener_state.cursors;
         for (tag, response) in responses {
             let response_size = response.get_size();
             if size_of::<Reply>() + response_size <= PRECHARGED_REPLY_SIZE {
-                self.pipeline.handle_response(tag, response, cursors, usize::MAX, unix_ms);
+                self.pipeline.handle_response(tag, response, cursors, usize::MAX);
                 continue;
             }
             // A small reply was reserved at its admission, so only the budget limits it, and not the connection's share.
             let mut max_size =
                 if response_size <= MIN_VALUE_ESTIMATE { usize::MAX } else { max_size };
-            let pipeline_size = self.pipeline.get_size();
-            let needed_size = (self.pipeline.get_reply_count(tag) * response_size)
+            let pipeline_size = self.pipeline.get_commands().get_size();
+            let needed_size = self
+                .pipeline
+                .compute_reply_size(tag, &response)
                 .min(max_size.saturating_sub(pipeline_size));
             let charged_size = self.pipeline_charge.increase_within_budget(needed_size);
             if charged_size < needed_size {
                 max_size = pipeline_size + charged_size;
             }
-            self.pipeline.handle_response(tag, response, cursors, max_size, unix_ms);
+            self.pipeline.handle_response(tag, response, cursors, max_size);
             self.update_charge();
         }
     }
 
-    /// Returns why no further command may be admitted. It is `None` whenever nothing is in flight but a few errors,
+    /// Returns whether a further command may be admitted. That holds whenever nothing is in flight but a few errors,
     /// so a connection never waits for another one.
-    fn find_blocked_state(&self) -> Option<InputState> {
-        let size = self.pipeline.get_size() + self.output.get_size();
+    fn has_capacity(&self) -> bool {
+        let size = self.pipeline.get_commands().get_size() + self.output.get_size();
         // One flush of the node copies at most an eighth of the budget for one client.
         let mut room_bytes = self.memory.get_room_bytes().min(self.memory.get_budget_bytes() / 8);
         if self.memory.get_free_bytes() == 0 {
@@ -427,23 +442,14 @@ impl<'a> Connection<'a> {
         // than a quarter of the budget is in use. `get_free_bytes` excludes a further eighth.
         let exempts_replies = self.memory.get_free_bytes() > self.memory.get_budget_bytes() / 8 * 5;
         let command_count = match exempts_replies {
-            true => self.pipeline.get_incomplete_count(),
-            false => self.pipeline.get_command_count(),
+            true => self.pipeline.get_commands().get_unanswered_count(),
+            false => self.pipeline.get_commands().get_count(),
         };
-        let has_capacity = |reserved_size: usize| {
-            !self.pipeline.has_scan()
-                && command_count < max_command_count
-                && size + reserved_size < MAX_CONNECTION_SIZE
-                && ((size < READ_SIZE && reserved_size == 0) || reserved_size < room_bytes)
-                && (size < CONNECTION_ALLOWANCE || self.session.is_authenticated())
-        };
-        if !has_capacity(0) {
-            return Some(InputState::Full);
-        }
-        // A drain refuses every command, so it adds no reservation.
-        let is_admitted =
-            self.pipeline.is_draining() || has_capacity(self.pipeline.get_reserved_size());
-        (!is_admitted).then_some(InputState::Reserved)
+        let reserved_size = self.pipeline.get_commands().get_reserved_size();
+        command_count < max_command_count
+            && size + reserved_size < MAX_CONNECTION_SIZE
+            && ((size < READ_SIZE && reserved_size == 0) || reserved_size < room_bytes)
+            && (size < CONNECTION_ALLOWANCE || self.session.is_authenticated())
     }
 
     fn has_stall_timeout(&self) -> bool {
@@ -453,7 +459,7 @@ impl<'a> Connection<'a> {
     fn update_charge(&mut self) {
         let announced_size = self.decoder.get_announced_size();
         let blocked_size = if self.is_input_blocked { announced_size } else { 0 };
-        let pipeline_size = self.pipeline.get_size()
+        let pipeline_size = self.pipeline.get_commands().get_size()
             + blocked_size
             + self.pipeline.get_request_overhead()
             + self.refused_commands.get_size();

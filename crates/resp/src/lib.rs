@@ -6,13 +6,14 @@
 
 mod arguments;
 mod catalog;
+mod command_queue;
 mod connection;
 mod cursors;
 mod decoder;
-mod error_release;
-mod failed_keys;
 mod handshake;
 mod inline;
+mod input_deadline;
+mod key_queue;
 mod output;
 mod pattern;
 mod pipeline;

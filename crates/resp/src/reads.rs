@@ -15,6 +15,11 @@ pub enum ReadCommand {
 }
 
 impl ReadCommand {
+    /// Returns whether the reply depends on more than the presence of a value.
+    pub fn needs_value(self) -> bool {
+        matches!(self, Self::Get | Self::Length)
+    }
+
     /// Returns the reply for a key that has `value`.
     pub fn format_reply(self, value: Option<&Bytes>) -> Reply {
         match self {

@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::arguments::Keyword;
+use super::catalog::Specification;
 
 const WORD_BITS: u64 = u64::BITS as u64;
 
-/// A queue with one bit for each command: whether it is under `ONCE`.
+/// A queue with one bit for each command: whether it is a write.
 #[derive(Debug, Default)]
 pub struct RefusedCommands {
     words: VecDeque<u64>,
@@ -17,30 +18,33 @@ pub struct RefusedCommands {
     count: u64,
 }
 
-/// Returns whether a command that starts with `arguments` is under `ONCE`.
-pub fn is_under_once(arguments: &[Bytes]) -> bool {
-    arguments.first().is_some_and(|name| Keyword::new(name).as_str() == "once")
+/// Returns whether a command that starts with `arguments` may be a write.
+pub fn may_write(arguments: &[Bytes]) -> bool {
+    arguments.first().is_none_or(|name| {
+        Specification::find_by_name(&Keyword::new(name))
+            .is_some_and(|specification| specification.handler.is_write())
+    })
 }
 
 impl RefusedCommands {
-    pub fn push_command(&mut self, is_under_once: bool) {
+    pub fn push_command(&mut self, is_write: bool) {
         let index = self.first_index + self.count;
         let word_index = (index / WORD_BITS) as usize;
         self.words.resize(word_index + 1, 0);
-        self.words[word_index] |= u64::from(is_under_once) << (index % WORD_BITS);
+        self.words[word_index] |= u64::from(is_write) << (index % WORD_BITS);
         self.count += 1;
     }
 
-    /// Removes the oldest command, and returns whether it is under `ONCE`.
+    /// Removes the oldest command, and returns whether it is a write.
     pub fn pop_command(&mut self) -> Option<bool> {
-        let is_under_once = (self.words.front()? >> self.first_index) & 1 == 1;
+        let is_write = (self.words.front()? >> self.first_index) & 1 == 1;
         (self.first_index, self.count) = ((self.first_index + 1) % WORD_BITS, self.count - 1);
         if self.count == 0 {
             *self = Self::default();
         } else if self.first_index == 0 {
             self.words.pop_front();
         }
-        Some(is_under_once)
+        Some(is_write)
     }
 
     pub fn get_count(&self) -> u64 {
@@ -66,9 +70,9 @@ mod tests {
         let (mut commands, mut expected) = (RefusedCommands::default(), VecDeque::new());
         for _ in 0..200 {
             for _ in 0..random.random_range(0..200) {
-                let is_under_once = random.random();
-                commands.push_command(is_under_once);
-                expected.push_back(is_under_once);
+                let is_write = random.random();
+                commands.push_command(is_write);
+                expected.push_back(is_write);
             }
             for _ in 0..random.random_range(0..250) {
                 assert_eq!(commands.pop_command(), expected.pop_front());

@@ -47,22 +47,21 @@ impl Reply {
         value.map_or(Self::Null, Self::Bulk)
     }
 
-    /// Returns whether a client is expected to send the command again.
-    pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Error(text) if text.starts_with("TRYAGAIN ") || text.starts_with("UNKNOWN "))
+    /// Returns whether the command has no result.
+    pub fn is_failure(&self) -> bool {
+        matches!(self, Self::Error(text) if text.starts_with("UNAVAILABLE ") || text.starts_with("UNKNOWN "))
     }
 
-    /// Replaces `TRYAGAIN` by `UNKNOWN` if `is_under_once`.
+    /// Returns the error for an attempt that had no effect. No client library resends a command on either of its codes.
     ///
-    /// A client library resends a write after a lost reply, and reports only the last reply. The resend has the bytes of a first
-    /// attempt, so only the ID's record can show that the write had no effect, and such a refusal has not read it.
-    pub fn qualify_refusal(self, is_under_once: bool) -> Self {
-        let Self::Error(text) = &self else { return self };
-        match text.strip_prefix("TRYAGAIN ").filter(|_| is_under_once) {
-            Some(cause) => Self::Error(format!(
-                "UNKNOWN an earlier attempt may execute; retry with the same request ID. This one was refused: {cause}"
+    /// A library resends a write after a lost reply, and reports only the last reply. The resend has the bytes of a first
+    /// attempt, so a refusal must not say that the write had no effect.
+    pub fn from_refusal(is_write: bool, cause: impl Display) -> Self {
+        match is_write {
+            true => Self::from_error(format_args!(
+                "UNKNOWN an earlier attempt may have executed. This one was refused: {cause}"
             )),
-            None => self,
+            false => Self::from_error(format_args!("UNAVAILABLE {cause}")),
         }
     }
 

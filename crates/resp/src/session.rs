@@ -20,8 +20,6 @@ use super::writes::{WriteCommand, WriteFormat};
 pub enum Action {
     Reply(Reply),
     Submit(Task),
-    /// Refuses a command of which only these arguments were kept.
-    Discard(Vec<Bytes>, Reply),
     /// Sends the reply after all earlier ones, and closes the connection.
     Close(Reply),
 }
@@ -148,8 +146,8 @@ impl<'a> Session<'a> {
     fn authorize_command(&self, specification: &Specification) -> Result<(), CommandError> {
         let required = match specification.handler {
             Handler::Session(SessionCommand::Hello | SessionCommand::Auth) => return Ok(()),
-            Handler::Session(_) | Handler::Read(_) | Handler::Scan => Role::Read,
-            Handler::Write(_) | Handler::Once | Handler::Resolve => Role::Write,
+            handler if handler.is_write() => Role::Write,
+            _ => Role::Read,
         };
         let Some(role) = self.client.role else {
             self.listener_state.context.authenticator.record_failure(AccessError::MissingToken);
@@ -173,6 +171,12 @@ impl<'a> Session<'a> {
             get_only_key(specification, arguments)?;
         }
         let (operation, format) = command.parse(&arguments[1..])?;
+        if request_id.is_none() && self.listener_state.context.requires_request_ids {
+            return Err(CommandError::Invalid(format!(
+                "the node has require_request_ids set; use ONCE <request-id> {} ...",
+                specification.name.to_ascii_uppercase()
+            )));
+        }
         if matches!(operation, Operation::Add { .. })
             && request_id.is_none()
             && !self.listener_state.context.allows_counters_without_id

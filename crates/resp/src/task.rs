@@ -1,10 +1,9 @@
 //! A command that needs the node: its request, and the reply to its response.
 
 use bytes::Bytes;
-use epochkv_kv::{Command, Condition, Operation, Scan, format_request_id};
+use epochkv_kv::{BatchStep, Command, Condition, Operation, Scan, WriteResult, format_request_id};
 use epochkv_node::{Refusal, Request, Response};
 
-use super::cursors::CursorTable;
 use super::reads::ReadCommand;
 use super::reply::Reply;
 use super::scan::ScanFilter;
@@ -49,6 +48,16 @@ impl Task {
         }
     }
 
+    /// Returns whether the task is a write or a `RESOLVE`.
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Write { .. })
+    }
+
+    /// Returns whether the client has chosen the request ID.
+    pub fn has_client_id(&self) -> bool {
+        matches!(self, Self::Write { request_id: Some(_), .. })
+    }
+
     /// Returns whether the task is a write under `ONCE`.
     pub fn is_under_once(&self) -> bool {
         matches!(self, Self::Write { request_id: Some(_), format, .. } if *format != WriteFormat::Fields)
@@ -71,43 +80,71 @@ impl Task {
             Self::Scan { scan, .. } => Request::Scan(scan.clone()),
             Self::Write { key, request_id, operation, .. } => Request::Write(Command {
                 key: key.clone(),
-                request_id: request_id
-                    .clone()
-                    .unwrap_or_else(|| format_request_id(unix_ms, rand::random())),
+                request_id: request_id.clone().unwrap_or_else(|| generate_request_id(unix_ms)),
                 operation: operation.clone(),
             }),
         }
     }
 
-    /// Returns the reply for the node's `response` to this task's request.
-    pub fn format_reply(&self, response: Response, cursors: &CursorTable) -> Reply {
+    /// Like [`Self::create_request`], for a batch. The task must have a key.
+    pub fn create_step(&self, unix_ms: u64) -> BatchStep {
+        let (request_id, operation) = match self {
+            Self::Write { request_id, operation, .. } => (request_id.clone(), operation.clone()),
+            Self::Read { command, .. } if command.needs_value() => (None, Operation::Get),
+            Self::Read { .. } => (None, Operation::Check { condition: Condition::Always }),
+            Self::Scan { .. } => panic!("a scan is no step of a batch"),
+        };
+        BatchStep {
+            request_id: request_id.unwrap_or_else(|| generate_request_id(unix_ms)),
+            operation,
+        }
+    }
+
+    /// Returns the reply for the `result` of this task's write or step.
+    pub fn format_result(&self, result: WriteResult) -> Reply {
+        match self {
+            Self::Write { format, .. } => format.format_reply(result),
+            Self::Read { command, .. } => {
+                let value = result.was_present.then(|| result.previous_value.unwrap_or_default());
+                command.format_reply(value.as_ref())
+            }
+            Self::Scan { .. } => panic!("a scan has no write result"),
+        }
+    }
+
+    /// Returns the reply for the node's `response`, which is neither a page nor the results of a batch.
+    pub fn format_reply(&self, response: Response) -> Reply {
         match (self, response) {
             (Self::Read { command, .. }, Response::Get(result)) => {
                 command.format_reply(result.value.as_ref())
             }
-            (Self::Write { format, .. }, Response::Write(result)) => format.format_reply(result),
-            (Self::Scan { filter, .. }, Response::Scan(page)) => filter.format_reply(page, cursors),
-            (_, Response::Refused(refusal)) => format_refusal(&refusal),
+            (_, Response::Write(result)) => self.format_result(result),
+            (_, Response::Refused(Refusal::Invalid(reason))) => {
+                Reply::from_error(format_args!("ERR {reason}"))
+            }
+            (_, Response::Refused(refusal)) => {
+                Reply::from_refusal(self.is_write(), format_cause(&refusal))
+            }
             (Self::Write { request_id: Some(_), .. }, _) => Reply::from_error(
                 "UNKNOWN the write may or may not execute; retry it with the same request ID",
             ),
             (Self::Write { request_id: None, .. }, _) => Reply::from_error(
                 "UNKNOWN the write may or may not execute; only a write under ONCE is safe to retry",
             ),
-            _ => format_refusal(&Refusal::Unavailable),
+            _ => Reply::from_refusal(false, Refusal::Unavailable),
         }
     }
 }
 
-fn format_refusal(refusal: &Refusal) -> Reply {
-    Reply::from_error(format_args!("{} {refusal}", get_error_code(refusal)))
+/// Returns a new request ID of the time `unix_ms`.
+pub fn generate_request_id(unix_ms: u64) -> Bytes {
+    format_request_id(unix_ms, rand::random())
 }
 
-/// Clients resend on `TRYAGAIN`, so it is only for refusals that end without an operator.
-fn get_error_code(refusal: &Refusal) -> &'static str {
+/// Returns the text of `refusal` in an error.
+pub fn format_cause(refusal: &Refusal) -> String {
     match refusal {
-        Refusal::Invalid(_) => "ERR",
-        Refusal::Full(_) => "OOM",
-        _ => "TRYAGAIN",
+        Refusal::Full(reason) => format!("OOM {reason}"),
+        _ => refusal.to_string(),
     }
 }

@@ -1,56 +1,111 @@
-//! The generated request IDs of a connection's writes that were answered `UNKNOWN`, and may still execute.
+//! The request IDs of a connection's requests that have no result, and may still execute.
 //!
-//! The client cannot resolve an ID that it never saw, so the connection does that before its next command on the key.
+//! The client cannot resolve an ID that it never saw, so the connection does that before its next command on the key. Only a
+//! resolution removes an ID. To bound their memory, IDs above [`MAX_IDLE_SIZE`] are resolved without waiting for a command.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochkv_kv::GENERATED_LIFETIME_S;
+use epochkv_kv::{Command, Operation};
+use epochkv_node::{Refusal, Request, Response};
+use epochkv_runtime::{CONNECTION_ALLOWANCE, REQUEST_OVERHEAD};
 
-/// The memory of one entry, with its ID.
-const ENTRY_SIZE: usize = 128;
-/// An ID is kept for one to two of these, and has expired by then.
-const GENERATION_DURATION: Duration = Duration::from_secs(2 * GENERATED_LIFETIME_S as u64);
+/// The memory of one entry, with its ID and without its key.
+const ENTRY_SIZE: usize = 160;
+/// The memory above which IDs are resolved in the background.
+const MAX_IDLE_SIZE: usize = CONNECTION_ALLOWANCE / 4;
+/// The most requests of one round of background resolutions.
+const MAX_ROUND_SIZE: usize = 256;
+/// The time between the starts of two rounds, unless the first has resolved an ID.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The tag of a round's first request. Commands have lower tags.
+const FIRST_TAG: u64 = 1 << 63;
 
-/// The IDs by the hash of their key. A key has at most one, since its next write waits for the resolution. Their size
-/// counts as the connection's memory.
+/// The IDs by their key. A key has at most one, since its next request waits for the resolution.
 #[derive(Debug, Default)]
 pub struct UnresolvedIds {
-    hasher: RandomState,
-    /// The newer generation is first.
-    generations: [HashMap<u64, Bytes>; 2],
-    rotated_at: Option<Instant>,
+    ids: BTreeMap<Bytes, Bytes>,
+    size: usize,
+    /// The key and the ID of each unanswered request of the round, by its tag.
+    round: HashMap<u64, (Bytes, Bytes)>,
+    /// The next round starts after this key, so that an unavailable range does not block the others.
+    last_key: Bytes,
+    retry_at: Option<Instant>,
+}
+
+fn create_resolution(key: &Bytes, request_id: &Bytes) -> Command {
+    let (key, request_id) = (key.clone(), request_id.clone());
+    Command { key, request_id, operation: Operation::Resolve }
+}
+
+/// Returns whether the `response` to a resolution shows that its ID never executes again.
+pub fn is_resolved(response: &Response) -> bool {
+    matches!(response, Response::Write(_) | Response::Refused(Refusal::Invalid(_)))
 }
 
 impl UnresolvedIds {
-    pub fn insert_id(&mut self, key: &[u8], request_id: Bytes) {
-        self.generations[0].insert(self.hasher.hash_one(key), request_id);
+    pub fn insert_id(&mut self, key: Bytes, request_id: Bytes) {
+        self.size += ENTRY_SIZE + key.len();
+        let previous_id = self.ids.insert(key, request_id);
+        assert!(previous_id.is_none(), "a request overtook the resolution of {previous_id:?}");
     }
 
-    pub fn find_id(&self, key: &[u8]) -> Option<&Bytes> {
-        let mut generations = self.generations.iter().filter(|ids| !ids.is_empty());
-        generations.find_map(|ids| ids.get(&self.hasher.hash_one(key)))
+    /// Returns the request that must succeed before the next command on `key`.
+    pub fn find_resolution(&self, key: &Bytes) -> Option<Command> {
+        self.ids.get(key).map(|request_id| create_resolution(key, request_id))
     }
 
     pub fn remove_id(&mut self, key: &[u8]) {
-        let hash = self.hasher.hash_one(key);
-        self.generations.iter_mut().for_each(|ids| drop(ids.remove(&hash)));
-    }
-
-    pub fn remove_expired_ids(&mut self, now: Instant) {
-        let elapsed = now - *self.rotated_at.get_or_insert(now);
-        if elapsed >= GENERATION_DURATION {
-            let newer = std::mem::take(&mut self.generations[0]);
-            // Every insertion precedes the first call after one duration.
-            self.generations[1] =
-                if elapsed < 2 * GENERATION_DURATION { newer } else { HashMap::new() };
-            self.rotated_at = Some(now);
+        if self.ids.remove(key).is_some() {
+            self.size -= ENTRY_SIZE + key.len();
         }
     }
 
+    /// Returns the time at which [`Self::take_round`] returns requests.
+    pub fn find_round_time(&self, now: Instant) -> Option<Instant> {
+        (self.size > MAX_IDLE_SIZE && self.round.is_empty()).then(|| self.retry_at.unwrap_or(now))
+    }
+
+    /// Returns the tagged background resolutions that are due at `now`.
+    pub fn take_round(&mut self, now: Instant) -> Vec<(u64, Request)> {
+        if self.find_round_time(now).is_none_or(|round_time| now < round_time) {
+            return Vec::new();
+        }
+        self.retry_at = Some(now + RETRY_INTERVAL);
+        let last_key = self.last_key.clone();
+        let later_ids = self.ids.range::<Bytes, _>((Bound::Excluded(&last_key), Bound::Unbounded));
+        let ids = later_ids.chain(self.ids.range::<Bytes, _>(..=&last_key)).take(MAX_ROUND_SIZE);
+        let mut requests = Vec::new();
+        for (tag, (key, request_id)) in (FIRST_TAG..).zip(ids) {
+            self.round.insert(tag, (key.clone(), request_id.clone()));
+            self.last_key = key.clone();
+            requests.push((tag, Request::Write(create_resolution(key, request_id))));
+        }
+        requests
+    }
+
+    /// Handles `response` if `tag` is that of a background resolution, and returns whether it is.
+    pub fn handle_response(&mut self, tag: u64, response: &Response) -> bool {
+        if tag < FIRST_TAG {
+            return false;
+        }
+        let (key, request_id) = self.round.remove(&tag).expect("a request has one response");
+        if is_resolved(response) && self.ids.get(&key) == Some(&request_id) {
+            self.remove_id(&key);
+            self.retry_at = None;
+        }
+        true
+    }
+
+    /// Returns whether a background resolution is unanswered.
+    pub fn has_round(&self) -> bool {
+        !self.round.is_empty()
+    }
+
+    /// Returns the memory of the IDs and of the background resolutions.
     pub fn get_size(&self) -> usize {
-        self.generations.iter().map(HashMap::len).sum::<usize>() * ENTRY_SIZE
+        self.size + self.round.len() * REQUEST_OVERHEAD / 2
     }
 }

@@ -169,7 +169,7 @@ impl WriteFormat {
                 ("previous_value", Reply::from_value(result.previous_value)),
             ]),
             (_, WriteStatus::Cancelled) => Reply::from_error(
-                "CANCELLED RESOLVE cancelled the request ID; the write never executes",
+                "CANCELLED the request ID was cancelled; the write never executes",
             ),
             (_, WriteStatus::NotAnInteger) => {
                 Reply::from_error(CommandError::NotAnInteger("value"))

@@ -196,6 +196,7 @@ impl CoreLoop {
             self.node.flush()
         };
         self.handle.set_request_id_offset(self.node.get_request_id_offset_ms());
+        self.handle.set_cluster_version(self.node.get_cluster_version());
         self.check_identity(&outputs)?;
         self.release_outputs(outputs);
         let starts_sync = self.log_writer.is_syncing() && !was_syncing;
@@ -260,6 +261,7 @@ impl CoreLoop {
             }
             self.node.handle_client_request(
                 caller.sink.get_client_id(),
+                caller.sink.is_ordered(),
                 pending.register(caller, request.has_effect()),
                 request,
             );

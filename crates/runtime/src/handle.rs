@@ -2,11 +2,11 @@
 
 use std::any::Any;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use epochkv_node::{Intake, JobResult, Node, Refusal, Request, Response};
+use epochkv_node::{ClusterVersion, Intake, JobResult, Node, Refusal, Request, Response};
 use epochkv_platform::FaultInjector;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -135,6 +135,7 @@ struct HandleState {
     cluster_id: Arc<OnceLock<u64>>,
     /// [`Node::get_request_id_offset_ms`], or [`NO_OFFSET`].
     request_id_offset_ms: AtomicI64,
+    supports_batches: AtomicBool,
     memory_budget: MemoryBudget,
 }
 
@@ -160,6 +161,7 @@ impl NodeHandle {
             stall_report: Notify::new(),
             cluster_id: Arc::default(),
             request_id_offset_ms: AtomicI64::new(NO_OFFSET),
+            supports_batches: AtomicBool::new(false),
             memory_budget: MemoryBudget::new(buffer_bytes),
         }))
     }
@@ -315,6 +317,16 @@ impl NodeHandle {
 
     pub(super) fn set_request_id_offset(&self, offset_ms: Option<i64>) {
         self.0.request_id_offset_ms.store(offset_ms.unwrap_or(NO_OFFSET), Ordering::Relaxed);
+    }
+
+    /// For the core thread: publishes the cluster version.
+    pub fn set_cluster_version(&self, version: ClusterVersion) {
+        self.0.supports_batches.store(version >= ClusterVersion::V5, Ordering::Relaxed);
+    }
+
+    /// Returns whether the cluster version permits [`Request::Batch`].
+    pub fn supports_batches(&self) -> bool {
+        self.0.supports_batches.load(Ordering::Relaxed)
     }
 
     /// Returns the Unix time for a new request ID that the cluster accepts, once the node knows it.

@@ -28,7 +28,7 @@ pub struct LargeWrites {
 
 impl LargeWrites {
     pub fn is_large_write(request: &Request) -> bool {
-        matches!(request, Request::Write(command) if command.get_size() > SMALL_PAYLOAD_BYTES)
+        request.find_written_key().is_some() && request.get_size() > SMALL_PAYLOAD_BYTES
     }
 
     pub fn is_empty(&self) -> bool {

@@ -20,6 +20,7 @@ struct ResponseQueue {
     notification: Notify,
     memory: ClientMemory,
     is_abandoned: AtomicBool,
+    is_ordered: AtomicBool,
     /// Lives until the last request has been answered, also an abandoned one.
     _request_memory: Box<dyn Any + Send + Sync>,
 }
@@ -45,6 +46,7 @@ pub(super) fn create_channel(
         notification: Notify::new(),
         memory: memory.clone(),
         is_abandoned: AtomicBool::new(false),
+        is_ordered: AtomicBool::new(false),
         _request_memory: Box::new(request_memory),
     });
     (ResponseSink(queue.clone()), ResponseReceiver(queue))
@@ -60,7 +62,16 @@ impl ResponseSink {
         !self.0.memory.exceeds_allowance()
     }
 
-    pub(super) fn is_abandoned(&self) -> bool {
+    /// Notes that the client gets its responses in the order of its requests.
+    pub fn set_ordered(&self) {
+        self.0.is_ordered.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_ordered(&self) -> bool {
+        self.0.is_ordered.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn is_abandoned(&self) -> bool {
         self.0.is_abandoned.load(Ordering::Relaxed)
     }
 

@@ -13,8 +13,7 @@ use super::{NodeHandle, ResponseSink};
 
 /// The time after which waiting requests are refused. It is far below the lifetime of a request ID.
 pub(super) const MAX_WAIT: Duration = Duration::from_secs(4);
-/// The time without any admission after which they are refused earlier. Together with the default `request_timeout_ms`
-/// it is below the 5 s without a reply after which redis-py sends a write again.
+/// The time without any admission after which they are refused earlier.
 pub(super) const MAX_STALL: Duration = Duration::from_millis(800);
 
 /// The requests of one connection that wait for admission.
@@ -59,6 +58,13 @@ impl Submitter {
             self.submit_waiting(now);
         }
         !self.waiting.is_empty()
+    }
+
+    /// Removes the waiting requests whose tags are below `end_tag`, and returns those tags. They get no response.
+    pub fn withdraw_requests(&mut self, end_tag: u64) -> Vec<u64> {
+        let tags = self.waiting.iter().map(|&(tag, _)| tag).filter(|&tag| tag < end_tag).collect();
+        self.waiting.retain(|&(tag, _)| tag >= end_tag);
+        tags
     }
 
     fn submit_waiting(&mut self, now: Instant) {

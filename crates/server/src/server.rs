@@ -108,6 +108,8 @@ fn start_server(
         http_port: config.listen.http.port(),
         limits: config.limits.clone(),
         allows_counters_without_id: config.allow_counters_without_id,
+        requires_request_ids: config.require_request_ids,
+        request_timeout: Duration::from_millis(config.settings.request_timeout_ms),
         max_data_bytes: config.settings.max_data_bytes,
         shutdown: CancellationToken::new(),
     };

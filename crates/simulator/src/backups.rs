@@ -42,8 +42,13 @@ pub(crate) struct Backups {
 
 impl Backups {
     pub fn record_request(&mut self, request: &Request, invoked_us: u64) {
-        if let Request::Write(command) = request {
-            self.invocations_us.entry(command.request_id.clone()).or_insert(invoked_us);
+        let request_ids = match request {
+            Request::Write(command) => vec![&command.request_id],
+            Request::Batch(batch) => batch.steps.iter().map(|step| &step.request_id).collect(),
+            _ => Vec::new(),
+        };
+        for request_id in request_ids {
+            self.invocations_us.entry(request_id.clone()).or_insert(invoked_us);
         }
     }
 

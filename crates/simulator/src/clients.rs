@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use epochkv_history_checker::{self as checker, CheckOptions, History, Outcome};
-use epochkv_kv::{Command, Operation, Scan, ScanPage, WriteStatus, get_request_expiry_s};
+use epochkv_kv::{Batch, Command, Operation, Scan, ScanPage, WriteStatus, get_request_expiry_s};
 use epochkv_node::{Refusal, Request, Response};
 
+use crate::batches::{Batches, split_batch};
 use crate::faults::REMOVAL_KEY;
 use crate::process::Input;
 use crate::simulation::{Event, Simulation};
@@ -44,6 +45,7 @@ struct Attempt {
 
 pub(crate) struct Clients {
     pub workload: Workload,
+    pub batches: Batches,
     history: History,
     is_running: bool,
     call_count: u64,
@@ -66,6 +68,7 @@ impl Clients {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             workload: Workload::new(scenario.key_count),
+            batches: Batches::default(),
             history: History::new(),
             is_running: false,
             call_count: 0,
@@ -96,6 +99,31 @@ impl Clients {
             .map_or(Ok(()), |attempt| Err(format!("{attempt:?} has no response")))
     }
 
+    /// Returns `attempt` with its `response`, or for a batch each step with its part.
+    fn split_attempt(&self, attempt: &Attempt, response: &Response) -> Vec<(Attempt, Response)> {
+        let Request::Batch(batch) = &attempt.request else {
+            return vec![(
+                Attempt { request: attempt.request.clone(), ..*attempt },
+                response.clone(),
+            )];
+        };
+        let create_attempt = |(request, response)| {
+            let invoked_us = match request {
+                Request::Get(_) => self.batches.get_first_invocation_us(batch),
+                _ => attempt.invoked_us,
+            };
+            (Attempt { request, invoked_us, ..*attempt }, response)
+        };
+        split_batch(batch, response).into_iter().map(create_attempt).collect()
+    }
+
+    fn record_new_write(&mut self, command: &Command) {
+        self.unsettled_writes.insert(command.request_id.clone(), command.clone());
+        if get_request_expiry_s(&command.request_id).is_some() {
+            self.uncertain_ids.insert(command.request_id.clone());
+        }
+    }
+
     fn record_attempt(&mut self, attempt: &Attempt, outcome: Outcome, now_us: u64) {
         match &attempt.request {
             Request::Write(Command { operation: Operation::Restore(_), .. }) => {}
@@ -112,6 +140,11 @@ impl Clients {
                 let event =
                     checker::Event::from_command(command, outcome, attempt.invoked_us, now_us);
                 self.history.record(&command.key, &event);
+            }
+            Request::Batch(_) => {
+                for (attempt, _) in self.split_attempt(attempt, &Response::Unknown) {
+                    self.record_attempt(&attempt, outcome, now_us);
+                }
             }
             Request::Scan(_) | Request::Configure(_) | Request::Query(_) | Request::Copy(_) => {}
         }
@@ -255,11 +288,22 @@ impl Simulation {
             may_expire,
             &mut self.random,
         );
-        if let Request::Write(command) = &request {
-            self.clients.unsettled_writes.insert(command.request_id.clone(), command.clone());
-            if get_request_expiry_s(&command.request_id).is_some() {
-                self.clients.uncertain_ids.insert(command.request_id.clone());
+        if let Request::Write(command) = &request
+            && self.scenario.batch_probability > 0.0
+            && self.random.draw_bool(self.scenario.batch_probability)
+        {
+            let batch = self.draw_batch(command.clone(), wall_ms, may_expire);
+            let writes = batch
+                .iter_commands()
+                .filter(|command| !matches!(command.operation, Operation::Get | Operation::Guard));
+            writes.for_each(|command| self.clients.record_new_write(&command));
+            if self.random.draw_bool(0.3) {
+                self.schedule_batch_retry(&batch, 1_000_000);
             }
+            return self.send_to_any_node(Request::Batch(batch));
+        }
+        if let Request::Write(command) = &request {
+            self.clients.record_new_write(command);
             // A client whose own timeout is short retries while the first attempt is in flight.
             if self.random.draw_bool(0.1) {
                 self.schedule_retry(command, 1_000_000);
@@ -323,12 +367,16 @@ impl Simulation {
                 format!("token {call_id} got the second response {response:?}"),
             ));
         };
-        self.clients
-            .record_response(&attempt, &response, now_us)
-            .and_then(|()| self.check_expiry(&attempt.request, &response))
-            .map_err(|message| self.create_failure(FailureKind::Response, message))?;
-        self.backups
-            .check_response(&attempt.request, &response, attempt.invoked_us, now_us)
+        for (attempt, response) in self.clients.split_attempt(&attempt, &response) {
+            self.clients
+                .record_response(&attempt, &response, now_us)
+                .and_then(|()| self.check_expiry(&attempt.request, &response))
+                .map_err(|message| self.create_failure(FailureKind::Response, message))?;
+            self.backups
+                .check_response(&attempt.request, &response, attempt.invoked_us, now_us)
+                .map_err(|message| self.create_failure(FailureKind::History, message))?;
+        }
+        (self.clients.batches.record_response(&attempt.request, &response))
             .map_err(|message| self.create_failure(FailureKind::History, message))?;
         self.counters.add_count(get_counter_name(&attempt.request, &response), 1);
         if let Some(scripted) = self.clients.scripted_requests.get_mut(&call_id)
@@ -390,6 +438,12 @@ impl Simulation {
             (Request::Write(command), _) if self.random.draw_bool(0.5) => {
                 return self.schedule_retry(&command, 2_000_000);
             }
+            (Request::Batch(batch), _) => {
+                if self.random.draw_bool(0.3) {
+                    self.schedule_batch_retry(&batch, 4_000_000);
+                }
+                (batch.key, 0.6)
+            }
             _ => return,
         };
         if self.random.draw_bool(read_probability) && self.scenario.has_follow_up_reads {
@@ -404,6 +458,19 @@ impl Simulation {
             command.operation.clone()
         };
         let request = Request::Write(Command { operation, ..command.clone() });
+        self.schedule_request(request, max_delay_us);
+    }
+
+    /// Repeats `batch`, or resolves the ID of its first step.
+    fn schedule_batch_retry(&mut self, batch: &Batch, max_delay_us: u64) {
+        let request = match batch.iter_commands().next().filter(|_| self.random.draw_bool(0.5)) {
+            Some(command) => Request::Write(Command { operation: Operation::Resolve, ..command }),
+            None => Request::Batch(batch.clone()),
+        };
+        self.schedule_request(request, max_delay_us);
+    }
+
+    fn schedule_request(&mut self, request: Request, max_delay_us: u64) {
         let delay_us = self.random.draw_log_uniform(max_delay_us / 500..=max_delay_us);
         self.queue.schedule_event(delay_us, Event::Client(ClientEvent::Send(request)));
     }
@@ -414,6 +481,8 @@ impl Simulation {
         for attempt in std::mem::take(&mut self.clients.attempts).values() {
             self.clients.record_attempt(attempt, Outcome::Unknown, now_us);
         }
+        (self.clients.batches.check_order())
+            .map_err(|message| self.create_failure(FailureKind::History, message))?;
         let (report, undecided_count) = search_history(&self.clients.history);
         self.counters.add_count("sim_history_undecided", undecided_count);
         report
@@ -443,6 +512,7 @@ fn get_counter_name(request: &Request, response: &Response) -> &'static str {
     match response {
         Response::Get(_) => "sim_response_get",
         Response::Scan(_) => "sim_response_scan",
+        Response::Batch(_) => "sim_response_batch",
         Response::Copy(_) => "sim_response_copy",
         Response::Write(result) => match result.status {
             WriteStatus::Applied if is_removal => "sim_response_removal_applied",

@@ -148,6 +148,12 @@ impl Simulation {
         for command in commands.iter_mut().filter(|_| self.random.draw_bool(0.5)) {
             command.operation = Operation::Resolve;
         }
+        // A step that executed by itself would be out of its batch's order.
+        for command in &mut commands {
+            if self.clients.batches.is_unsettled_step(&command.request_id) {
+                command.operation = Operation::Resolve;
+            }
+        }
         self.execute_requests(commands.into_iter().map(Request::Write).collect()).map(drop)
     }
 

@@ -16,6 +16,8 @@ pub enum Family {
     /// A random subset of all faults and operations.
     #[default]
     Default,
+    /// The default scenarios, in which half of the writes start a batch.
+    Batches,
     /// Damaged and mixed files on nodes that have just caught up.
     DamageCatchUp,
     /// Damaged files on nodes that have just executed a split.
@@ -44,6 +46,7 @@ impl Scenario {
         let random = &mut Random::new(seed ^ 0x66616d);
         match family {
             Family::Default => Self::from_seed(seed),
+            Family::Batches => Self { batch_probability: 0.5, ..Self::from_seed(seed) },
             Family::DamageCatchUp => Self::draw_replicated(seed).with_damaged_catch_ups(random),
             Family::DamageSplit => Self::draw_replicated(seed).with_damaged_splits(random),
             Family::SlowOpening => Self::draw_replicated(seed).with_slow_openings(random),

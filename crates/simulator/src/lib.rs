@@ -18,6 +18,7 @@
 //! ```
 
 mod backups;
+mod batches;
 mod boot_history;
 mod clients;
 mod clock;

@@ -339,5 +339,5 @@ impl Simulation {
 }
 
 fn has_write_result(responses: &[(u64, Response)]) -> bool {
-    responses.iter().any(|(_, response)| matches!(response, Response::Write(_)))
+    responses.iter().any(|(_, response)| !response.get_write_results().is_empty())
 }

@@ -12,6 +12,7 @@ use epochkv_kv::{BackupItem, RestoredRecord, Store, WriteStatus};
 use epochkv_node::{SalvagedRange, salvage_directories};
 use epochkv_storage::{MemoryFileSystem, ReadFault};
 
+use crate::batches::Batches;
 use crate::random::Random;
 use crate::simulation::Simulation;
 use crate::{Failure, FailureKind};
@@ -22,12 +23,17 @@ const SALVAGE_PROBABILITY: f64 = 0.02;
 const READ_FAULT_PROBABILITY: f64 = 0.5;
 
 /// Checks that each applied write to `keys` in `store` has a version of its own, which its key has reached.
-fn check_single_history(keys: &KeyInterval, store: &Store) -> Result<(), String> {
+fn check_single_history(
+    batches: &Batches,
+    keys: &KeyInterval,
+    store: &Store,
+) -> Result<(), String> {
     let mut versions = BTreeSet::new();
     for BackupItem { key, record } in
         store.iter_backup_items().filter(|item| keys.contains(&item.key))
     {
-        if let RestoredRecord::Request { result, .. } = &record
+        if let RestoredRecord::Request { request_id, result, .. } = &record
+            && !batches.is_read_step(request_id)
             && result.status == WriteStatus::Applied
             && (result.version > store.get(&key).version
                 || !versions.insert((key.clone(), result.version)))
@@ -121,7 +127,9 @@ impl Simulation {
         for SalvagedRange { description, store, .. } in ranges {
             match &description.defect {
                 Some(defect) if is_whole => return Err(format!("it is incomplete: {defect}")),
-                Some(_) => check_single_history(&description.intervals[0], store)?,
+                Some(_) => {
+                    check_single_history(&self.clients.batches, &description.intervals[0], store)?
+                }
                 None if is_exempt(description.range) => {}
                 None => description.intervals.iter().try_for_each(|keys| {
                     self.backups.check_request_records(description.range, keys, store, u64::MAX)

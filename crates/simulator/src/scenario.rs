@@ -74,6 +74,8 @@ pub struct Scenario {
     pub operation_interval_us: u64,
     /// The probability that a request ID expires within the run.
     pub expiring_id_probability: f64,
+    /// The probability that a write starts a batch.
+    pub batch_probability: f64,
     /// The faults and operator commands, each as often as its weight.
     pub faults: Vec<FaultKind>,
     /// The mean time between two faults.
@@ -141,6 +143,7 @@ impl Scenario {
             .concat(),
             operation_interval_us: duration_us / random.draw_log_uniform(40..=400),
             expiring_id_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
+            batch_probability: 0.0,
             faults: draw_subset(random, &FaultKind::list_all(), fault_probability),
             fault_interval_us: random.draw_log_uniform(250_000..=3_000_000),
             max_fault_us: random.choose_item(&[1_500_000, 4_000_000, 8_000_000]),
@@ -179,6 +182,7 @@ impl Scenario {
             max_value_size: 8,
             operations: OperationKind::ESSENTIAL.into(),
             operation_interval_us: 200_000,
+            batch_probability: 0.0,
             expiring_id_probability: 0.0,
             faults: Vec::new(),
             fault_interval_us: 1_000_000,

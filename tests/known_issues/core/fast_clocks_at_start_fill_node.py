@@ -11,7 +11,7 @@ YEAR_S = 365 * 86400
 
 
 def is_full(reply):
-    return isinstance(reply, RedisError) and reply.startswith("OOM")
+    return isinstance(reply, RedisError) and "refused: OOM " in reply
 
 
 def test_future_records(cluster):

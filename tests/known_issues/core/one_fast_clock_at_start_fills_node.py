@@ -13,7 +13,7 @@ EXPIRY_TIMEOUT_S = 75
 
 
 def is_full(reply):
-    return isinstance(reply, RedisError) and reply.startswith("OOM")
+    return isinstance(reply, RedisError) and "refused: OOM " in reply
 
 
 def test_future_records(cluster):

@@ -19,7 +19,8 @@ def get_data_bytes(node):
 
 def put_unless_full(node, key):
     def is_answered():
-        return node.run_redis("SET", key, "x" * VALUE_BYTES).startswith(("OK", "OOM"))
+        reply = node.run_redis("SET", key, "x" * VALUE_BYTES)
+        return reply == "OK" or "refused: OOM " in reply
 
     assert wait_until(is_answered, 40), f"the SET of {key} still failed after 40 s"
 

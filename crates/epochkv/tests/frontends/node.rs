@@ -15,6 +15,9 @@ pub const WRITE_TOKEN: &str = "write-0123456789abcdef";
 pub const ADMIN_TOKEN: &str = "admin-0123456789abcdef";
 /// The configuration line that makes a node require the tokens above.
 pub const REQUIRE_TOKENS: &str = "token_file = 'tokens'";
+/// The start of the reply to a write whose attempt had no effect.
+pub const REFUSED_WRITE: &str =
+    "-UNKNOWN an earlier attempt may have executed. This one was refused: ";
 
 /// A running `epochkv node`. Dropping it kills the process.
 pub struct TestNode {

@@ -3,7 +3,9 @@
 use std::net::Shutdown;
 use std::process::Command;
 
-use super::node::{ADMIN_TOKEN, READ_TOKEN, REQUIRE_TOKENS, TestNode, WRITE_TOKEN, wait_until};
+use super::node::{
+    ADMIN_TOKEN, READ_TOKEN, REFUSED_WRITE, REQUIRE_TOKENS, TestNode, WRITE_TOKEN, wait_until,
+};
 
 const ALLOW_COUNTERS: &str = "allow_counters_without_id = true";
 
@@ -140,9 +142,13 @@ fn scan_crosses_ranges_and_connections_and_reads_only_the_prefix() {
 }
 
 #[test]
-fn uninitialized_node_refuses_with_tryagain() {
+fn uninitialized_node_refuses_commands_on_keys() {
     let node = TestNode::start_uninitialized("");
-    node.connect_resp().assert_replies(&[("SET a 1", "-TRYAGAIN"), ("PING", "+PONG")]);
+    node.connect_resp().assert_replies(&[
+        ("SET a 1", REFUSED_WRITE),
+        ("GET b", "-UNAVAILABLE"),
+        ("PING", "+PONG"),
+    ]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Oversized, malformed and slow Redis clients.
 
-use super::node::{REQUIRE_TOKENS, TestNode, wait_until};
+use super::node::{REFUSED_WRITE, REQUIRE_TOKENS, TestNode, wait_until};
 
 const MAX_VALUE_SIZE: usize = 1 << 20;
 
@@ -88,7 +88,7 @@ fn incomplete_commands_exhaust_only_the_shared_memory() {
     let node = TestNode::start("");
     let (mut client, value) = (node.connect_resp(), "v".repeat(MAX_VALUE_SIZE));
     let mut stalled_clients = Vec::new();
-    while !client.execute(&["SET", "b", &value]).starts_with("-TRYAGAIN") {
+    while !client.execute(&["SET", "b", &value]).starts_with(REFUSED_WRITE) {
         assert!(stalled_clients.len() < 300, "300 MiB of incomplete commands were admitted");
         for _ in 0..20 {
             let mut stalled_client = node.connect_resp();
@@ -103,9 +103,9 @@ fn incomplete_commands_exhaust_only_the_shared_memory() {
     let header = format!("*3\r\n$3\r\nSET\r\n$1\r\nc\r\n${MAX_VALUE_SIZE}\r\n");
     client.send_bytes(format!("{header}{value}\r\nSET c 2\r\nSET d 2\r\n"));
     let replies = [(); 3].map(|()| client.read_reply());
-    assert!(replies[..2].iter().all(|reply| reply.starts_with("-TRYAGAIN")), "{replies:?}");
-    assert_eq!(replies[2], "+OK");
-    wait_until("the key is admitted again", || client.execute_inline("GET c") == "1");
+    assert!(replies[0].starts_with(REFUSED_WRITE), "{replies:?}");
+    assert_eq!(replies[1..], ["+OK", "+OK"]);
+    assert_eq!(client.execute_inline("GET c"), "2");
     let reply = client.execute(&["ONCE", "id", "SET", "e", &value]);
     assert!(reply.starts_with("-UNKNOWN") && reply.contains("no buffer is free"), "{reply}");
     drop(stalled_clients);
@@ -124,7 +124,7 @@ fn clients_that_do_not_read_cannot_grow_memory() {
     slow_clients.iter_mut().for_each(|client| client.send_bytes("GET a\r\n".repeat(2048)));
     for slow_client in &mut slow_clients {
         let reply = slow_client.read_reply();
-        assert!(reply == value || reply.starts_with("-TRYAGAIN"));
+        assert!(reply == value || reply.starts_with("-UNAVAILABLE"));
     }
     client.assert_replies(&[("SET b 1", "+OK"), ("GET b", "1")]);
 
@@ -164,10 +164,12 @@ fn client_that_reads_only_after_its_whole_pipeline_gets_every_reply() {
     client.send_bytes(format!("GET {key}\r\n").repeat(READ_COUNT) + &format!("DEL {key}\r\n"));
     for _ in 0..READ_COUNT {
         let reply = client.read_reply();
-        assert!(reply == value || reply.starts_with("-TRYAGAIN"), "{reply}");
+        assert!(reply == value || reply.starts_with("-UNAVAILABLE"), "{reply}");
     }
-    assert!(client.read_reply().starts_with("-TRYAGAIN"));
-    wait_until("the key is admitted again", || client.execute(&["GET", &key]) == value);
+    let reply = client.read_reply();
+    let is_deleted = reply == ":1";
+    assert!(is_deleted || reply.starts_with(REFUSED_WRITE), "{reply}");
+    assert_eq!(client.execute(&["STRLEN", &key]), if is_deleted { ":0" } else { ":20000" });
 }
 
 #[test]

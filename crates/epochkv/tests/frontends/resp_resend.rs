@@ -2,7 +2,7 @@
 
 use epochkv_consensus::NodeId;
 
-use super::node::{RespClient, wait_until};
+use super::node::{REFUSED_WRITE, RespClient, TestNode, wait_until};
 use crate::common::start_cluster;
 
 const WRITE: &str = "ONCE booking-1 DECRBY seats 2";
@@ -15,10 +15,40 @@ async fn resend_of_an_applied_write_to_an_isolated_node_is_unknown() {
     wait_until("the write has a result", || execute(WRITE) == ":-2");
 
     cluster.isolate_nodes(&[NodeId(1)]).await.unwrap();
-    wait_until("the node refuses writes", || execute("SET other 1").starts_with("-TRYAGAIN"));
+    wait_until("the node refuses writes", || execute("SET other 1").starts_with(REFUSED_WRITE));
     let reply = execute(WRITE);
     assert!(reply.starts_with("-UNKNOWN"), "{reply}");
 
     cluster.end_isolation(&[NodeId(1)]).await.unwrap();
     wait_until("the repetition has the stored result", || execute(WRITE) == ":-2");
+}
+
+/// A limit of the fault model: a resend has the bytes of a second write.
+#[test]
+fn resent_write_applies_twice_unless_it_has_a_request_id() {
+    let node = TestNode::start("allow_counters_without_id = true");
+    let send_twice = |command| [(); 2].map(|()| node.connect_resp().execute_inline(command));
+    assert_eq!(send_twice("INCR a"), [":1", ":2"]);
+    assert_eq!(send_twice("ONCE id INCR b"), [":1", ":1"]);
+}
+
+/// A limit of the fault model: a resent read has the bytes of a later read, which must see the write.
+#[test]
+fn resent_read_sees_the_later_write_of_its_pipeline() {
+    let node = TestNode::start("");
+    for expected_reply in [":0", ":1"] {
+        node.connect_resp()
+            .assert_replies(&[("EXISTS a", expected_reply), ("ONCE id SET a 1", "+OK")]);
+    }
+}
+
+#[test]
+fn require_request_ids_refuses_every_write_outside_once() {
+    let node = TestNode::start("require_request_ids = true\nallow_counters_without_id = true");
+    node.run_cli(&["put", "a", "1"]);
+    let mut client = node.connect_resp();
+    for command in ["SET a 2", "DEL a", "INCR a", "GETSET a 2"] {
+        client.assert_replies(&[(command, "-ERR the node has require_request_ids set")]);
+    }
+    client.assert_replies(&[("GET a", "1"), ("ONCE id INCR a", ":2")]);
 }

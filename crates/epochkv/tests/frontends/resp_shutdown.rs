@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::node::{TestNode, wait_until};
+use super::node::{REFUSED_WRITE, TestNode, wait_until};
 
 /// The timeouts outlast the tests, so only the clients decide when the node exits.
 const CONFIG: &str =
@@ -28,27 +28,28 @@ fn slow_client_that_repeats_its_writes_reads_every_error_of_its_pipeline() {
     let mut client = node.connect_resp();
     let writes = (0..WRITE_COUNT).map(|index| format!("SET k{} {index}\r\n", index / 2));
     client.send_bytes(writes.collect::<String>());
-    assert!(client.read_reply().starts_with("-TRYAGAIN"));
+    assert!(client.read_reply().starts_with(REFUSED_WRITE));
     send_sigterm(&node);
     // Longer than the handover, and than the wait for a client without errors.
     std::thread::sleep(Duration::from_secs(2));
     for index in 1..WRITE_COUNT {
         let result = client.0.get_mut().write_all(b"SET k0 0\r\n");
         assert!(result.is_ok(), "repetition {index}: {result:?}");
-        assert!(client.read_reply().starts_with("-TRYAGAIN"), "reply {index}");
+        assert!(client.read_reply().starts_with(REFUSED_WRITE), "reply {index}");
     }
     drop(client);
     wait_for_exit(&mut node);
 }
 
-/// An expected failure: the client's first repetition resets the connection, and a library then drops the unread errors.
+/// A limit of the fault model: after the exit, as after a crash, a repetition resets the connection. A library then drops
+/// the unread errors.
 #[test]
 #[should_panic(expected = "the connection is reset")]
 fn client_that_blocks_beyond_the_shutdown_timeout_reads_every_error_of_its_pipeline() {
     let mut node = TestNode::start_uninitialized("[runtime]\nshutdown_timeout_ms = 1000");
     let mut client = node.connect_resp();
     client.send_bytes("SET k 1\r\nSET k 2\r\n");
-    assert!(client.read_reply().starts_with("-TRYAGAIN"));
+    assert!(client.read_reply().starts_with(REFUSED_WRITE));
     send_sigterm(&node);
     wait_for_exit(&mut node);
     for _ in 0..1_000 {

@@ -191,3 +191,18 @@ async fn paused_stream_of_small_frames_keeps_its_connection() {
     tags.sort_unstable();
     assert!(tags.iter().copied().eq(0..FRAME_COUNT), "response_count {}", tags.len());
 }
+
+#[tokio::test]
+async fn require_request_ids_refuses_a_write_without_one() {
+    let overrides = vec!["require_request_ids=true".to_owned()];
+    let cluster = start_cluster_with(ClusterOptions { overrides, ..create_options(1) }).await;
+    let (client, mut stub) = (connect_client(&cluster, None).await, connect_stub(&cluster).await);
+    client.put("k", "1").await.unwrap();
+    let put = proto::PutRequest { key: "k".into(), ..Default::default() };
+    assert_refused(stub.put(put.clone()).await, Invalid, "require_request_ids");
+    let request = proto::Request { tag: 0, operation: Some(proto::request::Operation::Put(put)) };
+    let batches = stream::iter([proto::RequestBatch::from(vec![request])]);
+    let batch = stub.execute(batches).await.unwrap().into_inner().next().await.unwrap().unwrap();
+    assert!(matches!(batch.responses[0].outcome, Some(Outcome::Refused(_))), "{batch:?}");
+    assert_eq!(client.get("k").await.unwrap().version, 1);
+}

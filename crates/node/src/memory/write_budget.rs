@@ -2,7 +2,9 @@
 //!
 //! A replica executes whatever was proposed, so this is also how far it can pass its `max_data_bytes`.
 
-use epochkv_kv::{Command, Condition, MAX_VALUE_SIZE, Operation, Store};
+use epochkv_kv::{
+    Batch, Command, Condition, MAX_BATCH_RESULT_BYTES, MAX_VALUE_SIZE, Operation, Store,
+};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,11 +36,24 @@ pub(crate) struct WriteBudget {
     log_bytes: usize,
 }
 
-fn hash_key(command: &Command) -> u32 {
-    xxh3_64(&command.key) as u32
+fn hash_key(key: &[u8]) -> u32 {
+    xxh3_64(key) as u32
+}
+
+/// A put that applies replaces a large value, so only one record keeps it. Puts whose condition fails each keep it, and it
+/// may come from another node's write that this replica has not seen yet.
+fn is_conditional_swap(operation: &Operation) -> bool {
+    matches!(operation, Operation::Put { condition, returns_previous: true, .. } if *condition != Condition::Always)
 }
 
 impl WriteCharge {
+    fn with_stored_values(size: usize, stored_size: usize, tracked_key: Option<u32>) -> Self {
+        Self {
+            is_unqueued: size <= SMALL_PAYLOAD_BYTES,
+            ..Self::new(size + stored_size, tracked_key)
+        }
+    }
+
     fn new(size: usize, tracked_key: Option<u32>) -> Self {
         let large_bytes = if size > SMALL_PAYLOAD_BYTES { size as u32 } else { 0 };
         Self { large_bytes, is_unqueued: false, tracked_key }
@@ -81,21 +96,48 @@ impl WriteBudget {
         find_store: impl FnOnce() -> Option<&'a Store>,
         tracks_keys: bool,
     ) -> WriteCharge {
-        let Operation::Put { condition, returns_previous: true, .. } = &command.operation else {
-            return WriteCharge::new(command.get_size(), tracks_keys.then(|| hash_key(command)));
+        let Operation::Put { returns_previous: true, .. } = &command.operation else {
+            return WriteCharge::new(
+                command.get_size(),
+                tracks_keys.then(|| hash_key(&command.key)),
+            );
         };
-        // A put that applies replaces a large value, so only one record keeps it. Puts whose condition fails each keep
-        // it, and it may come from another node's write that this replica has not seen yet.
-        let tracked_key = (*condition != Condition::Always).then(|| hash_key(command));
-        let previous_size =
-            match tracked_key.is_some_and(|key| self.tracked_keys.contains_key(&key)) {
-                true => MAX_VALUE_SIZE,
-                false => find_store()
-                    .and_then(|store| store.get(&command.key).value)
-                    .map_or(0, |value| value.len()),
-            };
-        let charge = WriteCharge::new(command.get_size() + previous_size, tracked_key);
-        WriteCharge { is_unqueued: command.get_size() <= SMALL_PAYLOAD_BYTES, ..charge }
+        let tracked_key = is_conditional_swap(&command.operation).then(|| hash_key(&command.key));
+        let previous_size = self.get_previous_size(&command.key, tracked_key, find_store);
+        WriteCharge::with_stored_values(command.get_size(), previous_size, tracked_key)
+    }
+
+    /// Like [`Self::compute_charge`], for a batch.
+    pub fn compute_batch_charge<'a>(
+        &self,
+        batch: &Batch,
+        find_store: impl FnOnce() -> Option<&'a Store>,
+    ) -> WriteCharge {
+        let value_count @ 1.. = batch.count_stored_values() else {
+            return WriteCharge::from_size(batch.get_size());
+        };
+        let operations = batch.steps.iter().map(|step| &step.operation);
+        let tracked_key = operations.clone().any(is_conditional_swap).then(|| hash_key(&batch.key));
+        let previous_size = self.get_previous_size(&batch.key, tracked_key, find_store);
+        let earlier_operations = operations.take(batch.steps.len() - 1);
+        let value_size =
+            earlier_operations.map(Operation::get_size).fold(previous_size, usize::max);
+        let stored_size = MAX_BATCH_RESULT_BYTES.min(value_count * value_size);
+        WriteCharge::with_stored_values(batch.get_size(), stored_size, tracked_key)
+    }
+
+    fn get_previous_size<'a>(
+        &self,
+        key: &[u8],
+        tracked_key: Option<u32>,
+        find_store: impl FnOnce() -> Option<&'a Store>,
+    ) -> usize {
+        match tracked_key.is_some_and(|key| self.tracked_keys.contains_key(&key)) {
+            true => MAX_VALUE_SIZE,
+            false => {
+                find_store().and_then(|store| store.get(key).value).map_or(0, |value| value.len())
+            }
+        }
     }
 
     /// Returns whether `command` is a delete that frees more than it stores, also if each of `member_count` nodes admits
@@ -113,7 +155,7 @@ impl WriteBudget {
         let record_size = command.key.len() + command.request_id.len() + RECORD_OVERHEAD_BYTES;
         holds
             && value.len() >= member_count * record_size
-            && !self.tracked_keys.contains_key(&hash_key(command))
+            && !self.tracked_keys.contains_key(&hash_key(&command.key))
     }
 
     /// Returns whether a write with `charge` may start in a range whose log retains `range_log_bytes`.

@@ -17,12 +17,19 @@ use crate::{Channel, ClusterVersion, FrameError, JobResult, Node, Request, State
 impl Node {
     /// Takes a request. Exactly one response with `call_id` follows, within the request timeout.
     pub fn handle_request(&mut self, call_id: u64, request: Request) {
-        self.handle_client_request(0, call_id, request);
+        self.handle_client_request(0, false, call_id, request);
     }
 
-    /// Like [`Self::handle_request`]. Each `client` gets its own share of the memory for responses.
-    pub fn handle_client_request(&mut self, client: u32, call_id: u64, request: Request) {
-        self.start_request(request, Caller::Client { client, call_id });
+    /// Like [`Self::handle_request`]. Each `client` gets its own share of the memory for responses. A client that
+    /// `is_ordered` gets no later response before this one, so it waits less long for a range without a majority.
+    pub fn handle_client_request(
+        &mut self,
+        client: u32,
+        is_ordered: bool,
+        call_id: u64,
+        request: Request,
+    ) {
+        self.start_request(request, Caller::Client { client, call_id, is_ordered });
     }
 
     pub(super) fn start_request(&mut self, request: Request, caller: Caller) {

@@ -6,7 +6,7 @@
 //! record is rejected, and its origin starts again with the floor as `first_use_s`, unless an attempt may have executed.
 
 use epochkv_consensus::{NodeId, Release};
-use epochkv_kv::{Operation, is_permanent_id};
+use epochkv_kv::{Command, Operation, is_permanent_id};
 
 use super::responses::reply_to_boot;
 use super::{Caller, Location, PendingRequest, RequestRouter};
@@ -21,12 +21,13 @@ pub(super) fn find_first_use_s(
     caller: Caller,
     context: &NodeContext,
 ) -> Option<u32> {
-    let Request::Write(command) = request else { return None };
-    let is_change = matches!(
-        command.operation,
-        Operation::Put { .. } | Operation::Delete { .. } | Operation::Add { .. }
-    );
-    (is_change && is_permanent_id(&command.request_id)).then(|| match caller {
+    let is_permanent_change = |command: &Command| {
+        matches!(
+            command.operation,
+            Operation::Put { .. } | Operation::Delete { .. } | Operation::Add { .. }
+        ) && is_permanent_id(&command.request_id)
+    };
+    request.has_command(is_permanent_change).then(|| match caller {
         Caller::Peer { first_use_s, .. } => first_use_s,
         _ => context.get_wall_clock().get_latest_time_s(context.get_time_us()).unwrap_or(0),
     })
@@ -40,11 +41,14 @@ impl PendingRequest {
 
     /// Returns whether `range` may have executed an earlier attempt and removed its record.
     pub(super) fn may_have_lost_record(&self, range: &Range) -> bool {
-        let Request::Write(command) = &self.request else { return false };
+        let Some(key) = self.request.find_written_key() else { return false };
         self.is_below_stamp_floor(range)
             && range.data.durable.state.find_store().is_some_and(|store| {
-                store.has_removed_permanent_ids(&command.key)
-                    && store.find_result(command, 0).is_none()
+                store.has_removed_permanent_ids(key)
+                    && self.request.has_command(|command| {
+                        is_permanent_id(&command.request_id)
+                            && store.find_result(command, 0).is_none()
+                    })
             })
     }
 }

@@ -12,7 +12,10 @@ const MAX_SUBMISSION_DELAY_US: u64 = 1_000_000;
 const MAX_ID_AGE_S: u64 = 2;
 
 fn is_expired(response: &Response) -> bool {
-    matches!(response, Response::Write(result) if result.status == WriteStatus::IdExpired)
+    response
+        .get_write_results()
+        .last()
+        .is_some_and(|result| result.status == WriteStatus::IdExpired)
 }
 
 impl PendingRequest {
@@ -85,7 +88,9 @@ impl PendingRequest {
         let answering_attempt_count = u32::from(self.deferred_refusal.is_none());
         let is_uncertain = self.open_attempt_count > answering_attempt_count
             && is_expired(&response)
-            && (matches!(self.caller, Caller::Peer { .. }) || self.find_expiry_s().is_some());
+            && (matches!(self.caller, Caller::Peer { .. })
+                || matches!(self.request, Request::Batch(_))
+                || self.find_expiry_s().is_some());
         if is_uncertain { Response::Unknown } else { response }
     }
 
@@ -169,7 +174,7 @@ mod tests {
         let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
         PendingRequest {
             request: Request::Write(Command { key: "key".into(), request_id, operation }),
-            caller: Caller::Client { client: 1, call_id: 1 },
+            caller: Caller::Client { client: 1, call_id: 1, is_ordered: false },
             location: Location::Queued,
             charge: WriteCharge::from_size(0),
             arrived_at_us: context.get_time_us(),
@@ -222,7 +227,7 @@ mod tests {
             path: None,
             first_use_s: 0,
         };
-        let client = Caller::Client { client: 1, call_id: 1 };
+        let client = Caller::Client { client: 1, call_id: 1, is_ordered: false };
         let callers = [(peer, "id".into()), (client, epochkv_kv::format_request_id(1_000, 1))];
         let attempts = [(1, false, false), (2, false, true), (0, true, false), (1, true, true)];
         let cases = callers.iter().flat_map(|caller| attempts.map(|attempts| (caller, attempts)));

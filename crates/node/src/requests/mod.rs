@@ -31,6 +31,8 @@ pub(crate) enum Caller {
     Client {
         client: u32,
         call_id: u64,
+        /// Whether the client gets its responses in the order of its requests.
+        is_ordered: bool,
     },
     /// A node that forwarded the request. It is forwarded again only along `path`, and only once: its origin makes the retries.
     Peer {

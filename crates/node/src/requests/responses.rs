@@ -1,6 +1,7 @@
 //! Gives each request its one answer, within the memory for responses.
 
 use epochkv_consensus::{BootId, NodeId, Release};
+use epochkv_kv::{Operation, WriteStatus};
 
 use super::{Caller, PendingRequest, RequestRouter};
 use crate::context::NodeContext;
@@ -33,21 +34,16 @@ impl RequestRouter {
         release: Release,
         context: &mut NodeContext,
     ) -> Option<u64> {
-        match outcome {
-            Outcome::Write(result) => {
-                return self.finish_request(
-                    request_number,
-                    Response::Write(result),
-                    release,
-                    context,
-                );
-            }
+        let response = match outcome {
+            Outcome::Write(result) => Response::Write(result),
+            Outcome::Batch(results) => Response::Batch(results),
             Outcome::Configuration(results) => {
-                self.finish_configuration_entry(request_number, results, context)
+                self.finish_configuration_entry(request_number, results, context);
+                return None;
             }
-            Outcome::Batch(_) | Outcome::Absent => {}
-        }
-        None
+            Outcome::Absent => return None,
+        };
+        self.finish_request(request_number, response, release, context)
     }
 
     /// Gives `response` to the caller. A refusal becomes "unknown" if an earlier attempt may have taken effect.
@@ -61,7 +57,9 @@ impl RequestRouter {
         let response =
             pending.replace_clock_error(pending.replace_uncertain_expiry(response), context);
         let is_uncertain = pending.open_attempt_count > 0 && pending.request.has_effect();
-        let response = if is_uncertain && matches!(response, Response::Refused(_)) {
+        let response = if (is_uncertain && matches!(response, Response::Refused(_)))
+            || has_cancelled_guard(&pending.request, &response)
+        {
             Response::Unknown
         } else {
             response
@@ -140,6 +138,14 @@ impl RequestRouter {
         self.response_budget.record_response(recipient, size);
         response
     }
+}
+
+/// A guard keeps no record of an earlier attempt, so its cancellation does not show that the batch had no effect.
+fn has_cancelled_guard(request: &Request, response: &Response) -> bool {
+    let (Request::Batch(batch), [result]) = (request, response.get_write_results()) else {
+        return false;
+    };
+    batch.steps[0].operation == Operation::Guard && result.status == WriteStatus::Cancelled
 }
 
 /// Sends `message` unless `node` has restarted since `boot`. Its new boot reuses the request numbers, and would take the

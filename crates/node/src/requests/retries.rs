@@ -2,7 +2,7 @@
 
 use epochkv_consensus::Release;
 
-use super::routing::get_attempt_timeout_us;
+use super::routing::{get_attempt_timeout_us, range_lacks_majority};
 use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::context::NodeContext;
 use crate::range::RangeTable;
@@ -10,6 +10,9 @@ use crate::{Refusal, Response};
 
 /// Refusing a request costs far less than a retry, but all of them at once would still make a long cycle.
 const MAX_REFUSALS_PER_TICK: usize = 16_384;
+/// The part of the request timeout for which an ordered client waits for a range without a majority: by default 2.5 s. Its
+/// writes to other ranges have executed meanwhile, and go-redis before 9.22 sends them all again after 3 s.
+const OUTAGE_TIMEOUT_PERMILLE: u64 = 625;
 
 impl RequestRouter {
     /// Runs at each tick, whose period is `tick_us`.
@@ -23,7 +26,7 @@ impl RequestRouter {
         let delays_ms = context.links.iter_processing_delays_ms(now_us).collect();
         self.admission.handle_tick(delays_ms, self.get_load(), now_us);
 
-        self.expire_requests(tick_us, context);
+        self.expire_requests(tick_us, ranges, context);
         self.refuse_old_requests(ranges, context);
         self.pending.release_slots();
         self.pending.shrink_capacity();
@@ -32,9 +35,15 @@ impl RequestRouter {
     }
 
     /// Answers the requests that would pass their deadline before the next tick.
-    fn expire_requests(&mut self, tick_us: u64, context: &mut NodeContext) {
+    fn expire_requests(&mut self, tick_us: u64, ranges: &RangeTable, context: &mut NodeContext) {
         let timeout_us = context.get_settings().request_timeout_ms * 1000;
-        let old = self.iter_old_requests(|age_us| age_us + tick_us > timeout_us, context);
+        let outage_timeout_us = timeout_us / 1000 * OUTAGE_TIMEOUT_PERMILLE;
+        let old = self.iter_old_requests(|age_us| age_us + tick_us > outage_timeout_us, context);
+        let old = old.filter(|(_, pending)| {
+            context.get_time_us() + tick_us > pending.arrived_at_us + timeout_us
+                || (matches!(pending.caller, Caller::Client { is_ordered: true, .. })
+                    && range_lacks_majority(&pending.request, ranges, context))
+        });
         for request_number in old.map(|(request_number, _)| request_number).collect::<Vec<_>>() {
             context.count_event("request_timeout");
             let response = Response::Refused(Refusal::Unavailable);

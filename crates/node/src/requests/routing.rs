@@ -35,6 +35,7 @@ fn find_routing_key(request: &Request) -> Option<&[u8]> {
     match request {
         Request::Get(key) => Some(key),
         Request::Write(command) => Some(&command.key),
+        Request::Batch(batch) => Some(&batch.key),
         Request::Scan(scan) => Some(&scan.start),
         Request::Configure(_) | Request::Query(_) | Request::Copy(_) => None,
     }
@@ -84,6 +85,16 @@ fn report_unrouted_request(pending: &PendingRequest, context: &mut NodeContext) 
 
 pub(super) fn lacks_majority(members: &[NodeId], context: &NodeContext) -> bool {
     2 * members.iter().filter(|&&node| context.links.is_suspected(node)).count() >= members.len()
+}
+
+/// Returns whether this node suspects at least half of the members of the range of `request`.
+pub(super) fn range_lacks_majority(
+    request: &Request,
+    ranges: &RangeTable,
+    context: &NodeContext,
+) -> bool {
+    let local = find_local_range(request, ranges).and_then(|id| ranges.find(id));
+    find_members(request, local, context).is_some_and(|(nodes, _)| lacks_majority(nodes, context))
 }
 
 /// Returns for how long this node has reached no majority of `members`.
@@ -178,14 +189,9 @@ impl RequestRouter {
             return self.forward_request(request_number, pending, ranges, context);
         };
 
-        if let Some(result) = find_carried_result(range, &pending, context) {
+        if let Some(response) = find_carried_result(range, &pending, context) {
             context.count_event("answered_from_record");
-            return self.answer_request(
-                pending,
-                Response::Write(result),
-                Release::AfterSync,
-                context,
-            );
+            return self.answer_request(pending, response, Release::AfterSync, context);
         }
         let is_forwarded = matches!(pending.caller, Caller::Peer { .. });
         let is_about_to_serve = (range.is_about_to_serve()

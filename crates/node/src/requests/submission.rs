@@ -1,8 +1,8 @@
 //! Refuses invalid requests and overload before anything is proposed, and submits the rest to the local replica.
 
 use epochkv_kv::{
-    Command, Operation, RemovalStep, RestoredRecord, WriteResult, WriteStatus,
-    get_request_expiry_s, is_permanent_id,
+    Command, Operation, RemovalStep, RestoredRecord, WriteStatus, get_request_expiry_s,
+    is_permanent_id,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -12,8 +12,8 @@ use crate::context::NodeContext;
 use crate::format::VersionedContent;
 use crate::memory::Fullness;
 use crate::range::Range;
-use crate::state_machine::encode_write;
-use crate::{Refusal, Request};
+use crate::state_machine::{encode_batch, encode_write};
+use crate::{Refusal, Request, Response};
 
 const FENCED_KEY_MESSAGE: &str = "records of permanent request IDs on this key may be lost, so an earlier write with this \
     request_id may have been applied; an operator accepts such IDs again with `epochkv request-id reopen --prefix PREFIX`";
@@ -28,6 +28,7 @@ impl RequestRouter {
     ) -> Result<(), Refusal> {
         let validity = match request {
             Request::Write(command) => command.validate_arguments(),
+            Request::Batch(batch) => batch.validate_arguments(),
             Request::Get(key) => epochkv_kv::validate_key(key),
             Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),
             Request::Copy(_) => Ok(()),
@@ -39,10 +40,10 @@ impl RequestRouter {
         check_request_version(request, context)?;
         let (is_forwarded, settings) =
             (matches!(caller, Caller::Peer { .. }), context.get_settings());
-        if let (Request::Write(command), Caller::Client { .. }) = (request, caller)
+        if let (Some(key), Caller::Client { .. }) = (request.find_written_key(), caller)
             && !self.pending.write_budget.has_room_without_majority(request.get_size(), settings)
             && context
-                .find_route(&command.key)
+                .find_route(key)
                 .is_some_and(|route| super::routing::lacks_majority(&route.nodes, context))
         {
             return Err(Refusal::Unavailable);
@@ -69,14 +70,7 @@ impl RequestRouter {
         };
         match &pending.request {
             Request::Write(command) => match self.check_write(range, command, context) {
-                Ok(()) => {
-                    let payload = encode_payload(command, pending.first_use_s, context);
-                    range.submit_payload(request_number, xxh3_64(&command.key), payload, context);
-                    let proposer = range.data.supervision.proposer;
-                    if let Some(node) = proposer.map(|index| range.data.nodes[usize::from(index)]) {
-                        self.admission.record_dependency(node);
-                    }
-                }
+                Ok(()) => self.propose_request(range, request_number, pending, context),
                 // Clients do not retry these refusals, so they would take a booking for failed whose earlier attempt
                 // was applied. A linearizable read of the key finds that attempt's result.
                 Err(refusal @ (Refusal::Full(_) | Refusal::Invalid(_))) => {
@@ -85,6 +79,10 @@ impl RequestRouter {
                 }
                 Err(refusal) => return Err(refusal),
             },
+            Request::Batch(_) => {
+                self.check_writes(range, &pending.request, context)?;
+                self.propose_request(range, request_number, pending, context);
+            }
             Request::Configure(_) => self.configuration_entries.add_request(request_number),
             Request::Get(key) => read(range, Some(xxh3_64(key)), context)?,
             Request::Scan(_) | Request::Query(_) => read(range, None, context)?,
@@ -100,6 +98,21 @@ impl RequestRouter {
         Ok(())
     }
 
+    fn propose_request(
+        &mut self,
+        range: &mut Range,
+        request_number: u64,
+        pending: &PendingRequest,
+        context: &mut NodeContext,
+    ) {
+        let (key_hash, payload) = encode_payload(pending, context);
+        range.submit_payload(request_number, key_hash, payload, context);
+        let proposer = range.data.supervision.proposer;
+        if let Some(node) = proposer.map(|index| range.data.nodes[usize::from(index)]) {
+            self.admission.record_dependency(node);
+        }
+    }
+
     /// Sends a write that waits for a cutover to the next leader, so that it travels while the closing is being chosen.
     /// It is submitted again after the closing, which decides about any refusal.
     pub(super) fn submit_to_next_leader(
@@ -109,19 +122,39 @@ impl RequestRouter {
         pending: &mut PendingRequest,
         context: &mut NodeContext,
     ) {
+        let is_restore = |command: &Command| matches!(command.operation, Operation::Restore(_));
         if range.find_next_leader(context).is_some()
             && self.charge_write(pending, range, context)
-            && let Request::Write(command) = &pending.request
+            && pending.request.find_written_key().is_some()
             // The closing may raise the version floor, against which a restored key must be checked.
-            && !matches!(command.operation, Operation::Restore(_))
+            && !pending.request.has_command(is_restore)
             && !pending.is_below_stamp_floor(range)
             && has_command_time(&pending.request, context)
-            && self.check_write(range, command, context).is_ok()
+            && self.check_writes(range, &pending.request, context).is_ok()
         {
-            let payload = encode_payload(command, pending.first_use_s, context);
-            range.submit_to_next_leader(request_number, xxh3_64(&command.key), payload, context);
+            let (key_hash, payload) = encode_payload(pending, context);
+            range.submit_to_next_leader(request_number, key_hash, payload, context);
             pending.open_attempt_count += 1;
         }
+    }
+
+    /// Like [`Self::check_write`], for a write or a batch.
+    fn check_writes(
+        &self,
+        range: &Range,
+        request: &Request,
+        context: &NodeContext,
+    ) -> Result<(), Refusal> {
+        // Each delete of a batch would count as freeing the same value.
+        if matches!(request, Request::Batch(_))
+            && let Some(fullest @ (Fullness::Exhausted, _)) = range.find_fullest_member(context)
+        {
+            let (own_id, settings) = (context.get_own_id(), context.get_settings());
+            return Err(Refusal::Full(
+                context.get_capacity().format_reason(fullest, own_id, settings),
+            ));
+        }
+        request.check_commands(|command| self.check_write(range, command, context))
     }
 
     /// Checks what can differ between the attempts of `command`.
@@ -185,12 +218,18 @@ impl RequestRouter {
         range: &Range,
         context: &NodeContext,
     ) -> bool {
-        let Request::Write(command) = &pending.request else { return true };
         let budget = &self.pending.write_budget;
         // Most writes must not wait for the store, which may be lent to a task.
         let find_store = || range.data.durable.state.find_store();
-        pending.charge =
-            budget.compute_charge(command, find_store, context.get_capacity().is_any_exhausted());
+        pending.charge = match &pending.request {
+            Request::Write(command) => budget.compute_charge(
+                command,
+                find_store,
+                context.get_capacity().is_any_exhausted(),
+            ),
+            Request::Batch(batch) => budget.compute_batch_charge(batch, find_store),
+            _ => return true,
+        };
         let log_bytes = range.replica.get_log().get_payload_bytes();
         // A write that a switch restarts had room before, and a refusal would leave its outcome unknown.
         pending.open_attempt_count > 0
@@ -246,21 +285,33 @@ pub(super) fn find_carried_result(
     range: &Range,
     pending: &PendingRequest,
     context: &NodeContext,
-) -> Option<WriteResult> {
-    let (Request::Write(command), Location::Local(_)) = (&pending.request, pending.location) else {
+) -> Option<Response> {
+    if !matches!(pending.location, Location::Local(_)) || !range.is_serving() {
         return None;
-    };
+    }
     let state = &range.data.durable.state;
     let time_s =
         context.get_wall_clock().get_command_time_s(context.get_wall_ms(), context.get_time_us());
-    let result = range.is_serving().then(|| state.find_store()?.find_result(command, time_s))??;
+    let response = match &pending.request {
+        Request::Write(command) => {
+            Response::Write(state.find_store()?.find_result(command, time_s)?)
+        }
+        Request::Batch(batch) => {
+            Response::Batch(state.find_store()?.find_batch_results(batch, time_s)?)
+        }
+        _ => return None,
+    };
     // These two are not stored: they describe the key's present state, which this replica may not have.
-    (!matches!(result.status, WriteStatus::IdExpired | WriteStatus::IdMismatch)).then_some(result)
+    let status = response.get_write_results().last()?.status;
+    (!matches!(status, WriteStatus::IdExpired | WriteStatus::IdMismatch)).then_some(response)
 }
 
 /// Returns whether this node knows enough clocks to propose `request`. Otherwise another replica must, or this one later.
 pub(super) fn has_command_time(request: &Request, context: &NodeContext) -> bool {
-    let Request::Write(command) = request else { return true };
+    !request.has_command(|command| !has_time_for(command, context))
+}
+
+fn has_time_for(command: &Command, context: &NodeContext) -> bool {
     let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
     // Only a confirmed time may refuse a command as being in the future, because clients do not retry that refusal.
     if let Some(times_ms) = clock.find_unconfirmed_times_ms(context.get_wall_ms(), now_us)
@@ -275,22 +326,30 @@ pub(super) fn has_command_time(request: &Request, context: &NodeContext) -> bool
     })
 }
 
+/// Returns the key hash and the payload of a write or a batch.
+///
 /// A command's time expires an ID with a lifetime, so it must not be ahead. It is the start of a permanent ID's age, so
 /// there it must not be behind.
-fn encode_payload(
-    command: &Command,
-    first_use_s: Option<u32>,
-    context: &mut NodeContext,
-) -> bytes::Bytes {
-    if is_permanent_id(&command.request_id) {
+fn encode_payload(pending: &PendingRequest, context: &mut NodeContext) -> (u64, bytes::Bytes) {
+    let has_permanent_id =
+        pending.request.has_command(|command| is_permanent_id(&command.request_id));
+    if has_permanent_id {
         context.record_stamp();
     }
     let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
-    let time_s = match clock.get_latest_time_s(now_us) {
-        Some(time_s) if is_permanent_id(&command.request_id) => time_s,
-        _ => clock.get_command_time_s(context.get_wall_ms(), now_us),
+    let time_s = clock.get_command_time_s(context.get_wall_ms(), now_us);
+    let permanent_time_s = match clock.get_latest_time_s(now_us) {
+        Some(latest_time_s) if has_permanent_id => latest_time_s,
+        _ => time_s,
     };
-    encode_write(command, time_s.max(first_use_s.unwrap_or(0)))
+    let permanent_time_s = permanent_time_s.max(pending.first_use_s.unwrap_or(0));
+    match &pending.request {
+        Request::Write(command) => (xxh3_64(&command.key), encode_write(command, permanent_time_s)),
+        Request::Batch(batch) => {
+            (xxh3_64(&batch.key), encode_batch(batch, time_s, permanent_time_s))
+        }
+        request => panic!("{request:?} has no payload"),
+    }
 }
 
 fn start_read(

@@ -33,16 +33,15 @@ fn create_connection<'a>(state: &'a ListenerState, memory: &'a ClientMemory) -> 
     Connection::new(state, activity.unwrap(), None, memory)
 }
 
-fn send_input(connection: &mut Connection, input: &str) -> InputState {
+fn send_input(connection: &mut Connection, input: &str) {
     connection.input.extend_from_slice(input.as_bytes());
     connection.record_input(input.len());
-    connection.process_commands(Instant::now())
+    connection.process_commands(Instant::now());
 }
 
 fn answer_requests(connection: &mut Connection, response: &Response) {
-    let requests = connection.pipeline.take_requests(0);
+    let requests = connection.take_requests(Instant::now());
     connection.handle_responses(requests.iter().map(|(tag, _)| (*tag, response.clone())).collect());
-    connection.pipeline.send_errors();
     connection.process_commands(Instant::now());
 }
 
@@ -68,7 +67,7 @@ async fn run_read_pipelines(previous_size: usize, value_size: usize) -> usize {
         send_input(connection, &"GET a\r\n".repeat(READ_COUNT));
     }
     let (response, mut replies) = (create_read_response(value_size), Vec::new());
-    while connections.iter().any(|connection| connection.pipeline.get_command_count() > 0) {
+    while connections.iter().any(|connection| connection.pipeline.get_commands().get_count() > 0) {
         connections.iter_mut().for_each(|connection| answer_requests(connection, &response));
         assert_no_eviction(&accounts);
         for connection in &mut connections {
@@ -80,7 +79,7 @@ async fn run_read_pipelines(previous_size: usize, value_size: usize) -> usize {
     }
     assert_eq!(accounts[0].get_free_bytes(), BUDGET_BYTES / 8 * 7);
     let replies = String::from_utf8(replies).unwrap();
-    let error_count = replies.matches("-TRYAGAIN").count();
+    let error_count = replies.matches("-UNAVAILABLE").count();
     assert_eq!(replies.matches('$').count() + error_count, accounts.len() * (READ_COUNT + 1));
     let returned_bytes = (accounts.len() * READ_COUNT - error_count) * value_size;
     assert!(returned_bytes > BUDGET_BYTES / 4 * 3, "returned_bytes {returned_bytes}");
@@ -137,7 +136,7 @@ async fn small_commands_of_many_connections_cause_no_eviction() {
         format!("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$15000\r\n{}\r\n", "v".repeat(15_000)).repeat(6);
     for connection in &mut connections {
         send_input(connection, &commands);
-        assert!(connection.pipeline.has_unanswered_commands());
+        assert!(connection.pipeline.needs_response());
     }
     assert_no_eviction(&accounts);
 }
@@ -148,7 +147,8 @@ async fn partial_command_that_the_node_does_not_read_is_no_stall() {
     let mut connection = create_connection(&state, &accounts[0]);
     send_input(&mut connection, &("SET a 1\r\n".repeat(100) + LARGE_COMMAND_HEADER));
     let _charge = accounts[1].create_charge(accounts[1].get_free_bytes(), Awaited::Node);
-    assert_eq!(send_input(&mut connection, "v"), InputState::Full);
+    send_input(&mut connection, "v");
+    assert!(connection.is_input_blocked);
     assert!(!is_evicted_for_stall(&accounts[0], &accounts[2], || ()).await);
 }
 
@@ -170,12 +170,13 @@ async fn discarded_input_does_not_end_a_stall() {
     let (state, accounts) = (create_listener_state(), create_accounts(2));
     let mut connection = create_connection(&state, &accounts[0]);
     send_input(&mut connection, &"GET a\r\n".repeat(10_000));
-    while connection.pipeline.has_unanswered_commands() {
+    while connection.pipeline.needs_response() {
         answer_requests(&mut connection, &create_read_response(8_000));
     }
     connection.is_refusing = true;
     let send_reads = || {
-        assert_eq!(send_input(&mut connection, &"GET a\r\n".repeat(10_000)), InputState::Discarding)
+        send_input(&mut connection, &"GET a\r\n".repeat(10_000));
+        assert!(connection.is_discarding_input() && connection.input.is_empty());
     };
     assert!(is_evicted_for_stall(&accounts[0], &accounts[1], send_reads).await);
 }
@@ -185,8 +186,10 @@ async fn command_that_arrives_slowly_is_no_stall() {
     let (state, accounts) = (create_listener_state(), create_accounts(2));
     let mut connection = create_connection(&state, &accounts[0]);
     send_input(&mut connection, LARGE_COMMAND_HEADER);
-    let send_part =
-        || assert_eq!(send_input(&mut connection, &"v".repeat(90_000)), InputState::Busy);
+    let send_part = || {
+        send_input(&mut connection, &"v".repeat(90_000));
+        assert!(!connection.is_input_blocked && !connection.is_between_commands());
+    };
     let is_evicted = is_evicted_for_stall(&accounts[0], &accounts[1], send_part).await;
     assert!(!is_evicted, "the sending connection was evicted");
 }

@@ -1,17 +1,12 @@
 //! Polls one connection step by step, on a paused clock. The test supplies the node's responses.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
 
-use epochkv_consensus::NodeId;
-use epochkv_control::NodeInfo;
+use epochkv_frontend::FrontendContext;
 use epochkv_frontend::connection_table::ConnectionTable;
-use epochkv_frontend::{FrontendContext, FrontendThreads, TlsSocket};
-use epochkv_kv::{WriteResult, WriteStatus};
-use epochkv_node::{Refusal, Request};
-use epochkv_platform::Interface;
-use epochkv_platform::security::{CertificateAuthority, Tls};
+use epochkv_kv::{Command, Operation, ScanPage, WriteResult, WriteStatus};
+use epochkv_node::{ClusterVersion, Refusal};
 use epochkv_runtime::{MemoryBudget, ResponseSink};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -22,6 +17,7 @@ use super::super::reply::Version;
 use super::*;
 
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(30);
+const REFUSED_WRITE: &str = "-UNKNOWN refused";
 const APPLIED: Response = Response::Write(WriteResult {
     status: WriteStatus::Applied,
     version: 1,
@@ -40,28 +36,8 @@ struct TestConnection {
 }
 
 fn create_listener_state(node: NodeHandle) -> ListenerState {
-    let context = FrontendContext {
-        cluster_name: "test".into(),
-        data_directory: std::path::Path::new("data").into(),
-        node,
-        threads: FrontendThreads::new(1),
-        info: Arc::new(NodeInfo {
-            id: NodeId(1),
-            region: String::new(),
-            host: String::new(),
-            peer_address: String::new(),
-            grpc_address: String::new(),
-        }),
-        authenticator: Default::default(),
-        tls: None,
-        reloads: Arc::default(),
-        health: Arc::default(),
-        http_port: 0,
-        limits: Default::default(),
-        allows_counters_without_id: false,
-        max_data_bytes: 0,
-        shutdown: Default::default(),
-    };
+    node.set_cluster_version(ClusterVersion::LATEST);
+    let context = FrontendContext { node, ..FrontendContext::create_without_core() };
     ListenerState { context, cursors: CursorTable::new(), client_ids: 1.into() }
 }
 
@@ -131,157 +107,94 @@ impl TestConnection {
         self.node.take_requests()
     }
 
-    /// Starts a drain 4 s after the first command. Returns the tag and the sink of the request that it waits for.
-    async fn start_drain(&mut self) -> (u64, ResponseSink) {
-        let mut requests = self.submit_commands("SET a 1\r\nSET b 1\r\nSET a 2\r\n").await;
-        self.run_connection(Duration::from_secs(4)).await;
-        let (_, tag, sink) = requests.remove(0);
-        sink.send(tag, Response::Refused(Refusal::Unavailable));
-        self.run_connection(Duration::from_millis(10)).await;
-        let (_, tag, sink) = requests.remove(0);
-        (tag, sink)
-    }
-
     fn has_unread_reply(&self) -> bool {
         !self.client.buffer().is_empty()
             || rustix::io::ioctl_fionread(self.client.get_ref()).unwrap() > 0
     }
 
-    fn read_error_code(&mut self) -> String {
+    fn read_line(&mut self) -> String {
         let mut line = String::new();
         self.client.read_line(&mut line).expect("the connection has sent a reply");
-        line.split(' ').next().unwrap().to_owned()
+        line
+    }
+
+    /// Returns [`REFUSED_WRITE`] for a write whose attempt had no effect.
+    fn read_error_code(&mut self) -> String {
+        let line = self.read_line();
+        let suffix = if line.contains("This one was refused: ") { " refused" } else { "" };
+        line.split(' ').next().unwrap().to_owned() + suffix
     }
 }
 
+/// The second write of `a` reaches the node after 3 s, so the node's own timeout would end it after 7 s.
 #[tokio::test(start_paused = true)]
-async fn drain_fails_the_running_commands_before_the_timeout_of_a_silent_client() {
+async fn request_timeout_counts_from_the_arrival_of_a_command() {
     let mut connection = TestConnection::new();
-    let commands = "SET a 1\r\nSET b 1\r\nSET b 2\r\nGET c\r\nSET a 2\r\n";
-    let requests = connection.submit_commands(commands).await;
-    connection.run_connection(Duration::from_secs(4)).await;
-    let (_, tag, sink) = &requests[0];
-    sink.send(*tag, Response::Unknown);
-    connection.run_connection(Duration::from_millis(10)).await;
-    assert!(connection.submit_commands("SET a 3\r\n").await.is_empty());
-    connection.run_connection(Duration::from_millis(300)).await;
+    let (_, tag, sink) = connection.submit_commands("SET a 1\r\n").await.remove(0);
+    assert!(connection.submit_commands("SET a 2\r\nGET a\r\nSCAN 0\r\nDEL b\r\n").await.is_empty());
+    connection.run_connection(Duration::from_secs(3)).await;
+    sink.send(tag, APPLIED);
+    connection.run_connection(Duration::from_millis(950)).await;
+    assert_eq!(connection.read_line(), "+OK\r\n");
     assert!(!connection.has_unread_reply());
-    connection.run_connection(Duration::from_millis(100)).await;
-    assert_eq!([(); 2].map(|()| connection.read_error_code()), ["-UNKNOWN"; 2]);
-    assert_eq!([(); 4].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 4]);
+    let (Request::Write(write), tag, sink) = connection.node.take_requests().remove(0) else {
+        panic!("the request must be a write");
+    };
+    connection.run_connection(Duration::from_millis(200)).await;
+    let expected_codes = ["-UNKNOWN", "-UNAVAILABLE", "-UNAVAILABLE", REFUSED_WRITE];
+    assert_eq!([(); 4].map(|()| connection.read_error_code()), expected_codes);
+    assert!(connection.node.take_requests().is_empty());
 
     // The write that is still at the node is resolved first, and its late response answers no command.
-    let resolutions = connection.submit_commands("SET b 1\r\n").await;
-    let (Request::Write(write), Request::Write(resolution)) = (&requests[1].0, &resolutions[0].0)
-    else {
-        panic!("both requests must be writes");
-    };
-    assert_eq!(resolution.request_id, write.request_id);
-    assert!(matches!(resolution.operation, epochkv_kv::Operation::Resolve));
-    for (_, tag, sink) in &requests[1..] {
-        sink.send(*tag, Response::Refused(Refusal::Unavailable));
-    }
+    let resolution = Request::Write(Command { operation: Operation::Resolve, ..write });
+    assert_eq!(connection.submit_commands("SET a 3\r\n").await[0].0, resolution);
+    sink.send(tag, APPLIED);
     connection.run_connection(Duration::from_millis(200)).await;
     assert!(!connection.has_unread_reply());
-    assert_eq!(connection.submit_commands("GET c\r\n").await.len(), 1);
 }
 
+/// The client sends the next write before or after it has read the error, or an hour later.
 #[tokio::test(start_paused = true)]
-async fn errors_of_a_key_leave_together_if_the_running_command_ends_in_time() {
-    for drain_ms in (50..=350).step_by(100) {
-        let mut connection = TestConnection::new();
-        let (tag, sink) = connection.start_drain().await;
-        connection.run_connection(Duration::from_millis(drain_ms)).await;
-        assert!(!connection.has_unread_reply(), "drain_ms {drain_ms}");
-        sink.send(tag, Response::Refused(Refusal::Unavailable));
-        connection.run_connection(Duration::from_millis(10)).await;
-        assert_eq!([(); 3].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 3]);
-        assert_eq!(connection.submit_commands("SET a 1\r\n").await.len(), 1);
-    }
-}
-
-/// A pipeline of 0.9 s starts at `start_ms` of a drain. The running command is answered before the one with `end_index`.
-#[tokio::test(start_paused = true)]
-async fn end_of_a_drain_releases_no_key_inside_a_pipeline() {
-    for start_ms in [10, 150, 300] {
-        for end_index in [1, 5, 17] {
+async fn unknown_write_is_cancelled_before_the_next_one_after_any_pause() {
+    for command in ["SET a 1\r\n", "ONCE id SET a 1\r\n", "SET a 0\r\nSET a 1\r\n"] {
+        for pause_ms in [10, 200, 2_000, 3_600_000] {
             let mut connection = TestConnection::new();
-            let (tag, sink) = connection.start_drain().await;
-            connection.run_connection(Duration::from_millis(start_ms)).await;
-            for index in 0..18 {
-                if index == end_index {
-                    sink.send(tag, Response::Unknown);
-                }
-                connection.run_connection(Duration::from_millis(40)).await;
-                let requests = connection.submit_commands("SET c 1\r\n").await;
-                assert!(requests.is_empty(), "start_ms {start_ms}, end_index {end_index}");
-            }
-            connection.run_connection(Duration::from_millis(120)).await;
-            assert_eq!([(); 2].map(|()| connection.read_error_code()), ["-TRYAGAIN", "-UNKNOWN"]);
-            assert_eq!([(); 19].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 19]);
-            assert_eq!(connection.submit_commands("SET c 1\r\n").await.len(), 1);
+            let (request, tag, sink) = connection.submit_commands(command).await.remove(0);
+            let request_id = match request {
+                Request::Write(command) => command.request_id,
+                Request::Batch(mut batch) => batch.steps.remove(0).request_id,
+                _ => panic!("{request:?} is no write"),
+            };
+            assert_ne!(request_id, "id", "the client's retry must stay possible");
+            sink.send(tag, Response::Unknown);
+            connection.run_connection(Duration::from_millis(pause_ms)).await;
+            let requests = connection.submit_commands("SET a 2\r\n").await;
+            let expected = Request::Write(Command {
+                key: "a".into(),
+                request_id,
+                operation: Operation::Resolve,
+            });
+            assert!(
+                requests.iter().map(|(request, ..)| request).eq([&expected]),
+                "{command}, pause_ms {pause_ms}"
+            );
         }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn drain_of_a_connection_without_pauses_keeps_the_reply_deadline_and_ends() {
-    let mut connection = TestConnection::new();
-    let _running_request = connection.start_drain().await;
-    // Each iteration takes 50 ms, from 4.02 s. The drain times out at 4.4 s, and the keys are released 1 s later.
-    for index in 0..30 {
-        if index == 15 {
-            let codes = [(); 3].map(|()| connection.read_error_code());
-            assert_eq!(codes, ["-TRYAGAIN", "-UNKNOWN", "-TRYAGAIN"]);
-        }
-        connection.run_connection(Duration::from_millis(40)).await;
-        let requests = connection.submit_commands(&format!("SET {index} 1\r\n")).await;
-        assert_eq!(requests.is_empty(), index < 27, "index {index}");
     }
 }
 
 /// A client resends the commands without a reply first, so they would precede its repetition of the failed one.
 #[tokio::test(start_paused = true)]
 async fn shutdown_does_not_separate_the_errors_of_a_key() {
-    let reads: String = (0..200).map(|index| format!("GET {index}\r\n")).collect();
-    for blocking_commands in ["SCAN 0\r\n", &reads] {
-        let mut connection = TestConnection::new();
-        let commands = format!("SET a 1\r\n{blocking_commands}SET a 2\r\nSET b 1\r\n");
-        let requests = connection.submit_commands(&commands).await;
-        connection.shutdown.cancel();
-        connection.run_connection(Duration::from_millis(10)).await;
-        for (_, tag, sink) in requests {
-            sink.send(tag, Response::Refused(Refusal::Unavailable));
-        }
-        connection.run_connection(Duration::from_millis(200)).await;
-        assert!(connection.node.take_requests().is_empty());
-        for command in commands.lines() {
-            assert_eq!(connection.read_error_code(), "-TRYAGAIN", "{command}");
-        }
-        assert_eq!(connection.read_error_code(), "", "the connection is closed");
-    }
-}
-
-/// The first error follows its command by `failure_ms`. The pipeline has short gaps, and exceeds `max_command_count`.
-#[tokio::test(start_paused = true)]
-async fn shutdown_refuses_a_whole_pipeline_and_no_repetition() {
-    for (max_command_count, failure_ms) in [(100, 10), (2, 10), (100, 5_000)] {
-        let case = format!("max_command_count {max_command_count}, failure_ms {failure_ms}");
-        let mut connection = TestConnection::with_command_limit(max_command_count);
-        let (_, tag, sink) = connection.submit_commands("SET a 0\r\n").await.remove(0);
-        connection.shutdown.cancel();
-        connection.run_connection(Duration::from_millis(failure_ms)).await;
-        sink.send(tag, Response::Refused(Refusal::Unavailable));
-        for index in 1..10 {
-            connection.run_connection(Duration::from_millis(40)).await;
-            assert!(!connection.has_unread_reply(), "{case}, index {index}");
-            assert!(connection.submit_commands(&format!("SET a {index}\r\n")).await.is_empty());
-        }
-        connection.run_connection(Duration::from_millis(200)).await;
-        assert!(connection.submit_commands("SET a 0\r\n").await.is_empty());
-        assert_eq!([(); 10].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 10], "{case}");
-        assert_eq!(connection.read_error_code(), "", "{case}");
-    }
+    let mut connection = TestConnection::new();
+    let (_, tag, sink) =
+        connection.submit_commands("SET a 1\r\nSCAN 0\r\nSET a 2\r\n").await.remove(0);
+    connection.shutdown.cancel();
+    connection.run_connection(Duration::from_millis(10)).await;
+    sink.send(tag, Response::Refused(Refusal::Unavailable));
+    connection.run_connection(Duration::from_millis(10)).await;
+    assert!(connection.node.take_requests().is_empty());
+    let expected_codes = [REFUSED_WRITE, "-UNAVAILABLE", REFUSED_WRITE, ""];
+    assert_eq!([(); 4].map(|()| connection.read_error_code()), expected_codes);
 }
 
 #[tokio::test(start_paused = true)]
@@ -313,22 +226,6 @@ async fn shutdown_without_a_failed_command_refuses_none() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pause_of_the_node_does_not_end_the_pipeline() {
-    let mut connection = TestConnection::new();
-    for (_, tag, sink) in connection.submit_commands("GET a\r\n").await {
-        sink.send(tag, Response::Refused(Refusal::Overloaded));
-    }
-    connection.run_connection(Duration::from_millis(10)).await;
-    // The timer fires, and the next poll precedes the socket's readiness event.
-    tokio::time::advance(Duration::from_millis(150)).await;
-    tokio::time::sleep(Duration::from_millis(1)).await;
-    assert!(connection.submit_commands("DEL a\r\n").await.is_empty());
-    connection.run_connection(Duration::from_millis(200)).await;
-    assert_eq!([(); 2].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 2]);
-    assert_eq!(connection.submit_commands("GET a\r\n").await.len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn idle_connection_with_many_unknown_writes_stays_open() {
     const WRITE_COUNT: usize = 600;
     let mut connection = TestConnection::new();
@@ -342,42 +239,8 @@ async fn idle_connection_with_many_unknown_writes_stays_open() {
         assert_eq!(connection.read_error_code(), "-UNKNOWN");
     }
     connection.run_connection(3 * STALL_TIMEOUT).await;
+    assert!(!connection.node.take_requests().is_empty(), "no resolution runs in the background");
     assert_eq!(connection.submit_commands("GET a\r\n").await.len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn partial_command_at_the_error_deadline_does_not_separate_the_errors_of_a_key() {
-    let mut connection = TestConnection::new();
-    let requests = connection.submit_commands("SET a 1\r\nSET b 1\r\nSET a 2\r\nSET c").await;
-    let (_, tag, sink) = &requests[0];
-    sink.send(*tag, Response::Refused(Refusal::Unavailable));
-    connection.run_connection(Duration::from_secs(2)).await;
-    assert!(!connection.has_unread_reply());
-    assert!(connection.submit_commands(" 1\r\n").await.is_empty());
-    let (_, tag, sink) = &requests[1];
-    sink.send(*tag, Response::Refused(Refusal::Unavailable));
-    connection.run_connection(Duration::from_millis(200)).await;
-    assert_eq!([(); 4].map(|()| connection.read_error_code()), ["-TRYAGAIN"; 4]);
-    assert_eq!(connection.submit_commands("SET a 1\r\n").await.len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn reservation_for_reads_does_not_separate_the_errors_of_a_key() {
-    const READ_COUNT: usize = 200;
-    let mut connection = TestConnection::new();
-    let reads: String = (0..READ_COUNT).map(|index| format!("GET {index}\r\n")).collect();
-    let requests = connection.submit_commands(&format!("SET a 1\r\n{reads}SET a 2\r\n")).await;
-    assert!(requests.len() < READ_COUNT, "the reservation must stop the admission");
-    let (_, tag, sink) = &requests[0];
-    sink.send(*tag, Response::Refused(Refusal::Unavailable));
-    connection.run_connection(Duration::from_secs(2)).await;
-    assert!(!connection.has_unread_reply());
-    for (_, tag, sink) in &requests[1..] {
-        sink.send(*tag, Response::Refused(Refusal::Unavailable));
-    }
-    connection.run_connection(Duration::from_millis(200)).await;
-    assert!((0..READ_COUNT + 2).all(|_| connection.read_error_code() == "-TRYAGAIN"));
-    assert_eq!(connection.submit_commands("SET a 1\r\n").await.len(), 1);
 }
 
 #[tokio::test]
@@ -412,38 +275,6 @@ async fn discarded_command_decides_whether_later_commands_execute() {
     assert_eq!(connection.session.get_version(), Version::Resp2);
 }
 
-#[tokio::test]
-async fn partial_tls_record_is_unread_input() {
-    let directory = tempfile::tempdir().unwrap();
-    let authority = CertificateAuthority::open_or_create(directory.path()).unwrap();
-    let tls = Tls::load(&authority.issue_certificate("node-1", &[]).unwrap()).unwrap();
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    client.set_read_timeout(Some(SOCKET_TIMEOUT)).unwrap();
-    let mut session = tls.connect_peer(false).unwrap();
-    let handshake = std::thread::spawn(move || {
-        session.complete_io(&mut client).unwrap();
-        (session, client)
-    });
-    let socket = TlsSocket::new(listener.accept().await.unwrap().0);
-    let stream = tls.get_acceptor(Interface::Resp).accept(socket).await.unwrap();
-    let mut stream = ClientConnection::Right(Box::new(stream));
-    let (mut session, mut client) = handshake.join().unwrap();
-    let mut records = Vec::new();
-    for text in ["a", "bc"] {
-        session.writer().write_all(text.as_bytes()).unwrap();
-        session.write_tls(&mut records).unwrap();
-    }
-    let (first_part, last_part) = records.split_at(records.len() - 1);
-    for (part, expected_byte) in [(first_part, b'a'), (last_part, b'b')] {
-        client.write_all(part).unwrap();
-        assert_eq!(stream.read_u8().await.unwrap(), expected_byte);
-        assert!(has_unread_input(&stream).unwrap(), "expected_byte {expected_byte}");
-    }
-    assert_eq!(stream.read_u8().await.unwrap(), b'c');
-    assert!(!has_unread_input(&stream).unwrap());
-}
-
 #[tokio::test(start_paused = true)]
 async fn unavailable_error_names_both_possible_causes() {
     let mut connection = TestConnection::new();
@@ -460,72 +291,108 @@ async fn unavailable_error_names_both_possible_causes() {
 #[tokio::test(start_paused = true)]
 async fn refusal_without_the_record_of_an_id_does_not_deny_its_effect() {
     let cases = [
-        (Refusal::Unavailable, "ONCE x DEL a", "-UNKNOWN"),
-        (Refusal::Overloaded, "ONCE x DEL a", "-UNKNOWN"),
-        (Refusal::Saturated, "ONCE x DEL a", "-UNKNOWN"),
-        (Refusal::Uninitialized, "ONCE x DEL a", "-UNKNOWN"),
-        (Refusal::Full("full".into()), "ONCE x DEL a", "-OOM"),
-        (Refusal::Unavailable, "DEL a", "-TRYAGAIN"),
-        (Refusal::Unavailable, "RESOLVE a x", "-TRYAGAIN"),
+        (Refusal::Unavailable, "ONCE x DEL a", REFUSED_WRITE),
+        (Refusal::Overloaded, "ONCE x DEL a", REFUSED_WRITE),
+        (Refusal::Saturated, "ONCE x DEL a", REFUSED_WRITE),
+        (Refusal::Uninitialized, "ONCE x DEL a", REFUSED_WRITE),
+        (Refusal::Full("full".into()), "ONCE x DEL a", REFUSED_WRITE),
+        (Refusal::Full("full".into()), "DEL a", REFUSED_WRITE),
+        (Refusal::Unavailable, "DEL a", REFUSED_WRITE),
+        (Refusal::Unavailable, "RESOLVE a x", REFUSED_WRITE),
+        (Refusal::Unavailable, "GET a", "-UNAVAILABLE"),
+        (Refusal::Overloaded, "SCAN 0", "-UNAVAILABLE"),
     ];
     for (refusal, command, expected) in cases {
         let mut connection = TestConnection::new();
-        let (_, tag, sink) = connection.submit_commands(&format!("{command}\r\n")).await.remove(0);
-        sink.send(tag, Response::Refused(refusal.clone()));
-        connection.run_connection(Duration::from_millis(200)).await;
+        let mut requests = connection.submit_commands(&format!("{command}\r\n")).await;
+        while let Some((_, tag, sink)) = requests.pop() {
+            sink.send(tag, Response::Refused(refusal.clone()));
+            connection.run_connection(Duration::from_millis(10)).await;
+            requests = connection.node.take_requests();
+        }
         assert_eq!(connection.read_error_code(), expected, "{refusal:?} of {command}");
     }
 }
 
-/// The first `ONCE` waits behind the read, and the second arrives after its failure. At the lower limit, both are discarded.
+/// Sends a pipeline of `repetition_count` times 4 kB without reading, while the node answers nothing. Asserts that the
+/// connection reads a third of a full send buffer within each 5 s, after which redis-py would send the pipeline again.
+async fn assert_sender_does_not_time_out(mut connection: TestConnection, repetition_count: usize) {
+    const STEP_DURATION: Duration = Duration::from_millis(100);
+    let commands = format!("SET a {}\r\nONCE id DEL b\r\nGET c\r\n", "v".repeat(4_000));
+    let input = commands.repeat(repetition_count).into_bytes();
+    connection.client.get_ref().set_nonblocking(true).unwrap();
+    let (mut sent_size, mut woken_size, mut blocked_duration) = (0, 0, Duration::ZERO);
+    while sent_size < input.len() {
+        while let Ok(size @ 1..) = connection.client.get_mut().write(&input[sent_size..]) {
+            sent_size += size;
+        }
+        if sent_size >= woken_size + (4 << 20) / 3 {
+            (woken_size, blocked_duration) = (sent_size, Duration::ZERO);
+        }
+        assert!(blocked_duration < Duration::from_secs(5), "blocked at sent_size {sent_size}");
+        connection.run_connection(STEP_DURATION).await;
+        blocked_duration += STEP_DURATION;
+    }
+    let mut replies = Vec::new();
+    for _ in 0..1_000 {
+        connection.run_connection(STEP_DURATION * 10).await;
+        for (_, tag, sink) in connection.node.take_requests() {
+            sink.send(tag, Response::Refused(Refusal::Unavailable));
+        }
+        _ = connection.client.read_to_end(&mut replies);
+        if replies.lines().count() == 3 * repetition_count {
+            break;
+        }
+    }
+    let codes =
+        str::from_utf8(&replies).unwrap().lines().map(|line| line.split(' ').next().unwrap());
+    assert!(codes.eq(["-UNKNOWN", "-UNKNOWN", "-UNAVAILABLE"].repeat(repetition_count)));
+}
+
 #[tokio::test(start_paused = true)]
-async fn write_under_once_behind_a_failure_is_unknown() {
-    const WRITES: &str = "once x DEL a\r\nDEL a\r\n";
-    for max_command_count in [100, 1] {
-        let mut connection = TestConnection::with_command_limit(max_command_count);
-        let (_, tag, sink) =
-            connection.submit_commands(&format!("GET a\r\n{WRITES}")).await.remove(0);
-        connection.shutdown.cancel();
-        connection.run_connection(Duration::from_millis(10)).await;
-        sink.send(tag, Response::Refused(Refusal::Unavailable));
-        connection.run_connection(Duration::from_millis(10)).await;
-        assert!(connection.submit_commands(WRITES).await.is_empty());
-        connection.run_connection(Duration::from_millis(200)).await;
-        assert_eq!(
-            [(); 5].map(|()| connection.read_error_code()),
-            ["-TRYAGAIN", "-UNKNOWN", "-TRYAGAIN", "-UNKNOWN", "-TRYAGAIN"],
-            "max_command_count {max_command_count}"
-        );
+async fn pipeline_above_the_limits_of_its_connection_does_not_block_the_sender() {
+    for max_command_count in [10, 32_768] {
+        let connection = TestConnection::with_command_limit(max_command_count);
+        assert_sender_does_not_time_out(connection, 4_000).await;
     }
 }
 
-/// An expected failure: a connection that many callers share may never pause, so the first gap after 1 s ends a pipeline.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later write runs before the resend")]
-async fn pipeline_of_over_a_second_runs_no_write_behind_a_failed_one() {
-    let mut connection = TestConnection::new();
-    let (_, tag, sink) = connection.submit_commands("SET a 1\r\n").await.remove(0);
-    sink.send(tag, Response::Refused(Refusal::Unavailable));
-    for index in 2..30 {
-        connection.run_connection(Duration::from_millis(40)).await;
-        let requests = connection.submit_commands(&format!("SET a {index}\r\n")).await;
-        assert!(requests.is_empty(), "the later write runs before the resend: index {index}");
-    }
+async fn full_client_buffers_do_not_block_the_sender_of_a_pipeline() {
+    let connection = TestConnection::new();
+    let other_memory = connection.node.get_memory_budget().create_account();
+    let _charge = other_memory.create_charge(other_memory.get_free_bytes(), Awaited::Node);
+    assert_sender_does_not_time_out(connection, 4_000).await;
 }
 
-/// Buffers `SET hot 1`, `separator`, `write_count` writes of distinct keys and `DEL hot`, and answers every request but the first.
+#[tokio::test(start_paused = true)]
+async fn input_that_is_safe_to_resend_waits_without_a_deadline() {
+    let mut connection = TestConnection::with_command_limit(1);
+    let command = format!("ONCE id SET a {}\r\n", "v".repeat(900));
+    connection.node.set_cluster_version(ClusterVersion::V4);
+    connection.client.get_mut().write_all(command.repeat(100).as_bytes()).unwrap();
+    for _ in 0..100 {
+        connection.run_connection(Duration::from_secs(3)).await;
+        let (_, tag, sink) = connection.node.take_requests().remove(0);
+        sink.send(tag, APPLIED);
+    }
+    connection.run_connection(Duration::from_millis(10)).await;
+    assert!((0..100).all(|_| connection.read_line() == "+OK\r\n"));
+}
+
+/// Buffers `SET hot 1`, `write_count` writes of distinct keys and `DEL hot`, and answers every request but the first.
 /// Asserts that the connection consumes all input within its limits, and that `DEL` and the replies wait for the first request.
-fn assert_input_is_consumed_behind_unanswered_write(separator: &str, write_count: usize) {
+fn assert_input_is_consumed_behind_unanswered_write(write_count: usize) {
     let state = create_listener_state(NodeHandle::create_without_core());
     let memory = state.context.node.get_memory_budget().create_account();
     let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
     let writes: String = (0..write_count).map(|index| format!("SET {index} 1\r\n")).collect();
-    let commands = format!("SET hot 1\r\n{separator}{writes}DEL hot\r\n");
+    let commands = format!("SET hot 1\r\n{writes}DEL hot\r\n");
     connection.input.extend_from_slice(commands.as_bytes());
     let (now, last_tag) = (Instant::now(), commands.lines().count() as u64 - 1);
     let take_tags = |connection: &mut Connection| -> Vec<u64> {
         connection.process_commands(now);
-        connection.pipeline.take_requests(0).into_iter().map(|(tag, _)| tag).collect()
+        connection.take_requests(now).into_iter().map(|(tag, _)| tag).collect()
     };
     let max_request_count = state.context.limits.max_requests_per_connection;
     // A reply can count for more than the command that it replaces.
@@ -533,7 +400,7 @@ fn assert_input_is_consumed_behind_unanswered_write(separator: &str, write_count
     loop {
         let tags = take_tags(&mut connection);
         assert!(tags.len() <= max_request_count);
-        assert!(connection.pipeline.get_size() < max_size);
+        assert!(connection.pipeline.get_commands().get_size() < max_size);
         assert!(!tags.contains(&last_tag), "DEL is submitted before the response to SET");
         if tags.is_empty() {
             break;
@@ -557,21 +424,26 @@ fn assert_input_is_consumed_behind_unanswered_write(separator: &str, write_count
 /// redis-py sends its whole pipeline again if a write to its socket blocks for 5 s.
 #[tokio::test]
 async fn replies_behind_an_unanswered_write_do_not_count_as_requests() {
-    assert_input_is_consumed_behind_unanswered_write("", 100_000);
+    assert_input_is_consumed_behind_unanswered_write(100_000);
 }
 
-/// An expected failure: the waiting replies reach `MAX_CONNECTION_SIZE`.
 #[tokio::test]
-#[should_panic(expected = "input is not consumed")]
-async fn input_above_the_size_limit_is_consumed_behind_an_unanswered_write() {
-    assert_input_is_consumed_behind_unanswered_write("", 300_000);
-}
-
-/// An expected failure: no command is admitted behind an unanswered scan.
-#[tokio::test]
-#[should_panic(expected = "input is not consumed")]
 async fn input_after_a_scan_is_consumed_behind_an_unanswered_write() {
-    assert_input_is_consumed_behind_unanswered_write("SCAN 0\r\n", 100_000);
+    const WRITE_COUNT: usize = 30_000;
+    let state = create_listener_state(NodeHandle::create_without_core());
+    let memory = state.context.node.get_memory_budget().create_account();
+    let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
+    let writes: String = (0..WRITE_COUNT).map(|index| format!("SET {index} 1\r\n")).collect();
+    connection.input.extend_from_slice(format!("SET hot 1\r\nSCAN 0\r\n{writes}").as_bytes());
+    let now = Instant::now();
+    connection.process_commands(now);
+    assert!(connection.input.is_empty(), "input is not consumed: {} bytes", connection.input.len());
+    let page = Response::Scan(ScanPage { entries: Vec::new(), next_start: None });
+    for response in [(0, APPLIED), (1, page)] {
+        assert_eq!(connection.take_requests(now).len(), 1);
+        connection.handle_responses(vec![response]);
+    }
+    assert_eq!(connection.take_requests(now).len(), WRITE_COUNT);
 }
 
 /// Buffers `SET hot 1` and `write_count` writes of distinct keys, and answers every request but the first until none is submitted.
@@ -581,7 +453,7 @@ fn run_writes_behind_unanswered_write(connection: &mut Connection, write_count: 
     let now = Instant::now();
     loop {
         connection.process_commands(now);
-        let requests = connection.pipeline.take_requests(0);
+        let requests = connection.take_requests(now);
         if requests.is_empty() {
             return;
         }
@@ -612,38 +484,4 @@ async fn waiting_replies_leave_shared_memory_for_another_pipeline() {
             budget.get_used_bytes()
         );
     }
-}
-
-/// An expected failure: the waiting replies reach a quarter of the budget, and then count as requests.
-#[tokio::test]
-#[should_panic(expected = "input is not consumed")]
-async fn input_above_a_quarter_of_the_budget_is_consumed_behind_an_unanswered_write() {
-    let state = create_listener_state(NodeHandle::create_without_core());
-    let memory = MemoryBudget::new(64 << 20).create_account();
-    let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
-    run_writes_behind_unanswered_write(&mut connection, 100_000);
-    assert!(connection.input.is_empty(), "input is not consumed: {} bytes", connection.input.len());
-}
-
-/// An expected failure: the waiting replies that count as requests fill the budget of `max_data_bytes` 512 MiB.
-#[tokio::test]
-#[should_panic(expected = "the small pipeline is not consumed")]
-async fn small_pipeline_is_consumed_beside_many_large_ones() {
-    const LOADER_COUNT: usize = 10;
-    let state = create_listener_state(NodeHandle::create_without_core());
-    let budget = MemoryBudget::new(64 << 20);
-    let accounts: Vec<_> = (0..=LOADER_COUNT).map(|_| budget.create_account()).collect();
-    let create_connection = |memory| Connection::new(&state, create_activity(), Some(1), memory);
-    let mut connections: Vec<_> = accounts.iter().map(create_connection).collect();
-    let (connection, loaders) = connections.split_last_mut().unwrap();
-    for loader in loaders {
-        run_writes_behind_unanswered_write(loader, 150_000);
-    }
-    run_writes_behind_unanswered_write(connection, 30_000);
-    assert!(
-        connection.input.is_empty(),
-        "the small pipeline is not consumed: {} bytes, with {} shared bytes in use",
-        connection.input.len(),
-        budget.get_used_bytes()
-    );
 }

@@ -1,5 +1,7 @@
-use epochkv_kv::{ReadResult, ScanPage, WriteResult, WriteStatus};
-use epochkv_node::Refusal;
+use epochkv_kv::{
+    Command, MAX_BATCH_STEP_COUNT, MAX_VALUE_SIZE, Operation, ReadResult, ScanPage, WriteResult,
+    WriteStatus,
+};
 
 use super::super::reads::ReadCommand;
 use super::super::scan::parse_scan;
@@ -14,25 +16,56 @@ const APPLIED: Response = Response::Write(WriteResult {
     previous_value: None,
 });
 
-/// Builds a pipeline from words such as `set:a`, `get:a` and `scan:0`.
-fn create_pipeline(commands: &str) -> Pipeline {
-    let mut pipeline = Pipeline::default();
-    for (name, key) in commands.split(' ').map(|word| word.split_once(':').unwrap()) {
+/// Appends commands such as `set:a`, `once:a`, `get:a` and `scan:0`.
+fn push_commands(pipeline: &mut Pipeline, commands: &str) {
+    for (name, key) in commands.split_whitespace().map(|word| word.split_once(':').unwrap()) {
         let key = Bytes::copy_from_slice(key.as_bytes());
         let task = match name {
             "get" => Task::Read { key, command: ReadCommand::Get },
-            "set" => {
-                let (operation, format) = WriteCommand::Set.parse(&["value".into()]).unwrap();
-                Task::Write { key, request_id: None, operation, format }
-            }
-            _ => {
+            "scan" => {
                 let (scan, filter) = parse_scan(&[key], &CursorTable::new()).unwrap();
                 Task::Scan { scan, filter }
             }
+            _ => {
+                let value = vec![b'v'; if name == "large" { MAX_VALUE_SIZE } else { 5 }];
+                let (operation, format) = WriteCommand::Set.parse(&[value.into()]).unwrap();
+                Task::Write {
+                    key,
+                    request_id: (name == "once").then(|| "id".into()),
+                    operation,
+                    format,
+                }
+            }
         };
-        pipeline.push_task(task, Version::Resp2);
+        pipeline.push_task(task, Version::Resp2, Instant::now());
     }
+}
+
+fn create_pipeline(commands: &str) -> Pipeline {
+    let mut pipeline = Pipeline::default();
+    push_commands(&mut pipeline, commands);
     pipeline
+}
+
+fn take_requests(pipeline: &mut Pipeline) -> Vec<(u64, Request)> {
+    pipeline.take_requests(RequestOptions { unix_ms: 0, supports_batches: true }, Instant::now())
+}
+
+/// Returns the tag of the only request, and its count of steps if it is a valid batch.
+fn take_step_count(pipeline: &mut Pipeline) -> (u64, Option<usize>) {
+    match &take_requests(pipeline)[..] {
+        [(tag, Request::Batch(batch))] => {
+            assert_eq!(batch.validate_arguments(), Ok(()));
+            (*tag, Some(batch.steps.len()))
+        }
+        [(tag, _)] => (*tag, None),
+        requests => panic!("{} requests", requests.len()),
+    }
+}
+
+fn create_batch_response(statuses: &[WriteStatus]) -> Response {
+    let create_result = |&status| WriteResult { status, ..APPLIED.get_write_results()[0].clone() };
+    Response::Batch(statuses.iter().map(create_result).collect())
 }
 
 fn create_read_response(value: impl Into<Bytes>) -> Response {
@@ -40,14 +73,13 @@ fn create_read_response(value: impl Into<Bytes>) -> Response {
 }
 
 fn take_tags(pipeline: &mut Pipeline) -> Vec<u64> {
-    pipeline.take_requests(0).into_iter().map(|(tag, _)| tag).collect()
+    take_requests(pipeline).into_iter().map(|(tag, _)| tag).collect()
 }
 
 /// Delivers a response, and returns the replies that it releases.
 fn deliver_response(pipeline: &mut Pipeline, tag: u64, response: Response) -> String {
-    pipeline.handle_response(tag, response, &CursorTable::new(), 100_000, 0);
+    pipeline.handle_response(tag, response, &CursorTable::new(), 100_000);
     let mut output = BytesMut::new();
-    pipeline.send_errors();
     pipeline.encode_replies(&mut output, usize::MAX);
     String::from_utf8(output.to_vec()).unwrap()
 }
@@ -62,14 +94,14 @@ fn runs_keys_concurrently_and_replies_in_order() {
     assert_eq!(take_tags(&mut pipeline), [1]);
     let replies = deliver_response(&mut pipeline, 1, create_read_response("a"));
     assert_eq!(replies, "$1\r\na\r\n$1\r\nb\r\n");
-    assert_eq!((pipeline.get_size(), pipeline.get_reserved_size()), (0, 0));
+    assert_eq!((pipeline.commands.get_size(), pipeline.commands.get_reserved_size()), (0, 0));
 }
 
 #[test]
 fn read_shares_only_a_request_that_starts_after_its_arrival() {
     let mut pipeline = create_pipeline("get:a get:a");
     assert_eq!(take_tags(&mut pipeline), [0]);
-    pipeline.push_task(Task::Read { key: "a".into(), command: ReadCommand::Get }, Version::Resp2);
+    push_commands(&mut pipeline, "get:a");
     let replies = deliver_response(&mut pipeline, 0, create_read_response("a"));
     assert_eq!(replies, "$1\r\na\r\n".repeat(2));
     assert_eq!(take_tags(&mut pipeline), [2]);
@@ -91,20 +123,22 @@ fn scan_waits_for_earlier_commands() {
     assert_eq!(take_tags(&mut pipeline), [1]);
     let page = Response::Scan(ScanPage { entries: Vec::new(), next_start: None });
     assert_eq!(deliver_response(&mut pipeline, 1, page), "*2\r\n$1\r\n0\r\n*0\r\n");
-    assert!(!pipeline.has_unanswered_commands());
+    assert!(!pipeline.needs_response());
 }
 
 #[test]
 fn refuses_commands_behind_one_without_a_result() {
-    let cases =
-        [(Response::Unknown, "-UNKNOWN"), (Response::Refused(Refusal::Overloaded), "-TRYAGAIN")];
-    for (response, expected_code) in cases {
-        let mut pipeline = create_pipeline("set:a set:a get:a");
+    let refusals = [Refusal::Overloaded, Refusal::Full("full".into())];
+    for response in refusals.map(Response::Refused).into_iter().chain([Response::Unknown]) {
+        let mut pipeline = create_pipeline("set:a");
         take_tags(&mut pipeline);
+        push_commands(&mut pipeline, "set:a get:a scan:0 once:a set:b");
+        let refused_count = 2 + usize::from(response != Response::Unknown);
         let replies = deliver_response(&mut pipeline, 0, response);
         let codes: Vec<_> = replies.lines().filter_map(|line| line.split(' ').next()).collect();
-        assert_eq!(codes, [expected_code, "-TRYAGAIN", "-TRYAGAIN"]);
-        assert!(take_tags(&mut pipeline).is_empty());
+        assert_eq!(codes, ["-UNKNOWN", "-UNKNOWN", "-UNAVAILABLE", "-UNAVAILABLE", "-UNKNOWN"]);
+        assert_eq!(replies.matches("This one was refused").count(), refused_count);
+        assert_eq!(take_tags(&mut pipeline), [5]);
     }
 }
 
@@ -114,36 +148,7 @@ fn discards_a_value_above_the_memory_limit() {
     take_tags(&mut pipeline);
     let replies = deliver_response(&mut pipeline, 0, create_read_response("v".repeat(60_000)));
     assert!(replies.starts_with("$60000\r\n"));
-    assert!(replies.lines().last().unwrap().starts_with("-TRYAGAIN"));
-}
-
-fn push_write(pipeline: &mut Pipeline, key: &'static str) {
-    let (operation, format) = WriteCommand::Set.parse(&["value".into()]).unwrap();
-    let task = Task::Write { key: key.into(), request_id: None, operation, format };
-    pipeline.push_task(task, Version::Resp2);
-}
-
-#[test]
-fn key_stays_refused_until_its_error_is_released() {
-    let mut pipeline = create_pipeline("set:a");
-    take_tags(&mut pipeline);
-    deliver_response(&mut pipeline, 0, Response::Refused(Refusal::Overloaded));
-    push_write(&mut pipeline, "a");
-    push_write(&mut pipeline, "b");
-    assert_eq!(take_tags(&mut pipeline), [2]);
-    pipeline.release_failures();
-    push_write(&mut pipeline, "a");
-    assert_eq!(take_tags(&mut pipeline), [3]);
-}
-
-#[test]
-fn error_behind_an_unanswered_command_is_not_released() {
-    let mut pipeline = create_pipeline("set:a set:b");
-    take_tags(&mut pipeline);
-    deliver_response(&mut pipeline, 1, Response::Refused(Refusal::Overloaded));
-    pipeline.release_failures();
-    push_write(&mut pipeline, "b");
-    assert!(take_tags(&mut pipeline).is_empty());
+    assert!(replies.lines().last().unwrap().starts_with("-UNAVAILABLE"));
 }
 
 #[test]
@@ -151,27 +156,27 @@ fn write_does_not_run_behind_a_discarded_value() {
     let mut pipeline = create_pipeline("get:a set:a scan:0");
     take_tags(&mut pipeline);
     let replies = deliver_response(&mut pipeline, 0, create_read_response("v".repeat(200_000)));
-    assert_eq!(replies.matches("-TRYAGAIN").count(), 3, "{replies}");
+    assert_eq!(replies.matches("-UNAVAILABLE").count(), 2, "{replies}");
+    assert_eq!(replies.matches("This one was refused").count(), 1, "{replies}");
     assert!(take_tags(&mut pipeline).is_empty());
 }
 
 #[test]
 fn generated_id_of_an_unknown_write_is_resolved_before_the_next_command() {
-    let take_command = |pipeline: &mut Pipeline| match pipeline.take_requests(0).pop() {
+    let take_command = |pipeline: &mut Pipeline| match take_requests(pipeline).pop() {
         Some((_, Request::Write(command))) => command,
         request => panic!("{request:?} is no write"),
     };
     let mut pipeline = create_pipeline("set:a");
     let expected = Command { operation: Operation::Resolve, ..take_command(&mut pipeline) };
     deliver_response(&mut pipeline, 0, Response::Unknown);
-    for (tag, response, expected_reply) in
-        [(1, Response::Unknown, BEHIND_FAILURE), (2, APPLIED, "")]
+    for (tag, response, expected_cause) in
+        [(1, Response::Unknown, Some(BEHIND_FAILURE)), (2, APPLIED, None)]
     {
-        pipeline.release_failures();
-        push_write(&mut pipeline, "a");
+        push_commands(&mut pipeline, "set:a");
         assert_eq!(take_command(&mut pipeline), expected);
         let replies = deliver_response(&mut pipeline, tag, response);
-        assert_eq!(replies.trim_start_matches('-').trim_end(), expected_reply);
+        assert_eq!(replies.trim_end().split("This one was refused: ").nth(1), expected_cause);
     }
     assert!(matches!(take_command(&mut pipeline).operation, Operation::Put { .. }));
     assert_eq!(deliver_response(&mut pipeline, 2, APPLIED), "+OK\r\n");
@@ -187,10 +192,8 @@ fn key_is_readable_after_an_unknown_write_while_a_replica_is_exhausted() {
     deliver_response(&mut pipeline, 0, Response::Unknown);
     let mut replies = String::new();
     for _ in 0..3 {
-        pipeline.release_failures();
-        let task = Task::Read { key: "a".into(), command: ReadCommand::Get };
-        pipeline.push_task(task, Version::Resp2);
-        while let Some((tag, request)) = pipeline.take_requests(0).pop() {
+        push_commands(&mut pipeline, "get:a");
+        while let Some((tag, request)) = take_requests(&mut pipeline).pop() {
             let response = match request {
                 Request::Write(_) => Response::Refused(Refusal::Full("exhausted".into())),
                 _ => create_read_response("a"),
@@ -201,80 +204,112 @@ fn key_is_readable_after_an_unknown_write_while_a_replica_is_exhausted() {
     assert_eq!(replies, "$1\r\na\r\n", "the key stays refused");
 }
 
+/// The range of the keys that start with 1 stays unavailable.
 #[test]
-fn command_is_refused_after_a_slow_resolution_and_its_repetition_runs() {
-    let mut pipeline = create_pipeline("set:a");
-    take_tags(&mut pipeline);
-    deliver_response(&mut pipeline, 0, Response::Unknown);
-    pipeline.release_failures();
-    push_write(&mut pipeline, "a");
-    take_tags(&mut pipeline);
-    pipeline.handle_response(1, APPLIED, &CursorTable::new(), 100_000, MAX_RESOLUTION_MS + 1);
-    assert!(!pipeline.has_unanswered_commands());
-    pipeline.release_failures();
-    push_write(&mut pipeline, "a");
-    take_tags(&mut pipeline);
-    assert_eq!(
-        deliver_response(&mut pipeline, 2, APPLIED),
-        format!("-{BEHIND_FAILURE}\r\n+OK\r\n")
-    );
-}
-
-#[test]
-fn refusal_behind_an_unanswered_command_drains_the_pipeline_before_its_key_is_released() {
-    let mut pipeline = create_pipeline("set:a set:b");
-    take_tags(&mut pipeline);
-    deliver_response(&mut pipeline, 0, Response::Refused(Refusal::Overloaded));
-    push_write(&mut pipeline, "a");
-    pipeline.release_failures();
-    push_write(&mut pipeline, "c");
-    push_write(&mut pipeline, "a");
-    assert!(take_tags(&mut pipeline).is_empty());
-    assert_eq!(deliver_response(&mut pipeline, 1, APPLIED).matches("-TRYAGAIN").count(), 3);
-    pipeline.release_failures();
-    push_write(&mut pipeline, "a");
-    assert_eq!(take_tags(&mut pipeline), [5]);
-}
-
-#[test]
-fn many_unknown_writes_stop_no_later_one() {
+fn many_unknown_writes_stop_no_later_one_and_are_resolved_in_the_background() {
     let commands: Vec<_> = (0..40_000).map(|index| format!("set:{index}")).collect();
     let mut pipeline = create_pipeline(&commands.join(" "));
     for tag in take_tags(&mut pipeline) {
         deliver_response(&mut pipeline, tag, Response::Unknown);
     }
-    pipeline.release_failures();
-    push_write(&mut pipeline, "a");
-    assert_eq!(take_tags(&mut pipeline), [40_000]);
+    push_commands(&mut pipeline, "set:a");
+    let (start, options) = (Instant::now(), RequestOptions { unix_ms: 0, supports_batches: true });
+    let mut resolved_keys = HashSet::new();
+    for elapsed_s in 0..160 {
+        let requests = pipeline.take_requests(options, start + Duration::from_secs(elapsed_s));
+        assert_eq!(requests[0].0 == 40_000, elapsed_s == 0);
+        for (tag, request) in requests.into_iter().skip(usize::from(elapsed_s == 0)) {
+            let Request::Write(Command { key, operation: Operation::Resolve, .. }) = request else {
+                panic!("{request:?} is no resolution");
+            };
+            let is_available = !key.starts_with(b"1");
+            deliver_response(
+                &mut pipeline,
+                tag,
+                if is_available { APPLIED } else { Response::Unknown },
+            );
+            assert!(!is_available || resolved_keys.insert(key));
+        }
+    }
+    assert_eq!(resolved_keys.len(), 40_000 - 11_111);
+    assert!(pipeline.unresolved_ids.find_resolution(&"1".into()).is_some());
+    assert!(pipeline.unresolved_ids.find_resolution(&"2".into()).is_none());
 }
 
 #[test]
-fn unused_capacity_stays_bounded_while_replies_accumulate_and_leave() {
-    let mut pipeline = Pipeline::default();
-    let assert_capacity = |pipeline: &Pipeline| {
-        let spare_count = pipeline.entries.capacity() - pipeline.entries.len();
-        assert!(spare_count <= MAX_SPARE_ENTRY_COUNT, "spare_count {spare_count}");
-    };
-    for _ in 0..5 * MAX_SPARE_ENTRY_COUNT {
-        pipeline.push_reply(Reply::OK, Version::Resp2);
-        assert_capacity(&pipeline);
-    }
-    while pipeline.get_command_count() > 0 {
-        pipeline.encode_replies(&mut BytesMut::new(), 1_000);
-        assert_capacity(&pipeline);
+fn commands_behind_a_scan_wait_for_it() {
+    let mut pipeline = create_pipeline("set:a scan:0 set:a set:a set:b scan:0 set:b");
+    let page = Response::Scan(ScanPage { entries: Vec::new(), next_start: None });
+    let batch_response = create_batch_response(&[WriteStatus::Applied; 2]);
+    let rounds: [&[(u64, Response)]; 5] = [
+        &[(0, APPLIED)],
+        &[(1, page.clone())],
+        &[(2, batch_response), (4, APPLIED)],
+        &[(5, page)],
+        &[(6, APPLIED)],
+    ];
+    for round in rounds {
+        assert!(take_tags(&mut pipeline).iter().eq(round.iter().map(|(tag, _)| tag)), "{round:?}");
+        for (tag, response) in round {
+            assert_ne!(deliver_response(&mut pipeline, *tag, response.clone()), "");
+        }
     }
 }
 
 #[test]
-fn incomplete_count_includes_only_unanswered_commands_and_retryable_errors() {
-    let mut pipeline = create_pipeline("set:a set:b set:c set:c");
-    pipeline.push_reply(Reply::OK, Version::Resp2);
-    assert_eq!(take_tags(&mut pipeline), [0, 1, 2]);
-    assert_eq!(pipeline.get_incomplete_count(), 4);
-    for (tag, response, expected_count) in
-        [(1, APPLIED, 3), (2, Response::Unknown, 3), (0, APPLIED, 0)]
+fn batches_are_bounded_in_count_and_bytes() {
+    let mut pipeline = create_pipeline(&"once:a ".repeat(MAX_BATCH_STEP_COUNT + 1));
+    assert_eq!(take_step_count(&mut pipeline), (0, Some(MAX_BATCH_STEP_COUNT)));
+    assert_eq!(take_step_count(&mut create_pipeline(&"large:a ".repeat(8))), (0, Some(3)));
+}
+
+#[test]
+fn steps_without_a_result_are_submitted_again() {
+    let mut pipeline = create_pipeline("set:a set:a get:a set:a set:a");
+    assert_eq!(take_step_count(&mut pipeline), (0, Some(5)));
+    let response = create_batch_response(&[WriteStatus::Applied; 2]);
+    assert_eq!(deliver_response(&mut pipeline, 0, response), "+OK\r\n+OK\r\n");
+    assert_eq!(take_step_count(&mut pipeline), (2, Some(3)));
+}
+
+/// A write by itself gets the stored result of its ID from a full range, and a batch does not.
+#[test]
+fn refusal_that_one_step_can_cause_splits_the_batch() {
+    let mut pipeline = create_pipeline("once:a set:a set:a");
+    let refusal = Response::Refused(Refusal::Invalid("future ID".into()));
+    for (step_count, expected_replies) in
+        [(Some(4), ""), (Some(2), ""), (None, "-ERR future ID\r\n")]
     {
-        deliver_response(&mut pipeline, tag, response);
-        assert_eq!(pipeline.get_incomplete_count(), expected_count, "tag {tag}");
+        assert_eq!(take_step_count(&mut pipeline), (0, step_count));
+        assert_eq!(deliver_response(&mut pipeline, 0, refusal.clone()), expected_replies);
+    }
+    assert_eq!(take_step_count(&mut pipeline), (1, Some(2)));
+}
+
+#[test]
+fn write_under_once_executes_although_the_id_of_its_guard_has_expired() {
+    let mut pipeline = create_pipeline("once:a");
+    assert_eq!(take_step_count(&mut pipeline), (0, Some(2)));
+    let response = create_batch_response(&[WriteStatus::IdExpired]);
+    assert_eq!(deliver_response(&mut pipeline, 0, response), "");
+    assert_eq!(take_step_count(&mut pipeline), (0, None));
+    assert_eq!(deliver_response(&mut pipeline, 0, APPLIED), "+OK\r\n");
+}
+
+#[test]
+fn unguarded_write_under_once_is_cancelled_only_by_another_command() {
+    for (next_command, is_cancelled) in [("once:a", false), ("set:a", true)] {
+        let mut pipeline = create_pipeline("once:a");
+        pipeline
+            .take_requests(RequestOptions { unix_ms: 0, supports_batches: false }, Instant::now());
+        deliver_response(&mut pipeline, 0, Response::Unknown);
+        push_commands(&mut pipeline, next_command);
+        let Some((tag, Request::Write(command))) = take_requests(&mut pipeline).pop() else {
+            panic!("the request must be a write");
+        };
+        assert_eq!(command.request_id, "id");
+        assert_eq!(command.operation == Operation::Resolve, is_cancelled);
+        assert_eq!(deliver_response(&mut pipeline, tag, APPLIED).is_empty(), is_cancelled);
+        assert_eq!(pipeline.unresolved_ids.get_size(), 0);
     }
 }
