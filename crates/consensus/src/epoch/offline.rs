@@ -12,8 +12,8 @@ impl Closing {
     /// Returns the closing of `epoch` for the `reports` of at least a quorum, none of which is unusable, or `None` if
     /// they leave it ambiguous. It has successors only if a member had accepted it.
     ///
-    /// No marker vouches for a copied directory, so every reporter counts as unverified. The recorded trust levels of those
-    /// outside `may_lack_records` decide only what is ambiguous otherwise.
+    /// No marker vouches for a copied directory, so every reporter counts as unverified. The operator has confirmed
+    /// those outside `may_lack_records`, which decides only what is ambiguous otherwise.
     pub fn from_stopped_members(
         epoch: &Epoch,
         reports: &[(MemberIndex, Report)],
@@ -23,11 +23,10 @@ impl Closing {
         if let Some((_, closing)) = accepted.max_by_key(|(ballot, _)| ballot) {
             return Some(Self::clone(closing));
         }
-        let trusted = reports.iter().filter(|(_, report)| report.trust == DiskTrust::Trusted);
-        let trusted: MemberSet = trusted.map(|&(member, _)| member).collect();
+        let reporters: MemberSet = reports.iter().map(|&(member, _)| member).collect();
         let mut reports = reports.to_vec();
         reports.iter_mut().for_each(|(_, report)| report.trust = DiskTrust::Unverified);
-        let presumed_intact = trusted.subtract(may_lack_records);
+        let presumed_intact = reporters.subtract(may_lack_records);
         Self::from_partly_intact_reports(epoch, &reports, presumed_intact, &mut |_| {})
     }
 

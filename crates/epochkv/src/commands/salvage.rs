@@ -28,7 +28,7 @@ pub struct SalvageArguments {
     /// An empty or new directory for the backup
     #[arg(long, short, value_name = "DIR", value_parser = create_directory_parser())]
     output: PathBuf,
-    /// State that each directory is the one on which its node last ran, and no older copy; a majority of each range then suffices
+    /// State that each directory is the one on which its node last ran, and was not restored from an older copy; a majority of each range then suffices
     #[arg(long)]
     latest_directories: bool,
 }
