@@ -108,7 +108,9 @@ impl BlockWriter<'_> {
             } else {
                 let unwritten = std::iter::from_fn(|| unwritten_records.pop_front().map(Ok));
                 block = read_block(&mut unwritten.chain(&mut records), max_count)?;
-                let Some(&(first_index, _)) = block.first() else { return Ok(()) };
+                let Some(&(first_index, _)) = block.first() else {
+                    return receipts.detect_rollback(&self.client).await;
+                };
                 finished_indexes = finished_indexes.split_off(&first_index);
                 // The first checkpoint needs a receipt too, which distinguishes its cluster from earlier copies.
                 let covered = if previous_block.is_empty() { &block[..1] } else { &previous_block };

@@ -95,7 +95,8 @@ pub async fn import_records(
         .try_for_each(|record| record.map(drop))?;
     let mut writer = BlockWriter {
         load_clients: connect_load_clients(admin).await?,
-        client,
+        // The directory of the first client is from before the splits.
+        client: connect_bulk_client(admin).await?,
         options,
         progress,
         checkpoint,

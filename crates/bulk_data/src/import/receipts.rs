@@ -41,7 +41,7 @@ impl Receipts {
         self.0.is_empty()
     }
 
-    /// Stores a receipt in each range of `keys`, which replaces that range's earlier one.
+    /// Stores a receipt in each range of `keys`, which replaces that range's earlier one. Fails if that one is missing.
     pub async fn renew_in_ranges(
         &mut self,
         client: &Client,
@@ -61,9 +61,22 @@ impl Receipts {
         });
         let receipts = resolves.buffered(MAX_CONCURRENT_REQUEST_COUNT).try_collect::<Vec<_>>();
         let receipts = receipts.await.map_err(|error| create_error("store", &error))?;
-        self.0.retain(|receipt| last_keys[find_range_index(&receipt.key)].is_none());
+        let is_replaced =
+            |receipt: &mut Receipt| last_keys[find_range_index(&receipt.key)].is_some();
+        let replaced = Self(self.0.extract_if(.., is_replaced).collect());
         self.0.extend(receipts);
-        Ok(())
+        // A new receipt stands for the earlier blocks only if its range had them when it was stored.
+        replaced.detect_rollback(client).await
+    }
+
+    /// Fails if the cluster has lost a receipt.
+    pub async fn detect_rollback(&self, client: &Client) -> Result<()> {
+        match self.fetch_status(client).await? {
+            ReceiptStatus::Missing => Err(Error::Precondition(
+                "a receipt is missing, so the cluster has lost writes during the import".into(),
+            )),
+            ReceiptStatus::Present | ReceiptStatus::Expired => Ok(()),
+        }
     }
 
     /// Returns the highest status of any receipt. It changes no key.

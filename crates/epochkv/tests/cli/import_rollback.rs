@@ -1,8 +1,9 @@
 //! Resumes an import after a rollback: the return of its cluster to an older copy of the data directory.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Child, Command};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use super::runner::{Runner, create_counter_csv, run_command};
@@ -17,13 +18,17 @@ fn read_checkpoint(runner: &Runner) -> Value {
     text.map_or(Value::Null, |text| serde_json::from_slice(&text).unwrap())
 }
 
-/// Kills an import of `a.csv` once its checkpoint has finished records.
-async fn interrupt_import(runner: &Runner, mode: &str) {
-    runner.write_file("a.csv", create_counter_csv(RECORD_COUNT));
-    let mut import =
-        runner.create_command(format!("import a.csv --max-rate 10 {mode}")).spawn().unwrap();
+/// Starts an import of `record_count` records in `a.csv`, and returns once its checkpoint has finished records.
+async fn start_import(runner: &Runner, record_count: usize, options: &str) -> Child {
+    runner.write_file("a.csv", create_counter_csv(record_count));
+    let import = runner.create_command(format!("import a.csv {options}")).spawn().unwrap();
     let is_saved = async || read_checkpoint(runner)["finished_count"].as_u64() > Some(0);
     common::wait_until("the checkpoint has finished records", is_saved).await;
+    import
+}
+
+async fn interrupt_import(runner: &Runner, mode: &str) {
+    let mut import = start_import(runner, RECORD_COUNT, &format!("--max-rate 10 {mode}")).await;
     import.kill().unwrap();
     import.wait().unwrap();
 }
@@ -36,16 +41,22 @@ fn start_node(runner: &Runner) {
 
 /// Interrupts an import, and returns the cluster to its state before that import.
 async fn roll_back_import(runner: &Runner, mode: &str) {
+    roll_back_after(runner, interrupt_import(runner, mode)).await;
+}
+
+/// Runs `action`, and returns the cluster to its state before that.
+async fn roll_back_after<T>(runner: &Runner, action: impl Future<Output = T>) -> T {
     let data_directory = runner.cluster.load_cluster_file().unwrap().nodes.remove(0).data_dir;
     let copy_directory = runner.get_path("copy");
     runner.run_line("fault stop 1", 0);
     run_command(Command::new("cp").arg("-rT").arg(&data_directory).arg(&copy_directory), 0);
     start_node(runner);
-    interrupt_import(runner, mode).await;
+    let result = action.await;
     runner.run_line("fault wipe 1", 0);
     runner.cluster.remove_markers().await.unwrap();
     run_command(Command::new("cp").arg("-rT").arg(&copy_directory).arg(&data_directory), 0);
     start_node(runner);
+    result
 }
 
 /// Starts a cluster whose absent keys have a version above 0.
@@ -127,4 +138,21 @@ async fn import_resumes_after_deletes_of_finished_keys_and_a_split() {
     runner.run_line("range split cap/000050", 0);
     runner.run_line("import a.csv", 0);
     assert!(runner.run_line("export", 0).stdout == expected.as_bytes());
+}
+
+/// The rollback is in the second block, which is the last of the smaller file.
+#[tokio::test]
+async fn running_import_fails_after_a_rollback() {
+    for record_count in [150, 151] {
+        let runner = Runner::start(1).await;
+        let start_and_pause = async {
+            let import = start_import(&runner, record_count, "--max-rate 10").await;
+            kill_process(Pid::from_child(&import), Signal::STOP).unwrap();
+            import
+        };
+        let mut import = roll_back_after(&runner, start_and_pause).await;
+        kill_process(Pid::from_child(&import), Signal::CONT).unwrap();
+        assert_eq!(import.wait().unwrap().code(), Some(4));
+        runner.run_line("import a.csv", 3).assert_error_contains("the cluster has lost writes");
+    }
 }
