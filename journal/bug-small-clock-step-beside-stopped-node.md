@@ -1,6 +1,6 @@
 # With a node down, one clock that is under 15 s behind makes expired IDs execute
 
-Found by an independent test of the clock fixes, by a model. Open.
+Found by an independent test of the clock fixes, by a model. Since [fixed by waiting](request-id-promise.md#one-slightly-slow-clock-beside-stopped-nodes).
 
 **Symptom.** One of three nodes was killed, and another's clock stepped back by 12 s. An ID that had expired 5 s earlier executed, also through the node with the right clock.
 
