@@ -59,6 +59,8 @@ struct Content {
     path_hash: Option<u64>,
     /// The result of [`hash_directory_entry`] for that path.
     entry_hash: Option<u64>,
+    /// Distinguishes the cluster from a later copy, which has its ID and all receipts. Absent up to release 0.2.0.
+    cluster_name: Option<String>,
 }
 
 impl Content {
@@ -76,6 +78,8 @@ pub(super) struct Checkpoint {
     /// The possible path in the state directory.
     state_path: Option<PathBuf>,
     identity: ImportIdentity,
+    cluster_name: Option<String>,
+    former_cluster_name: Option<String>,
     path_hash: Option<u64>,
     entry_hash: Option<u64>,
     /// The checkpoints of interrupted imports of the input's earlier content, whose finished records this one may overwrite.
@@ -90,6 +94,7 @@ impl Checkpoint {
         input_path: &Path,
         options: &ImportOptions,
         identity: ImportIdentity,
+        cluster_name: Option<String>,
     ) -> Result<Self> {
         let ImportIdentity { cluster_id, content_hash, overwrites } = &identity;
         let mode = if *overwrites { "overwrite" } else { "keep" };
@@ -99,8 +104,17 @@ impl Checkpoint {
         let entry_hash = entry.as_deref().and_then(hash_directory_entry);
         let path_hash = entry.map(|path| xxh3_64(path.as_os_str().as_encoded_bytes()));
         let (paths, superseded, locks) = Default::default();
-        let mut checkpoint =
-            Self { paths, state_path, identity, path_hash, entry_hash, superseded, locks };
+        let mut checkpoint = Self {
+            paths,
+            state_path,
+            identity,
+            cluster_name,
+            former_cluster_name: options.former_cluster_name.clone(),
+            path_hash,
+            entry_hash,
+            superseded,
+            locks,
+        };
         if let Some(path) = options.checkpoint_path.as_ref().filter(|_| path_hash.is_some()) {
             // A rename gives `input_path` to another file, whose lock is free.
             let locks = ImportLock::create_file(path.with_extension("progress.lock"))
@@ -198,23 +212,45 @@ impl Checkpoint {
     }
 
     /// Excludes from `superseded` the checkpoints whose receipts the cluster of `client` lacks. They may belong to a copy
-    /// of it, and can never resume in this one.
+    /// of it, and can never resume in this one. Fails if a resumable one has another `cluster_name`.
     pub async fn keep_files_of_other_clusters(&mut self, client: &Client) -> Result<()> {
         for (path, content) in std::mem::take(&mut self.superseded) {
             match content.position.receipts.fetch_status(client).await? {
                 ReceiptStatus::Missing => self.paths.retain(|other| *other != path),
-                _ => self.superseded.push((path, content)),
+                ReceiptStatus::Expired => self.superseded.push((path, content)),
+                ReceiptStatus::Present => {
+                    self.check_cluster_name(&path, &content)?;
+                    self.superseded.push((path, content));
+                }
             }
         }
         Ok(())
     }
 
-    /// Returns the position in the first file that has this import's identity. Fails if it has a conflict, or unless
-    /// the cluster of `client` has its receipts.
+    /// Fails if `content` may belong to a copy of this cluster. Once this import has removed `path`, a rerun there would
+    /// repeat its writes.
+    fn check_cluster_name(&self, path: &Path, content: &Content) -> Result<()> {
+        let is_own =
+            [&self.cluster_name, &self.former_cluster_name].contains(&&content.cluster_name);
+        match &content.cluster_name {
+            Some(name) if !is_own => Err(Error::Precondition(format!(
+                "{} belongs to an interrupted import into cluster_name {name:?}, but the endpoints \
+                 report {:?}; if one is a copy of the other, finish that import first; if the \
+                 cluster was renamed, pass --renamed-from {name:?}",
+                path.display(),
+                self.cluster_name.as_deref().unwrap_or_default()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the position in the first file that has this import's identity. Fails if it has a conflict or another
+    /// `cluster_name`, or unless the cluster of `client` has its receipts.
     pub async fn load_position(&mut self, client: &Client) -> Result<Option<ImportPosition>> {
         for path in self.paths.clone() {
             if let Some(content) = read_content(&path)?.filter(|c| c.identity == self.identity) {
                 check_receipts(&path, &content.position.receipts, client).await?;
+                self.check_cluster_name(&path, &content)?;
                 if let Some(conflict_path) = self.find_conflict_path(&path)
                     && conflict_path.try_exists()?
                 {
@@ -257,9 +293,10 @@ impl Checkpoint {
 
     /// Replaces the loaded or created file atomically and durably.
     pub fn save(&self, position: ImportPosition) -> Result<()> {
-        let (identity, path_hash, entry_hash) =
-            (self.identity.clone(), self.path_hash, self.entry_hash);
-        let mut content = Content { identity, position, checksum: None, path_hash, entry_hash };
+        let (identity, path_hash, entry_hash, cluster_name) =
+            (self.identity.clone(), self.path_hash, self.entry_hash, self.cluster_name.clone());
+        let mut content =
+            Content { identity, position, checksum: None, path_hash, entry_hash, cluster_name };
         content.checksum = content.compute_checksum();
         write_content(&self.paths[0], &content)
     }

@@ -37,6 +37,8 @@ pub struct ImportOptions {
     pub state_directory: Option<PathBuf>,
     /// `None` stops the import at such a record.
     pub uncertain_record_action: Option<UncertainRecordAction>,
+    /// The `cluster_name` that this cluster had before a rename. A checkpoint with any other name is that of a copy.
+    pub former_cluster_name: Option<String>,
 }
 
 /// What an import did with the file's records.
@@ -74,7 +76,8 @@ pub async fn import_records(
         overwrites: options.overwrites,
     };
     let client = connect_bulk_client(admin).await?;
-    let mut checkpoint = Checkpoint::open(&source.path, options, identity)?;
+    let cluster_name = admin.get_options().cluster_name.clone();
+    let mut checkpoint = Checkpoint::open(&source.path, options, identity, cluster_name)?;
     checkpoint.keep_files_of_other_clusters(&client).await?;
     let position = checkpoint.load_position(&client).await?;
     let is_resumed = position.is_some();

@@ -46,6 +46,9 @@ pub struct ImportArguments {
     /// write or skip the records that an interrupted run may have written, if that can no longer be determined [default: stop]
     #[arg(long, value_name = "ACTION")]
     uncertain_records: Option<UncertainRecordAction>,
+    /// State that this cluster had that cluster_name during an interrupted import, and is not a copy
+    #[arg(long, value_name = "NAME")]
+    renamed_from: Option<String>,
 }
 
 fn parse_charset(name: &str) -> Result<&'static Charset, String> {
@@ -90,6 +93,7 @@ pub(super) async fn run_import(
         checkpoint_path,
         state_directory: epochkv_platform::machine::create_state_directory().ok(),
         uncertain_record_action: uncertain_records,
+        former_cluster_name: arguments.renamed_from,
     };
     let admin = connection.connect_admin().await?;
     let outcome = bulk_data::import_records(&admin, &source, &options, &Progress::start()).await;

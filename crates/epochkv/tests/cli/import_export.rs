@@ -158,26 +158,35 @@ async fn interrupt_import_in(runner: Runner, options: &str) -> Runner {
     runner
 }
 
-/// Starts two clusters with one `cluster_id` and different names.
-async fn start_original_and_copy() -> (Runner, Runner) {
-    let (original, copy) = (Runner::start(1).await, Runner::start(1).await);
+/// Starts a cluster with the name `original`.
+async fn start_original() -> Runner {
+    let runner = Runner::start(1).await;
+    runner.run_line("fault stop 1", 0);
+    start_with_cluster_name(&runner, "original");
+    runner
+}
+
+/// Starts a cluster with the data of `original` and another name.
+async fn start_copy(original: &Runner) -> Runner {
+    let copy = Runner::start(1).await;
     original.run_line("fault stop 1", 0);
     copy.run_line("fault wipe 1", 0);
     copy.cluster.remove_markers().await.unwrap();
-    let [source, target] = [&original, &copy]
-        .map(|runner| runner.cluster.load_cluster_file().unwrap().nodes.remove(0));
+    let [source, target] =
+        [original, &copy].map(|runner| runner.cluster.load_cluster_file().unwrap().nodes.remove(0));
     run_command(Command::new("cp").arg("-rT").args([&source.data_dir, &target.data_dir]), 0);
-    start_with_cluster_name(&original, "original");
+    start_with_cluster_name(original, "original");
     start_with_cluster_name(&copy, "copy");
     copy.run_line("put ready 1 --timeout 1m", 0);
     original.run_line("get ready", 1);
-    (original, copy)
+    copy
 }
 
 #[tokio::test]
 async fn import_into_a_copy_neither_resumes_nor_supersedes_the_checkpoint_of_the_original() {
     for mode in ["", "--overwrite"] {
-        let (original, copy) = start_original_and_copy().await;
+        let original = start_original().await;
+        let copy = start_copy(&original).await;
         let endpoint = copy.cluster.load_cluster_file().unwrap().nodes.remove(0).grpc;
         let original = interrupt_import_in(original, mode).await;
         original.run_line("del cap/000000", 0);
@@ -198,6 +207,24 @@ async fn import_into_a_copy_neither_resumes_nor_supersedes_the_checkpoint_of_the
     }
 }
 
+#[tokio::test]
+async fn import_into_a_copy_with_all_receipts_keeps_the_checkpoint_of_the_original() {
+    let original = interrupt_import_in(start_original().await, "--overwrite").await;
+    original.run_line("add cap/000000 -3", 0);
+    let copy = start_copy(&original).await;
+    let endpoint = copy.cluster.load_cluster_file().unwrap().nodes.remove(0).grpc;
+    for record_count in [1, 1_000] {
+        original.write_file("a.csv", create_counter_csv(record_count));
+        original
+            .run_line(format!("import a.csv --overwrite --endpoints {endpoint}"), 3)
+            .assert_error_contains("finish that import first");
+    }
+    original.run_line("import a.csv --overwrite", 0);
+    for runner in [&original, &copy] {
+        assert_eq!(runner.run_line("get cap/000000", 0).get_text(), "497");
+    }
+}
+
 /// Starts the only node, which is stopped, with `cluster_name`.
 fn start_with_cluster_name(runner: &Runner, cluster_name: &str) {
     runner.set_cluster_name(cluster_name);
@@ -214,11 +241,13 @@ fn rename_cluster(runner: &Runner, cluster_name: &str) {
 #[tokio::test]
 async fn import_of_the_edited_file_in_a_renamed_cluster_leaves_no_overwriting_checkpoint() {
     for name in ["a.csv.progress", "state/epochkv/import-other.progress"] {
-        let runner = interrupt_import("--overwrite").await;
+        let runner = interrupt_import_in(start_original().await, "--overwrite").await;
         fs::rename(runner.get_path("a.csv.progress"), runner.get_path(name)).unwrap();
         rename_cluster(&runner, "renamed");
         runner.write_file("a.csv", "key,value\ncap/000000,edited\n");
-        runner.run_line("import a.csv --overwrite", 0);
+        runner.run_line("import a.csv --overwrite", 3).assert_error_contains(name);
+        assert_eq!(runner.run_line("get cap/000000", 0).get_text(), "500");
+        runner.run_line("import a.csv --overwrite --renamed-from original", 0);
         assert!(!runner.get_path(name).exists(), "{name}");
         assert_eq!(runner.run_line("get cap/000000", 0).get_text(), "edited");
     }
@@ -245,10 +274,13 @@ async fn import_in_a_renamed_cluster_marks_the_conflict_of_an_overwriting_stream
 
 #[tokio::test]
 async fn import_resumes_in_a_renamed_cluster() {
-    let runner = interrupt_import("--overwrite").await;
+    let runner = interrupt_import_in(start_original().await, "--overwrite").await;
     rename_cluster(&runner, "renamed");
     runner.run_line("del cap/000000", 0);
-    runner.run_line("import a.csv --overwrite", 0);
+    runner
+        .run_line("import a.csv --overwrite --renamed-from other", 3)
+        .assert_error_contains("pass --renamed-from \"original\"");
+    runner.run_line("import a.csv --overwrite --renamed-from original", 0);
     let expected = create_counter_csv(1_000).replace("cap/000000,500,\n", "");
     assert!(runner.run_line("export", 0).stdout == expected.as_bytes());
 }
