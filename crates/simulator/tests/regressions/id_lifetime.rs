@@ -144,7 +144,7 @@ fn answers_are_final_for_a_proposal_that_expires_during_a_freeze_of_the_leader()
 fn answers_are_final_for_a_proposal_that_expires_on_a_working_link() {
     let delay_link = |id| create_script(4_000, Action::DelayLink(NodeId(5), NodeId(id), 450_000));
     let faults = (1..=4).flat_map(delay_link).collect();
-    LateWrite { faults, time_ms: 5_600, node: 5, age_ms: 60_600, lifetime_s: 60, end_ms: 12_000 }
+    LateWrite { faults, time_ms: 5_600, node: 5, age_ms: 60_000, lifetime_s: 60, end_ms: 12_000 }
         .assert_late_execution_and_final_answers();
 }
 
