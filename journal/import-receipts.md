@@ -16,7 +16,7 @@ with 100 of 5,000 records missing. A renamed cluster was refused without need.
 | **One per range and block; the checkpoint keeps each range's latest** | Chosen. A resume sends one request per range, however long the import ran. |
 
 The first checkpoint gets a receipt too, or a copy would use up the original's checkpoint. The check is a delete whose condition never holds. A `resolve`
-would store the receipt that it looks for, and a full node refuses a put. An import supersedes no checkpoint whose receipts are missing, which replaces the last rule about names.
+would store the receipt that it looks for, and a full node refuses a put. An import supersedes no checkpoint whose receipts are missing.
 
 An independent test by a model found that a running import replaced lost receipts by new ones, and that the first block used the ranges from before the import's splits.
 It now checks each receipt that it replaces, and all of them at its end. The figures below are from before that further round trip per block.
@@ -51,7 +51,7 @@ Of 46 generated variants of a CSV file, that newly refuses three: no final line 
 ## Limits
 
 - A file that is cut at a line end has the bytes of a complete, shorter file. Only `--expect-records` distinguishes them.
-- A copy of the cluster from after the interruption has every receipt. An import into it is right, but removes the checkpoint, so a rerun in the original starts at the first record. Release 0.3.0 refused that if the names differed.
-- The first block can have one receipt for all ranges that the import has just split. Connecting the client after the splits did not fix that.
+- A copy of the cluster from after the interruption has every receipt. Only `cluster_name` distinguishes it, so the [review](review-of-import-and-id-lifetime.md) restored that rule.
+- A block right after a split can still store one receipt for all parts.
 - A running import misses a rollback that loses only writes of its current block.
 - The test of a partial rollback rolls back all three ranges and stores two receipts again. No test rolls back one of several sets of replicas.
