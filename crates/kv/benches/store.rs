@@ -10,9 +10,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use epochkv_kv::{
-    ACCESS_GROUP_SIZE, Access, Command, CommandOutcome, CommandTime, Condition, DiscardingSink,
-    Operation, Store, WriteStatus, encode_command, format_request_id, prefetch_accesses,
+    ACCESS_GROUP_SIZE, Access, Attempt, AttemptOutcome, Command, CommandOutcome, CommandTime,
+    Condition, DiscardingSink, Operation, Settle, Store, Transaction, TransactionOperation,
+    WriteStatus, encode_command, encode_part, encode_settle, format_request_id, prefetch_accesses,
 };
+use epochkv_types::{BootId, NodeId, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -118,6 +120,64 @@ impl Node {
         print_median("get", batch_times_s);
     }
 
+    /// Times the parts of transactions on three counters, and the `Settle` that follows each `queue_length` of them on a key.
+    fn measure_parts(&mut self, queue_length: usize) {
+        let (mut part_times_s, mut settle_times_s) = (Vec::new(), Vec::new());
+        let time = CommandTime::with_first_use(self.horizon_s, self.horizon_s);
+        for _ in 0..200 {
+            let (mut parts, mut settles) = (Vec::new(), Vec::new());
+            for _ in 0..BATCH_SIZE / queue_length {
+                let (index, operation) = create_add(self.rng.random_range(0..KEY_COUNT));
+                let range = index * self.stores.len() / KEY_COUNT;
+                let operations = [0, 1, 2].map(|offset| TransactionOperation {
+                    key: format_key(index + offset),
+                    operation: operation.clone(),
+                    is_required: true,
+                });
+                let mut settle = Settle { drains: true, ..Settle::default() };
+                for _ in 0..queue_length {
+                    self.write_count += 1;
+                    let attempt = Attempt {
+                        stamp: Timestamp(self.write_count),
+                        origin_node: NodeId(1),
+                        boot: BootId(1),
+                        counter: 0,
+                    };
+                    let request_id =
+                        format_request_id(u64::from(self.horizon_s) * 1000, self.rng.random());
+                    let transaction = Transaction {
+                        request_id,
+                        operations: operations.to_vec(),
+                        returns_values: false,
+                    };
+                    let mut payload = Vec::new();
+                    encode_part(&transaction.create_parts(attempt)[0], &mut payload);
+                    parts.push((range, payload));
+                    settle.outcomes.push((attempt, AttemptOutcome::Applied));
+                }
+                let forgotten = settle.outcomes.iter().map(|&(attempt, _)| attempt).collect();
+                for settle in [settle, Settle { forgotten, ..Settle::default() }] {
+                    let mut payload = Vec::new();
+                    encode_settle(&operations[0].key, &settle, &mut payload);
+                    settles.push((range, payload));
+                }
+            }
+            for (payloads, times_s) in [(parts, &mut part_times_s), (settles, &mut settle_times_s)]
+            {
+                let start = Instant::now();
+                for (range, payload) in &payloads {
+                    self.stores[*range]
+                        .apply_command(payload, time, &mut DiscardingSink)
+                        .expect("the payload is valid");
+                }
+                times_s.push(start.elapsed().as_secs_f64());
+            }
+            assert!(self.stores.iter().all(|store| store.get_unsettled_bytes() == 0));
+        }
+        print_median(&format!("part, queues of {queue_length}"), part_times_s);
+        print_median("its settlement", settle_times_s);
+    }
+
     fn measure_bulk_operations(&self) {
         let mut seconds = [0.0; 4];
         for store in &self.stores {
@@ -176,4 +236,6 @@ fn main() {
         (index, create_put(index, rng))
     });
     node.measure_bulk_operations();
+    node.measure_parts(1);
+    node.measure_parts(BATCH_SIZE);
 }

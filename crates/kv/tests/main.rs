@@ -8,3 +8,4 @@ mod model;
 mod removal_trace;
 mod retention;
 mod timed_commands;
+mod transactions;

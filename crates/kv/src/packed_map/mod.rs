@@ -397,3 +397,45 @@ fn insert_beside_oversized_page(branch: &mut Branch, index: usize, slot: usize, 
     }
     branch.insert_after(index, separator.as_slice().into(), page);
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn removed_intervals_and_predecessors_match_a_btree_map() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let (mut map, mut expected) = (PackedMap::default(), BTreeMap::new());
+        for round in 0..300 {
+            for _ in 0..200 {
+                let size = if rng.random_bool(0.02) { 9000 } else { rng.random_range(0..1200) };
+                let (key, value) =
+                    (rng.random_range(0..50_000_u32).to_be_bytes(), vec![round as u8; size]);
+                let previous = map.find_entry_before(&key).map(|entry| entry.copy_key().to_vec());
+                assert_eq!(
+                    previous,
+                    expected.range(..key).next_back().map(|(key, _): (&[u8; 4], _)| key.to_vec())
+                );
+                map.put_entry(&key, &value);
+                expected.insert(key, value);
+            }
+            let start = rng.random_range(0..50_000_u32);
+            let bounds = if round % 100 == 99 {
+                [0, u32::MAX]
+            } else {
+                [start, start + (1 << (round % 16))]
+            };
+            let [start, end] = bounds.map(u32::to_be_bytes);
+            map.remove_interval(&start, &end);
+            expected.retain(|key, _| !(start..end).contains(key));
+            let entries = map.iter_entries().map(|entry| (entry.copy_key().to_vec(), entry.value));
+            assert!(entries.eq(expected.iter().map(|(key, value)| (key.to_vec(), &value[..]))));
+            assert_eq!(map.get_size(), map.iter_entries().map(measure_entry).sum());
+        }
+    }
+}

@@ -172,6 +172,14 @@ pub fn evaluate_queue(
 }
 
 impl KeyQueue {
+    /// Repeats a [`QueueEvent::OutcomeLogged`] on this copy.
+    pub fn set_logged_outcome(&mut self, attempt: Attempt, outcome: AttemptOutcome) {
+        if let Ok(index) = self.entries.binary_search_by_key(&attempt.into(), |&(number, _)| number)
+        {
+            self.entries[index].1.outcome = Some(outcome);
+        }
+    }
+
     /// Removes the entries before the first voting part whose outcome is neither logged nor known, and applies them to
     /// `state`. The remaining entries get the results that those have stored under their request IDs.
     pub fn drain_entries(

@@ -17,6 +17,8 @@ mod queue_queries;
 mod request_table;
 mod retention;
 mod table;
+#[cfg(test)]
+mod table_tests;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -160,9 +160,16 @@ impl Store {
     }
 
     fn drain_queue(&mut self, key: &[u8], horizon_s: u32, sink: &mut dyn ApplySink) {
-        let drained = self.copy_queue(key).drain_entries(|_| AttemptKnowledge::Undecided);
+        let mut queue = self.copy_queue(key);
+        let drained = queue.drain_entries(|_| AttemptKnowledge::Undecided);
         let (Some(first), Some(last)) = (drained.first(), drained.last()) else { return };
         self.queues.remove_values(key, first.number, last.number);
+        for (number, entry) in &queue.entries {
+            // It may have got the result of a drained entry, whose request record can expire before the next drain.
+            if entry.ids.iter().any(|queued| matches!(queued.state, IdState::Stored(_))) {
+                self.queues.put_value(key, *number, entry);
+            }
+        }
         for DrainedEntry { number, entry, evaluation } in &drained {
             self.store_evaluation(key, entry, evaluation, horizon_s, sink);
             let Some(outcome) = entry.outcome else { continue };

@@ -16,9 +16,9 @@ use rand::Rng;
 use reference::Reference;
 
 #[derive(Default)]
-struct RecordingSink {
-    changes: Vec<(Vec<u8>, Option<Vec<u8>>, u64)>,
-    queue_events: Vec<QueueEvent>,
+pub struct RecordingSink {
+    pub changes: Vec<(Vec<u8>, Option<Vec<u8>>, u64)>,
+    pub queue_events: Vec<QueueEvent>,
 }
 
 impl ApplySink for RecordingSink {

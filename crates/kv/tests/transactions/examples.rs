@@ -1,0 +1,179 @@
+//! The limits of transactions, the results of parts, and the promises about early votes.
+
+use bytes::Bytes;
+use epochkv_kv::*;
+
+use super::{LogItem, create_add, create_attempt, create_put};
+
+fn create_transaction<Key: Into<Bytes>>(
+    request_id: &str,
+    operations: impl IntoIterator<Item = (Key, Operation)>,
+) -> Transaction {
+    let operations = (operations.into_iter()).map(|(key, operation)| TransactionOperation {
+        key: key.into(),
+        operation,
+        is_required: true,
+    });
+    Transaction {
+        request_id: request_id.to_owned().into(),
+        operations: operations.collect(),
+        returns_values: false,
+    }
+}
+
+fn apply_item(store: &mut Store, item: LogItem) -> CommandOutcome {
+    store
+        .apply_command(
+            &item.encode_payload(b"a"),
+            CommandTime::with_first_use(1000, 0),
+            &mut DiscardingSink,
+        )
+        .unwrap()
+}
+
+/// Executes the part on the key `a` of a transaction on two keys.
+fn apply_part(store: &mut Store, stamp: u64, operation: Operation) -> CommandOutcome {
+    let transaction =
+        create_transaction(&format!("id-{stamp}"), [("a", operation), ("b", create_add(1))]);
+    apply_item(store, LogItem::Part(transaction.create_parts(create_attempt(stamp, 0)).remove(0)))
+}
+
+fn apply_operation(
+    store: &mut Store,
+    request_id: &'static str,
+    operation: Operation,
+) -> WriteResult {
+    let command = Command { key: "a".into(), request_id: request_id.into(), operation };
+    apply_item(store, LogItem::Command(command)).into_write_result().unwrap()
+}
+
+#[test]
+fn transaction_beyond_a_limit_is_invalid() {
+    let validate_transaction = |key_count: usize, key_size: usize, operation: Operation| {
+        let operations =
+            (0..key_count).map(|index| (vec![index as u8; key_size], operation.clone()));
+        create_transaction("id", operations).validate_arguments().map_err(|error| error.to_string())
+    };
+    let value = Bytes::from(vec![0; MAX_VALUE_SIZE]);
+    let large_put = Operation::Put { value, condition: Condition::Always, returns_previous: false };
+    assert_eq!(validate_transaction(128, 128, create_add(1)), Ok(()));
+    assert_eq!(validate_transaction(3, 1, large_put.clone()), Ok(()));
+    for (key_count, key_size, operation, expected) in [
+        (0, 1, Operation::Get, "operation_count 0 is outside 1 to 128"),
+        (129, 1, Operation::Get, "operation_count 129 is outside 1 to 128"),
+        (128, 129, Operation::Get, "total_key_size 16512 exceeds"),
+        (4, 1, large_put, "transaction_size 4194310 exceeds"),
+        (1, 0, Operation::Get, "index 0 is invalid: key_size 0"),
+        (1, 1, Operation::Resolve, "index 0 cannot be combined"),
+    ] {
+        let error = validate_transaction(key_count, key_size, operation).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+    assert_eq!(create_transaction("", [("a", Operation::Get)]).validate_arguments(), Ok(()));
+    assert_eq!(
+        create_transaction("", [("a", create_add(1))]).validate_arguments(),
+        Err(InvalidCommand::RequestIdSize(0))
+    );
+}
+
+#[test]
+fn parts_behind_an_undecided_one_vote_while_the_bounds_decide() {
+    use Vote::{No, Yes};
+    let list_votes = |deltas: &[i64]| {
+        let mut store = Store::new(0);
+        apply_operation(&mut store, "initial", create_put(6, Condition::Always));
+        (1..)
+            .zip(deltas)
+            .for_each(|(stamp, &delta)| _ = apply_part(&mut store, stamp, create_add(delta)));
+        let queue = store.copy_queue(b"a");
+        Vec::from_iter(
+            evaluate_queue(&queue, |_| AttemptKnowledge::Undecided)
+                .map(|evaluation| evaluation.vote),
+        )
+    };
+    assert_eq!(
+        list_votes(&[-2, -7, -2, -2, -2]),
+        [Some(Yes), Some(No), Some(Yes), Some(Yes), None]
+    );
+    // The last add fails at both ends of the bounds, and succeeds between them.
+    assert_eq!(list_votes(&[-6, 6, 6, -1]), [Some(Yes), Some(Yes), None, None]);
+}
+
+#[test]
+fn part_raises_the_version_once_and_its_bounded_results_survive_a_restore() {
+    let (mut store, value) = (Store::new(0), Bytes::from(vec![7; MAX_VALUE_SIZE]));
+    apply_operation(
+        &mut store,
+        "initial",
+        Operation::Put {
+            value: value.clone(),
+            condition: Condition::Always,
+            returns_previous: false,
+        },
+    );
+    let mut operations = vec![Operation::Get; 125];
+    operations.extend([create_put(1, Condition::Always), create_add(2), Operation::Get]);
+    let transaction =
+        create_transaction("id", operations.into_iter().map(|operation| ("a", operation)));
+    let part = LogItem::Part(transaction.create_parts(create_attempt(1, 0)).remove(0));
+    let result = apply_item(&mut store, part.clone()).into_write_result().unwrap();
+    let results = result.decode_operation_results().unwrap();
+    assert!(
+        results[..125]
+            .iter()
+            .all(|result| result.version == 1 && result.previous_value.as_ref() == Some(&value))
+    );
+    assert_eq!((results[126].counter, &results[127].previous_value), (Some(3), &Some("3".into())));
+    assert_eq!((result.version, results[127].version, store.get(b"a").version), (2, 2, 2));
+    assert!(store.get_memory_use().record_bytes < MAX_VALUE_SIZE as u64 + 2000);
+    assert_eq!(store.find_key_timestamp(b"a"), None);
+
+    let mut restored = Store::new(0);
+    for command in store.iter_backup_items().map(BackupItem::into_command) {
+        command.validate_arguments().unwrap();
+        apply_item(&mut restored, LogItem::Command(command));
+    }
+    assert!(apply_operation(&mut restored, "id", Operation::Resolve) == result);
+    assert!(apply_item(&mut restored, part) == CommandOutcome::Write(result));
+}
+
+#[test]
+fn fence_survives_a_purge_and_a_plain_write() {
+    let (mut store, key_timestamp) = (Store::new(0), create_attempt(5, 0));
+    apply_item(
+        &mut store,
+        LogItem::Settle(Settle { fence: Some(key_timestamp), ..Settle::default() }),
+    );
+    store.purge_tombstones(1001, 1001);
+    assert_eq!(store.get_memory_use().stored_bytes, 0);
+    apply_operation(&mut store, "put", create_put(6, Condition::Always));
+    assert_eq!(store.get_attempt_status(b"a", key_timestamp), AttemptStatus::Void);
+    assert_eq!(
+        apply_part(&mut store, 5, create_add(1)),
+        CommandOutcome::Rejected { key_timestamp }
+    );
+    assert_eq!(
+        apply_part(&mut store, 6, create_add(1)),
+        CommandOutcome::Queued(create_attempt(6, 0).into())
+    );
+    assert_eq!(store.get_transaction_progress().admitted_timestamp, Some(create_attempt(6, 0)));
+}
+
+#[test]
+fn key_with_a_queue_refuses_a_restore_and_reports_no_queued_id_as_expired() {
+    let mut store = Store::new(0);
+    apply_part(&mut store, 1, create_add(1));
+    let record = RestoredRecord::Key { value: Some("9".into()), version: 7 };
+    assert_eq!(
+        apply_operation(&mut store, "restore", Operation::Restore(record.into())).status,
+        WriteStatus::ConditionFailed
+    );
+    let command = Command {
+        key: "a".into(),
+        request_id: format_request_id(1_000_000, 0),
+        operation: create_add(2),
+    };
+    apply_item(&mut store, LogItem::Command(command.clone()));
+    store.remove_expired_requests(2000);
+    assert_eq!(store.find_result(&command, 2000), None);
+}
