@@ -7,6 +7,7 @@
 //!
 //! A delta cannot delete entries, so it has them all, and replaces the table.
 
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 
 use bytes::Bytes;
@@ -126,6 +127,24 @@ impl<Value: TableValue> EntryTable<Value> {
         let bytes = postcard::to_extend(value, Vec::with_capacity(256))
             .expect("encoding to a Vec cannot fail");
         self.map.put_entry(&encode_table_key(key, number), &bytes);
+    }
+
+    /// Removes the entries of `key` that belong to `attempts`. It copies a page once per run of adjacent entries.
+    pub fn remove_attempts(&mut self, key: &[u8], attempts: &[Attempt]) {
+        let attempts = BTreeSet::from_iter(attempts.iter().copied());
+        let (Some(&first), Some(&last)) = (attempts.first(), attempts.last()) else { return };
+        let entries = self.map.iter_entries_from(&encode_table_key(key, first.into()));
+        let numbers = Vec::from_iter(
+            (entries.map_while(|(entry, _)| {
+                find_entry_number(entry, key).filter(|number| number.attempt <= last)
+            }))
+            .map(|number| attempts.contains(&number.attempt).then_some(number)),
+        );
+        for run in numbers.split(Option::is_none) {
+            if let (Some(&Some(first)), Some(&Some(last))) = (run.first(), run.last()) {
+                self.remove_values(key, first, last);
+            }
+        }
     }
 
     /// Removes the entries of `key` from `first` to `last`, inclusive.

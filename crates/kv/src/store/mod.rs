@@ -194,7 +194,7 @@ impl Store {
         }
     }
 
-    /// Raises the version floor to the highest [`RestoredRecord::VersionFloor`] so far.
+    /// Raises the version floor to the highest [`VersionFloor`](crate::RestoredRecord::VersionFloor) so far.
     ///
     /// Every replica must call this at the same point in the order of commands.
     pub fn activate_version_floor(&mut self) {

@@ -151,9 +151,7 @@ impl Store {
                 sink.push_queue_event(key, QueueEvent::OutcomeLogged(attempt, outcome));
             }
         }
-        for &attempt in &settle.forgotten {
-            self.retained.remove_values(key, attempt.into(), attempt.into());
-        }
+        self.retained.remove_attempts(key, &settle.forgotten);
         if settle.drains {
             self.drain_queue(key, horizon_s, sink);
         }

@@ -177,3 +177,20 @@ fn key_with_a_queue_refuses_a_restore_and_reports_no_queued_id_as_expired() {
     store.remove_expired_requests(2000);
     assert_eq!(store.find_result(&command, 2000), None);
 }
+
+#[test]
+fn part_keeps_its_first_outcome() {
+    let (mut store, attempt) = (Store::new(0), create_attempt(1, 0));
+    apply_part(&mut store, 1, create_add(3));
+    for (outcome, drains) in [(AttemptOutcome::Applied, false), (AttemptOutcome::Void, true)] {
+        apply_item(
+            &mut store,
+            LogItem::Settle(Settle {
+                outcomes: vec![(attempt, outcome)],
+                drains,
+                ..Settle::default()
+            }),
+        );
+    }
+    assert_eq!(store.get(b"a").value, Some("3".into()));
+}

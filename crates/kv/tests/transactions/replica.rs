@@ -110,6 +110,7 @@ impl Replica {
         let (index, mut sink) = (self.position, RecordingSink::default());
         let LogEntry { item, horizon_s, floor_s } = log.entries[index].clone();
         let (time, before) = (CommandTime::with_first_use(horizon_s, 0), self.store.get(&self.key));
+        let timestamp = self.store.find_key_timestamp(&self.key);
         if let LogItem::Purge = item {
             self.purge_tombstones(time, floor_s);
         } else {
@@ -130,6 +131,7 @@ impl Replica {
             let versions = sink.changes.iter().map(|&(_, _, version)| version);
             assert!(versions.eq(before.version + 1..=self.store.get(&self.key).version));
         }
+        assert!(self.store.find_key_timestamp(&self.key) >= timestamp);
         sink.queue_events.into_iter().for_each(|event| self.handle_event(event, log));
         if self.queue.entries.is_empty() {
             self.queue.state = self.store.get(&self.key);
@@ -156,7 +158,7 @@ impl Replica {
         self.store
             .apply_command(&item.encode_payload(b"other"), time, &mut DiscardingSink)
             .unwrap();
-        self.store.purge_tombstones(floor_s - 1, floor_s);
+        self.store.purge_tombstones(floor_s - self.position as u32 % 8, floor_s);
     }
 
     fn handle_event(&mut self, event: QueueEvent, log: &mut KeyLog) {

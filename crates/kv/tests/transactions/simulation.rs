@@ -1,5 +1,5 @@
 //! The transaction protocol on real stores. Each key has its own log, which stands for consensus. Messages and proposals
-//! are reordered and lost, origins stop between two parts, replicas restart, and request IDs expire.
+//! are reordered and lost, origins stop between two parts, replicas stall and restart, and request IDs expire.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +34,10 @@ struct Simulation {
     fault_scale: f64,
     logs: BTreeMap<Bytes, KeyLog>,
     replicas: Vec<Replica>,
+    /// For each replica, the step until which it learns nothing from its log.
+    stall_ends: Vec<u32>,
+    /// The index of the key, if any, that does not drain during the faults, as for a snapshot.
+    paused_key_index: usize,
     /// By arrival step and message number.
     messages: BTreeMap<(u32, u32), Message>,
     message_count: u32,
@@ -277,7 +281,9 @@ impl Simulation {
     }
 
     fn run_tick(&mut self, index: usize) {
-        let (drains, replica) = (!self.draw_fault(0.5), &self.replicas[index]);
+        let is_paused =
+            index / REPLICA_COUNT == self.paused_key_index && self.step_count < FAULTY_STEP_COUNT;
+        let (drains, replica) = (!is_paused && !self.draw_fault(0.5), &self.replicas[index]);
         let (mut settle, mut inquiries) = (Settle { drains, ..Settle::default() }, Vec::new());
         let open_entries =
             replica.queue.entries.iter().filter(|(_, entry)| entry.get_logged_outcome().is_none());
@@ -357,11 +363,14 @@ impl Simulation {
             0..14 => self.run_tick(index),
             20..26 => self.start_request(),
             26..30 => self.repeat_request(),
-            30..33 => self.restart_replica(index),
-            33 => self.propose_item(&"record".into(), LogItem::Purge),
+            30..33 if self.stall_ends[index] < self.step_count => self.restart_replica(index),
+            35..38 => self.propose_item(&"record".into(), LogItem::Purge),
+            34 if self.draw_fault(0.5) => self.stall_ends[index] = self.step_count + 150,
             _ => {}
         }
-        self.learn_log(learner);
+        if self.stall_ends[learner] < self.step_count {
+            self.learn_log(learner);
+        }
     }
 
     fn is_idle(&self) -> bool {
@@ -383,6 +392,8 @@ fn run_seed(seed: u64, coverage: Coverage) -> Coverage {
         fault_scale: [0.1, 0.5, 1.0][seed as usize % 3],
         logs: BTreeMap::new(),
         replicas: KEYS.into_iter().flat_map(create_replicas).collect(),
+        stall_ends: vec![0; KEYS.len() * REPLICA_COUNT],
+        paused_key_index: seed as usize % (2 * KEYS.len()),
         messages: BTreeMap::new(),
         message_count: 0,
         attempt_count: 0,
