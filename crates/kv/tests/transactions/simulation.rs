@@ -363,7 +363,7 @@ impl Simulation {
             0..14 => self.run_tick(index),
             20..26 => self.start_request(),
             26..30 => self.repeat_request(),
-            30..33 if self.stall_ends[index] < self.step_count => self.restart_replica(index),
+            30..=32 if self.stall_ends[index] < self.step_count => self.restart_replica(index),
             35..38 => self.propose_item(&"record".into(), LogItem::Purge),
             34 if self.draw_fault(0.5) => self.stall_ends[index] = self.step_count + 150,
             _ => {}
