@@ -4,7 +4,7 @@ SETUP_STAGES := $(patsubst .ci/setup/%,setup-%,$(wildcard .ci/setup/*))
 BUILD_STAGES := build-tests build-release build-simulator
 COMPUTE_STAGES := lint simulator model-check
 TIMED_STAGES := test faults upgrade audit operations dashboard python redis etcd grpcurl known-issues demo
-EXTENDED_STAGES := mutants model-check-mutants install timing-known-issues
+EXTENDED_STAGES := mutants model-check-mutants store-mutants install timing-known-issues
 
 .PHONY: all extended fetch flush setup-etcd
 .PHONY: $(SETUP_STAGES) $(BUILD_STAGES) $(COMPUTE_STAGES) $(TIMED_STAGES) $(EXTENDED_STAGES)
@@ -46,11 +46,11 @@ endif
 
 lint model-check: fetch
 simulator: build-simulator
-mutants model-check-mutants: setup-mutants
+mutants model-check-mutants store-mutants: setup-mutants
 lint:
 	$(run_untimed) nice .ci/suites/$@
 # No stage waits for these, so they have the lowest priority.
-simulator model-check mutants model-check-mutants:
+simulator model-check mutants model-check-mutants store-mutants:
 	$(run_untimed) nice -n 19 .ci/suites/$@
 
 # Timed stages. Each CPU set has at least twice the CPUs that its stages use on average.
