@@ -103,11 +103,18 @@ async fn members_that_are_all_rolled_back_behind_a_recorded_epoch_do_not_serve()
 }
 
 #[tokio::test]
-async fn members_that_have_all_rebooted_serve_without_the_configuration_log() {
+async fn members_that_have_all_rebooted_serve_once_the_configuration_log_answers() {
     let (cluster, members) = start_with_separate_configuration_log().await;
     cluster.kill_nodes(&cluster.list_nodes()).await.unwrap();
     cluster.remove_markers().await.unwrap();
     cluster.start_nodes(&members).await.unwrap();
+    common::wait_until("a sealer repeats its query after a timeout", async || {
+        let counts = members.map(|node| cluster.get_event_count(node, "recorded_epochs_requested"));
+        futures::future::join_all(counts).await.iter().any(|&count| count > 1)
+    })
+    .await;
+    assert_range_stalls(&cluster, &members).await;
+    cluster.start_nodes(&NODES).await.unwrap();
     let (client, mut result) = (cluster.connect_node(members[0]), None);
     common::wait_until("the range serves", async || {
         result = client.read(&Recorder::new(), &KEY.into()).await;

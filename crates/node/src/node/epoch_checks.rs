@@ -43,18 +43,14 @@ fn find_overlapping_epochs<'a>(
 }
 
 impl Node {
-    /// Runs before the polls of a flush.
+    /// Runs before the polls of a flush. After a failed query, the range's next ballot requests its check again.
     pub(super) fn advance_epoch_checks(&mut self) {
         if let Some(response) = self.requests.take_query_response()
             && let Some((first, boots)) = self.epoch_queries.in_flight.take()
+            && let Response::Query(answer) = response
+            && let ConfigAnswer::Ranges(page) = *answer
         {
-            if let Response::Query(answer) = response
-                && let ConfigAnswer::Ranges(page) = *answer
-            {
-                self.apply_epoch_page(&page, first, &boots);
-            } else {
-                self.record_failed_query(&boots);
-            }
+            self.apply_epoch_page(&page, first, &boots);
         }
         if self.epoch_queries.in_flight.is_none()
             && let Some(first) = self.epoch_queries.waiting.pop_first()
@@ -65,22 +61,6 @@ impl Node {
             self.epoch_queries.in_flight = Some((first, Arc::new(boots)));
             self.context.count_event("recorded_epochs_requested");
             self.start_request(Request::Query(query), Caller::Internal);
-        }
-    }
-
-    /// Lets each range with several members close without an answer. The next ballot of any other requests its check again,
-    /// because one rollback would lose all of its copies.
-    fn record_failed_query(&mut self, boots: &Arc<PeerBoots>) {
-        let ranges = self.ranges.iter().filter(|range| {
-            let check = &range.data.supervision.epoch_check;
-            range.data.nodes.len() > 1
-                && !range.replica.is_voting()
-                && !matches!(check, EpochCheck::Closed | EpochCheck::Split(_))
-        });
-        for id in Vec::from_iter(ranges.map(|range| range.data.id)) {
-            let range = self.ranges.schedule(id).expect("the range was just found");
-            self.epoch_queries.waiting.remove(&(range.data.interval.start.clone(), id));
-            range.data.supervision.epoch_check = EpochCheck::Unanswered(boots.clone());
         }
     }
 

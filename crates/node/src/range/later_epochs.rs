@@ -27,8 +27,6 @@ pub(crate) enum EpochCheck {
     Requested,
     /// No later epoch was recorded when these boots ran. A member that restarts afterwards may have forgotten one.
     Latest(Arc<PeerBoots>),
-    /// A query has failed when these boots ran. All members of a range can close it without the configuration log.
-    Unanswered(Arc<PeerBoots>),
     /// A later epoch of the range is recorded, so a majority of its members has held that.
     Closed,
     /// A part of a split is recorded at this key. Another part may still depend on the closing.
@@ -75,9 +73,7 @@ impl RangeData {
         };
         match &self.supervision.epoch_check {
             _ if self.id == RangeId::CONFIGURATION => return true,
-            EpochCheck::Latest(boots) | EpochCheck::Unanswered(boots) if has_same_boots(boots) => {
-                return true;
-            }
+            EpochCheck::Latest(boots) if has_same_boots(boots) => return true,
             EpochCheck::Split(key) if is_routed_to_part(key) => return true,
             EpochCheck::Closed | EpochCheck::Split(_) => {
                 context.count_event("closing_of_recorded_epoch_refused");

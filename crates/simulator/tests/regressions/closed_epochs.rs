@@ -97,8 +97,7 @@ fn emptied_member_does_not_complete_a_ballot_while_the_configuration_log_is_unre
 
 /// The keys move from node 4 to node 7. Nodes 4 and 5 then start on copies from before the move, so every member of the
 /// closed epoch is usable. They reach each other before they reach a node that knows of the move.
-#[test]
-fn rolled_back_current_and_former_members_ask_the_configuration_log() {
+fn assert_closed_epoch_does_not_serve(partition_ms: u64) {
     let (members, others) = ([4, 5, 6], [1, 2, 3, 7]);
     let script = [
         create_script(3_600, Action::Backup(NodeId(4))),
@@ -107,9 +106,9 @@ fn rolled_back_current_and_former_members_ask_the_configuration_log() {
         inject_fault(11_000, &[4], NodeFault::Rollback, 7_000),
         // The restarts erase the log positions that the peers have seen.
         inject_fault(15_200, &others, NodeFault::Kill, 100),
-        cut_links(15_000, &members, &others, 5_500),
-        cut_links(15_000, &others, &members, 5_500),
-        send_reads(20_000..20_020, 6),
+        cut_links(15_000, &members, &others, partition_ms),
+        cut_links(15_000, &others, &members, partition_ms),
+        send_reads(14_500 + partition_ms..14_520 + partition_ms, 6),
     ];
     let counters = assert_passes(Scenario {
         replica_count: 3,
@@ -118,6 +117,17 @@ fn rolled_back_current_and_former_members_ask_the_configuration_log() {
         ..create_move_scenario(&script)
     });
     assert_ne!(counters.get_count("recorded_epochs_requested"), 0);
+}
+
+#[test]
+fn rolled_back_current_and_former_members_ask_the_configuration_log() {
+    assert_closed_epoch_does_not_serve(5_500);
+}
+
+/// The partition lasts longer than the timeout of the query.
+#[test]
+fn rolled_back_current_and_former_members_wait_for_the_configuration_log() {
+    assert_closed_epoch_does_not_serve(12_000);
 }
 
 /// The range moves from nodes 1, 2 and 3 to nodes 4, 2 and 3. Nodes 1 and 3 cannot fetch a directory from node 2, whose
