@@ -370,22 +370,26 @@ fn send_large_puts() -> Script {
 
 /// Node 3 returns with an emptied directory on a disk that stays full until the end of the script, so it postpones the
 /// key range. `faults` follow at 14 s, and a read at 22 s.
-fn run_with_full_member(faults: Script) -> RunReport {
+fn run_with_full_member_until(faults: Script, duration_us: u64) -> RunReport {
     let script = [
         send_large_puts(),
         inject_fault(2_500, &[3], NodeFault::Wipe, 5_000),
         create_script(7_505, Action::ReportDiskFull(NodeId(3), true)),
         faults,
         send_reads(22_000..22_001, 1),
-        create_script(30_000, Action::ReportDiskFull(NodeId(3), false)),
+        create_script(duration_us / 1_000, Action::ReportDiskFull(NodeId(3), false)),
     ];
     run_passing_scenario(Scenario {
         replica_count: 3,
         machine_regions: vec![0, 1, 2],
         initial_node_count: 3,
-        duration_us: 30_000_000,
+        duration_us,
         ..create_idle_scenario(PinnedProtocol::Dependency, &script)
     })
+}
+
+fn run_with_full_member(faults: Script) -> RunReport {
+    run_with_full_member_until(faults, 30_000_000)
 }
 
 /// Returns whether the emptied member has answered a switch of the key range, which it does only once it holds the replica.
@@ -419,7 +423,7 @@ fn full_member_fetches_its_replica_only_if_twice_its_size_is_free() {
     for (free_mib, is_fetched) in [(30, false), (50, false), (60, true)] {
         let space = create_script(13_000, Action::ReportFreeDiskSpace(NodeId(3), free_mib << 20));
         let reboot = inject_fault(14_000, &[2], NodeFault::PowerLoss, 100);
-        let report = run_with_full_member([space, reboot].concat());
+        let report = run_with_full_member_until([space, reboot].concat(), 25_000_000);
         assert_eq!(has_full_member_answered(&report), is_fetched, "free_mib {free_mib}");
     }
 }
