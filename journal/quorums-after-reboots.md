@@ -39,7 +39,7 @@ All three members of the closed epoch are usable, and only one current replica h
 |---|---|
 | Leave it to the directory and the peers' log positions | Both race with the ballot, and the directory does not show a switch that keeps the route. |
 | Always wait for the configuration log's recorded epoch | After a power loss, one dead member of the log would stall every range. |
-| **Ask the log, and continue if the query times out** | Chosen. No range loses its availability. With the log down, the case equals a power loss, and is in the fault model. |
+| **Ask the log, and continue if the query times out** | Chosen, and reversed by the [review](review-of-quorums.md). No range loses its availability. With the log down, the case equals a power loss, and is in the fault model. |
 
 After a power loss of all regions, each sealing node now reads the recorded epochs in pages. That load was not measured on a large cluster.
 
