@@ -92,7 +92,43 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [Tuning at peak load](peak-load-tuning.md)
 - [Runs on separate machines](separate-machines.md)
 
+## Since 0.3.0
+
+- [A write for a copy with the original's name executed on the original](bug-copy-with-same-name.md)
+- [Proposing at an exact timestamp](exact-timestamps.md)
+- [Receipts for resumed imports](import-receipts.md)
+- [Key batches, and one execution interface](key-batches.md)
+- [Quorums after reboots](quorums-after-reboots.md)
+- [Redis libraries resent pipelines](redis-resends.md)
+- [What the end of a request ID's lifetime promises](request-id-promise.md)
+- [Refusals where the files cannot decide](restore-refuses-what-it-cannot-know.md)
+- [Review of import receipts and of a request ID's lifetime](review-of-import-and-id-lifetime.md)
+- [Review of the quorum rule](review-of-quorums.md)
+- [Review of the salvage merge and the restore refusals](review-of-salvage-and-restore.md)
+- [Running only at cluster version 4 or later](running-only-at-version-4.md)
+- [A salvage stops keys, and merges by version](salvage-merges-by-version.md)
+- [Splitting the server into crates](server-crates.md)
+- [Checking transactions that return no versions](transaction-checker.md)
+- [The store's part of transactions](transaction-store.md)
+- [The 29 ways in which 0.3.0 lost data or answered wrongly](wrong-answers-of-0.3.0.md)
+
 ## Targets
+
+| Target of 0.4.0 | Measured | Result |
+|---|---|---|
+| Each of the 29 wrong answers is fixed, an upgrade step or in the fault model | [26 of 29](wrong-answers-of-0.3.0.md); parts of rows 2, 26 and 28 remain | **Partly met** |
+| An independent check of the six changes and their replaced tests | REVIEWS | **Partly met** |
+| Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py` | Met |
+| The new quorum rule is model-checked in three protocols | [With mutants of the old rule](quorums-after-reboots.md) | Met |
+| Data and backups of four formats open, and 0.3.0 upgrades under load | `.ci/suites/upgrade` | Met |
+| `.ci/run` passes three times in a row, each within 15 minutes | CIRUNS | **Open** |
+| `.ci/extended` passes | EXTENDED | **Open** |
+| Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
+| The opening's cores and write p99 are no worse than at `95d4efa8` | BENCH | **Open** |
+| Transactions and holds | The [store](transaction-store.md), the [checker](transaction-checker.md) and [exact timestamps](exact-timestamps.md) exist. No client can use them. | **Open** |
+| Large data, speed, local reads, watches, libraries, the manual | Not started | **Open** |
+
+### Targets of 0.2.0
 
 The state at release 0.2.0. [performance.md](../docs/performance.md), [separate-machines.md](../docs/separate-machines.md) and
 [testing.md](../docs/testing.md) have the commands and every run.
@@ -127,6 +163,8 @@ The three gaps that matter most:
 3. **The permanent stall of `damage-split` seed 113307439.** [Its fix](verified-bases.md#fresh-seeds) is known, and lacks a scripted test.
 
 ## Bugs
+
+This table is the state at release 0.3.0. [A later entry](wrong-answers-of-0.3.0.md) has the present state of class A, and its tests.
 
 The classes are model-labelled: A is lost data, a wrong answer, double execution or security; B a stall, a crash or a hang; C another promise; D a fault of the tests. A row is an ID in
 the customer's list. A partly fixed bug has a remaining case, which its entry describes. The table names each entry's first test and cost, and scripts are in `tests/known_issues/`.
