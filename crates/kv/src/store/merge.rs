@@ -49,6 +49,14 @@ impl Store {
         merged
     }
 
+    /// Returns whether any key has a higher version here than in `other`.
+    pub fn has_later_key(&self, other: &Self) -> bool {
+        [self, other].iter().flat_map(|store| store.keys.get_map().iter_entries()).any(|entry| {
+            let key = entry.copy_key();
+            self.keys.find_state(&key).version > other.keys.find_state(&key).version
+        })
+    }
+
     fn merge_keys(&mut self, stores: [&Self; 2]) {
         let [first, second] = stores;
         self.keys.purge_state.version_floor =

@@ -81,9 +81,60 @@ impl SalvagedRange {
             let number = description.epoch_number;
             (number.0 == 0, number, description.command_count, horizon_s)
         });
+        // A damaged snapshot can have writes beyond the readable part of its log, so the keys count too.
+        let may_lack_records = (own_progress.3 == 0 && self.store.has_later_key(&other.store))
+            || (other_progress.3 == 0 && other.store.has_later_key(&self.store));
         let states = ranges.map(|range| (&range.store, range.description.horizon_s));
         self.store = Store::merge_states(states, &self.description.intervals[0]);
         let own = &mut self.description;
         (_, own.epoch_number, own.command_count, own.horizon_s) = own_progress.max(other_progress);
+        if may_lack_records {
+            own.horizon_s = 0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_kv::{Command, CommandTime, Condition, DiscardingSink, Operation, encode_command};
+
+    use super::super::SalvageDescription;
+    use super::*;
+
+    /// Returns the state after `put_count` puts of one key, whose log shows `command_count` commands.
+    fn create_range(put_count: u32, command_count: u64, horizon_s: u32) -> SalvagedRange {
+        let mut store = Store::create_first(1000);
+        for index in 0..put_count {
+            let (value, condition) = (index.to_string().into(), Condition::Always);
+            let operation = Operation::Put { value, condition, returns_previous: false };
+            let request_id = format!("id-{index}").into();
+            let mut payload = Vec::new();
+            encode_command(&Command { key: "key".into(), request_id, operation }, &mut payload);
+            let time = CommandTime { horizon_s: 1000, origin_s: Some(1000), keeps_first_use: true };
+            store.apply_command(&payload, time, &mut DiscardingSink).unwrap();
+        }
+        let description = SalvageDescription {
+            range: RangeId(1),
+            epoch_number: EpochNumber(1),
+            command_count,
+            horizon_s,
+            intervals: vec![Default::default()],
+            defect: None,
+        };
+        SalvagedRange { description, store, history: Default::default() }
+    }
+
+    #[test]
+    fn merge_lacks_records_if_a_state_that_lacks_some_has_a_later_key_despite_a_shorter_log() {
+        for (put_count, expected_horizon_s) in [(1, 1000), (2, 1000), (3, 0)] {
+            let (intact, damaged) = (create_range(2, 2, 1000), create_range(put_count, 1, 0));
+            for (mut merged, other) in [(intact.clone(), &damaged), (damaged.clone(), &intact)] {
+                merged.merge_range(other);
+                assert_eq!(
+                    merged.description.horizon_s, expected_horizon_s,
+                    "put_count {put_count}"
+                );
+            }
+        }
     }
 }
