@@ -110,7 +110,7 @@ mod tests {
             let request_id = format!("id-{index}").into();
             let mut payload = Vec::new();
             encode_command(&Command { key: "key".into(), request_id, operation }, &mut payload);
-            let time = CommandTime { horizon_s: 1000, origin_s: Some(1000), keeps_first_use: true };
+            let time = CommandTime::with_first_use(1000, 1000);
             store.apply_command(&payload, time, &mut DiscardingSink).unwrap();
         }
         let description = SalvageDescription {
