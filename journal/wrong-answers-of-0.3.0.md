@@ -38,3 +38,12 @@ could not decide between two conflicting writes.
 Accepting status 1 in the simulator would have loosened its check. Instead `--latest-directories` now confirms every reporter without a dropped frame, as
 `confirm-disks --none-restored` does, and also states that no directory was restored. It still decides only what is ambiguous otherwise. Both seeds then passed.
 The change has no scripted test and no independent check.
+
+## Two more failures of the merged seeds
+
+Seed 1496 of `late-commands` applied a retry twice (row 17). The fence was checked only at the origin, so a removal without fingerprints could take effect before
+the retry executed. From version 5, payload tag 5 says that the origin knew of no fence, and the execution then checks it. The race remains below version 5, and for
+a second such removal on reopened keys. Only the command line of 0.3.0 sends these removals. The fix has no scripted test, mutant or independent check.
+
+Four seeds of the new family `rollbacks` lost a write in a salvage that counted as complete. The simulated operator passed `--latest-directories` after
+restoring two holders, which is false. It no longer does in that family; the others are unchanged. Nobody else has checked this change of the test.
