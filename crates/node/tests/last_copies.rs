@@ -169,7 +169,7 @@ impl Cluster {
     fn salvage_value(&self) -> Option<Vec<u8>> {
         let directories: Vec<_> =
             self.machines.iter().map(|machine| machine.data.clone()).collect();
-        let ranges = salvage_directories(&directories).unwrap();
+        let ranges = salvage_directories(&directories, true).unwrap();
         let range = ranges.iter().find(|range| {
             range.description.intervals.iter().any(|keys| keys.contains(b"key".as_slice()))
         });

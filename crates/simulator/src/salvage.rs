@@ -96,7 +96,9 @@ impl Simulation {
         directories: &[MemoryFileSystem],
         bad_sector_index: Option<usize>,
     ) -> Result<Vec<SalvagedRange>, Failure> {
-        let ranges = salvage_directories(directories).map_err(|error| {
+        // An operator who restores two holders cannot state that no directory is an older copy.
+        let are_latest = !self.scenario.faults.contains(&crate::FaultKind::HolderRollbacks);
+        let ranges = salvage_directories(directories, are_latest).map_err(|error| {
             self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
         })?;
         let has_bad_sector = bad_sector_index.is_some();

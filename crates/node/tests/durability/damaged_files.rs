@@ -108,8 +108,9 @@ fn damaged_snapshot_costs_no_replica_whose_full_image_is_in_the_log() {
     (0..200).for_each(|_| fixture.run_step([]));
     assert_eq!(fixture.process.get_counter("checkpoint"), 1);
     overwrite_bytes(&fixture.data, "1.snapshot", 40_000);
-    let read_value =
-        |data| salvage_directories(std::slice::from_ref(data)).unwrap()[0].store.get(b"z").value;
+    let read_value = |data| {
+        salvage_directories(std::slice::from_ref(data), true).unwrap()[0].store.get(b"z").value
+    };
     fixture.check_losses(0, &[0, 1]);
     assert!(!fixture.data.list_files().unwrap().contains(&"1.snapshot".to_owned()));
     assert_eq!(read_value(&fixture.data), Some(vec![7; 50_000].into()));
@@ -167,7 +168,7 @@ fn crash_while_a_damaged_log_is_replaced_keeps_the_sound_writes_and_trusts_nothi
     let mut process = Process::initialize(&original, &marker);
     (1..=40).for_each(|number| drop(process.run_step([create_put(number)])));
     let read_value = |data: &MemoryFileSystem| {
-        let ranges = salvage_directories(std::slice::from_ref(data)).unwrap();
+        let ranges = salvage_directories(std::slice::from_ref(data), true).unwrap();
         ranges[0].store.get(b"key").value.expect("a write precedes the damage")
     };
     let final_value = read_value(&original);
@@ -350,7 +351,7 @@ fn split_all_ranges(log_bytes: u64) -> Fixture {
 }
 
 fn count_keys(data: &MemoryFileSystem) -> usize {
-    let ranges = salvage_directories(std::slice::from_ref(data)).unwrap();
+    let ranges = salvage_directories(std::slice::from_ref(data), true).unwrap();
     let keys = (0..12).flat_map(|index| ["a", "z"].map(|name| format!("a{index:02}/{name}")));
     keys.filter(|key| ranges.iter().any(|range| range.store.get(key.as_bytes()).value.is_some()))
         .count()
@@ -447,7 +448,7 @@ fn unused_segments_give_their_space_to_a_snapshot_on_a_full_disk() {
 
 /// Returns the value of the only key, and whether the salvage calls it complete.
 fn salvage_value(data: &MemoryFileSystem) -> (Option<bytes::Bytes>, bool) {
-    let ranges = salvage_directories(std::slice::from_ref(data)).unwrap();
+    let ranges = salvage_directories(std::slice::from_ref(data), true).unwrap();
     let [range] = &ranges[..] else { panic!("range_count {}, expected 1", ranges.len()) };
     (range.store.get(b"key").value, range.description.defect.is_none())
 }
@@ -477,11 +478,11 @@ fn no_single_faulty_read_changes_a_salvage() {
 fn directory_whose_readings_never_agree_is_left_out() {
     let data = create_directory(10);
     (0..10_000).for_each(|index| data.inject_read_fault(index, ReadFault::WrongBit(index)));
-    assert!(salvage_directories(&[data]).unwrap().is_empty());
+    assert!(salvage_directories(&[data], true).unwrap().is_empty());
 }
 
 fn salvage_key(data: &MemoryFileSystem, key: &[u8]) -> Option<bytes::Bytes> {
-    let ranges = salvage_directories(std::slice::from_ref(data)).unwrap();
+    let ranges = salvage_directories(std::slice::from_ref(data), true).unwrap();
     let mut holders = ranges
         .iter()
         .filter(|range| range.description.intervals.iter().any(|keys| keys.contains(key)));
@@ -528,7 +529,7 @@ fn salvage_continues_after_a_file_that_cannot_be_opened() {
     for name in intact.list_files().unwrap() {
         let damaged = intact.create_deep_copy();
         damaged.damage_inode(&name);
-        let ranges = salvage_directories(&[damaged, intact.clone()]).unwrap();
+        let ranges = salvage_directories(&[damaged, intact.clone()], true).unwrap();
         let defects = Vec::from_iter(ranges.into_iter().map(|range| range.description.defect));
         assert_eq!(defects, [None, None], "{name}");
     }
@@ -541,14 +542,14 @@ fn salvage_is_complete_without_the_first_chunk_of_a_snapshot() {
     const FIRST_CHUNK_OFFSET: u64 = 64 + 12;
     let fixture = Fixture::new();
     overwrite_bytes(&fixture.data, "3.snapshot", FIRST_CHUNK_OFFSET);
-    let ranges = salvage_directories(&[fixture.data]).unwrap();
+    let ranges = salvage_directories(&[fixture.data], true).unwrap();
     let range = ranges.iter().find(|range| range.store.get(b"z").value.is_some()).unwrap();
     assert_eq!(range.description.defect, None, "the salvage is incomplete");
 }
 
 /// Writes a salvaged file of range 2 as an earlier release does, in which a retry has applied `key` twice.
 fn write_earlier_remnant(data: &MemoryFileSystem, cluster_version: u8, horizon_s: u32) {
-    let mut range = salvage_directories(&[create_directory(2)]).unwrap().remove(0);
+    let mut range = salvage_directories(&[create_directory(2)], true).unwrap().remove(0);
     range.description.range.0 = 2;
     range.description.epoch_number.0 = 99;
     range.description.intervals[0].end = Some("m".into());

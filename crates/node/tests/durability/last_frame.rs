@@ -222,7 +222,7 @@ fn only_replica_of_an_earlier_release_serves_once_its_dropped_frame_is_accepted(
 #[test]
 fn salvage_reports_that_the_only_replica_of_an_earlier_release_may_lack_a_frame() {
     let find_defect = |data: MemoryFileSystem| {
-        epochkv_node::salvage_directories(&[data]).unwrap().remove(0).description.defect
+        epochkv_node::salvage_directories(&[data], true).unwrap().remove(0).description.defect
     };
     // An erased frame leaves the bytes of an intact log.
     let erased = replace_last_frame(&[0; 4096]);

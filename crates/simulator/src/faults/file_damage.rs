@@ -126,7 +126,7 @@ impl Simulation {
         self.recover_copy(index)?;
         let damaged = std::mem::replace(&mut self.machines[index].disk.data, original);
         self.machines[index].disk.boots = original_boots;
-        salvage_directories(&[damaged]).map(drop).map_err(|error| {
+        salvage_directories(&[damaged], true).map(drop).map_err(|error| {
             self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
         })
     }

@@ -35,6 +35,7 @@ use super::OpenError;
 /// Takes both passes over `directories`, none of which is an older copy, and returns all ranges at once. Their intervals are disjoint.
 pub fn salvage_directories<F: FileSystem>(
     directories: &[F],
+    are_latest: bool,
 ) -> Result<Vec<SalvagedRange>, OpenError> {
     let mut ranges = Vec::new();
     let handle_step = |step: SalvageStep| {
@@ -47,6 +48,6 @@ pub fn salvage_directories<F: FileSystem>(
         }
         Ok(())
     };
-    run_salvage(directories, true, |_, error| error, handle_step)?;
+    run_salvage(directories, are_latest, |_, error| error, handle_step)?;
     Ok(ranges)
 }
