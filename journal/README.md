@@ -116,15 +116,16 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 | Target of 0.4.0 | Measured | Result |
 |---|---|---|
-| Each of the 29 wrong answers is fixed, an upgrade step or in the fault model | [26 of 29](wrong-answers-of-0.3.0.md); parts of rows 2, 26 and 28 remain | **Partly met** |
+| Each of the 29 wrong answers is fixed, an upgrade step or in the fault model | [25 of 29](wrong-answers-of-0.3.0.md); parts of rows 2, 17, 26 and 28 remain, and row 18 is [in doubt](review-of-mixed-versions.md) | **Partly met** |
 | An independent check of the six changes and their replaced tests | Q, S, I and T were tested; V had [a smoke test](review-of-mixed-versions.md). Not every replaced test has a verdict. | **Partly met** |
-| Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py` | Met |
+| Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py`, but with go-redis 5.2.9 and `MaxRetries: 3`, not version 9 with its defaults | **Partly met** |
 | The new quorum rule is model-checked in three protocols | [With mutants of the old rule](quorums-after-reboots.md) | Met |
 | Data and backups of four formats open, and 0.3.0 upgrades under load | `.ci/suites/upgrade` | Met |
 | `.ci/run` passes three times in a row, each within 15 minutes | 651 s from a fresh clone and 780 s, both beside other load and with failed seeds; no three passes | **Open** |
 | `.ci/extended` passes | Not run | **Open** |
 | Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
-| The opening's cores and write p99 are no worse than at `95d4efa8` | Not measured | **Open** |
+| The opening's cores and write p99 are no worse than at `95d4efa8` | `7c377e8f`: 13.2, 13.6, 13.4 cores at 269, 238, 242 ms. `95d4efa8`: 14.0, 13.5, 10.8 at 237, 251, 283. Alternating, thin LTO, 45 nodes; every check passed. | Met by the medians |
+| Redis pipelines on many keys are no slower than at `95d4efa8` | [10 to 20% slower, and 40 to 70% under `ONCE`](redis-resends.md), with unmatched builds on a busy machine | **Missed** |
 | Transactions and holds | The [store](transaction-store.md), the [checker](transaction-checker.md) and [exact timestamps](exact-timestamps.md) exist. No client can use them. | **Open** |
 | Large data, speed, local reads, watches, libraries, the manual | Not started | **Open** |
 

@@ -30,3 +30,29 @@ go-redis also does so if the first reply is `TRYAGAIN` (`shouldRetry` and `pipel
 - **A command that is read after an error was sent runs.** A client that had read the error sends the same bytes, and must be able to use the key. The failed command never executes after it.
 - **A node exits with unread errors.** To the client that is a crash, and the order of its resends on another connection is its own.
 - **go-redis has one timeout for all replies of a pipeline.** A long enough pipeline exceeds it on any server.
+
+## Timings
+
+One connection to five local nodes on four cores of a busy machine, with new keys and 16-byte values. Each cell has the median milliseconds per pipeline of three alternating runs.
+The new executable was built without LTO, is 49 MB against 27 MB, and has this round's other changes. So the many-key rows do not isolate this change.
+
+| Delays | Pipeline of `SET`s | 0.3.0 | New |
+|---|---|---|---|
+| Five regions | 50 on one key | 5,747, 5,860, 5,756 | 116, 123, 119 |
+| Five regions | 600 on one key | Not run | 239, 244, 244 |
+| Five regions | 100,000 on one key | Not run | 3,407, 3,381, 3,436 |
+| Five regions | 10 keys | 115, 118, 120 | 116, 118, 122 |
+| Five regions | 1,000 keys | 118, 134, 132 | 136, 137, 129 |
+| Five regions | 100,000 keys | 674, 746, 799; 5 to 8% errors | 968, 778, 811; **20 to 24% errors** |
+| None | 600 on one key | 595, 622, 663 | 4.6, 5.3, 5.1 |
+| None | 1 key | 1.24, 1.12, 1.25 | 1.20, 1.23, 1.34 |
+| None | 10 keys | 1.93, 1.97, 2.01 | 2.25, 2.27, 2.45 |
+| None | 1,000 keys | 6.3, 6.2, 5.9 | 6.8, 6.9, 7.3 |
+| None | 200,000 keys | 776, 683, 693; up to 0.7% errors | 806, 770, 808 |
+| None | 1,000 keys, under `ONCE` | 6.3, 6.2, 6.5 | **8.9, 8.8, 8.8** |
+| None | 200,000 keys, under `ONCE` | 827, 808, 870; up to 0.9% errors | **1,407, 1,390, 1,496**; up to 0.6% errors |
+
+**The target that the many-key path is no slower is missed.** Neither cause below has been tested.
+
+- Under `ONCE`, each write is a batch with a guard. `prefetch_accesses` loads only the first step's record, which is the guard's, and a batch allocates for its steps and results.
+- The errors were not recorded, and are probably refusals for overload. In 0.3.0 a waiting error counted towards `max_requests_per_connection`. Now it frees its slot, so the connection admits more commands into the overload.

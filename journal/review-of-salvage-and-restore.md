@@ -1,6 +1,6 @@
 # Review of the salvage merge and the restore refusals
 
-A model that did not write 6c6e46ee, 74760b3b and a384d405 tested the executable of 1204c450 on real processes. It found one fault that applies a retry twice, which is **not fixed**. Its scripts are not committed.
+A model that did not write 6c6e46ee, 74760b3b and a384d405 tested the executable of 1204c450 on real processes. It found one fault that applies a retry twice, which is fixed. Its scripts are not committed.
 
 ## Salvages
 
@@ -24,10 +24,11 @@ of 0.3.0 needed no option and had no fence. One with `--drop-fingerprints` and o
 
 ## Finds
 
-- **Open: a merge can lack a request record without a fence.** One salvage had three older copies: an intact one, one with a damaged snapshot and log, and the latest one, with a damaged snapshot.
+- **Fixed: a merge could lack a request record without a fence.** One salvage had three older copies: an intact one, one with a damaged snapshot and log, and the latest one, with a damaged snapshot.
   A counter came from the latest with 15 updates, but the backup had 14 of their records and no fenced key. A retry applied again, and `resolve` cancelled applied puts.
   The latest copy alone is reported "as of an unknown time", which fences, whereas the merge has a horizon. So `SalvagedRange::merge_range` seems to take another state for the latest;
-  why was not established. An untried fix: set `horizon_s` to 0 if a state with lost records supplies any key's higher version.
+  why was not established. The merge now sets `horizon_s` to 0 if a state with lost records supplies any key's higher version. The same directories then give a fence.
+  The test is `merge_lacks_records_if_a_state_that_lacks_some_has_a_later_key_despite_a_shorter_log`.
 - With status 1 and only an older copy readable, two writes had other results than their clients had got. The likely cause is the documented execution of the copy's uncommitted commands,
   which the cluster later ordered differently.
 - A cluster that was ever restored from a backup of 2370959 refuses all new permanent IDs throughout its rolling upgrade, also if it never had a removal. `reopen` needs version 5.
