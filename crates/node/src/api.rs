@@ -4,7 +4,10 @@ use bytes::Bytes;
 use epochkv_api::Refusal;
 use epochkv_consensus::NodeId;
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, ConfigResult};
-use epochkv_kv::{Batch, Command, Operation, ReadResult, Scan, ScanPage, WriteResult};
+use epochkv_kv::{
+    Batch, Command, Operation, ReadResult, Scan, ScanPage, Transaction, TransactionResult,
+    WriteResult,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::range_copy::reject_encoding;
@@ -40,6 +43,8 @@ pub enum Request {
     Copy(CopyRequest),
     /// Executes several steps on one key in one log entry. Its refusal says nothing about earlier attempts of their IDs.
     Batch(Batch),
+    /// Executes operations on any keys, all or none. The caller supplies the request ID, unless the transaction only reads.
+    Transaction(Transaction),
 }
 
 impl Request {
@@ -48,6 +53,7 @@ impl Request {
         match self {
             Self::Write(command) => command.get_size(),
             Self::Batch(batch) => batch.get_size(),
+            Self::Transaction(transaction) => transaction.get_size(),
             Self::Get(key) => key.len(),
             Self::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
             Self::Configure(_) | Self::Query(_) | Self::Copy(_) => 0,
@@ -68,13 +74,19 @@ impl Request {
 
     /// Returns whether the request can change anything.
     pub fn has_effect(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::Batch(_) | Self::Configure(_))
+        match self {
+            Self::Transaction(transaction) => !transaction.is_read_only(),
+            _ => matches!(self, Self::Write(_) | Self::Batch(_) | Self::Configure(_)),
+        }
     }
 
-    /// Returns the key of a write or a batch.
+    /// Returns the key of a write or a batch, or the first key of a transaction that writes.
     pub fn find_written_key(&self) -> Option<&Bytes> {
         match self {
             Self::Write(Command { key, .. }) | Self::Batch(Batch { key, .. }) => Some(key),
+            Self::Transaction(transaction) if self.has_effect() => {
+                Some(&transaction.operations.first()?.key)
+            }
             _ => None,
         }
     }
@@ -119,6 +131,8 @@ pub enum Response {
     Copy(Box<RangeCopy>),
     /// Answers [`Request::Batch`] with the results of its leading steps. The other steps have not executed, and never will.
     Batch(Vec<WriteResult>),
+    /// Answers [`Request::Transaction`].
+    Transaction(TransactionResult),
 }
 
 impl Response {
@@ -130,6 +144,7 @@ impl Response {
                 let results = self.get_write_results().iter();
                 results.map(|result| result.previous_value.as_ref().map_or(0, Bytes::len)).sum()
             }
+            Self::Transaction(result) => result.get_size(),
             Self::Scan(page) => {
                 let entries = page.entries.iter();
                 entries.map(|entry| size_of_val(entry) + entry.key.len() + entry.value.len()).sum()
@@ -151,7 +166,7 @@ impl Response {
     pub fn into_discarded(self) -> Self {
         match self {
             // The write has executed. Its retry gets the stored result.
-            Self::Write(_) | Self::Batch(_) => Self::Unknown,
+            Self::Write(_) | Self::Batch(_) | Self::Transaction(_) => Self::Unknown,
             _ => Self::Refused(Refusal::Overloaded),
         }
     }

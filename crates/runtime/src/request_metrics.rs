@@ -139,7 +139,9 @@ impl Windows {
     fn record_response(&mut self, response: &Response, latency: Duration) {
         let failure_index = match response {
             Response::Get(_) => return self.record_latency(0, latency),
-            Response::Write(_) | Response::Batch(_) => return self.record_latency(1, latency),
+            Response::Write(_) | Response::Batch(_) | Response::Transaction(_) => {
+                return self.record_latency(1, latency);
+            }
             Response::Scan(_) => return self.record_latency(2, latency),
             Response::Configure(_) | Response::Query(_) | Response::Copy(_) => return,
             Response::Refused(Refusal::Invalid(_)) => 0,

@@ -146,7 +146,11 @@ impl Clients {
                     self.record_attempt(&attempt, outcome, now_us);
                 }
             }
-            Request::Scan(_) | Request::Configure(_) | Request::Query(_) | Request::Copy(_) => {}
+            Request::Transaction(_)
+            | Request::Scan(_)
+            | Request::Configure(_)
+            | Request::Query(_)
+            | Request::Copy(_) => {}
         }
     }
 
@@ -513,6 +517,7 @@ fn get_counter_name(request: &Request, response: &Response) -> &'static str {
         Response::Get(_) => "sim_response_get",
         Response::Scan(_) => "sim_response_scan",
         Response::Batch(_) => "sim_response_batch",
+        Response::Transaction(_) => "sim_response_transaction",
         Response::Copy(_) => "sim_response_copy",
         Response::Write(result) => match result.status {
             WriteStatus::Applied if is_removal => "sim_response_removal_applied",

@@ -1,5 +1,6 @@
 //! One-shot transactions on several keys, and their division into one [`Part`] per key. They need cluster version 5.
 
+mod answer;
 mod commands;
 mod results;
 
@@ -13,6 +14,9 @@ use crate::codec::Writer;
 use crate::payload::compute_operation_fingerprint;
 use crate::validation::validate_request_id_size;
 use crate::{InvalidCommand, Operation, validate_key};
+pub use answer::{
+    MAX_TRANSACTION_RESULT_BYTES, OperationResult, TransactionResult, TransactionStatus,
+};
 pub(crate) use commands::EncodedAttempt;
 pub use commands::{Attempt, AttemptOutcome, Part, PartOperation, Settle};
 pub use results::MAX_PART_RESULT_BYTES;
@@ -51,6 +55,13 @@ impl Transaction {
     /// Returns whether all operations are gets or checks.
     pub fn is_read_only(&self) -> bool {
         self.operations.iter().all(|item| item.operation.is_read())
+    }
+
+    /// Returns whether each operation gets an [`OperationResult::Exact`].
+    pub fn has_exact_results(&self) -> bool {
+        self.returns_values
+            || self.is_read_only()
+            || self.operations.iter().any(|item| item.operation.returns_value())
     }
 
     /// Returns the total size of the request ID, the keys and the values, in bytes.
@@ -112,9 +123,7 @@ impl Transaction {
             ),
         };
         let attempt = (groups.len() > 1).then_some(attempt);
-        let returns_values = self.returns_values
-            || self.is_read_only()
-            || self.operations.iter().any(|item| item.operation.returns_value());
+        let returns_values = self.has_exact_results();
         let create_part = |(key, operations): (Bytes, _)| Part {
             other_keys: keys.iter().filter(|&other| *other != key).cloned().collect(),
             key,

@@ -237,7 +237,7 @@ impl VersionedContent for Request {
             // It never leaves the node.
             Self::Copy(_) => V1,
             Self::Write(command) => command.operation.get_min_version(),
-            Self::Batch(_) => ClusterVersion::V5,
+            Self::Batch(_) | Self::Transaction(_) => ClusterVersion::V5,
             Self::Configure(command) => command.get_min_version(),
             Self::Get(_)
             | Self::Scan(_)
@@ -259,7 +259,7 @@ impl VersionedContent for Response {
             // They never leave the node.
             Self::Copy(_) | Self::Refused(Refusal::Saturated) => V1,
             Self::Write(result) => result.status.get_min_version(),
-            Self::Batch(_) => ClusterVersion::V5,
+            Self::Batch(_) | Self::Transaction(_) => ClusterVersion::V5,
             Self::Query(answer) => match **answer {
                 ConfigAnswer::Summary(_) | ConfigAnswer::Ranges(_) | ConfigAnswer::Epochs(_) => V1,
                 ConfigAnswer::RangesWithMoves(_) => ClusterVersion::V4,

@@ -29,6 +29,7 @@ impl RequestRouter {
         let validity = match request {
             Request::Write(command) => command.validate_arguments(),
             Request::Batch(batch) => batch.validate_arguments(),
+            Request::Transaction(transaction) => transaction.validate_arguments(),
             Request::Get(key) => epochkv_kv::validate_key(key),
             Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),
             Request::Copy(_) => Ok(()),
@@ -82,6 +83,9 @@ impl RequestRouter {
             Request::Batch(_) => {
                 self.check_writes(range, &pending.request, context)?;
                 self.propose_request(range, request_number, pending, context);
+            }
+            Request::Transaction(_) => {
+                return Err(Refusal::Invalid("this build executes no transactions yet".into()));
             }
             Request::Configure(_) => self.configuration_entries.add_request(request_number),
             Request::Get(key) => read(range, Some(xxh3_64(key)), context)?,
