@@ -13,14 +13,17 @@ use crate::clock::stamp_history::{HistoryGap, StampHistory, add_abandoned_times}
 use crate::clock::wall_clock::AbandonedTimes;
 use crate::clock::wall_clock::WallClock;
 use crate::events::{Events, RoutePosition};
-use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition};
+use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition, RelayPath, TransactionMessage};
 use crate::log_buffer::LogBuffer;
 use crate::memory::{Capacity, Fullness};
-use crate::network::Links;
+use crate::network::{Links, TransactionBuffers};
 use crate::outbox::Outbox;
-use crate::overlay::Overlay;
+use crate::overlay::{MAX_HOP_COUNT, Overlay};
 use crate::proposal_streams::ProposalStreams;
 use crate::{NodeConfig, ReadMode, Settings, Time};
+
+/// The time after which messages take another path. It is no divisor of the intervals at which they are repeated.
+const ROTATION_INTERVAL_US: u64 = 1_300_000;
 
 #[derive(Debug)]
 pub(crate) struct NodeContext {
@@ -30,6 +33,7 @@ pub(crate) struct NodeContext {
     pub outbox: Outbox,
     pub events: Events,
     pub backoff: Backoff,
+    pub transaction_buffers: TransactionBuffers,
     config: NodeConfig,
     boot: BootId,
     booted_at_us: u64,
@@ -129,6 +133,12 @@ impl NodeContext {
         self.select_next_hop(target, rotation)
             .or(Some(target).filter(is_linked))
             .or_else(|| self.overlay.select_detour(rotation, &self.links))
+    }
+
+    /// Returns the path of a new message to `target`.
+    pub fn create_relay_path(&self, target: NodeId) -> RelayPath {
+        let rotation = (self.get_time_us() / ROTATION_INTERVAL_US) as u8;
+        RelayPath { target, remaining_hop_count: MAX_HOP_COUNT, rotation }
     }
 
     pub fn get_capacity(&self) -> &Capacity {
@@ -233,6 +243,7 @@ impl NodeContext {
             outbox: Outbox::default(),
             events: Events::default(),
             backoff: Backoff::default(),
+            transaction_buffers: TransactionBuffers::default(),
             config,
             boot,
             booted_at_us: now.monotonic_us,
@@ -252,6 +263,23 @@ impl NodeContext {
 
     pub fn count_event(&mut self, name: &'static str) {
         *self.counters.entry(name).or_default() += 1;
+    }
+
+    /// Returns the next node of `path` and counts that hop, unless the path has ended or that node is unusable.
+    pub fn advance_relay_path(&mut self, path: &mut RelayPath) -> Option<NodeId> {
+        let node = self.select_hop_or_detour(path.target, path.rotation.into());
+        let node =
+            node.filter(|&node| path.remaining_hop_count > 0 && self.is_usable_peer(node))?;
+        path.remaining_hop_count -= 1;
+        self.links.monitor_peer(node, self.get_time_us());
+        Some(node)
+    }
+
+    /// Sends `message` to any `target`, which may be this node, at the end of the flush. It waits for no sync, and may
+    /// be lost. The cluster version must be at least 5.
+    #[allow(dead_code, reason = "the origin and the views will use it")]
+    pub fn send_transaction_message(&mut self, target: NodeId, message: &TransactionMessage) {
+        self.transaction_buffers.push_message(target, message);
     }
 
     pub fn advance_time(&mut self, elapsed_us: u64, wall_ms: u64) {

@@ -9,6 +9,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `node` | Owns the parts, and calls them in order |
+//! | `transactions` | `Transactions` runs attempts across ranges, answers from the views of queues, and settles them |
 //! | `execution` | Runs the released commands and reads, and answers their requests |
 //! | `requests` | `RequestRouter` admits, routes, forwards, answers and times out requests |
 //! | `configuration` | `ConfigurationClient` spreads the directory, records epochs and leads the configuration log |
@@ -59,6 +60,7 @@ mod range_copy;
 mod requests;
 mod state_events;
 mod state_machine;
+mod transactions;
 mod transfer;
 
 pub use admission::{Cycle, Intake};

@@ -5,16 +5,11 @@ use epochkv_consensus::NodeId;
 
 use crate::context::NodeContext;
 use crate::format::{Envelope, PeerMessage, RelayPath, RelayedMessage};
-use crate::overlay::MAX_HOP_COUNT;
-
-/// The time after which messages take another path. It is no divisor of the intervals at which they are repeated.
-const ROTATION_INTERVAL_US: u64 = 1_300_000;
 
 /// Sends `message` to `target`, or drops it if every neighbor has failed.
 pub(super) fn send_to_node(target: NodeId, message: RelayedMessage, context: &mut NodeContext) {
-    let rotation = (context.get_time_us() / ROTATION_INTERVAL_US) as u8;
-    let path = RelayPath { target, remaining_hop_count: MAX_HOP_COUNT, rotation };
-    let is_direct = match context.select_hop_or_detour(target, rotation.into()) {
+    let path = context.create_relay_path(target);
+    let is_direct = match context.select_hop_or_detour(target, path.rotation.into()) {
         Some(node) => node == target,
         // All neighbors in an old node list may have left the cluster.
         None => context.get_config().seeds.contains(&target),
@@ -28,13 +23,8 @@ pub(super) fn send_to_node(target: NodeId, message: RelayedMessage, context: &mu
 
 /// Sends `envelope` over the next link of its path, unless it has crossed too many.
 pub(super) fn forward_envelope(mut envelope: Envelope, context: &mut NodeContext) {
-    let RelayPath { target, remaining_hop_count, rotation } = envelope.path;
-    let node = context.select_hop_or_detour(target, rotation.into());
-    if let Some(node) = node.filter(|&node| remaining_hop_count > 0 && context.is_usable_peer(node))
-    {
-        envelope.path.remaining_hop_count -= 1;
+    if let Some(node) = context.advance_relay_path(&mut envelope.path) {
         context.count_event("message_relayed");
-        context.links.monitor_peer(node, context.get_time_us());
         context.links.send_message(node, &PeerMessage::Relay(Box::new(envelope)));
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::relay::{Envelope, RelayPath};
 use super::snapshot::SnapshotPart;
+use super::transaction::TransactionBatch;
 use crate::{Channel, Request, Response, StateDigest};
 
 /// Why a frame was rejected.
@@ -399,4 +400,5 @@ pub(crate) enum PeerMessage<M = Message> {
     LostNodes(Vec<NodeId>),
     /// The image that the receiver has requested may hold request records that the sender exempts from its limit.
     ExemptRecords,
+    Transactions(TransactionBatch),
 }

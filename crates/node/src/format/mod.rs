@@ -9,6 +9,7 @@ mod record;
 mod recorded_formats;
 mod relay;
 mod snapshot;
+mod transaction;
 mod transition;
 mod versions;
 
@@ -17,5 +18,6 @@ pub(crate) use self::frame::*;
 pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};
 pub(crate) use self::relay::{Envelope, RelayPath, RelayedMessage};
 pub(crate) use self::snapshot::*;
+pub(crate) use self::transaction::*;
 pub(crate) use self::transition::Transition;
 pub(crate) use self::versions::VersionedContent;

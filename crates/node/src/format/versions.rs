@@ -86,6 +86,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::ForwardWithFirstUse { request, .. } => {
                 request.get_min_version().max(ClusterVersion::V4)
             }
+            Self::Transactions(_) => ClusterVersion::V5,
             Self::RejectFirstUse { .. } | Self::LostNodes(_) | Self::ExemptRecords => {
                 ClusterVersion::V4
             }

@@ -7,6 +7,7 @@ mod held_messages;
 mod peer;
 mod previous_positions;
 mod reliable_channel;
+mod transaction_buffers;
 
 use bytes::Bytes;
 use epochkv_consensus::{BootId, LinkState, LogPosition, Message, NodeId, Timestamp};
@@ -18,6 +19,7 @@ pub(crate) use self::held_messages::AwaitedSync;
 use self::peer::Handshake;
 pub(crate) use self::peer::{Assessment, Peer};
 use self::reliable_channel::{BODY_TARGET_BYTES, ReliableChannel};
+pub(crate) use self::transaction_buffers::TransactionBuffers;
 use crate::backoff::Backoff;
 use crate::clock::protocol_clock::ProtocolClock;
 use crate::clock::second_clock::{self, SecondClock};

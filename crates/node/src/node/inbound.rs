@@ -211,6 +211,10 @@ impl Node {
                         self.handle_body((sender, boot), None, &whole)?;
                     }
                 }
+                PeerMessage::Transactions(batch) => {
+                    let (transactions, mut parts) = self.borrow_transactions();
+                    transactions.handle_batch(batch, &mut parts)?;
+                }
                 message => self.handle_message(sender, message),
             }
         }
@@ -360,6 +364,7 @@ impl Node {
             }
             PeerMessage::Consensus { .. }
             | PeerMessage::StreamProposal { .. }
+            | PeerMessage::Transactions(_)
             | PeerMessage::Fragment { .. } => unreachable!("handle_body handles {message:?}"),
             PeerMessage::Directory(delta) => self.configuration.handle_directory_page(
                 sender,

@@ -37,6 +37,7 @@ use crate::execution::{Executor, Parallelism};
 use crate::proposal_streams::DueWork;
 use crate::range::{AdjacentEpochs, RangeTable};
 use crate::requests::RequestRouter;
+use crate::transactions::{NodeParts, Transactions};
 use crate::transfer::{CatchUps, Donor};
 use crate::{
     Batch, Cycle, Intake, NodeConfig, OpenError, Outputs, SnapshotWorker, Storage, SyncedBatch,
@@ -55,6 +56,7 @@ pub struct Node {
     ranges: RangeTable,
     requests: RequestRouter,
     executor: Executor,
+    transactions: Transactions,
     adjacent_epochs: AdjacentEpochs,
     /// The ranges whose replica had requests and was replaced since the last flush. Those must start again.
     ended_ranges: Vec<RangeId>,
@@ -132,6 +134,7 @@ impl Node {
             ranges,
             requests: Default::default(),
             executor: Default::default(),
+            transactions: Default::default(),
             adjacent_epochs,
             ended_ranges: Vec::new(),
             due_work: Vec::new(),
@@ -154,6 +157,17 @@ impl Node {
             has_new_sync: false,
             next_lane_end_us: u64::MAX,
         }
+    }
+
+    /// Returns the transactions, with the parts that they use.
+    fn borrow_transactions(&mut self) -> (&mut Transactions, NodeParts<'_>) {
+        let Self { transactions, ranges, requests, context, .. } = self;
+        (transactions, NodeParts { ranges, requests, context })
+    }
+
+    fn advance_transactions(&mut self) {
+        let (transactions, mut parts) = self.borrow_transactions();
+        transactions.advance(&mut parts);
     }
 
     /// Advances the clocks. Call it after reading inputs and before handling them.
@@ -207,6 +221,7 @@ impl Node {
             .min(self.get_next_slice_us())
             .min(self.failure_detector.get_deadline_us())
             .min(self.next_lane_end_us)
+            .min(self.transactions.get_next_deadline_us(&self.context))
             .min(self.donor.get_next_deadline_us());
         let has_outputs = self.executor.needs_flush() || self.context.outbox.has_outputs();
         if self.has_new_sync || has_outputs { 0 } else { deadline_us }
@@ -260,6 +275,7 @@ impl Node {
         self.schedule_due_ranges();
         self.poll_voters();
         self.context.events.assert_executed();
+        self.advance_transactions();
         self.donor.send_snapshots(&mut self.ranges, &mut self.context);
         self.ranges.refresh_totals();
         self.update_memory_use();

@@ -66,6 +66,8 @@ impl Node {
         self.catch_ups.handle_tick(&urgent, has_set_aside_files, &self.ranges, &mut self.context);
         self.submit_internal_commands();
         self.requests.handle_tick(TICK_US, &mut self.ranges, &mut self.context);
+        let (transactions, mut parts) = self.borrow_transactions();
+        transactions.handle_tick(&mut parts);
         self.context.exchange_fullness();
         self.maintain_files();
         self.context.monitor_failed_neighbors();
