@@ -39,10 +39,10 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(*arguments: str) -> Iterator[Cluster]:
+def start_cluster(*arguments: str, topology: str = "none") -> Iterator[Cluster]:
     with TemporaryDirectory() as directory:
         path = Path(directory, "cluster.json")
-        command = [os.environ["EPOCHKV"], "dev", "--topology", "none", "--base-port", "0"]
+        command = [os.environ["EPOCHKV"], "dev", "--topology", topology, "--base-port", "0"]
         command += ["--data-dir", directory, *arguments]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
             try:

@@ -33,7 +33,7 @@ impl FrontendContext {
     /// replaces a provisional connection, or else gets a refusal in the protocol of `interface`. On a node with tokens, a
     /// gRPC or Redis client gets that at its first request, unless the request has the admin role.
     ///
-    /// The Redis listener closes at the shutdown. The others answer health checks until the process exits.
+    /// The Redis listener closes at the shutdown, and the gRPC listener at the end of the handover.
     pub async fn accept_connections<F>(
         &self,
         listener: TcpListener,
@@ -50,8 +50,11 @@ impl FrontendContext {
         // The admins' connections use the descriptors of refusals.
         let admin_slots =
             Arc::new(Semaphore::new(DescriptorBudget::read_current().get_max_refusal_count() / 2));
-        let stop =
-            if interface == Interface::Resp { self.shutdown.clone() } else { <_>::default() };
+        let stop = match interface {
+            Interface::Resp => self.shutdown.clone(),
+            Interface::Grpc => self.handover_end.clone(),
+            Interface::Http => <_>::default(),
+        };
         while let Some((socket, address)) = stop.run_until_cancelled(accept_socket(&listener)).await
         {
             let budget = DescriptorBudget::read_current();

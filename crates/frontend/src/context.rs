@@ -54,6 +54,8 @@ pub struct FrontendContext {
     /// Cancelled on SIGTERM. The process serves for a short time afterwards, so a frontend should
     /// report "not ready", finish the requests in flight and tell its clients to use another node.
     pub shutdown: CancellationToken,
+    /// Cancelled after `shutdown`, once the node has left its epochs. It then only finishes the requests in flight.
+    pub handover_end: CancellationToken,
 }
 
 #[cfg(feature = "test-support")]
@@ -85,6 +87,7 @@ impl FrontendContext {
             ),
             max_data_bytes: 0,
             shutdown: Default::default(),
+            handover_end: Default::default(),
         }
     }
 }

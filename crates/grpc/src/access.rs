@@ -6,6 +6,7 @@ use epochkv_client::proto::{CLUSTER_ID_METADATA_KEY, CLUSTER_NAME_METADATA_KEY};
 use epochkv_client::{Refusal, RefusalReason};
 use epochkv_frontend::FrontendContext;
 use epochkv_platform::Role;
+use tokio_util::sync::CancellationToken;
 use tonic::metadata::MetadataMap;
 
 /// The node's context, with the checks that precede every call.
@@ -68,13 +69,22 @@ impl Gate {
         Ok(self.context.authenticator.authenticate(token)?)
     }
 
-    /// Refuses new data requests during the shutdown, so that the exit leaves no outcome unknown.
+    /// Refuses a stream's new requests from the start of the shutdown, so that its client moves to another node.
     pub fn check_serving(&self) -> Result<(), Refusal> {
-        if self.context.shutdown.is_cancelled() {
-            return Err(Refusal::new(RefusalReason::ShuttingDown, "the node is shutting down"));
-        }
-        Ok(())
+        refuse_if_cancelled(&self.context.shutdown)
     }
+
+    /// Refuses new unary data calls once the listener has closed, so that the exit leaves no outcome unknown.
+    pub fn check_serving_calls(&self) -> Result<(), Refusal> {
+        refuse_if_cancelled(&self.context.handover_end)
+    }
+}
+
+fn refuse_if_cancelled(token: &CancellationToken) -> Result<(), Refusal> {
+    if token.is_cancelled() {
+        return Err(Refusal::new(RefusalReason::ShuttingDown, "the node is shutting down"));
+    }
+    Ok(())
 }
 
 /// Returns the token of an `authorization` header with the `Bearer` scheme.

@@ -10,6 +10,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::access::Gate;
 use super::budget::{CallMemory, fit_response};
+use super::deadline::{CallDeadline, create_deadline_refusal};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request, scan_ranges};
 
 pub struct DataService {
@@ -25,7 +26,8 @@ impl DataService {
         select_result: fn(Outcome) -> Result<R, Outcome>,
     ) -> Result<Response<R>, Status> {
         let role = self.gate.admit_call(request.metadata(), Role::Read).await?;
-        self.gate.check_serving()?;
+        self.gate.check_serving_calls()?;
+        let deadline = request.extensions().get::<CallDeadline>().copied().unwrap_or_default();
         let call = CallMemory::from_request(&request);
         let operation = into_operation(request.into_inner());
         let PreparedRequest { request, generated_id } = prepare_request(
@@ -35,10 +37,21 @@ impl DataService {
             self.gate.context.requires_request_ids,
         )?;
         let node = &self.gate.context.node;
+        if deadline.has_passed() {
+            return Err(create_deadline_refusal());
+        }
         call.record_submission();
-        let response = match request {
-            epochkv_node::Request::Scan(scan) => scan_ranges(node, &call.client, scan).await,
-            request => node.execute_for(&call.client, request, call.clone()).await,
+        let has_effect = request.has_effect();
+        let execution = async {
+            match request {
+                epochkv_node::Request::Scan(scan) => scan_ranges(node, &call.client, scan).await,
+                request => node.execute_for(&call.client, request, call.clone()).await,
+            }
+        };
+        let response = match deadline.run_future(execution).await {
+            Some(response) => response,
+            None if has_effect => epochkv_node::Response::Unknown,
+            None => return Err(create_deadline_refusal()),
         };
         let (response, size) = fit_response(response, &call.client);
         call.record_response(size);
@@ -63,7 +76,7 @@ fn convert_failure(outcome: Outcome) -> Status {
 
 /// Returns the status of a call that may have had an effect.
 pub fn create_unknown_status() -> Status {
-    Status::deadline_exceeded("the outcome is unknown: no result within the request timeout")
+    Status::deadline_exceeded("the outcome is unknown: no result within the timeout")
 }
 
 /// Expands to the `select_result` function for one variant of `Outcome`.

@@ -17,10 +17,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
+use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http;
 
 use super::call_input::CallInput;
+use super::deadline::{CallDeadline, create_deadline_status};
 use super::{
     CONNECTION_WINDOW_SIZE, KEEPALIVE_INTERVAL, MAX_CALLS_PER_CONNECTION, MAX_FRAME_SIZE,
     STREAM_WINDOW_SIZE,
@@ -74,10 +76,18 @@ pub async fn serve_calls<F: Future<Output = http::Response<Body>> + Send + 'stat
                 is_closing = true;
             }
             call = connection.accept() => {
-                let Some((request, responder)) = call.transpose()? else { return Ok(()) };
+                let Some((mut request, mut responder)) = call.transpose()? else { return Ok(()) };
+                let deadline = match CallDeadline::from_headers(request.headers()) {
+                    Ok(deadline) => deadline,
+                    Err(refusal) => {
+                        let _ = responder.send_response(Status::from(refusal).into_http(), true);
+                        continue;
+                    }
+                };
+                request.extensions_mut().insert(deadline);
                 let response = Box::pin(serve_call(request.map(CallInput::new)));
                 placement.spawn_task(async move {
-                    if let Err(error) = send_response(response, responder).await {
+                    if let Err(error) = send_response(response, responder, deadline).await {
                         tracing::debug!(%error, "gRPC call failed");
                     }
                 });
@@ -108,14 +118,17 @@ async fn send_pings(mut pings: PingPong, last_read_at: &Mutex<Instant>) -> Conne
     }
 }
 
-/// Sends the result of `response`. A reset of the stream drops the future, or its body.
+/// Sends the result of `response`. A reset of the stream, or `deadline`, drops the future or its body.
 async fn send_response(
     response: impl Future<Output = http::Response<Body>>,
     mut responder: SendResponse<Bytes>,
+    deadline: CallDeadline,
 ) -> Result<(), h2::Error> {
-    let (head, mut body) = tokio::select! {
+    let (head, body) = tokio::select! {
         biased;
-        response = response => response.into_parts(),
+        response = deadline.run_future(response) => {
+            response.unwrap_or_else(|| create_deadline_status().into_http()).into_parts()
+        }
         reason = poll_fn(|context| responder.poll_reset(context)) => return Err(reason?.into()),
     };
     let is_empty = body.is_end_stream();
@@ -123,6 +136,15 @@ async fn send_response(
     if is_empty {
         return Ok(());
     }
+    if let Some(result) = deadline.run_future(send_body(body, &mut stream)).await {
+        return result;
+    }
+    let mut trailers = http::HeaderMap::new();
+    create_deadline_status().add_header(&mut trailers).map_err(|_| Reason::INTERNAL_ERROR)?;
+    stream.send_trailers(trailers)
+}
+
+async fn send_body(mut body: Body, stream: &mut SendStream<Bytes>) -> Result<(), h2::Error> {
     loop {
         let frame = tokio::select! {
             biased;
@@ -136,7 +158,7 @@ async fn send_response(
         };
         match frame.into_data() {
             Ok(data) => {
-                wait_for_capacity(&mut stream).await?;
+                wait_for_capacity(stream).await?;
                 stream.send_data(data, false)?;
             }
             Err(frame) => return stream.send_trailers(frame.into_trailers().unwrap_or_default()),

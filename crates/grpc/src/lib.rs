@@ -10,6 +10,7 @@ mod backup;
 mod budget;
 mod call_input;
 mod data;
+mod deadline;
 mod health;
 mod http2;
 mod request_body;
@@ -54,15 +55,17 @@ const MAX_FRAME_SIZE: u32 = 64 << 10;
 /// The time between pings to a silent client, and the time that it has to answer one.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Serves gRPC on `listener` until the shutdown.
+/// Serves gRPC on `listener` until the end of the handover.
 pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let (gate, shutdown) = (Gate::new(context.clone()), context.shutdown.clone());
     let routes = create_routes(gate.clone());
     let authenticator = context.authenticator.clone();
     let serve = move |connection, _, activity| {
         let monitor = ActivityMonitor::new(activity, authenticator.clone());
-        // A connection that is opened during the handover stays open, for health checks.
-        let shutdown = if shutdown.is_cancelled() { <_>::default() } else { shutdown.clone() };
+        // A generated client answers GOAWAY by connecting to the same address, and only a failed connection moves it
+        // to another. So a connection that is opened during the handover is served until the listener closes.
+        let shutdown =
+            if shutdown.is_cancelled() { &gate.context.handover_end } else { &shutdown }.clone();
         let placement = gate.context.threads.create_placement();
         let serve = serve_connection(
             connection,

@@ -10,7 +10,7 @@ use epochkv_platform::config::ServerConfig;
 use epochkv_platform::descriptor_budget::DescriptorBudget;
 use epochkv_platform::machine;
 use epochkv_platform::security::Credentials;
-use epochkv_runtime::{NodeHandle, ServerError, start_runtime};
+use epochkv_runtime::{ServerError, start_runtime};
 use epochkv_transport::{bind_listener, bind_peer_listener};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
@@ -44,7 +44,7 @@ pub async fn run_server(config: ServerConfig, mut signals: Signals) -> Result<()
     let ((context, mut frontends, failure), credentials) = started?;
     let handover = async {
         context.shutdown.cancelled().await;
-        tokio::time::timeout(timeout, run_handover(&context.node, resp_closed)).await
+        tokio::time::timeout(timeout, run_handover(&context, resp_closed)).await
     };
     tokio::pin!(failure, handover);
     loop {
@@ -112,6 +112,7 @@ fn start_server(
         request_timeout: Duration::from_millis(config.settings.request_timeout_ms),
         max_data_bytes: config.settings.max_data_bytes,
         shutdown: CancellationToken::new(),
+        handover_end: CancellationToken::new(),
     };
     let mut frontends = JoinSet::new();
     let serve_resp = epochkv_resp::serve(resp, context.clone());
@@ -144,8 +145,13 @@ fn bind_field<T>(
     bind(address).map_err(|cause| ServerError::Bind { field, address, cause })
 }
 
-async fn run_handover(node: &NodeHandle, resp_closed: oneshot::Receiver<()>) {
+async fn run_handover(context: &FrontendContext, resp_closed: oneshot::Receiver<()>) {
+    let node = &context.node;
     node.call(|node| node.begin_handover()).await;
+    while !node.call(|node| node.has_left_epochs()).await {
+        tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
+    }
+    context.handover_end.cancel();
     while !node.call(|node| node.is_handed_over()).await {
         tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
     }

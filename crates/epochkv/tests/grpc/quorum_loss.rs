@@ -1,17 +1,21 @@
 //! Unknown outcomes and shutdown at a node that cannot finish a write or a handover.
 
-use epochkv_client::RefusalReason;
+use std::time::Duration;
+
 use epochkv_client::proto::admin_client::AdminClient;
 use epochkv_client::proto::{self, admin_server, key_value_server};
+use epochkv_client::{RefusalReason, Reply};
 use epochkv_consensus::NodeId;
 use epochkv_local_cluster::{ClusterOptions, LocalCluster, ProcessState};
+use prost::Message;
 use rustix::process::{Pid, Signal, kill_process};
-use tonic::Code;
+use tonic::codegen::http;
+use tonic::{Code, Status};
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
-use super::{assert_refused, connect_channel, connect_stub};
+use super::{assert_refused, connect_channel, connect_stub, create_read_batch};
 use crate::common::{TIMEOUT, connect_client, create_options, start_cluster_with, wait_until};
 
 const PEERS: [NodeId; 2] = [NodeId(2), NodeId(3)];
@@ -73,7 +77,7 @@ async fn sigterm_reports_not_serving_and_a_second_signal_ends_the_handover() {
 }
 
 #[tokio::test]
-async fn handover_refuses_data_requests_and_answers_status_calls() {
+async fn handover_refuses_streams_and_serves_unary_calls() {
     let cluster = start_cluster_without_quorum().await;
     let pid = cluster.load_cluster_file().unwrap().nodes[0].pid.unwrap();
     let mut health = HealthClient::new(connect_channel(&cluster).await);
@@ -83,10 +87,69 @@ async fn handover_refuses_data_requests_and_answers_status_calls() {
     while watch.message().await.unwrap().unwrap().status() != ServingStatus::NotServing {}
 
     let mut stub = connect_stub(&cluster).await;
-    let read = stub.get(proto::GetRequest { key: "key".into() }).await;
-    assert_refused(read, RefusalReason::ShuttingDown, "shutting down");
+    let stream = stub.execute(futures::stream::iter([create_read_batch("key", 0..1)])).await;
+    let mut batch = stream.unwrap().into_inner().message().await.unwrap().unwrap();
+    let reply = Reply::try_from(batch.responses.remove(0));
+    assert_refused(reply, RefusalReason::ShuttingDown, "shutting down");
+    // The node takes the write, which has no result without a majority.
     let write = stub.put(proto::PutRequest { key: "key".into(), ..Default::default() }).await;
-    assert_refused(write, RefusalReason::ShuttingDown, "shutting down");
+    assert_eq!(write.unwrap_err().code(), Code::DeadlineExceeded);
     let mut admin = AdminClient::new(connect_channel(&cluster).await);
     admin.get_node_status(proto::Empty {}).await.unwrap();
+}
+
+/// Makes a call that has `grpc-timeout` and no timer in the client, and returns its final status.
+async fn call_with_timeout(
+    cluster: &LocalCluster,
+    method: &str,
+    timeout: &str,
+    message: impl Message,
+) -> Status {
+    let address = &cluster.load_cluster_file().unwrap().nodes[0].grpc;
+    let socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    let (mut client, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    let request = http::Request::post(format!("http://node/epochkv.v1.KeyValue/{method}"))
+        .header("content-type", "application/grpc")
+        .header("grpc-timeout", timeout);
+    let (response, mut stream) = client.send_request(request.body(()).unwrap(), false).unwrap();
+    let prefix = (message.encoded_len() as u32).to_be_bytes();
+    let frame = [&[0][..], &prefix, &message.encode_to_vec()].concat();
+    // The node may have ended the call already.
+    let _ = stream.send_data(frame.into(), method != "Execute");
+    let (head, mut body) = response.await.unwrap().into_parts();
+    match Status::from_header_map(&head.headers) {
+        Some(status) => status,
+        None => Status::from_header_map(&body.trailers().await.unwrap().unwrap()).unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn deadline_ends_a_call_and_refuses_no_write_that_can_still_commit() {
+    let overrides = ["settings.failure_timeout_ms=3600000", "settings.request_timeout_ms=30000"];
+    let overrides = overrides.map(String::from).into();
+    let cluster = start_cluster_with(ClusterOptions { overrides, ..create_options(3) }).await;
+    cluster.pause_nodes(&PEERS).await.unwrap();
+    let add = proto::AddRequest { key: "key".into(), delta: 1, ..Default::default() };
+    let calls = async {
+        tokio::join!(
+            call_with_timeout(&cluster, "Add", "1S", add.clone()),
+            call_with_timeout(&cluster, "Get", "1S", proto::GetRequest { key: "key".into() }),
+            call_with_timeout(&cluster, "Execute", "1S", create_read_batch("key", 0..1)),
+            call_with_timeout(&cluster, "Add", "1 s", add.clone()),
+        )
+    };
+    let (write, read, stream, malformed) =
+        tokio::time::timeout(Duration::from_secs(20), calls).await.unwrap();
+    assert_eq!([write.code(), read.code(), stream.code()], [Code::DeadlineExceeded; 3]);
+    let is_refused = |status: &Status| status.metadata().contains_key(proto::REFUSAL_METADATA_KEY);
+    assert_eq!([&write, &read, &stream].map(is_refused), [false, true, false]);
+    assert_refused::<()>(Err(malformed), RefusalReason::Invalid, "grpc-timeout");
+
+    cluster.resume_nodes(&PEERS).await.unwrap();
+    let request_id = write.metadata().get_bin("epochkv-request-id-bin").unwrap().to_bytes();
+    let client = connect_client(&cluster, None).await;
+    let result = client.add("key", 1).with_request_id(request_id.unwrap()).await.unwrap();
+    assert_eq!(result.counter, Some(1));
+    assert_eq!(client.get("key").await.unwrap().value, Some("1".into()));
 }

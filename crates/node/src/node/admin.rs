@@ -173,19 +173,23 @@ impl Node {
         self.wake_ranges();
     }
 
-    /// Returns whether no request is in flight, and no epoch that could do without this node still names it.
+    /// Returns whether no request is in flight, and [`Self::has_left_epochs`].
     pub fn is_handed_over(&self) -> bool {
+        self.requests.get_count() == 0 && self.has_left_epochs()
+    }
+
+    /// Returns whether no epoch that could do without this node still names it.
+    pub fn has_left_epochs(&self) -> bool {
         let can_leave = |range: &Range| {
             let others = range.iter_other_nodes(range.get_epoch().get_named_members());
             let is_staying =
                 |&node: &NodeId| crate::range::RangeData::find_boot(node, &self.context).is_some();
             others.filter(is_staying).count() >= range.get_epoch().get_quorum_size()
         };
-        self.requests.get_count() == 0
-            && !self
-                .ranges
-                .iter()
-                .any(|range| range.get_role().find_named_index().is_some() && can_leave(range))
+        !self
+            .ranges
+            .iter()
+            .any(|range| range.get_role().find_named_index().is_some() && can_leave(range))
     }
 
     /// Sets the processes that the transport rejects for their node ID. This process may be one of them.

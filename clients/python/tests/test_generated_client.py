@@ -1,0 +1,37 @@
+"""A client that gRPC generates, without this library."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+from conftest import start_cluster
+
+from epochkv.v1 import epochkv_pb2 as proto
+
+RETRY_POLICY = {
+    "maxAttempts": 4,
+    "initialBackoff": "0.05s",
+    "maxBackoff": "1s",
+    "backoffMultiplier": 2,
+    "retryableStatusCodes": ["UNAVAILABLE"],
+}
+
+
+def test_no_call_fails_while_its_node_stops() -> None:
+    service_config = json.dumps({"methodConfig": [{"name": [{}], "retryPolicy": RETRY_POLICY}]})
+    options = [("grpc.service_config", service_config), ("grpc.default_authority", "localhost")]
+    request = proto.GetRequest(key=b"key").SerializeToString()
+    # With the delays between regions, the handover outlasts the retries.
+    with start_cluster("--nodes", "5", topology="delmora") as cluster:
+        target = "ipv4:" + ",".join(cluster.list_endpoints()[:3])
+        with grpc.insecure_channel(target, options) as channel, ThreadPoolExecutor(1) as pool:
+            get_method = channel.unary_unary("/epochkv.v1.KeyValue/Get")
+            get_method(request, timeout=30)
+            stop, calls = pool.submit(cluster.inject_fault, "stop", 1), []
+            while not stop.done():
+                calls.append(get_method.future(request, timeout=30))
+                time.sleep(0.01)
+            stop.result()
+            assert len(calls) > 10
+            assert [call.details() for call in calls if call.exception()] == []
