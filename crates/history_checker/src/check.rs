@@ -34,6 +34,8 @@ pub struct CheckOptions {
     pub transaction_method: TransactionMethod,
     /// The time after its deadline by which an abandoned hold must have expired. By default it may stay forever.
     pub max_expiry_delay_us: Option<u64>,
+    /// Whether [`TransactionMethod::Search`] also requires the real-time order of operations without a common key.
+    pub is_strict: bool,
 }
 
 /// The result of [`check_history`].

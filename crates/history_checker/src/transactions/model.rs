@@ -1,10 +1,11 @@
 //! The sequential specification of a *part*: the operations of one transaction on one key.
 //!
 //! They run in order, and a failed one changes nothing. The first change raises the version by 1, and later ones keep it.
+//! A condition on the version sees the version before the part.
 
 use super::{Action, Step, StepResult};
 use crate::model::KeyState;
-use crate::{Condition, Operation, Outcome, Value};
+use crate::{Condition, Operation, Outcome, Value, WriteResult};
 
 /// What is known about a key. A write can leave its version unreported, and an absent key's version may rise at any time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -80,13 +81,16 @@ pub(super) fn find_reported_version(step: &Step) -> Option<u64> {
 fn execute_part(before: KeyState, steps: &[Step]) -> Option<(KeyState, bool)> {
     let (mut state, mut has_required_failure) = (before, false);
     for step in steps {
-        let (mut outcome, mut next_state) = state.execute_operation(step.action.to_operation());
-        next_state.version = next_state.version.min(before.version.saturating_add(1));
-        if let Outcome::Write(result) = &mut outcome {
-            result.version = next_state.version;
+        let input = KeyState { version: before.version, ..state };
+        let (mut outcome, mut next_state) = input.execute_operation(step.action.to_operation());
+        next_state.version = next_state.version.max(state.version);
+        if let Outcome::Read { version, .. } | Outcome::Write(WriteResult { version, .. }) =
+            &mut outcome
+        {
+            *version = next_state.version;
         }
         let is_success = match step.action {
-            Action::Check(condition) => state.check_condition(condition).is_ok(),
+            Action::Check(condition) => input.check_condition(condition).is_ok(),
             _ => StepResult::Exact(outcome).get_success() == Some(true),
         };
         let is_match = match step.result {

@@ -71,6 +71,8 @@ struct Search<'a> {
     /// The XOR of the hashes of the ordered nodes and of the keys' changes.
     fingerprint: u128,
     step_count: usize,
+    /// See [`CheckOptions::is_strict`]. All keys are then connected.
+    is_strict: bool,
 }
 
 /// Returns one violation for each set of connected keys for which no serial order was found.
@@ -87,7 +89,8 @@ pub(super) fn search_orders(table: &Table, options: &CheckOptions) -> Vec<Violat
     }
     let mut completions: BTreeMap<usize, BTreeSet<_>> = BTreeMap::new();
     for (key_index, key) in search.keys.iter().enumerate() {
-        completions.entry(components.find(key_index)).or_default().extend(&key.completions);
+        let component = if options.is_strict { 0 } else { components.find(key_index) };
+        completions.entry(component).or_default().extend(&key.completions);
     }
     let step_limit = options.step_limit.unwrap_or(BASE_STEP_LIMIT);
     completions
@@ -116,7 +119,7 @@ fn get_first_time_us(set: &BTreeSet<(i64, usize)>) -> i64 {
 
 impl<'a> Search<'a> {
     fn new(keys: &'a [Vec<Part<'a>>], options: &CheckOptions) -> Self {
-        let mut search = Self::default();
+        let mut search = Self { is_strict: options.is_strict, ..Self::default() };
         let mut node_indexes = FxHashMap::default();
         let state = (!options.has_unknown_initial_state).then(PartialState::default);
         for (key_index, parts) in keys.iter().enumerate() {
@@ -233,14 +236,16 @@ impl<'a> Search<'a> {
 
     /// Returns the moves of a stubborn set around the node `first_index`: some complete order starts with one, if any exists.
     fn list_moves(&mut self, first_index: usize) -> Vec<Move> {
-        let mut key_indexes = vec![self.nodes[first_index].parts[0].0];
+        let (mut key_indexes, max_invoked_us) = match self.is_strict {
+            true => ((0..self.keys.len()).collect(), get_first_time_us(&self.completions)),
+            false => (vec![self.nodes[first_index].parts[0].0], NEVER),
+        };
         let mut enabled = BTreeSet::new();
         let mut position = 0;
         while let Some(key) = key_indexes.get(position).map(|&index| &self.keys[index]) {
             position += 1;
-            for &(invoked_us, node_index) in
-                key.invocations.range(..=(get_first_time_us(&key.completions), usize::MAX))
-            {
+            let end_us = get_first_time_us(&key.completions).min(max_invoked_us);
+            for &(invoked_us, node_index) in key.invocations.range(..=(end_us, usize::MAX)) {
                 self.step_count += 1;
                 let node = &self.nodes[node_index];
                 let node_keys = node.parts.iter().map(|part| part.0);

@@ -46,13 +46,13 @@ impl Register {
         Outcome::Read { value: self.value, version: self.version }
     }
 
-    fn satisfies(self, condition: Condition) -> bool {
+    fn satisfies(self, condition: Condition, next_version: u64) -> bool {
         match condition {
             Condition::Always => true,
             Condition::Absent => self.value.is_none(),
             Condition::Present => self.value.is_some(),
             Condition::ValueEquals(value) => self.value == Some(value),
-            Condition::VersionEquals(version) => self.version == version,
+            Condition::VersionEquals(version) => next_version - 1 == version,
         }
     }
 
@@ -61,10 +61,10 @@ impl Register {
         let require =
             |is_met: bool, value| if is_met { Ok(value) } else { Err(Status::ConditionFailed) };
         let may_write =
-            |condition| self.satisfies(condition) && !matches!(before, Some(Value::Hold(_)));
+            |condition| self.satisfies(condition, next_version) && !matches!(before, Some(Value::Hold(_)));
         let mut counter = None;
         let change = match action {
-            Action::Check(condition) if self.satisfies(condition) => return StepResult::Succeeded,
+            Action::Check(condition) if self.satisfies(condition, next_version) => return StepResult::Succeeded,
             Action::Check(_) => return StepResult::Failed,
             Action::Plain(Operation::Get | Operation::Resolve) => {
                 return StepResult::Exact(self.read_outcome());

@@ -116,6 +116,33 @@ fn a_read_of_several_keys_sees_whole_transactions() {
 }
 
 #[test]
+fn a_version_condition_sees_the_version_before_the_transaction() {
+    for (version, is_correct) in [(1, true), (2, false)] {
+        let check = create_step(b"x", Action::Check(Condition::VersionEquals(version)));
+        let steps = [create_write(b"x", 5), check, create_write(b"y", 5)];
+        let history = create_history(&[create_event([10, 20], Applied, &steps)]);
+        let [_, search] = check_with_both_methods(&history, CheckOptions::default());
+        assert_eq!(search.is_ok(), is_correct, "{search}");
+    }
+}
+
+#[test]
+fn only_a_strict_search_orders_transactions_without_a_common_key() {
+    for (is_strict, invoked_us, is_correct) in
+        [(false, 31, true), (true, 30, true), (true, 31, false)]
+    {
+        let history = create_history(&[
+            create_event([20, 30], Applied, &[create_write(b"x", 1)]),
+            create_event([invoked_us, 40], Applied, &[create_write(b"y", 2)]),
+            create_event([10, 50], Applied, &[create_read(b"x", 10, 1), create_read(b"y", 2, 2)]),
+        ]);
+        let options = CheckOptions { is_strict, ..CheckOptions::default() };
+        let [_, search] = check_with_both_methods(&history, options);
+        assert_eq!(search.is_ok(), is_correct, "{search}");
+    }
+}
+
+#[test]
 fn write_skew_and_a_double_create_are_found_without_versions() {
     let create_guarded = |checked, written| {
         create_event(
