@@ -60,11 +60,14 @@ impl Register {
         let before = self.value;
         let require =
             |is_met: bool, value| if is_met { Ok(value) } else { Err(Status::ConditionFailed) };
-        let may_write =
-            |condition| self.satisfies(condition, next_version) && !matches!(before, Some(Value::Hold(_)));
+        let may_write = |condition| {
+            self.satisfies(condition, next_version) && !matches!(before, Some(Value::Hold(_)))
+        };
         let mut counter = None;
         let change = match action {
-            Action::Check(condition) if self.satisfies(condition, next_version) => return StepResult::Succeeded,
+            Action::Check(condition) if self.satisfies(condition, next_version) => {
+                return StepResult::Succeeded;
+            }
             Action::Check(_) => return StepResult::Failed,
             Action::Plain(Operation::Get | Operation::Resolve) => {
                 return StepResult::Exact(self.read_outcome());
