@@ -6,13 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use epochkv_history_checker::{self as checker, CheckOptions, History, Outcome};
-use epochkv_kv::{Batch, Command, Operation, Scan, ScanPage, WriteStatus, get_request_expiry_s};
+use epochkv_kv::{
+    Batch, Command, Operation, Scan, ScanPage, Transaction, TransactionStatus, WriteStatus,
+    get_request_expiry_s,
+};
 use epochkv_node::{Refusal, Request, Response};
 
 use crate::batches::{Batches, split_batch};
 use crate::faults::REMOVAL_KEY;
 use crate::process::Input;
 use crate::simulation::{Event, Simulation};
+use crate::transactions::{Transactions, is_removable};
 use crate::workload::Workload;
 use crate::{Failure, FailureKind, Scenario};
 
@@ -46,7 +50,8 @@ struct Attempt {
 pub(crate) struct Clients {
     pub workload: Workload,
     pub batches: Batches,
-    history: History,
+    pub transactions: Transactions,
+    pub history: History,
     is_running: bool,
     call_count: u64,
     attempts: BTreeMap<u64, Attempt>,
@@ -67,7 +72,8 @@ pub(crate) struct Clients {
 impl Clients {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
-            workload: Workload::new(scenario.key_count),
+            workload: Workload::new(scenario),
+            transactions: Transactions::default(),
             batches: Batches::default(),
             history: History::new(),
             is_running: false,
@@ -194,6 +200,9 @@ impl Clients {
             {
                 return Err(format!("{attempt:?} had a result, and now gets {response:?}"));
             }
+            (request, _) if self.transactions.find_transaction(request).is_some() => self
+                .transactions
+                .record_response(request, response, [attempt.invoked_us, now_us])?,
             (_, Response::Refused(_)) => self.record_attempt(attempt, Outcome::Refused, now_us),
             (_, Response::Unknown) => self.record_attempt(attempt, Outcome::Unknown, now_us),
             (Request::Get(key), Response::Get(result)) => {
@@ -218,9 +227,11 @@ impl Clients {
                 self.record_page(scan, page, attempt.invoked_us, now_us)?
             }
             (Request::Copy(_), Response::Copy(copy)) => {
-                for key in
-                    self.workload.iter_all_keys().filter(|key| copy.epoch.interval.contains(key))
-                {
+                // The state of a key with a queue lacks commands that may have been answered.
+                let is_read = |key: &&Bytes| {
+                    copy.epoch.interval.contains(key) && copy.store.find_queue_end(key).is_none()
+                };
+                for key in self.workload.iter_all_keys().filter(is_read) {
                     let outcome = (&copy.store.get(key)).into();
                     self.history.record(
                         key,
@@ -239,6 +250,7 @@ impl Clients {
 impl Simulation {
     pub fn start_load(&mut self) {
         self.clients.is_running = true;
+        self.start_transactions();
         self.queue.schedule_event(0, Event::Client(ClientEvent::Arrival));
     }
 
@@ -285,13 +297,19 @@ impl Simulation {
         // Some clients run on the nodes' machines.
         let index = self.clients.call_count as usize % (2 * self.machines.len());
         let wall_ms = self.get_client_wall_ms(index);
+        let transaction_probability = self.scenario.transaction_probability;
+        if transaction_probability > 0.0 && self.random.draw_bool(transaction_probability) {
+            let request = self.draw_transaction_request(wall_ms);
+            return self.send_to_any_node(request);
+        }
         let may_expire = self.clients.uncertain_ids.len() < MAX_UNCERTAIN_ID_COUNT;
-        let request = self.clients.workload.draw_request(
+        let mut request = self.clients.workload.draw_request(
             &self.scenario,
             wall_ms,
             may_expire,
             &mut self.random,
         );
+        self.redirect_request(&mut request);
         if let Request::Write(command) = &request
             && self.scenario.batch_probability > 0.0
             && self.random.draw_bool(self.scenario.batch_probability)
@@ -341,12 +359,14 @@ impl Simulation {
         self.clients.call_count += 1;
         let call_id = self.clients.call_count;
         self.trace_event(machine_index, format_args!("request {call_id}: {request:?}"));
-        let is_duplicate = matches!(&request, Request::Write(command) if self.clients.settled_ids.contains(&command.request_id));
+        let is_duplicate = self.clients.transactions.record_request(&request)
+            || matches!(&request, Request::Write(command) if self.clients.settled_ids.contains(&command.request_id));
         let invoked_us = self.get_time_us();
         self.backups.record_request(&request, invoked_us);
         let attempt = Attempt { request: request.clone(), machine_index, invoked_us, is_duplicate };
         // The history keeps the lower-case ID, so a second execution in upper case is a violation.
-        if let Request::Write(Command { request_id, .. }) = &mut request
+        if let Request::Write(Command { request_id, .. })
+        | Request::Transaction(Transaction { request_id, .. }) = &mut request
             && get_request_expiry_s(request_id).is_some()
             && call_id.is_multiple_of(5)
         {
@@ -397,20 +417,31 @@ impl Simulation {
 
     /// Checks that a request ID is remembered for as long as the interface promises.
     fn check_expiry(&self, request: &Request, response: &Response) -> Result<(), String> {
-        let (Request::Write(command), Response::Write(result)) = (request, response) else {
-            return Ok(());
+        let request_id = match (request, response) {
+            (Request::Write(command), Response::Write(result))
+                if result.status == WriteStatus::IdExpired && command.key != REMOVAL_KEY =>
+            {
+                &command.request_id
+            }
+            (Request::Transaction(transaction), Response::Transaction(result))
+                if result.status == TransactionStatus::IdExpired =>
+            {
+                &transaction.request_id
+            }
+            _ => return Ok(()),
         };
         let latest_ms = self.get_wall_ms() + self.scenario.max_skew_ms;
         // Expiry follows a majority of the clocks.
         if self.faults.wrong_clocks.len() > self.get_minority_size() {
             return Ok(());
         }
-        let may_have_expired = get_request_expiry_s(&command.request_id)
+        let may_have_expired = get_request_expiry_s(request_id)
             .is_some_and(|expiry_s| u64::from(expiry_s) * 1000 <= latest_ms);
-        let may_be_removed = command.key == REMOVAL_KEY;
-        if result.status == WriteStatus::IdExpired && !may_have_expired && !may_be_removed {
+        let may_be_removed =
+            self.clients.transactions.find_transaction(request).is_some_and(is_removable);
+        if !may_have_expired && !may_be_removed {
             return Err(format!(
-                "the request ID of {command:?} expired early, before {latest_ms} ms"
+                "the request ID of {request:?} expired early, before {latest_ms} ms"
             ));
         }
         Ok(())
@@ -431,8 +462,14 @@ impl Simulation {
 
     /// Follows a result by a read elsewhere, which exposes a stale replica, and retries writes.
     fn schedule_reaction(&mut self, request: Request, response: &Response) {
+        if let Some(transaction) = self.clients.transactions.find_transaction(&request).cloned() {
+            return self.react_to_transaction(&transaction, response);
+        }
         let (key, read_probability) = match (request, response) {
-            (Request::Get(key), Response::Get(_)) => (key, 0.3),
+            (Request::Get(key), Response::Get(_)) => {
+                self.react_to_read();
+                (key, 0.3)
+            }
             (Request::Write(command), Response::Write(_)) => {
                 if self.random.draw_bool(0.1) {
                     self.schedule_retry(&command, 8_000_000);
@@ -474,7 +511,7 @@ impl Simulation {
         self.schedule_request(request, max_delay_us);
     }
 
-    fn schedule_request(&mut self, request: Request, max_delay_us: u64) {
+    pub fn schedule_request(&mut self, request: Request, max_delay_us: u64) {
         let delay_us = self.random.draw_log_uniform(max_delay_us / 500..=max_delay_us);
         self.queue.schedule_event(delay_us, Event::Client(ClientEvent::Send(request)));
     }
@@ -483,16 +520,18 @@ impl Simulation {
     pub fn check_history(&mut self) -> Result<(), Failure> {
         let now_us = self.get_time_us();
         for attempt in std::mem::take(&mut self.clients.attempts).values() {
-            self.clients.record_attempt(attempt, Outcome::Unknown, now_us);
+            (self.clients.record_response(attempt, &Response::Unknown, now_us))
+                .map_err(|message| self.create_failure(FailureKind::Response, message))?;
         }
+        self.record_transaction_events();
         (self.clients.batches.check_order())
             .map_err(|message| self.create_failure(FailureKind::History, message))?;
         let (report, undecided_count) = search_history(&self.clients.history);
         self.counters.add_count("sim_history_undecided", undecided_count);
-        report
-            .is_ok()
-            .then_some(())
-            .ok_or_else(|| self.create_failure(FailureKind::History, report.to_string()))
+        if !report.is_ok() {
+            return Err(self.create_failure(FailureKind::History, report.to_string()));
+        }
+        self.check_serial_order()
     }
 }
 

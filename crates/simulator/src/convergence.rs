@@ -45,6 +45,7 @@ impl Simulation {
             self.lift_data_limit()?;
         }
         self.resolve_open_writes()?;
+        self.complete_transactions()?;
         self.check_progress()?;
         self.check_new_ids()?;
         let epochs = self.wait_for_epochs(|simulation, epochs| simulation.check_members(epochs))?;
@@ -104,7 +105,10 @@ impl Simulation {
             call.call_id = None;
             call.result = Some(response).filter(|response| match response {
                 Response::Refused(Refusal::Full(_)) => self.has_data_limit(),
-                response => !matches!(response, Response::Refused(_) | Response::Unknown),
+                Response::Refused(refusal) => {
+                    self.clients.transactions.is_final_refusal(&call.request, refusal)
+                }
+                response => *response != Response::Unknown,
             });
         }
         if call.result.is_some() {
@@ -213,7 +217,8 @@ impl Simulation {
         };
         let pairs =
             keys.iter().cycle().zip(members.iter().cycle()).take(keys.len().max(members.len()));
-        let writes = pairs.map(create_write).collect();
+        let mut writes: Vec<_> = pairs.map(create_write).collect();
+        writes.extend(self.create_progress_transaction().map(|request| Call::new(request, None)));
         self.execute_calls(writes).map(drop)
     }
 
@@ -245,7 +250,7 @@ impl Simulation {
     ///
     /// With short intervals, some of many ranges always has a periodic switch that is not recorded yet. So the ranges need
     /// not be recorded at the same time, but each epoch that was held when the conditions first applied must be.
-    fn wait_for_epochs(
+    pub(crate) fn wait_for_epochs(
         &mut self,
         mut check: impl FnMut(&mut Self, &[Epoch]) -> Result<(), String>,
     ) -> Result<Vec<Epoch>, Failure> {

@@ -4,6 +4,7 @@
 //! them. A family keeps the seed's cluster and network, and replaces its faults and a few limits.
 
 mod syncs_and_leases;
+mod transactions;
 
 use epochkv_node::ClusterVersion;
 
@@ -38,6 +39,18 @@ pub enum Family {
     Rollbacks,
     /// The default scenarios, each with an upgrade from cluster version 4 on the state of version 1 or 2.
     OldestUpgrade,
+    /// The default scenarios, shortened, with transactions.
+    #[value(hide = true)]
+    Transactions,
+    /// Transactions under the faults of the other families.
+    #[value(hide = true)]
+    TransactionFaults,
+    /// Transactions whose origin, parts, votes and outcomes are lost.
+    #[value(hide = true)]
+    TransactionRecovery,
+    /// Transactions in timestamp order without faults, which must be strictly serializable.
+    #[value(hide = true)]
+    TransactionOrder,
 }
 
 impl Scenario {
@@ -61,6 +74,10 @@ impl Scenario {
                 genesis_version: ClusterVersion::V2,
                 ..Self::from_seed(seed)
             },
+            Family::Transactions => Self::draw_transactions(seed, random),
+            Family::TransactionFaults => Self::draw_transactions_in_family(seed, random),
+            Family::TransactionRecovery => Self::draw_transaction_recovery(seed, random),
+            Family::TransactionOrder => Self::draw_transaction_order(seed, random),
         }
     }
 

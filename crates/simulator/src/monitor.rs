@@ -22,6 +22,8 @@ pub(crate) struct Monitor {
     pub established_routes: BTreeSet<(RangeId, EpochNumber)>,
     /// Whether a directory has ever listed a draining node.
     pub has_seen_drain: bool,
+    /// Whether an epoch was first observed in the phase with load and faults.
+    pub has_switched_under_load: bool,
     /// The end of a script's [`crate::Action::PauseMonitor`].
     pub paused_until_us: u64,
     digests: BTreeMap<(RangeId, EpochNumber), u128>,
@@ -123,6 +125,7 @@ impl Simulation {
         let epoch = &status.epoch;
         if self.monitor.record_epoch(epoch)? {
             self.count_damaged_members(epoch);
+            self.monitor.has_switched_under_load |= self.faults.is_running;
             self.counters.add_count(&format!("sim_epoch_{}", epoch.protocol.get_name()), 1);
             self.counters.add_count(&format!("sim_cause_{:?}", epoch.cause).to_lowercase(), 1);
             if epoch.cause == Cause::Move && epoch.reason.contains("unreachable") {

@@ -71,6 +71,9 @@ impl Simulation {
             pin: Some(self.draw_pin(protocol, false)),
         });
         self.execute_requests(split.into_iter().chain(pin).map(Request::Configure).collect())?;
+        if self.scenario.is_strictly_serializable {
+            self.wait_for_epochs(|_, _| Ok(()))?;
+        }
         // `cluster init` returns only when the nodes are ready. A crash before the sync of the genesis empties a disk.
         self.run_for(durable_at_us.saturating_sub(self.get_time_us()))
     }

@@ -339,5 +339,7 @@ impl Simulation {
 }
 
 fn has_write_result(responses: &[(u64, Response)]) -> bool {
-    responses.iter().any(|(_, response)| !response.get_write_results().is_empty())
+    responses.iter().any(|(_, response)| {
+        matches!(response, Response::Transaction(_)) || !response.get_write_results().is_empty()
+    })
 }

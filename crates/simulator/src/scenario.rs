@@ -10,7 +10,7 @@ use crate::boot_history::draw_earlier_boot_counts;
 use crate::faults::FaultKind;
 use crate::random::Random;
 use crate::workload::OperationKind;
-use crate::{Action, CpuCosts};
+use crate::{Action, CpuCosts, TransactionKind};
 
 pub(crate) const REGION_COUNT: usize = 5;
 
@@ -76,6 +76,12 @@ pub struct Scenario {
     pub expiring_id_probability: f64,
     /// The probability that a write starts a batch.
     pub batch_probability: f64,
+    /// The transactions, each as often as its weight. Without any, the run also lacks their keys and their final checks.
+    pub transactions: Vec<TransactionKind>,
+    /// The probability that a new operation is one of `transactions`.
+    pub transaction_probability: f64,
+    /// Whether operations without a common key must be in real-time order too, unless a range switches under load.
+    pub is_strictly_serializable: bool,
     /// The faults and operator commands, each as often as its weight.
     pub faults: Vec<FaultKind>,
     /// The mean time between two faults.
@@ -144,6 +150,9 @@ impl Scenario {
             operation_interval_us: duration_us / random.draw_log_uniform(40..=400),
             expiring_id_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
             batch_probability: 0.0,
+            transactions: Vec::new(),
+            transaction_probability: 0.0,
+            is_strictly_serializable: false,
             faults: draw_subset(random, &FaultKind::list_all(), fault_probability),
             fault_interval_us: random.draw_log_uniform(250_000..=3_000_000),
             max_fault_us: random.choose_item(&[1_500_000, 4_000_000, 8_000_000]),
@@ -183,6 +192,9 @@ impl Scenario {
             operations: OperationKind::ESSENTIAL.into(),
             operation_interval_us: 200_000,
             batch_probability: 0.0,
+            transactions: Vec::new(),
+            transaction_probability: 0.0,
+            is_strictly_serializable: false,
             expiring_id_probability: 0.0,
             faults: Vec::new(),
             fault_interval_us: 1_000_000,
@@ -229,7 +241,7 @@ pub(crate) fn draw_protocol(random: &mut Random, region_count: usize) -> PinnedP
 }
 
 /// Includes each item with `probability`, one to three times.
-fn draw_subset<T: Copy>(random: &mut Random, items: &[T], probability: f64) -> Vec<T> {
+pub(crate) fn draw_subset<T: Copy>(random: &mut Random, items: &[T], probability: f64) -> Vec<T> {
     let repeat_item = |&item| {
         let weight = if random.draw_bool(probability) { random.draw_index(1..4) } else { 0 };
         std::iter::repeat_n(item, weight)

@@ -6,6 +6,7 @@ use epochkv_node::Request;
 
 use crate::Scenario;
 use crate::random::Random;
+use crate::transactions::TransactionKeys;
 
 /// The most keys that are written once. The final checks read each of them through every node.
 const MAX_WRITE_ONCE_KEY_COUNT: usize = 32;
@@ -57,14 +58,19 @@ pub(crate) struct Workload {
     pub last_reads: Vec<ReadResult>,
     /// The keys of [`OperationKind::FirstPut`]. Each follows one of `keys`, and so belongs to its range.
     write_once_keys: Vec<Bytes>,
+    pub transaction_keys: TransactionKeys,
     request_count: u64,
 }
 
 impl Workload {
-    pub fn new(key_count: usize) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
+        let keys =
+            Vec::from_iter((0..scenario.key_count).map(|index| format!("key-{index:02}").into()));
+        let random = &mut Random::new(scenario.seed ^ 0x74786e);
         Self {
-            keys: (0..key_count).map(|index| format!("key-{index:02}").into()).collect(),
-            last_reads: vec![ReadResult { value: None, version: 0 }; key_count],
+            transaction_keys: TransactionKeys::new(&keys, &scenario.transactions, random),
+            keys,
+            last_reads: vec![ReadResult { value: None, version: 0 }; scenario.key_count],
             write_once_keys: Vec::new(),
             request_count: 0,
         }
@@ -72,7 +78,12 @@ impl Workload {
 
     /// Iterates over the keys that are written repeatedly, and then those that are written once.
     pub fn iter_all_keys(&self) -> impl Iterator<Item = &Bytes> {
-        self.keys.iter().chain(&self.write_once_keys)
+        self.iter_reused_keys().chain(&self.write_once_keys)
+    }
+
+    /// Iterates over the keys that are written repeatedly.
+    pub fn iter_reused_keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.keys.iter().chain(self.transaction_keys.iter_keys())
     }
 
     pub fn find_key_index(&self, key: &[u8]) -> Option<usize> {
@@ -146,15 +157,25 @@ impl Workload {
                 if_present: random.draw_bool(0.5),
             },
         };
-        let request_id = if may_expire && random.draw_bool(scenario.expiring_id_probability) {
-            draw_expiring_id(wall_ms, random)
-        } else {
-            self.create_permanent_id()
-        };
+        let request_id = self.draw_request_id(scenario, wall_ms, may_expire, random);
         Request::Write(Command { key, request_id, operation })
     }
 
-    fn draw_condition(&self, key_index: usize, random: &mut Random) -> Condition {
+    pub fn draw_request_id(
+        &mut self,
+        scenario: &Scenario,
+        wall_ms: u64,
+        may_expire: bool,
+        random: &mut Random,
+    ) -> Bytes {
+        if may_expire && random.draw_bool(scenario.expiring_id_probability) {
+            draw_expiring_id(wall_ms, random)
+        } else {
+            self.create_permanent_id()
+        }
+    }
+
+    pub fn draw_condition(&self, key_index: usize, random: &mut Random) -> Condition {
         let last_read = &self.last_reads[key_index];
         match random.draw_index(0..5) {
             0 => Condition::Always,

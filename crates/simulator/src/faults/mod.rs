@@ -15,6 +15,7 @@ mod late_removals;
 mod markers;
 mod network;
 mod node;
+mod origins;
 mod read_faults;
 mod rollbacks;
 mod slow_syncs;
@@ -76,6 +77,8 @@ pub enum FaultKind {
     AbandonedMove,
     /// One majority commits alone, and all of its members but one then reboot on older disks.
     HolderRollbacks,
+    /// A node takes transactions, loses some links, and is killed or paused. The scenario must have transactions.
+    InterruptedOrigin,
 }
 
 impl FaultKind {
@@ -128,6 +131,7 @@ pub(crate) enum FaultEvent {
     /// Draws a fault, and schedules the next one.
     Arrival,
     Inject(FaultKind),
+    InjectInto(usize, NodeFault),
     DamageStep(DamageStep),
     LateCommandStep,
     MoveStep(MoveStep),
@@ -204,6 +208,7 @@ impl Simulation {
         match event {
             FaultEvent::Arrival
             | FaultEvent::Inject(_)
+            | FaultEvent::InjectInto(..)
             | FaultEvent::DamageStep(_)
             | FaultEvent::LateCommandStep
             | FaultEvent::FinishQuorumShift { .. }
@@ -212,6 +217,7 @@ impl Simulation {
                 if !self.faults.is_running => {}
             FaultEvent::Arrival => self.draw_fault(),
             FaultEvent::Inject(kind) => self.inject_fault(kind)?,
+            FaultEvent::InjectInto(index, fault) => self.inject_node_fault(index, fault)?,
             FaultEvent::LateCommandStep => self.advance_late_commands()?,
             FaultEvent::MoveStep(step) => self.take_move_step(step)?,
             FaultEvent::DamageStep(step) => self.take_damage_step(step)?,
@@ -322,6 +328,7 @@ impl Simulation {
             FaultKind::AbandonedMove => self.start_abandoned_move()?,
             FaultKind::HolderRollbacks => self.start_holder_rollbacks(),
             FaultKind::SlowOpening => self.start_slow_opening()?,
+            FaultKind::InterruptedOrigin => self.interrupt_origin(),
             FaultKind::TornFlush => self.arm_torn_links(),
             FaultKind::QuorumShift => self.start_quorum_shift(),
             FaultKind::GradualPartition => self.start_gradual_partition(),
