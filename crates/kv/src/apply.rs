@@ -13,7 +13,6 @@ pub struct CommandTime {
     pub(crate) horizon_s: u32,
     pub(crate) origin_s: Option<u32>,
     pub(crate) keeps_first_use: bool,
-    pub(crate) precedes_fence: bool,
 }
 
 impl CommandTime {
@@ -23,7 +22,7 @@ impl CommandTime {
     /// Since cluster version 2 a command has its origin's Unix time `origin_s`: an ID that expires before it gives
     /// `IdExpired` too, and a UUID is one ID in any letter case.
     pub fn new(horizon_s: u32, origin_s: Option<u32>) -> Self {
-        Self { horizon_s, origin_s, keeps_first_use: false, precedes_fence: false }
+        Self { horizon_s, origin_s, keeps_first_use: false }
     }
 
     /// Like [`Self::new`], since cluster version 4. If wrong clocks have left `horizon_s` far ahead of `origin_s`, a record
@@ -31,13 +30,7 @@ impl CommandTime {
     pub fn with_first_use(horizon_s: u32, origin_s: u32) -> Self {
         let keeps_first_use =
             origin_s > 0 && horizon_s.saturating_sub(origin_s) > MAX_HORIZON_LEAD_S;
-        Self { horizon_s, origin_s: Some(origin_s), keeps_first_use, precedes_fence: false }
-    }
-
-    /// Since cluster version 5. With `precedes_fence`, the origin knew of no removed permanent ID on the key. If there is
-    /// one at execution, the command has bypassed the fence, and a permanent ID without a record gives `IdExpired`.
-    pub fn with_fence_check(self, precedes_fence: bool) -> Self {
-        Self { precedes_fence, ..self }
+        Self { horizon_s, origin_s: Some(origin_s), keeps_first_use }
     }
 }
 

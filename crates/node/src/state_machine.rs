@@ -22,8 +22,6 @@ const TIMED_COMMAND_KIND: u8 = 2;
 const EXPIRY_KIND: u8 = 3;
 /// The first byte of a payload since cluster version 4: like [`TIMED_COMMAND_KIND`], for [`CommandTime::with_first_use`].
 const FIRST_USE_COMMAND_KIND: u8 = 4;
-/// The first byte of a payload since cluster version 5: like [`FIRST_USE_COMMAND_KIND`], for [`CommandTime::with_fence_check`].
-const UNFENCED_COMMAND_KIND: u8 = 5;
 
 /// Up to this size, the copy of an encoded command costs less than an allocation of its own and one for its first clone.
 const MAX_COPIED_COMMAND_SIZE: usize = 512;
@@ -111,13 +109,6 @@ pub(crate) fn encode_batch(batch: &Batch, time_s: u32, permanent_time_s: u32) ->
     payload.into()
 }
 
-/// Since cluster version 5. Marks the `payload` of a write or batch for [`CommandTime::with_fence_check`].
-pub(crate) fn add_fence_check(payload: Bytes) -> Bytes {
-    let mut payload = Vec::from(payload);
-    payload[0] = UNFENCED_COMMAND_KIND;
-    payload.into()
-}
-
 pub(crate) fn encode_configuration_entry(commands: &[&ConfigCommand], wall_ms: u64) -> Bytes {
     let mut payload = vec![COMMAND_KIND];
     encode_into(&(commands, wall_ms), &mut payload);
@@ -134,23 +125,14 @@ pub(crate) fn encode_horizon(horizon_s: u32, change: Option<ExpiryChange>) -> By
 pub(crate) fn find_command(instance: &Instance) -> Option<&[u8]> {
     match &instance.proposal.payload[..] {
         [COMMAND_KIND, command @ ..]
-        | [
-            TIMED_COMMAND_KIND | FIRST_USE_COMMAND_KIND | UNFENCED_COMMAND_KIND,
-            _,
-            _,
-            _,
-            _,
-            command @ ..,
-        ] => Some(command),
+        | [TIMED_COMMAND_KIND | FIRST_USE_COMMAND_KIND, _, _, _, _, command @ ..] => Some(command),
         _ => None,
     }
 }
 
 /// Returns whether the ID of `proposal` was live at its origin's time, and has expired at the Unix second `now_s`.
 pub(crate) fn has_expired_in_transit(proposal: &Proposal, now_s: u32) -> bool {
-    let [TIMED_COMMAND_KIND | FIRST_USE_COMMAND_KIND | UNFENCED_COMMAND_KIND, timed @ ..] =
-        &proposal.payload[..]
-    else {
+    let [TIMED_COMMAND_KIND | FIRST_USE_COMMAND_KIND, timed @ ..] = &proposal.payload[..] else {
         return false;
     };
     timed.split_first_chunk().is_some_and(|(time, command)| {
@@ -197,10 +179,7 @@ impl StateMachine {
                 Outcome::Configuration(state.apply(&commands, wall_ms))
             }
             (
-                Some((
-                    &kind @ (TIMED_COMMAND_KIND | FIRST_USE_COMMAND_KIND | UNFENCED_COMMAND_KIND),
-                    timed,
-                )),
+                Some((&kind @ (TIMED_COMMAND_KIND | FIRST_USE_COMMAND_KIND), timed)),
                 Contents::Keys(store),
             ) => {
                 let (time, command) = timed
@@ -209,8 +188,7 @@ impl StateMachine {
                 let time_s = u32::from_le_bytes(*time);
                 let time = match kind {
                     TIMED_COMMAND_KIND => CommandTime::new(horizon_s, Some(time_s)),
-                    _ => CommandTime::with_first_use(horizon_s, time_s)
-                        .with_fence_check(kind == UNFENCED_COMMAND_KIND),
+                    _ => CommandTime::with_first_use(horizon_s, time_s),
                 };
                 store.apply_command(command, time, sink)?.into()
             }

@@ -85,8 +85,7 @@ impl<'a> BatchView<'a> {
     /// Returns the time of the step at `index`, in a batch with `time`.
     pub fn get_step_time(&self, index: usize, time: CommandTime) -> CommandTime {
         match self.steps[index].has_permanent_id {
-            true => CommandTime::with_first_use(time.horizon_s, self.permanent_time_s)
-                .with_fence_check(time.precedes_fence),
+            true => CommandTime::with_first_use(time.horizon_s, self.permanent_time_s),
             false => time,
         }
     }

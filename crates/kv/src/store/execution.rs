@@ -236,9 +236,6 @@ impl Store {
         }
         let is_removed = self.requests.removal.must_expire(id, key, is_resolve)
             || self.fingerprints.contains_id(sent_id, key)
-            || (time.precedes_fence
-                && id.expiry_s == crate::request_id::NO_EXPIRY
-                && self.has_removed_permanent_ids(key))
             || self.skip_replayed_command(id, key, !is_resolve && !is_expired);
         if is_expired || is_removed { IdCheck::Expired } else { IdCheck::Fresh }
     }
@@ -252,7 +249,7 @@ impl Store {
         slot: &RequestSlot,
         fingerprint: u64,
         result: &WriteResult,
-        CommandTime { horizon_s, origin_s, keeps_first_use, .. }: CommandTime,
+        CommandTime { horizon_s, origin_s, keeps_first_use }: CommandTime,
     ) {
         let time_s = origin_s.unwrap_or(0);
         // An idle range's horizon is old, so a removal by age would take a young record. A later stamp only puts the

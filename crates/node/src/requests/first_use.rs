@@ -39,6 +39,17 @@ impl PendingRequest {
         self.first_use_s.is_some_and(|first_use_s| first_use_s < range.data.stamp_floor_s)
     }
 
+    /// Returns whether `range` has the record of a permanent ID of the request, which its next closing may remove. A record
+    /// that is still to come gets at least the stamp floor, so that closing keeps it.
+    pub(super) fn has_removable_record(&self, range: &Range) -> bool {
+        range.data.stamp_floor_s > 0
+            && range.data.durable.state.find_store().is_none_or(|store| {
+                self.request.has_command(|command| {
+                    is_permanent_id(&command.request_id) && store.find_result(command, 0).is_some()
+                })
+            })
+    }
+
     /// Returns whether `range` may have executed an earlier attempt and removed its record.
     pub(super) fn may_have_lost_record(&self, range: &Range) -> bool {
         let Some(key) = self.request.find_written_key() else { return false };

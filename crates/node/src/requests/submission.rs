@@ -109,8 +109,7 @@ impl RequestRouter {
         pending: &PendingRequest,
         context: &mut NodeContext,
     ) {
-        let (key_hash, payload) =
-            encode_payload(pending, range.data.durable.state.find_store(), context);
+        let (key_hash, payload) = encode_payload(pending, context);
         range.submit_payload(request_number, key_hash, payload, context);
         let proposer = range.data.supervision.proposer;
         if let Some(node) = proposer.map(|index| range.data.nodes[usize::from(index)]) {
@@ -134,11 +133,11 @@ impl RequestRouter {
             // The closing may raise the version floor, against which a restored key must be checked.
             && !pending.request.has_command(is_restore)
             && !pending.is_below_stamp_floor(range)
+            && !pending.has_removable_record(range)
             && has_command_time(&pending.request, context)
             && self.check_writes(range, &pending.request, context).is_ok()
         {
-            let (key_hash, payload) =
-                encode_payload(pending, range.data.durable.state.find_store(), context);
+            let (key_hash, payload) = encode_payload(pending, context);
             range.submit_to_next_leader(request_number, key_hash, payload, context);
             pending.open_attempt_count += 1;
         }
@@ -336,11 +335,7 @@ fn has_time_for(command: &Command, context: &NodeContext) -> bool {
 ///
 /// A command's time expires an ID with a lifetime, so it must not be ahead. It is the start of a permanent ID's age, so
 /// there it must not be behind.
-fn encode_payload(
-    pending: &PendingRequest,
-    store: Option<&epochkv_kv::Store>,
-    context: &mut NodeContext,
-) -> (u64, bytes::Bytes) {
+fn encode_payload(pending: &PendingRequest, context: &mut NodeContext) -> (u64, bytes::Bytes) {
     let has_permanent_id =
         pending.request.has_command(|command| is_permanent_id(&command.request_id));
     if has_permanent_id {
@@ -353,29 +348,13 @@ fn encode_payload(
         _ => time_s,
     };
     let permanent_time_s = permanent_time_s.max(pending.first_use_s.unwrap_or(0));
-    let (key_hash, payload) = match &pending.request {
+    match &pending.request {
         Request::Write(command) => (xxh3_64(&command.key), encode_write(command, permanent_time_s)),
         Request::Batch(batch) => {
             (xxh3_64(&batch.key), encode_batch(batch, time_s, permanent_time_s))
         }
         request => panic!("{request:?} has no payload"),
-    };
-    // A removal can take effect between the check of the fence and the execution.
-    let needs_fence_check = has_permanent_id
-        && !pending.request.has_command(|command| {
-            matches!(
-                command.operation,
-                epochkv_kv::Operation::Restore(_) | epochkv_kv::Operation::Removal(_)
-            )
-        })
-        && context.get_cluster_version() >= crate::ClusterVersion::V5
-        && pending.request.has_command(|command| {
-            store.is_some_and(|store| !store.has_removed_permanent_ids(&command.key))
-        });
-    (
-        key_hash,
-        if needs_fence_check { crate::state_machine::add_fence_check(payload) } else { payload },
-    )
+    }
 }
 
 fn start_read(

@@ -1,6 +1,7 @@
 //! Removals of request IDs that arrive twice, late or under wrong clocks. A booking that loses its record executes twice.
 
-use epochkv_consensus::{KeyInterval, NodeId};
+use epochkv_consensus::{KeyInterval, NodeId, Pin, PinnedProtocol};
+use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, IdExemptions, IdSelection, Operation, RemovalStep};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
@@ -223,4 +224,48 @@ fn delayed_first_attempt_does_not_execute_after_a_removal() {
         )
     };
     assert_ne!([1, 2, 3].map(run_with_delay), [0; 3]);
+}
+
+/// Books `request_id` at `time_ms`. 3 s later the leader is pinned to `region`, and `delay_ms` after that the record is
+/// removed without a fingerprint. Clients repeat the booking at every node meanwhile.
+fn create_removal_during_cutover(
+    (time_ms, delay_ms): (u64, u64),
+    request_id: &'static str,
+    region: &str,
+) -> Script {
+    let cutoff_s = START_WALL_S + 3_600 + time_ms as u32;
+    let send_retry = |time_ms: u64| {
+        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        let command = Command { key: "key-01".into(), request_id: request_id.into(), operation };
+        let node = NodeId(1 + (time_ms / 8 % 5) as u32);
+        create_script(time_ms, Action::SendOnce(node, Request::Write(command)))
+    };
+    let protocol = PinnedProtocol::MultiPaxos { leader_region: Some(region.into()) };
+    let pin = ConfigCommand::Pin {
+        interval: KeyInterval::default(),
+        pin: Some(Pin { protocol, is_strict: false, expires_at_ms: None }),
+    };
+    [
+        send_retry(time_ms),
+        send_stamp_floor(time_ms + 1_000, 2, cutoff_s),
+        send_command(time_ms + 3_000, 2, pin),
+        send_removal(time_ms + 3_000 + delay_ms, 2, cutoff_s),
+        (time_ms + 3_000..time_ms + 4_000).step_by(8).flat_map(send_retry).collect(),
+    ]
+    .concat()
+}
+
+/// A write that waits for a cutover travels to the next leader before the closing has fenced its key.
+#[test]
+fn retry_during_the_cutover_that_makes_a_removal_does_not_execute_again_also_on_reopened_keys() {
+    for delay_ms in (0..60).step_by(5) {
+        let script = [
+            create_removal_during_cutover((3_000, delay_ms), "booking-1", "region-1"),
+            send_reopening(9_000, 2),
+            create_removal_during_cutover((12_000, delay_ms), "booking-2", "region-2"),
+            create_script(20_000, Action::CheckValue("key-01", "2")),
+        ];
+        let counters = assert_passes(create_idle_scenario(LEADER, &script));
+        assert_ne!(counters.get_count("sim_response_refused"), 0, "no retry has met the fence");
+    }
 }
