@@ -1,0 +1,52 @@
+# CI as one dependency graph
+
+**Problem.** `.ci/run` took 49 minutes. It compiled the workspace about 11 times, and ran mostly idle suites one after another.
+Each figure below is from one run on 32 cores that other builds shared.
+
+## The seeds dominate
+
+The first guess was that builds and waiting dominate. But 100 seeds of each family, extrapolated to CI's 47,000, gave 14,600 CPU seconds,
+against about 4,300 for all builds. The profile is flat, with many small functions that are not inlined.
+The variants of each batch ran at the same time on 235 seeds. All gave the same fingerprints.
+
+| Simulator build | Build, s | Seeds, CPU s, batch 1 | Batch 2 |
+|---|--:|--:|--:|
+| No LTO, 16 units | 35 | 69 | 82 |
+| Thin LTO | 49 | 53 | |
+| Fat LTO, 16 units | 119 | | 57 |
+| **Fat LTO, 1 unit** | 135 | 47 | 53 |
+| The same with `target-cpu=native` | 137 | 51 | |
+| Thin LTO, profile-guided | 88, and the training | | 50 |
+
+CI uses fat LTO, whose serial link overlaps the other builds. Profile guidance gains 6% more, but needs an `llvm-profdata` of the compiler's version.
+A first attempt at it gained nothing. Its two builds had different Cargo profiles, so the symbol names probably differed.
+
+## Test executables
+
+Cargo runs executables one after another. The nine executables of process tests took 269 s on 7 CPUs with 7 threads. As one, they took 132 s with
+16 threads, and 109 s on 8 CPUs with 32. One test waits 68 s by design. With `autotests = false` an undeclared file would never run, so the lint stage rejects one.
+
+The move broke `fault_suite` for 12 minutes: `--all-targets` overrides `--test NAME`, so Clippy had not checked it.
+
+## CPUs and disk
+
+A timed stage has a fixed CPU set, and `.ci/stage` moves the other stages off it only while it runs. By estimate, a static split would idle half
+of the machine for several minutes. Priorities alone were not tried, since one timeout fails the run.
+A CPU set would also lower each node's thread count, and so skip code. `EPOCHKV_CORE_COUNT` keeps the count of the whole machine,
+except in tests that remove the `EPOCHKV_*` variables from a command's environment.
+
+| Order of the timed stages | Their wall time | Median write of `operations` | Result |
+|---|--:|--:|---|
+| All at once | 326 s | 22 to 208 ms | `operations` failed: after the rolling restart, one node voted in only 6 of 12 ranges. |
+| **`test` and `faults` first** | 452 to 485 s | 5 ms | `operations` passed in three of three runs. |
+
+The process tests write over 300 MB/s, and up to 176 processes waited for the disk. The probable cause of that failure is switches that outlasted the
+1.5 s for which `cluster status` waits. It was not reproduced. A tmpfs would remove the contention, but also the real syncs from the fault tests.
+
+## Result
+
+A fresh checkout took 651 s, but a failed seed ended the simulator after its first family. The other families need about 6,000 CPU seconds,
+part of which fit beside the audit, so a complete run is estimated at 12 minutes. The other long path is the release build (195 s), `faults` (163 s) and `audit` (288 s).
+
+`.ci/extended` took 703 s, with 8,263 CPU seconds for the simulator's mutants. Most of that goes to mutants that only a script catches, since each first runs 500 seeds
+and then all scripts. Naming the script in the mutant's entry would avoid both.
