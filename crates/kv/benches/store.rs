@@ -178,6 +178,12 @@ impl Node {
         print_median("its settlement", settle_times_s);
     }
 
+    fn print_data_size(&self) {
+        let data_bytes: u64 =
+            self.stores.iter().map(|store| store.get_memory_use().stored_bytes).sum();
+        println!("data: {} kB", data_bytes >> 10);
+    }
+
     fn measure_bulk_operations(&self) {
         let mut seconds = [0.0; 4];
         for store in &self.stores {
@@ -222,8 +228,7 @@ fn main() {
     node.measure_writes("nearly sequential load", KEY_COUNT, |number, rng| {
         (number ^ 0x15, create_put(number ^ 0x15, rng))
     });
-    let data_bytes: u64 = node.stores.iter().map(|store| store.get_stats().data_bytes).sum();
-    println!("keys and values: {} kB", data_bytes >> 10);
+    node.print_data_size();
     node.measure_reads();
     node.measure_writes("add", OPERATION_COUNT, |_, rng| {
         create_add(rng.random_range(0..KEY_COUNT))
@@ -235,7 +240,24 @@ fn main() {
         let index = rng.random_range(0..KEY_COUNT);
         (index, create_put(index, rng))
     });
-    node.measure_bulk_operations();
     node.measure_parts(1);
     node.measure_parts(BATCH_SIZE);
+    node.print_data_size();
+    node.measure_writes("put, skewed and growing", 4 * OPERATION_COUNT, |number, rng| {
+        let rank = (rng.random::<f64>().powi(3) * KEY_COUNT as f64) as usize;
+        let value = vec![b'v'; rng.random_range(100..=300) + 50 * number / OPERATION_COUNT];
+        let condition = Condition::Always;
+        let operation = Operation::Put { value: value.into(), condition, returns_previous: false };
+        // Neighbours have similar ranks, so the pages grow at different rates.
+        ((rank / 64 * 9973 * 64 + rank % 64) % KEY_COUNT, operation)
+    });
+    node.print_data_size();
+    node.measure_bulk_operations();
+    for (name, stride) in [("sequential load", 1), ("random load", 2_654_435_761)] {
+        node.stores.fill(Store::new(0));
+        node.measure_writes(name, KEY_COUNT, |number, rng| {
+            let index = number * stride % KEY_COUNT;
+            (index, create_put(index, rng))
+        });
+    }
 }

@@ -9,13 +9,14 @@
 use std::ops::Range;
 
 use super::entry::get_head;
-use super::page::MAX_ENTRY_COUNT;
 use super::prefetch::{CACHE_LINE_SIZE, prefetch_bytes};
-use super::{Entry, PackedMap, Position, measure_entry};
+use super::{Entry, PACKED_SIZE, PackedMap, Position, measure_entry};
 use crate::codec::{Reader, Writer};
 
-/// At this count the lowest entries form a page. The others keep the gap open for keys that arrive late.
-const MAX_BUFFERED_COUNT: usize = MAX_ENTRY_COUNT + MAX_ENTRY_COUNT / 2;
+/// At this count the lowest entries form pages.
+const MAX_BUFFERED_COUNT: usize = 144;
+/// At least this many entries stay, and keep the gap open for keys that arrive late.
+const MIN_KEPT_COUNT: usize = 48;
 /// The largest size of a buffered key and value, with which every offset has [`OFFSET_BITS`].
 const MAX_BUFFERED_SIZE: usize = 384;
 const OFFSET_BITS: u32 = 16;
@@ -140,13 +141,24 @@ impl BufferedMap {
                 self.buffered_size += measure_entry(entry) as u32;
                 self.bypass_count = 0;
                 if self.slots.len() == MAX_BUFFERED_COUNT {
-                    self.flush_before(
-                        (self.slots[MAX_ENTRY_COUNT] >> OFFSET_BITS)
-                            .max((self.slots[0] >> OFFSET_BITS) + 1),
-                    );
+                    self.flush_pages();
                 }
             }
         }
+    }
+
+    /// Moves the lowest entries to the tree: as many as fill whole pages, if they fill one.
+    fn flush_pages(&mut self) {
+        let (mut count, mut size) = (MAX_BUFFERED_COUNT - MIN_KEPT_COUNT, 0);
+        for (index, entry) in self.iter_buffered().enumerate().take(count) {
+            size += measure_entry(entry) as usize;
+            if size > PACKED_SIZE {
+                (count, size) = (index, measure_entry(entry) as usize);
+            }
+        }
+        self.flush_before(
+            (self.slots[count] >> OFFSET_BITS).max((self.slots[0] >> OFFSET_BITS) + 1),
+        );
     }
 
     /// Moves the gap to the prefixes from `start` until the next key's.

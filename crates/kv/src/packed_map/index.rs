@@ -87,7 +87,7 @@ impl<T> Index<T> {
     pub fn remove_child(&mut self, index: usize) {
         self.children.remove(index);
         self.separators.remove(index.saturating_sub(1));
-        self.recompute_heads();
+        self.heads.remove(index.saturating_sub(1));
     }
 
     fn recompute_heads(&mut self) {

@@ -1,7 +1,7 @@
 //! An ordered, copy-on-write map of byte strings.
 //!
-//! It is a B+ tree of fixed height: a root of any size, branches of up to 64 pages, and pages of a
-//! few KiB. A clone shares the root; a later write copies one path. There is no rebalancing: bulk
+//! It is a B+ tree of fixed height: a root of any size, branches of up to 64 pages, and pages of
+//! 4 KiB. A clone shares the root; a later write copies one path. A write rebalances only neighbouring pages: bulk
 //! removals rebuild the tree, and the removal of an interval only drops the pages that it empties.
 
 mod buffered;
@@ -10,6 +10,7 @@ mod index;
 mod page;
 mod prefetch;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -18,17 +19,22 @@ pub(crate) use buffered::{BufferedMap, BufferedPosition};
 use entry::compute_separator;
 pub(crate) use entry::{Entry, KeyBuffer};
 use index::{INLINE_CHILD_COUNT, Index};
-use page::{ENTRY_OVERHEAD_SIZE, MAX_ENTRY_COUNT};
-pub(crate) use page::{MAX_HEAP_SIZE, Page};
+use page::{ENTRY_OVERHEAD_SIZE, PACKED_SIZE};
+pub(crate) use page::{PAGE_SIZE, Page};
 pub use prefetch::prefetch_value;
 pub(crate) use prefetch::{PREFETCH_GROUP_SIZE, prefetch_paths};
 
 type Branch = Index<Page>;
 type Root = Index<Arc<Branch>>;
-type Pages = SmallVec<[Page; 2]>;
+type Pages = SmallVec<[Page; REPACKED_PAGE_COUNT + 1]>;
 
 /// Repacking replaces one page with several. A branch splits early enough to stay inline.
 const MAX_BRANCH_SIZE: usize = INLINE_CHILD_COUNT - 4;
+
+/// The pages that share their entries when one is too full or too empty. Four full pages become five that are 80% full.
+const REPACKED_PAGE_COUNT: usize = 4;
+/// A bulk removal packs the entries of divided pages in groups of this count, which fill several pages.
+const PACKED_GROUP_SIZE: usize = 1024;
 
 /// The location of a page. The default is the first page.
 #[derive(Clone, Copy, Default)]
@@ -143,17 +149,15 @@ impl PackedMap {
         if page.try_put(slot, key, value) {
             return;
         }
-        if let (Err(slot), true) = (slot, page.is_oversized()) {
-            insert_beside_oversized_page(branch, cursor.page, slot, new_entry);
-        } else {
-            let mut entries = Vec::with_capacity(page.get_entry_count() + 1);
-            entries.extend(page.iter_entries());
-            match slot {
-                Ok(slot) => entries[slot] = new_entry,
-                Err(slot) => entries.insert(slot, new_entry),
+        match slot {
+            Err(slot) if page.is_oversized() => {
+                insert_beside_oversized_page(branch, cursor.page, slot, new_entry)
             }
-            let pages = pack_pages(&entries);
-            replace_page(branch, cursor.page, pages);
+            _ if !page.covers_prefix(key) => repack_pages(branch, cursor.page, 1, slot, new_entry),
+            Err(slot) if page.continues_run(slot) => {
+                split_at_run(branch, cursor.page, slot, new_entry)
+            }
+            _ => repack_pages(branch, cursor.page, REPACKED_PAGE_COUNT, slot, new_entry),
         }
         self.split_full_branch(cursor.branch);
     }
@@ -243,7 +247,7 @@ impl PackedMap {
             for (entry, index) in page.iter_entries().zip(&indexes) {
                 let Some(index) = *index else { continue };
                 buffers[index].push(entry);
-                if buffers[index].len() == MAX_ENTRY_COUNT {
+                if buffers[index].len() == PACKED_GROUP_SIZE {
                     maps[index].append_entries(&buffers[index]);
                     buffers[index].clear();
                 }
@@ -287,7 +291,7 @@ impl PackedMap {
                     kept.push(entry);
                 }
             }
-            if kept.len() >= MAX_ENTRY_COUNT {
+            if kept.len() >= PACKED_GROUP_SIZE {
                 map.append_entries(&std::mem::take(&mut kept));
             }
         }
@@ -323,7 +327,7 @@ impl PackedMap {
                 (first_slot..=last_slot).map(|slot| measure_entry(page.get_entry(slot))).sum();
             if !kept.is_empty() {
                 let pages = pack_pages(&kept);
-                replace_page(branch, cursor.page, pages);
+                replace_pages(branch, cursor.page..cursor.page + 1, pages);
             } else if branch.children.len() > 1 {
                 branch.remove_child(cursor.page);
             } else if root.children.len() > 1 {
@@ -363,7 +367,7 @@ impl PackedMap {
         if slot > 0 {
             let entries: Vec<_> = branch.children[0].iter_entries().skip(slot).collect();
             let pages = pack_pages(&entries);
-            replace_page(branch, 0, pages);
+            replace_pages(branch, 0..1, pages);
         }
     }
 }
@@ -374,9 +378,61 @@ fn pack_pages(entries: &[Entry]) -> Pages {
     pages
 }
 
-/// Replaces the page at `index` with non-empty `pages`.
-fn replace_page(branch: &mut Branch, index: usize, pages: Pages) {
-    let mut pages = pages.into_iter();
+/// Inserts `entry` at `slot` of the page at `index`, so that it ends a page. The next ascending keys then move no entry.
+fn split_at_run(branch: &mut Branch, index: usize, slot: usize, entry: Entry) {
+    let page = &branch.children[index];
+    let mut pages = Pages::new();
+    if slot == page.get_entry_count() {
+        pages.push(page.clone());
+        pages.extend(pack_pages(&[entry]));
+    } else {
+        let mut entries = Vec::from_iter(page.iter_entries());
+        entries.insert(slot, entry);
+        pages.extend([&entries[..=slot], &entries[slot + 1..]].into_iter().flat_map(pack_pages));
+    }
+    replace_pages(branch, index..index + 1, pages);
+}
+
+/// Stores `entry` at `slot` of the page at `index`, by packing that page again with its neighbours, up to
+/// `max_page_count` in all.
+fn repack_pages(
+    branch: &mut Branch,
+    index: usize,
+    max_page_count: usize,
+    slot: Result<usize, usize>,
+    entry: Entry,
+) {
+    let pages = &branch.children;
+    let is_copyable = |index: usize| pages.get(index).is_some_and(|page| !page.is_oversized());
+    let mut indexes = index..index + 1;
+    for _ in 1..max_page_count {
+        let can_precede = indexes.start.checked_sub(1).is_some_and(is_copyable);
+        if can_precede && (indexes.len() % 2 == 1 || !is_copyable(indexes.end)) {
+            indexes.start -= 1;
+        } else if is_copyable(indexes.end) {
+            indexes.end += 1;
+        }
+    }
+    let count_entries = |pages: &[Page]| pages.iter().map(Page::get_entry_count).sum::<usize>();
+    let mut entries = Vec::with_capacity(count_entries(&pages[indexes.clone()]) + 1);
+    indexes
+        .clone()
+        .filter(|&index| is_copyable(index))
+        .for_each(|index| pages[index].prefetch_all());
+    pages[indexes.clone()].iter().for_each(|page| entries.extend(page.iter_entries()));
+    let preceding_count = count_entries(&pages[indexes.start..index]);
+    match slot {
+        Ok(slot) => entries[preceding_count + slot] = entry,
+        Err(slot) => entries.insert(preceding_count + slot, entry),
+    }
+    let pages = pack_pages(&entries);
+    replace_pages(branch, indexes, pages);
+}
+
+/// Replaces the pages at `indexes` with non-empty `pages`.
+fn replace_pages(branch: &mut Branch, indexes: Range<usize>, pages: Pages) {
+    let (index, mut pages) = (indexes.start, pages.into_iter());
+    indexes.skip(1).rev().for_each(|index| branch.remove_child(index));
     branch.children[index] = pages.next().expect("packing gives at least 1 page");
     for (previous, page) in (index..).zip(pages) {
         let separator =
@@ -406,6 +462,37 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    /// Memory that an allocator has given to one page size is lost to the others.
+    #[test]
+    fn pages_keep_one_size_and_stay_full_while_values_grow_and_shrink() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let (mut map, mut expected) = (PackedMap::default(), BTreeMap::new());
+        for (round, max_size) in [300, 300, 600, 30, 300].into_iter().enumerate() {
+            for index in 0..40_000_u32 {
+                // The first round loads ten interleaved ascending runs.
+                let number = if round == 0 {
+                    index % 10 * 4000 + index / 10
+                } else {
+                    rng.random_range(0..60_000)
+                };
+                let key = format!("key/{number:06}").into_bytes();
+                let value = vec![index as u8; rng.random_range(max_size / 3..max_size)];
+                map.put_entry(&key, &value);
+                expected.insert(key, value);
+            }
+            let sizes = Vec::from_iter(map.iter_pages().map(|page| page.as_ref().len()));
+            let total_size: usize = sizes.iter().sum();
+            let other_size: usize = sizes.iter().filter(|&&size| size != PAGE_SIZE).sum();
+            assert!(20 * other_size < total_size, "round {round}: {other_size} of {total_size}");
+            assert!(10 * total_size < 13 * map.get_size() as usize, "round {round}: {total_size}");
+            let entries = map.iter_entries().map(|entry| (entry.copy_key().to_vec(), entry.value));
+            assert!(entries.eq(expected.iter().map(|(key, value)| (key.clone(), &value[..]))));
+            assert!(expected.iter().all(|(key, value)| {
+                map.get_value(map.find_position(key)).is_some_and(|(found, _)| found == value)
+            }));
+        }
+    }
 
     #[test]
     fn removed_intervals_and_predecessors_match_a_btree_map() {

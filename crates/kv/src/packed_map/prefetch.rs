@@ -36,6 +36,7 @@ pub(crate) fn prefetch_paths<'a>(lookups: impl Iterator<Item = (&'a PackedMap, &
     let pages =
         branches.into_iter().map(|(branch, key)| (&branch.children[branch.find_child(key)], key));
     let pages: Steps<_> = pages.inspect(|(page, _)| prefetch_value(*page)).collect();
-    pages.iter().for_each(|(page, _)| page.prefetch_search_area());
+    pages.iter().for_each(|(page, _)| page.prefetch_start());
+    pages.iter().for_each(|(page, _)| page.prefetch_heads());
     pages.iter().for_each(|(page, key)| page.prefetch_entry(key));
 }

@@ -43,7 +43,7 @@ pub use retention::ExpiryChange;
 use table::StoreTable;
 
 /// A larger value has a page of its own, which a read shares without a copy.
-pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::MAX_HEAP_SIZE;
+pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::PAGE_SIZE;
 
 const TABLE_COUNT: usize = 5;
 
