@@ -11,7 +11,7 @@ use epochkv_consensus::{
 use epochkv_node::{Batch, Node, SyncedBatch};
 use epochkv_storage::StorageError;
 
-use crate::machine::get_node_id;
+use crate::machine::{get_machine_index, get_node_id};
 use crate::process::Process;
 use crate::simulation::Simulation;
 use crate::{Failure, FailureKind};
@@ -21,10 +21,26 @@ const EXECUTION_TIMEOUT_US: u64 = 3_000_000;
 
 type EpochKey = (RangeId, EpochNumber);
 
+/// The votes in one epoch, by machine index.
+#[derive(Debug, Default)]
+struct DurableVotes(Vec<Frontier>);
+
+impl DurableVotes {
+    fn get_votes(&self, node: NodeId) -> Frontier {
+        self.0.get(get_machine_index(node)).copied().unwrap_or_default()
+    }
+
+    fn record_vote(&mut self, node: NodeId, id: InstanceId) {
+        let index = get_machine_index(node);
+        self.0.resize(self.0.len().max(index + 1), Frontier::default());
+        self.0[index][id.lane] = id.index;
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct VoteLedger {
     /// The votes that have ever been durable on each node.
-    durable: BTreeMap<(EpochKey, NodeId), Frontier>,
+    durable: BTreeMap<EpochKey, DurableVotes>,
     /// The votes of each node's last batch, if a crash or an error interrupted its sync.
     interrupted: BTreeMap<NodeId, Vec<(RangeId, EpochNumber, InstanceId)>>,
     /// For the epochs whose members are all connected: an earlier time, and every instance that had been appended then.
@@ -42,7 +58,7 @@ impl VoteLedger {
         self.interrupted.insert(node, Node::list_votes(&batch));
         let batch = process.storage.persist_batch(batch)?;
         for (range, epoch_number, id) in self.interrupted.remove(&node).unwrap_or_default() {
-            self.durable.entry(((range, epoch_number), node)).or_default()[id.lane] = id.index;
+            self.durable.entry((range, epoch_number)).or_default().record_vote(node, id);
         }
         Ok(batch)
     }
@@ -54,18 +70,24 @@ impl VoteLedger {
             if recovered.iter_replicas().any(|replica| {
                 get_epoch_key(replica) == key && replica.get_log().get_end()[id.lane] >= id.index
             }) {
-                self.durable.entry((key, node)).or_default()[id.lane] = id.index;
+                self.durable.entry(key).or_default().record_vote(node, id);
             }
         }
+    }
+
+    fn get_epoch_votes(&self, key: EpochKey) -> &DurableVotes {
+        static NO_VOTES: DurableVotes = DurableVotes(Vec::new());
+        self.durable.get(&key).unwrap_or(&NO_VOTES)
     }
 
     /// Checks that every named member has synced its votes on what `replica` has collected, also if that is a copy. A member
     /// whose log ends below that prefix concludes that its disk was rolled back. The `holder` sends it only after its own sync.
     fn check_collected_prefix(&self, holder: NodeId, replica: &Replica) -> Result<(), String> {
         let (key, header) = (get_epoch_key(replica), replica.get_log().get_header());
+        let votes = self.get_epoch_votes(key);
         let named = header.epoch.members.iter().filter(|member| member.boot.is_some());
         for member in named.filter(|member| member.node != holder) {
-            let durable = self.durable.get(&(key, member.node)).copied().unwrap_or_default();
+            let durable = votes.get_votes(member.node);
             if !durable.covers_all(&header.collected) {
                 return Err(format!(
                     "has collected {:?} in {key:?}, and node {} has synced {durable:?}",
@@ -79,21 +101,26 @@ impl VoteLedger {
     /// Checks that each vote that `replica` has counted is durable, and that a majority's are for what it has executed.
     fn check_replica(&self, replica: &Replica) -> Result<(), String> {
         let (key, epoch) = (get_epoch_key(replica), replica.get_log().get_epoch());
-        let durable = std::array::from_fn(|index| {
-            let votes =
-                epoch.members.get(index).and_then(|member| self.durable.get(&(key, member.node)));
-            votes.copied().unwrap_or_default()
-        });
-        for (member, durable) in epoch.get_all_members().iter().zip(durable) {
+        let (votes, executed) = (self.get_epoch_votes(key), replica.get_log().get_executed());
+        let mut covering_count = 0;
+        for member in epoch.get_all_members().iter() {
             let (voter, counted) =
                 (epoch.get_member(member).node, replica.get_counted_votes(member));
+            let durable = votes.get_votes(voter);
+            covering_count += usize::from(durable.covers_all(&executed));
             if !durable.covers_all(&counted) {
                 return Err(format!(
                     "counts the votes {counted:?} of node {voter} in {key:?}, which has synced {durable:?}"
                 ));
             }
         }
-        let executed = replica.get_log().get_executed();
+        // This runs after every step, and usually one majority has the votes of all lanes.
+        if covering_count >= epoch.get_quorum_size() {
+            return Ok(());
+        }
+        let durable = std::array::from_fn(|index| {
+            epoch.members.get(index).map(|member| votes.get_votes(member.node)).unwrap_or_default()
+        });
         let committed = Frontier(std::array::from_fn(|lane| {
             get_quorum_value(durable.map(|votes: Frontier| votes.0[lane]), epoch.get_quorum_size())
         }));
