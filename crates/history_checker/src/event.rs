@@ -81,6 +81,8 @@ pub enum Operation {
     },
     /// Returns the request ID's stored result, or else cancels the ID.
     Resolve,
+    /// Raises the version of a present key, and keeps its value, as a change of its deadline does.
+    Touch,
 }
 
 /// How an executed write ended.
@@ -104,6 +106,8 @@ pub enum Status {
     IdExpired,
     /// The request ID belongs to another operation.
     IdMismatch,
+    /// The key is a hold, which no plain write changes.
+    KeyIsHold,
 }
 
 /// The answer to a write or a resolve.
@@ -198,6 +202,7 @@ impl fmt::Display for Operation {
                 formatter.write_str(if if_present { " if present" } else { "" })
             }
             Self::Resolve => write!(formatter, "resolve"),
+            Self::Touch => write!(formatter, "touch"),
         }
     }
 }

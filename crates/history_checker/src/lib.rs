@@ -43,7 +43,7 @@ pub use event::{
 pub use file::HistoryFileError;
 pub use history::History;
 pub use transactions::{
-    Action, Call, Step, StepResult, TransactionEvent, TransactionMethod, TransactionReport,
+    Action, Call, Expiry, Step, StepResult, TransactionEvent, TransactionMethod, TransactionReport,
     TransactionStatus,
 };
 pub use violation::{Violation, ViolationKind};

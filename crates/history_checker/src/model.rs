@@ -25,13 +25,17 @@ impl KeyState {
                 return (Outcome::Read { value: self.value, version: self.version }, self);
             }
             Operation::Put { value, condition, returns_previous } => {
-                result.previous_value = self.value.filter(|_| returns_previous);
+                result.previous_value =
+                    self.value.filter(|value| returns_previous && !matches!(value, Value::Hold(_)));
                 self.check_write(condition).map(|()| Some(value))
             }
             Operation::Delete { condition } => self
                 .check_write(condition)
                 .and_then(|()| self.value.ok_or(Status::NotFound))
                 .map(|_| None),
+            Operation::Touch => self
+                .check_write(Condition::Always)
+                .and_then(|()| self.value.map(Some).ok_or(Status::NotFound)),
             Operation::Add { delta, min, max, if_present } => {
                 self.get_counter(if_present).and_then(|current| {
                     let sum = add_within_bounds(current, delta, min, max);
@@ -54,7 +58,7 @@ impl KeyState {
     fn check_write(self, condition: Condition) -> Result<(), Status> {
         match self.value {
             Some(hold @ Value::Hold(_)) if condition != Condition::ValueEquals(hold) => {
-                Err(Status::ConditionFailed)
+                Err(Status::KeyIsHold)
             }
             _ => self.check_condition(condition),
         }
@@ -76,7 +80,8 @@ impl KeyState {
             None if if_present => Err(Status::NotFound),
             None => Ok(0),
             Some(Value::Integer(current)) => Ok(current),
-            Some(Value::Hash(_) | Value::Hold(_)) => Err(Status::NotAnInteger),
+            Some(Value::Hash(_)) => Err(Status::NotAnInteger),
+            Some(Value::Hold(_)) => Err(Status::KeyIsHold),
         }
     }
 }

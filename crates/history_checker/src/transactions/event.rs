@@ -23,7 +23,7 @@ pub enum Action {
         /// The time after the invocation for which the hold must not expire, on the recorder's clock.
         ttl_us: u64,
     },
-    /// Replaces a hold's deadline.
+    /// Moves a hold's deadline, unless that is later already.
     ExtendHold {
         /// The hold.
         hold_id: u64,
@@ -34,6 +34,25 @@ pub enum Action {
     ConfirmHold(u64),
     /// Deletes the hold with this ID. The checker adds the operations that return its units.
     ReleaseHold(u64),
+    /// A put or an [`Operation::Touch`] that also decides the key's deadline. A plain put removes it, and an add keeps it.
+    WithExpiry(Operation, Expiry),
+    /// Fails unless the key has a deadline, as every hold has.
+    CheckDeadline,
+    /// Deletes a key whose deadline is this time. The checker adds it for each deadline, so it is never recorded.
+    Expire(u64),
+}
+
+/// The deadline that a write gives to its key, in microseconds of the recorder's clock. The key must not expire before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Expiry {
+    /// No deadline.
+    Never,
+    /// The deadline that the key has.
+    Keep,
+    /// This long after the first invocation.
+    After(u64),
+    /// This time.
+    At(u64),
 }
 
 /// What a reply says about one operation.
@@ -121,8 +140,11 @@ impl Action {
         };
         let require_hold = |hold_id| Condition::ValueEquals(Value::Hold(hold_id));
         match self {
-            Self::Plain(Operation::Resolve) | Self::Check(_) => Operation::Get,
-            Self::Plain(operation) => operation,
+            Self::Plain(Operation::Resolve) | Self::Check(_) | Self::CheckDeadline => {
+                Operation::Get
+            }
+            Self::Plain(operation) | Self::WithExpiry(operation, _) => operation,
+            Self::Expire(_) => Operation::Delete { condition: Condition::Always },
             Self::CreateHold { hold_id, .. } => create_put(hold_id, Condition::Absent),
             Self::ExtendHold { hold_id, .. } => create_put(hold_id, require_hold(hold_id)),
             Self::ConfirmHold(hold_id) | Self::ReleaseHold(hold_id) => {

@@ -21,16 +21,15 @@ struct Hold {
     endings: Vec<usize>,
 }
 
-/// Returns whether `request` may have changed a hold.
-pub(super) fn changes_hold(request: &Request) -> bool {
+/// Returns whether `request` may have changed a hold or a deadline.
+pub(super) fn changes_lifetime(request: &Request) -> bool {
     request.header.status != TransactionStatus::Aborted
-        && request
-            .steps
-            .iter()
-            .any(|step| !matches!(step.action, Action::Plain(_) | Action::Check(_)))
+        && request.steps.iter().any(|step| {
+            !matches!(step.action, Action::Plain(_) | Action::Check(_) | Action::CheckDeadline)
+        })
 }
 
-/// Completes `requests`, which are all that satisfy [`changes_hold`].
+/// Completes `requests`, which are all that satisfy [`changes_lifetime`].
 pub(super) fn expand_holds(
     requests: &mut Vec<Request>,
     max_expiry_delay_us: Option<u64>,
@@ -104,7 +103,7 @@ fn index_holds<'a>(requests: &[Request<'a>]) -> BTreeMap<(&'a [u8], u64), Hold> 
                 Action::ConfirmHold(hold_id) | Action::ReleaseHold(hold_id) => {
                     holds.entry((step.key, hold_id)).or_default().endings.push(index);
                 }
-                Action::Plain(_) | Action::Check(_) => {}
+                _ => {}
             }
         }
     }
@@ -135,13 +134,13 @@ fn list_returns<'a>(creation: &Request<'a>) -> Vec<Step<'a>> {
 fn create_expiry_header(hold: &Hold, requests: &[Request], max_delay_us: Option<u64>) -> Header {
     let deadlines =
         || hold.deadlines.iter().map(|&(index, ttl_us)| (requests[index].header, ttl_us));
+    let get_earliest_us =
+        |(header, ttl_us): (Header, i64)| header.invoked_us.saturating_add(ttl_us);
+    // An extension never shortens a hold.
     let certain = deadlines().filter(|(header, _)| header.is_certain());
-    let last_invoked_us = certain.map(|(header, _)| header.invoked_us).fold(0, i64::max);
-    let candidates = || deadlines().filter(|(header, _)| header.completed_us >= last_invoked_us);
-    let earliest_us = candidates()
-        .map(|(header, ttl_us)| header.invoked_us.saturating_add(ttl_us))
-        .fold(NEVER, i64::min);
-    let latest_us = candidates()
+    let earliest_us = (certain.map(get_earliest_us).max())
+        .unwrap_or_else(|| deadlines().map(get_earliest_us).fold(NEVER, i64::min));
+    let latest_us = deadlines()
         .map(|(header, ttl_us)| header.completed_us.saturating_add(ttl_us))
         .fold(0, i64::max);
     let must_expire = hold.endings.is_empty() && deadlines().all(|(header, _)| header.is_certain());

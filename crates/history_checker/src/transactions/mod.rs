@@ -7,11 +7,12 @@
 //!   the transaction on every key that it changed.
 //! - The reads of one snapshot all follow, or all precede, a transaction on the keys that it changed.
 //!
-//! `requests` merges attempts, `holds` adds expiries, and `table` groups the parts by key. Then `search` finds such an order, or
+//! `requests` merges attempts, `holds` and `expiries` add expiries, and `table` groups the parts by key. Then `search` finds such an order, or
 //! `constraints` checks necessary conditions for one.
 
 mod constraints;
 mod event;
+mod expiries;
 mod holds;
 mod model;
 mod requests;
@@ -21,7 +22,7 @@ mod table;
 
 use std::fmt;
 
-pub use event::{Action, Call, Step, StepResult, TransactionEvent, TransactionStatus};
+pub use event::{Action, Call, Expiry, Step, StepResult, TransactionEvent, TransactionStatus};
 
 use self::table::Table;
 use crate::check::check_shard;

@@ -383,6 +383,7 @@ impl Key {
                         value,
                         min_version: version.unwrap_or(0),
                         is_version_exact: version.is_some() && value.is_some(),
+                        deadline: None,
                     }
                 });
             let prefix = KeyPrefix { state, last_invoked_us };

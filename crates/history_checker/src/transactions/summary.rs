@@ -13,7 +13,7 @@ pub(super) enum Effect {
     Add(i64),
     /// A put, or a delete.
     Set(Option<Value>),
-    /// Several writes, whose combined effect is none of the above.
+    /// A touch, or several writes, whose combined effect is none of the above.
     Other,
 }
 
@@ -60,6 +60,7 @@ impl Summary {
             Operation::Put { value, .. } => Effect::Set(Some(value)),
             Operation::Delete { .. } => Effect::Set(None),
             Operation::Add { delta, .. } => Effect::Add(delta),
+            Operation::Touch => Effect::Other,
         };
         self.effect = match (self.effect, effect) {
             (Effect::Unchanged, _) => effect,

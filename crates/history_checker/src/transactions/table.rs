@@ -3,7 +3,8 @@
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::holds::{changes_hold, expand_holds};
+use super::expiries::expand_expiries;
+use super::holds::{changes_lifetime, expand_holds};
 use super::requests::{Header, Request, convert_time, merge_requests};
 use super::summary::{Effect, Summary};
 use super::{Action, Step, StepResult, TransactionStatus};
@@ -103,7 +104,7 @@ impl Batch {
 }
 
 impl<'a> Table<'a> {
-    /// Merges the attempts and completes the holds. Returns the table, and the violations that this finds.
+    /// Merges the attempts and adds the expiries. Returns the table, and the violations that this finds.
     pub(super) fn build(history: &'a History, options: &CheckOptions) -> (Self, Vec<Violation>) {
         let uncertainty_us = options.clock_uncertainty_us;
         let merged = map_shards(history, |shard_index| {
@@ -113,19 +114,21 @@ impl<'a> Table<'a> {
             let request_ids =
                 events.iter().filter_map(|event| event.request_id).sorted_unstable().collect_vec();
             let requests = merge_requests(events, uncertainty_us, &mut violations);
-            let (hold_requests, others): (Vec<_>, _) = requests.into_iter().partition(changes_hold);
-            (Batch::from_requests(others), request_ids, hold_requests, violations)
+            let (lifetime_requests, others): (Vec<_>, _) =
+                requests.into_iter().partition(changes_lifetime);
+            (Batch::from_requests(others), request_ids, lifetime_requests, violations)
         });
-        let (mut batches, request_ids, hold_requests, violations): (
+        let (mut batches, request_ids, lifetime_requests, violations): (
             Vec<_>,
             Vec<_>,
             Vec<_>,
             Vec<_>,
         ) = merged.into_iter().multiunzip();
-        let (mut hold_requests, mut violations) =
-            (itertools::concat(hold_requests), itertools::concat(violations));
-        expand_holds(&mut hold_requests, options.max_expiry_delay_us, &mut violations);
-        batches.push(Batch::from_requests(hold_requests));
+        let (mut lifetime_requests, mut violations) =
+            (itertools::concat(lifetime_requests), itertools::concat(violations));
+        expand_holds(&mut lifetime_requests, options.max_expiry_delay_us, &mut violations);
+        expand_expiries(&mut lifetime_requests);
+        batches.push(Batch::from_requests(lifetime_requests));
         batches.retain(|batch| !batch.transactions.is_empty());
         let mut transactions = Vec::new();
         for batch in &mut batches {

@@ -60,9 +60,7 @@ impl Register {
         let before = self.value;
         let require =
             |is_met: bool, value| if is_met { Ok(value) } else { Err(Status::ConditionFailed) };
-        let may_write = |condition| {
-            self.satisfies(condition, next_version) && !matches!(before, Some(Value::Hold(_)))
-        };
+        let may_write = |condition| self.satisfies(condition, next_version);
         let mut counter = None;
         let change = match action {
             Action::Check(condition) if self.satisfies(condition, next_version) => {
@@ -72,6 +70,13 @@ impl Register {
             Action::Plain(Operation::Get | Operation::Resolve) => {
                 return StepResult::Exact(self.read_outcome());
             }
+            Action::WithExpiry(..)
+            | Action::CheckDeadline
+            | Action::Expire(_)
+            | Action::Plain(Operation::Touch) => {
+                unreachable!("no generated history has {action:?}")
+            }
+            Action::Plain(_) if matches!(before, Some(Value::Hold(_))) => Err(Status::KeyIsHold),
             Action::CreateHold { hold_id, .. } => {
                 require(before.is_none(), Some(Value::Hold(hold_id)))
             }

@@ -4,8 +4,8 @@ use epochkv_history_checker::TransactionStatus::{
     self, Aborted, Applied, Cancelled, IdExpired, IdMismatch, Refused, Unknown,
 };
 use epochkv_history_checker::{
-    Action, Call, CheckOptions, Condition, Event, History, Operation, Outcome, Step, StepResult,
-    TransactionEvent, Value, ViolationKind as Kind,
+    Action, Call, CheckOptions, Condition, Event, Expiry, History, Operation, Outcome, Step,
+    StepResult, TransactionEvent, Value, ViolationKind as Kind,
 };
 
 use super::check_with_both_methods;
@@ -313,6 +313,66 @@ fn a_hold_ends_exactly_once() {
     ] {
         let read = create_event([300, 310], Applied, &[create_read(b"x", value, version)]);
         assert_verdict(&[endings, vec![create_hold(), read]].concat(), expected);
+    }
+}
+
+#[test]
+fn an_extension_never_shortens_a_hold() {
+    let extension = create_step(b"hold", Action::ExtendHold { hold_id: HOLD_ID, ttl_us: 10 });
+    for (completed_us, is_correct) in [(109, false), (110, true)] {
+        let history = create_history(&[
+            create_hold(),
+            create_event([30, 40], Applied, &[extension]),
+            create_event([100, completed_us], Applied, &[create_read(b"x", 10, 3)]),
+        ]);
+        for report in check_with_both_methods(&history, CheckOptions::default()) {
+            assert_eq!(report.is_ok(), is_correct, "{report}");
+        }
+    }
+}
+
+#[test]
+fn a_key_expires_only_after_the_deadline_that_it_still_has() {
+    let put = Operation::Put {
+        value: Value::Integer(5),
+        condition: Condition::Always,
+        returns_previous: false,
+    };
+    let create_touch = |expiry| Action::WithExpiry(Operation::Touch, expiry);
+    for (second_action, completed_us, is_correct) in [
+        (create_add(1), 109, false),
+        (create_add(1), 110, true),
+        (Action::WithExpiry(put, Expiry::Keep), 110, true),
+        (Action::Plain(put), 900, false),
+        (create_touch(Expiry::Never), 900, false),
+        (create_touch(Expiry::After(200)), 229, false),
+        (create_touch(Expiry::After(200)), 230, true),
+        (create_touch(Expiry::After(20)), 60, true),
+    ] {
+        let first_action = Action::WithExpiry(put, Expiry::After(100));
+        let result = StepResult::Exact(Outcome::Read { value: None, version: 4 });
+        let history = create_history(&[
+            create_event([10, 20], Applied, &[create_step(b"x", first_action)]),
+            create_event([30, 40], Applied, &[create_step(b"x", second_action)]),
+            create_event([50, completed_us], Applied, &[Step { result, ..create_step(b"x", GET) }]),
+        ]);
+        let [constraints, search] = check_with_both_methods(&history, CheckOptions::default());
+        assert_eq!(search.is_ok(), is_correct, "{second_action:?} {completed_us}: {search}");
+        assert!(constraints.is_ok() || !is_correct, "{constraints}");
+    }
+}
+
+#[test]
+fn a_present_key_keeps_its_deadline() {
+    let touch = create_step(b"x", Action::WithExpiry(Operation::Touch, Expiry::After(100)));
+    for (result, is_correct) in [(StepResult::Succeeded, true), (StepResult::Failed, false)] {
+        let check = Step { result, is_required: false, ..create_step(b"x", Action::CheckDeadline) };
+        let history = create_history(&[
+            create_event([10, 20], Applied, &[touch]),
+            create_event([200, 210], Applied, &[create_read(b"x", 10, 2), check]),
+        ]);
+        let [_, search] = check_with_both_methods(&history, CheckOptions::default());
+        assert_eq!(search.is_ok(), is_correct, "{search}");
     }
 }
 

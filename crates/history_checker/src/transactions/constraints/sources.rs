@@ -98,6 +98,7 @@ fn accepts_value(access: &Access, value: Option<Value>) -> bool {
         value,
         min_version: access.min_position as u64 / 2,
         is_version_exact: access.find_position().is_some(),
+        deadline: None,
     };
     !state.list_transitions(&access.part.steps, access.part.is_aborted()).is_empty()
 }
