@@ -30,6 +30,28 @@ pub enum CommandError {
     Forbidden(&'static str, AccessError),
     #[error("NOPROTO unsupported protocol version")]
     ProtocolVersion,
+    #[error(
+        "ERR {0}. An atomic command is never split: send several smaller ones, or a pipeline without MULTI, \
+         which is pipeline(transaction=False) in redis-py"
+    )]
+    TransactionLimit(String),
+    #[error("EXECABORT Transaction discarded because of previous errors.")]
+    PreviousErrors,
+    #[error("EXECABORT Transaction discarded because of: {0}")]
+    Discarded(String),
+    /// The index of a command of `COMMIT`, and its failure.
+    #[error("ABORTED {0} no command was applied, because the one at this index gave: {1}")]
+    Aborted(usize, String),
+}
+
+impl CommandError {
+    /// Returns the error of an `EXEC` or `COMMIT` that is not executed because of this one.
+    pub fn into_exec_error(self) -> Self {
+        match self {
+            Self::PreviousErrors | Self::Discarded(_) | Self::Aborted(..) => self,
+            error => Self::Discarded(error.to_string().trim_start_matches("ERR ").into()),
+        }
+    }
 }
 
 /// A command name or option in lower case, without an allocation.

@@ -6,15 +6,12 @@ use super::arguments::{CommandError, Keyword, quote_argument};
 use super::handshake::SessionCommand;
 use super::reads::ReadCommand;
 use super::reply::Reply;
+use super::several_keys::KeysCommand;
+use super::transaction_builder::ControlCommand;
 use super::writes::WriteCommand;
 
-/// The reason for refusing a command on several keys.
-pub const NOT_ATOMIC: &str = "nothing is atomic across keys; pipeline one command per key";
 /// The reason for refusing a time to live.
 pub const NO_EXPIRY: &str = "keys do not expire";
-/// The reason for refusing a transaction or a script.
-pub const NO_TRANSACTIONS: &str = "there are no transactions or scripts; use SET IFEQ or INCREX, \
-    and pipeline(transaction=False) in redis-py";
 /// The reason for refusing `IFNE`, `IFDEQ` and `IFDNE`.
 pub const ONLY_IFEQ: &str = "the only comparison is IFEQ";
 /// The reason for refusing floating-point and saturating updates.
@@ -26,6 +23,8 @@ pub const ONLY_INTEGERS: &str =
 pub enum Handler {
     Read(ReadCommand),
     Write(WriteCommand),
+    Keys(KeysCommand),
+    Control(ControlCommand),
     Session(SessionCommand),
     Once,
     Resolve,
@@ -33,9 +32,17 @@ pub enum Handler {
 }
 
 impl Handler {
-    /// Returns whether the command can change a key or the record of a request ID.
+    /// Returns whether the command by itself can change a key or the record of a request ID.
     pub fn is_write(self) -> bool {
-        matches!(self, Self::Write(_) | Self::Once | Self::Resolve)
+        match self {
+            Self::Keys(command) => command.is_write(),
+            _ => matches!(self, Self::Write(_) | Self::Once | Self::Resolve),
+        }
+    }
+
+    /// Returns whether the command is `EXEC` or `COMMIT`.
+    pub fn executes_transaction(self) -> bool {
+        matches!(self, Self::Control(ControlCommand::Exec | ControlCommand::Commit))
     }
 }
 
@@ -54,24 +61,33 @@ const fn create_specification(name: &'static str, arity: i8, handler: Handler) -
 }
 
 /// Every supported command, the most frequent ones first.
-pub static COMMANDS: [Specification; 31] = {
-    use Handler::{Read, Session, Write};
-    [
+pub static COMMANDS: &[Specification] = {
+    use Handler::{Control, Keys, Read, Session, Write};
+    &[
         create_specification("get", 2, Read(ReadCommand::Get)),
         create_specification("set", -3, Write(WriteCommand::Set)),
-        create_specification("once", -4, Handler::Once),
+        create_specification("once", -3, Handler::Once),
         create_specification("increx", -2, Write(WriteCommand::IncrementWithBounds)),
         create_specification("incr", 2, Write(WriteCommand::Increment)),
         create_specification("incrby", 3, Write(WriteCommand::Increment)),
         create_specification("decr", 2, Write(WriteCommand::Decrement)),
         create_specification("decrby", 3, Write(WriteCommand::Decrement)),
-        create_specification("del", -2, Write(WriteCommand::Delete)),
-        create_specification("unlink", -2, Write(WriteCommand::Delete)),
+        create_specification("del", -2, Keys(KeysCommand::Delete)),
+        create_specification("unlink", -2, Keys(KeysCommand::Delete)),
+        create_specification("multi", 1, Control(ControlCommand::Multi)),
+        create_specification("exec", 1, Control(ControlCommand::Exec)),
+        create_specification("commit", 1, Control(ControlCommand::Commit)),
+        create_specification("mget", -2, Keys(KeysCommand::Get)),
+        create_specification("mset", -3, Keys(KeysCommand::Set)),
+        create_specification("msetnx", -3, Keys(KeysCommand::SetIfAbsent)),
+        create_specification("watch", -2, Control(ControlCommand::Watch)),
+        create_specification("unwatch", 1, Control(ControlCommand::Unwatch)),
+        create_specification("discard", 1, Control(ControlCommand::Discard)),
         create_specification("delifeq", 3, Write(WriteCommand::DeleteIfEqual)),
         create_specification("delex", -2, Write(WriteCommand::DeleteWithCondition)),
         create_specification("setnx", 3, Write(WriteCommand::SetIfAbsent)),
         create_specification("getset", 3, Write(WriteCommand::GetAndSet)),
-        create_specification("exists", -2, Read(ReadCommand::Exists)),
+        create_specification("exists", -2, Keys(KeysCommand::Exists)),
         create_specification("strlen", 2, Read(ReadCommand::Length)),
         create_specification("type", 2, Read(ReadCommand::Type)),
         create_specification("ttl", 2, Read(ReadCommand::TimeToLive)),
@@ -98,6 +114,15 @@ impl Specification {
         COMMANDS.iter().find(|specification| specification.name == name)
     }
 
+    /// Returns the handler of the command that starts with `arguments`, or of the one under its `ONCE`.
+    pub fn find_handler(arguments: &[Bytes]) -> Option<Handler> {
+        let find_at = |index| {
+            Some(Self::find_by_name(&Keyword::new(arguments.get::<usize>(index)?))?.handler)
+        };
+        let handler = find_at(0)?;
+        Some(if handler == Handler::Once { find_at(2).unwrap_or(handler) } else { handler })
+    }
+
     /// Returns the specification of `command`, a name and its arguments, if its arity is valid.
     pub fn match_command(command: &[Bytes]) -> Result<&'static Self, CommandError> {
         let name = Keyword::new(&command[0]);
@@ -113,20 +138,25 @@ impl Specification {
 
     /// Returns this command's entry in the reply to `COMMAND`.
     pub fn to_reply(&self) -> Reply {
-        let (flag, key_index) = match self.handler {
-            Handler::Read(_) => ("readonly", 1),
-            Handler::Scan => ("readonly", 0),
-            Handler::Write(_) | Handler::Resolve => ("write", 1),
-            Handler::Once => ("write", 3),
-            Handler::Session(_) => ("fast", 0),
+        let (flag, first_key_index, last_key_index, key_step) = match self.handler {
+            Handler::Read(_) => ("readonly", 1, 1, 1),
+            Handler::Scan => ("readonly", 0, 0, 0),
+            Handler::Write(_) | Handler::Resolve => ("write", 1, 1, 1),
+            Handler::Keys(command) if command.is_write() => {
+                ("write", 1, -1, command.get_key_step())
+            }
+            Handler::Keys(_) => ("readonly", 1, -1, 1),
+            Handler::Once => ("write", 3, 3, 1),
+            Handler::Control(ControlCommand::Watch) => ("fast", 1, -1, 1),
+            Handler::Control(_) | Handler::Session(_) => ("fast", 0, 0, 0),
         };
         let mut fields = vec![
             Reply::from_text(self.name),
             Reply::Integer(self.arity.into()),
             Reply::Array(vec![Reply::Status(flag)]),
-            Reply::Integer(key_index),
-            Reply::Integer(key_index),
-            Reply::Integer(key_index.signum()),
+            Reply::Integer(first_key_index),
+            Reply::Integer(last_key_index),
+            Reply::Integer(key_step as i64),
         ];
         // ACL categories, tips, key specifications and subcommands.
         fields.resize(10, Reply::Array(Vec::new()));
@@ -137,16 +167,18 @@ impl Specification {
 /// Returns the error for a command that is not in [`COMMANDS`].
 fn refuse_command(name: &Keyword, original_name: &[u8]) -> CommandError {
     name.to_unsupported_error(match name.as_str() {
-        "mget" | "mset" | "msetnx" | "msetex" | "rename" | "renamenx" | "copy" => NOT_ATOMIC,
-        "keys" | "dbsize" | "randomkey" | "flushdb" | "flushall" => {
-            "nothing is atomic across keys; iterate with SCAN"
+        "msetex" | "rename" | "renamenx" | "copy" => {
+            "use MULTI, with WATCH and GET for a key that it reads"
         }
-        "multi" | "watch" | "unwatch" | "eval" | "evalsha" | "script" | "fcall" => NO_TRANSACTIONS,
+        "keys" | "dbsize" | "randomkey" | "flushdb" | "flushall" => {
+            "nothing is atomic across all keys; iterate with SCAN"
+        }
+        "eval" | "evalsha" | "script" | "fcall" => {
+            "there are no scripts; use SET IFEQ, INCREX, WATCH or COMMIT"
+        }
         "setex" | "psetex" | "getex" | "expire" | "pexpire" | "expireat" | "pexpireat"
         | "persist" => NO_EXPIRY,
         "incrbyfloat" => ONLY_INTEGERS,
-        "exec" => return CommandError::Invalid("EXEC without MULTI".into()),
-        "discard" => return CommandError::Invalid("DISCARD without MULTI".into()),
         _ => {
             let name = quote_argument(original_name);
             return CommandError::Invalid(format!("unknown command {name}"));

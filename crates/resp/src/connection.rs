@@ -7,7 +7,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use epochkv_frontend::read_ahead::extend_sparse_page;
 use epochkv_frontend::{ClientConnection, ConnectionActivity};
 use epochkv_node::{Request, Response};
@@ -18,6 +18,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::ListenerState;
+use super::arguments::CommandError;
+use super::catalog::{Handler, Specification};
 use super::command_queue::{MIN_VALUE_ESTIMATE, PRECHARGED_REPLY_SIZE};
 use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
 use super::input_deadline::InputDeadline;
@@ -34,6 +36,10 @@ const MAX_CONNECTION_SIZE: usize = 32 << 20;
 const MAX_UNAUTHENTICATED_SIZE: usize = 16 << 10;
 /// The largest discarded command that the session sees.
 const MAX_DISCARDED_SIZE: usize = MAX_UNAUTHENTICATED_SIZE;
+/// The largest command that ends a transaction.
+const MAX_EXEC_SIZE: usize = "ONCE".len() + "COMMIT".len() + epochkv_kv::MAX_REQUEST_ID_SIZE;
+/// The most pages of one connection that are extended at once. Each reads up to 128 ranges.
+const MAX_EXTENSION_COUNT: usize = 16;
 /// The count of discarded commands without a reply at which a connection closes. Their bits take 4 MiB.
 const MAX_REFUSED_COUNT: u64 = 32 << 20;
 /// The free space of the input buffer before a read.
@@ -59,12 +65,14 @@ struct Connection<'a> {
     output: Output,
     memory: &'a ClientMemory,
     pipeline_charge: Charge,
-    /// The partly received command and the output.
+    /// The partly received command or transaction, and the output.
     transfer_charge: Charge,
     /// Set while the node does not read. A partly received command then awaits the node, and is no stall of the client.
     is_input_blocked: bool,
     /// Set when no further command is admitted. The admitted ones still get their replies.
     is_closing: bool,
+    /// Set from the shutdown until the commands in `input` are refused. They get no reply unless an earlier one fails.
+    has_input_at_shutdown: bool,
     /// The last time at which a command failed beside other commands.
     failed_at: Option<Instant>,
     /// Set from a [`DEADLOCK_TIMEOUT`] until the socket takes further output.
@@ -136,15 +144,7 @@ pub async fn serve_connection(
                 (needs_flush, connection.is_refusing) = (result?, false);
             }
             mut responses = receiver.receive(), if needs_response || connection.pipeline.has_background_request() => {
-                for (tag, response) in &mut responses {
-                    if let Response::Scan(page) = response
-                        && let Some((scan, deadline)) = connection.pipeline.find_scan(*tag)
-                    {
-                        // The page is valid without its extension, and the commands behind the scan need the remaining time.
-                        let extension = extend_sparse_page(&listener_state.context.node, memory, scan, page);
-                        _ = timeout(deadline.saturating_duration_since(get_time()) / 2, extension).await;
-                    }
-                }
+                connection.extend_sparse_pages(&mut responses).await;
                 connection.handle_responses(responses);
             }
             () = &mut timer, if timer_deadline.is_some() => {
@@ -160,12 +160,14 @@ pub async fn serve_connection(
                 }
             }
             result = reader.read_buf(&mut input), if needs_input => connection.record_input(result?),
-            () = &mut shutdown, if !connection.is_closing => connection.is_closing = true,
+            () = &mut shutdown, if !connection.is_closing => (connection.is_closing, connection.has_input_at_shutdown) = (true, true),
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
             () = async { sleep(STALL_TIMEOUT).await }, if has_stall_timeout => {
                 // An idle client only holds unresolved IDs, which are resolved in the background.
-                if !(connection.session.is_authenticated() && connection.is_between_commands() && !needs_write) {
+                if !(connection.session.is_authenticated() && connection.is_between_commands() && !needs_write)
+                    || connection.session.get_size() > CONNECTION_ALLOWANCE / 2
+                {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
             }
@@ -179,6 +181,17 @@ pub async fn serve_connection(
         tokio::io::copy(&mut reader, &mut tokio::io::sink()).await.map(drop)
     };
     timeout_at(linger_deadline.into(), linger).await?
+}
+
+/// Returns the error with `message` for a command above a limit that starts with `arguments`.
+fn format_limit_error(message: String, arguments: &[Bytes]) -> Reply {
+    Reply::from_error(match Specification::find_handler(arguments) {
+        Some(Handler::Keys(_)) => CommandError::TransactionLimit(format!(
+            "{message}, and a transaction that writes has at most {} operations",
+            epochkv_kv::MAX_TRANSACTION_OPERATION_COUNT
+        )),
+        _ => CommandError::Invalid(message),
+    })
 }
 
 /// Returns the time of the runtime's timers.
@@ -212,7 +225,10 @@ impl<'a> Connection<'a> {
             activity,
             session: Session::new(listener_state, cluster_id),
             decoder: Decoder::default(),
-            pipeline: Pipeline::new(listener_state.context.request_timeout),
+            pipeline: Pipeline::new(
+                listener_state.context.request_timeout,
+                listener_state.context.limits.max_requests_per_connection.max(1),
+            ),
             input_deadline: InputDeadline::default(),
             input: BytesMut::new(),
             output: Output::default(),
@@ -221,6 +237,7 @@ impl<'a> Connection<'a> {
             transfer_charge: memory.create_charge(0, Awaited::Client),
             is_input_blocked: false,
             is_closing: false,
+            has_input_at_shutdown: false,
             failed_at: None,
             is_refusing: false,
             refused_commands: RefusedCommands::default(),
@@ -266,6 +283,12 @@ impl<'a> Connection<'a> {
         self.session.refresh_role();
         if self.pipeline.take_has_failure() {
             self.failed_at = Some(now);
+        }
+        // A client resends the commands without a reply, and they would precede its repetition of the failed one.
+        if self.has_input_at_shutdown && self.failed_at.is_some() {
+            (self.is_closing, self.has_input_at_shutdown) = (false, false);
+            self.refuse_input();
+            self.is_closing = true;
         }
         // What the socket has taken counts as progress only if it is released before the output is refilled.
         self.update_charge();
@@ -336,14 +359,15 @@ impl<'a> Connection<'a> {
         while !self.is_closing {
             match self.decoder.decode_input(&mut self.input, MAX_DISCARDED_SIZE) {
                 Ok(Some(input)) => {
-                    self.refused_commands.push_command(match &input {
-                        Input::Command(arguments) | Input::TooLarge(_, arguments) => {
-                            may_write(arguments)
+                    let (Input::Command(arguments)
+                    | Input::TooLarge(_, arguments)
+                    | Input::TooManyArguments(_, arguments)) = &input;
+                    self.refused_commands.push_command(may_write(arguments));
+                    match input {
+                        Input::Command(_) => {
+                            self.is_closing = self.session.handle_discarded_command(arguments)
                         }
-                        Input::TooManyArguments(_) => false,
-                    });
-                    if let Input::Command(command) = input {
-                        self.is_closing = self.session.handle_discarded_command(&command);
+                        _ => self.session.record_refused_command(arguments),
                     }
                     self.is_closing |= self.refused_commands.get_count() >= MAX_REFUSED_COUNT;
                 }
@@ -372,31 +396,52 @@ impl<'a> Connection<'a> {
         } else {
             MAX_UNAUTHENTICATED_SIZE
         };
-        let available_size = self.decoder.get_announced_size()
-            + self.memory.get_room_bytes().max(MAX_UNAUTHENTICATED_SIZE);
-        let message = match self.decoder.decode_input(&mut self.input, max_size.min(available_size))
-        {
-            Ok(None) => return None,
-            Ok(Some(Input::Command(command))) => {
-                return Some(self.session.handle_command(&command));
-            }
-            Ok(Some(Input::TooManyArguments(count))) => {
-                format!("ERR argument count {count} exceeds the limit of {MAX_ARGUMENT_COUNT}")
-            }
-            Ok(Some(Input::TooLarge(size, _))) if size > max_size => {
-                format!("ERR command size {size} exceeds the limit of {max_size} bytes")
-            }
-            Ok(Some(Input::TooLarge(size, arguments))) => {
-                self.memory.record_refusal();
-                let cause = format_args!("no buffer is free for a command of {size} bytes");
-                return Some(Action::Reply(Reply::from_refusal(may_write(&arguments), cause)));
-            }
-            Err(error) => {
-                let reply = Reply::from_error(format_args!("ERR Protocol error: {error}"));
-                return Some(Action::Close(reply));
-            }
-        };
-        Some(Action::Reply(Reply::from_error(message)))
+        // The commands of an open transaction share the size that is accepted without room, except for the one that ends it.
+        let min_size =
+            MAX_UNAUTHENTICATED_SIZE.saturating_sub(self.session.get_size()).max(MAX_EXEC_SIZE);
+        let available_size =
+            self.decoder.get_announced_size() + self.memory.get_room_bytes().max(min_size);
+        let (reply, arguments) =
+            match self.decoder.decode_input(&mut self.input, max_size.min(available_size)) {
+                Ok(None) => return None,
+                Ok(Some(Input::Command(command))) => {
+                    return Some(self.session.handle_command(&command));
+                }
+                Ok(Some(Input::TooManyArguments(count, arguments))) => {
+                    let message =
+                        format!("argument count {count} exceeds the limit of {MAX_ARGUMENT_COUNT}");
+                    (format_limit_error(message, &arguments), arguments)
+                }
+                Ok(Some(Input::TooLarge(size, arguments))) if size > max_size => {
+                    let message =
+                        format!("command size {size} exceeds the limit of {max_size} bytes");
+                    (format_limit_error(message, &arguments), arguments)
+                }
+                Ok(Some(Input::TooLarge(size, arguments))) => {
+                    self.memory.record_refusal();
+                    let cause = format_args!("no buffer is free for a command of {size} bytes");
+                    (Reply::from_refusal(may_write(&arguments), cause), arguments)
+                }
+                Err(error) => {
+                    let reply = Reply::from_error(format_args!("ERR Protocol error: {error}"));
+                    return Some(Action::Close(reply));
+                }
+            };
+        self.session.record_refused_command(&arguments);
+        Some(Action::Reply(reply))
+    }
+
+    /// Continues the pages among `responses` that have few keys. A page is also valid without that.
+    async fn extend_sparse_pages(&self, responses: &mut [(u64, Response)]) {
+        let extensions = responses.iter_mut().filter_map(|(tag, response)| {
+            let Response::Scan(page) = response else { return None };
+            let (scan, deadline) = self.pipeline.find_scan(*tag)?;
+            let extension =
+                extend_sparse_page(&self.listener_state.context.node, self.memory, scan, page);
+            // The commands behind the scan need the remaining time.
+            Some(timeout(deadline.saturating_duration_since(get_time()) / 2, extension))
+        });
+        futures::future::join_all(extensions.take(MAX_EXTENSION_COUNT).collect::<Vec<_>>()).await;
     }
 
     fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
@@ -442,6 +487,7 @@ impl<'a> Connection<'a> {
         // than a quarter of the budget is in use. `get_free_bytes` excludes a further eighth.
         let exempts_replies = self.memory.get_free_bytes() > self.memory.get_budget_bytes() / 8 * 5;
         let command_count = match exempts_replies {
+            true if self.pipeline.has_scan() => 0,
             true => self.pipeline.get_commands().get_unanswered_count(),
             false => self.pipeline.get_commands().get_count(),
         };
@@ -457,7 +503,7 @@ impl<'a> Connection<'a> {
     }
 
     fn update_charge(&mut self) {
-        let announced_size = self.decoder.get_announced_size();
+        let announced_size = self.decoder.get_announced_size() + self.session.get_size();
         let blocked_size = if self.is_input_blocked { announced_size } else { 0 };
         let pipeline_size = self.pipeline.get_commands().get_size()
             + blocked_size

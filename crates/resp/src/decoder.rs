@@ -41,8 +41,8 @@ pub enum ProtocolError {
 pub enum Input {
     /// The name and the arguments; never empty.
     Command(Vec<Bytes>),
-    /// A command with this many arguments, above [`MAX_ARGUMENT_COUNT`]. The decoder discards it.
-    TooManyArguments(usize),
+    /// A command with this many arguments, above [`MAX_ARGUMENT_COUNT`], and at least its name. The decoder discards the rest.
+    TooManyArguments(usize, Vec<Bytes>),
     /// A command of at least this many bytes, above `max_command_size`, and its arguments so far. The decoder discards the rest.
     TooLarge(usize, Vec<Bytes>),
 }
@@ -78,7 +78,7 @@ impl Decoder {
                 Some(_) if self.remaining_argument_count > 0 => {
                     self.decode_argument(input, max_command_size)?
                 }
-                Some(b'*') => self.decode_array_header(input)?,
+                Some(b'*') => self.decode_array_header(input).map(|()| None)?,
                 Some(_) => decode_inline_command(input)?,
             };
             if decoded.is_some() || input.len() == size_before {
@@ -104,21 +104,18 @@ impl Decoder {
         None
     }
 
-    fn decode_array_header(
-        &mut self,
-        input: &mut BytesMut,
-    ) -> Result<Option<Input>, ProtocolError> {
+    fn decode_array_header(&mut self, input: &mut BytesMut) -> Result<(), ProtocolError> {
         let Some((count, header_size)) = peek_header(input, ProtocolError::InvalidArrayLength)?
         else {
-            return Ok(None);
+            return Ok(());
         };
         input.advance(header_size);
         // Redis ignores an empty or null array.
         let count = usize::try_from(count).unwrap_or(0);
         self.remaining_argument_count = count;
-        self.is_discarding = count > MAX_ARGUMENT_COUNT;
+        self.is_discarding = false;
         self.arguments.reserve(count.min(8));
-        Ok(self.is_discarding.then_some(Input::TooManyArguments(count)))
+        Ok(())
     }
 
     fn decode_argument(
@@ -154,6 +151,11 @@ impl Decoder {
         self.arguments.push(argument);
         self.received_size = command_size;
         self.remaining_argument_count -= 1;
+        if self.remaining_argument_count >= MAX_ARGUMENT_COUNT {
+            let Self { arguments, remaining_argument_count, .. } = std::mem::take(self);
+            *self = Self { remaining_argument_count, is_discarding: true, ..Self::default() };
+            return Ok(Some(Input::TooManyArguments(remaining_argument_count + 1, arguments)));
+        }
         let is_complete = self.remaining_argument_count == 0;
         Ok(is_complete.then(|| Input::Command(std::mem::take(self).arguments)))
     }
@@ -194,7 +196,7 @@ fn decode_inline_command(input: &mut BytesMut) -> Result<Option<Input>, Protocol
     Ok(match arguments.len() {
         0 => None,
         1..=MAX_ARGUMENT_COUNT => Some(Input::Command(arguments)),
-        count => Some(Input::TooManyArguments(count)),
+        count => Some(Input::TooManyArguments(count, arguments)),
     })
 }
 
@@ -297,7 +299,10 @@ mod tests {
     fn continues_after_too_many_arguments() {
         let mut stream = encode_command(&vec![b"a".to_vec(); MAX_ARGUMENT_COUNT + 1]);
         stream.extend(b"PING\r\n");
-        let expected = [Ok(Input::TooManyArguments(1025)), Ok(Input::Command(vec!["PING".into()]))];
+        let expected = [
+            Ok(Input::TooManyArguments(1025, vec!["a".into()])),
+            Ok(Input::Command(vec!["PING".into()])),
+        ];
         assert_eq!(decode_stream(&stream, 7), expected);
     }
 }

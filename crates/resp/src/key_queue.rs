@@ -12,8 +12,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use epochkv_kv::{
-    Batch, BatchStep, Command, MAX_BATCH_BYTES, MAX_BATCH_STEP_COUNT, MAX_REQUEST_ID_SIZE,
-    Operation, WriteResult, WriteStatus,
+    Batch, BatchStep, MAX_BATCH_BYTES, MAX_BATCH_STEP_COUNT, MAX_REQUEST_ID_SIZE, Operation,
+    WriteResult, WriteStatus,
 };
 use epochkv_node::{Refusal, Request, Response};
 
@@ -29,7 +29,7 @@ pub struct RequestOptions {
     pub supports_batches: bool,
 }
 
-/// The request of a key that is at the node.
+/// The request of a key that is at the node, or a transaction that has reserved the key.
 #[derive(Debug, Default)]
 pub struct Submission {
     /// The count of leading commands that it answers; 0 for the resolution of an earlier request.
@@ -56,17 +56,22 @@ impl Default for KeyQueue {
 }
 
 impl KeyQueue {
-    /// Returns the request that ends the uncertainty about the ID of `resolution`, and records it as the submission. If the next
-    /// command has that ID, its own result does so.
-    pub fn create_resolution(&mut self, resolution: Command, commands: &CommandQueue) -> Request {
-        let task = commands.get_task(self.sequences[0]);
-        let is_retry = matches!(task, Task::Write { request_id: Some(id), .. } if *id == resolution.request_id);
-        self.submission =
-            Some(Submission { command_count: is_retry.into(), ..Submission::default() });
-        if is_retry { task.create_request(0) } else { Request::Write(resolution) }
+    /// Records a submission that answers `command_count` commands, and whose ID the caller keeps.
+    pub fn record_submission(&mut self, command_count: usize) {
+        self.submission = Some(Submission { command_count, ..Submission::default() });
     }
 
-    /// Returns the request for the leading commands before `end_sequence`, and records it as the submission.
+    /// Returns the count of leading commands that the submission answers.
+    pub fn get_submitted_count(&self) -> usize {
+        self.submission.as_ref().map_or(0, |submission| submission.command_count)
+    }
+
+    /// Returns whether the resolution of an earlier request is at the node.
+    pub fn is_resolving(&self) -> bool {
+        self.submission.as_ref().is_some_and(|submission| submission.command_count == 0)
+    }
+
+    /// Returns the request for the leading commands before `end_sequence` and any transaction, and records it as the submission.
     pub fn create_request(
         &mut self,
         key: &Bytes,
@@ -75,7 +80,9 @@ impl KeyQueue {
         RequestOptions { unix_ms, supports_batches }: RequestOptions,
     ) -> Request {
         let sequences = self.sequences.iter().take_while(|&&sequence| sequence < end_sequence);
-        let tasks = sequences.map(|&sequence| commands.get_task(sequence));
+        let tasks = sequences
+            .map(|&sequence| commands.get_task(sequence))
+            .take_while(|task| !matches!(task, Task::Transaction(_)));
         let first_task = commands.get_task(self.sequences[0]);
         let guard_count = usize::from(first_task.has_client_id());
         let max_step_count = if supports_batches { self.max_step_count } else { 1 };

@@ -2,7 +2,7 @@
 //!
 //! A connection's bytes pass through [`decoder`], [`session`] and [`pipeline`]. Pipelined commands
 //! run concurrently across keys and in order on one key, and the replies keep the commands' order.
-//! A command that Redis makes atomic across keys is refused by name, never approximated.
+//! A command that Redis makes atomic across keys is one transaction, or is refused. It is never split.
 
 mod arguments;
 mod catalog;
@@ -22,7 +22,10 @@ mod refused_commands;
 mod reply;
 mod scan;
 mod session;
+mod several_keys;
 mod task;
+mod transaction_builder;
+mod transaction_task;
 mod unresolved_ids;
 mod writes;
 

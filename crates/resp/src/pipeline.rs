@@ -3,12 +3,16 @@
 //! A connection's commands on a key take effect in the order sent, or never:
 //!
 //! - Each key has one request at a time; see [`KeyQueue`].
+//! - A transaction is in the queue of each of its keys, and is submitted when it leads them all; see [`transactions`].
 //! - A request without a result is resolved before the key's next one; see [`UnresolvedIds`].
-//! - A scan waits for all earlier commands, and all later commands wait for it.
+//! - A scan waits for all earlier commands on keys, and all later ones wait for it.
 //!
-//! Each command is answered within the request timeout of its arrival. When one fails, so do the queued commands on its key,
+//! Each command is answered within the request timeout of its arrival. When one fails, so do the later commands on its keys,
 //! and the queued scans. Replies leave in the order of the commands.
 
+mod transactions;
+
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -16,6 +20,7 @@ use bytes::{Bytes, BytesMut};
 use epochkv_node::{Refusal, Request, Response};
 use epochkv_runtime::{CONNECTION_ALLOWANCE, REQUEST_OVERHEAD};
 
+use self::transactions::TransactionState;
 use super::command_queue::{CommandQueue, PRECHARGED_REPLY_SIZE};
 use super::cursors::CursorTable;
 use super::key_queue::{KeyQueue, RequestOptions};
@@ -26,32 +31,57 @@ use super::unresolved_ids::{UnresolvedIds, is_resolved};
 /// The time that a command waits beyond the request timeout. The node's own timeout then precedes the connection's, and
 /// only the node can tell that a write had no effect.
 const RESPONSE_MARGIN: Duration = Duration::from_millis(100);
+/// The bits of a tag that hold a sequence number.
+const SEQUENCE_BITS: u32 = 48;
 const BEHIND_FAILURE: &str = "an earlier command on this key has failed";
 const TIMED_OUT: &str = "the command was not answered within request_timeout_ms";
 
 /// The commands whose replies have not been encoded.
 #[derive(Debug, Default)]
 pub struct Pipeline {
-    /// A request's tag is the sequence number of its first command.
+    /// A request's tag is the sequence number of its first command; see also [`create_tag`].
     commands: CommandQueue,
     request_timeout: Duration,
-    key_queues: HashMap<Bytes, KeyQueue>,
+    max_request_count: usize,
+    /// The count of requests without a response, apart from background resolutions.
+    request_count: usize,
+    key_queues: HashMap<Bytes, KeyQueue, foldhash::fast::RandomState>,
     /// The keys that may be able to submit a request.
-    ready_keys: Vec<Bytes>,
+    ready_keys: VecDeque<Bytes>,
+    /// The transactions that lead the queue of at least one key, by their sequence numbers.
+    transactions: HashMap<u64, TransactionState>,
+    /// The most reads that share the request of a transaction. It halves when they are invalid together, and doubles after a result.
+    max_shared_read_count: Option<usize>,
+    /// The commands whose request was refused for overload. A long pipeline causes that by itself, so they are submitted again as
+    /// its other requests succeed. They fail when no other request is left.
+    deferred_sequences: VecDeque<u64>,
+    /// The count of requests that have succeeded since the last [`Self::take_requests`].
+    success_count: usize,
     /// The sequence numbers of the unanswered scans.
     scans: VecDeque<u64>,
-    /// Whether the first of `scans` is at the node.
-    is_scan_submitted: bool,
+    /// The count of leading `scans` that are at the node.
+    submitted_scan_count: usize,
     unresolved_ids: UnresolvedIds,
-    /// The tags of the requests at the node whose commands have timed out.
+    /// The tags of the requests at the node whose commands have failed.
     abandoned_tags: HashSet<u64>,
     /// See [`Self::take_has_failure`].
     has_failure: bool,
 }
 
+/// Returns the tag of a request for the key at `key_index` of the command with `sequence`. The keys of a transaction can each
+/// need a resolution.
+fn create_tag(sequence: u64, key_index: usize) -> u64 {
+    sequence | (key_index as u64) << SEQUENCE_BITS
+}
+
+/// Returns the arguments of [`create_tag`].
+fn split_tag(tag: u64) -> (u64, usize) {
+    (tag % (1 << SEQUENCE_BITS), (tag >> SEQUENCE_BITS) as usize)
+}
+
 impl Pipeline {
-    pub fn new(request_timeout: Duration) -> Self {
-        Self { request_timeout, ..Self::default() }
+    pub fn new(request_timeout: Duration, max_request_count: usize) -> Self {
+        Self { request_timeout, max_request_count, ..Self::default() }
     }
 
     pub fn get_commands(&self) -> &CommandQueue {
@@ -65,41 +95,100 @@ impl Pipeline {
 
     /// Appends a command that needs the node, and has arrived at `now`.
     pub fn push_task(&mut self, task: Task, version: Version, now: Instant) {
-        let key = task.get_key().cloned();
         let deadline = now + self.request_timeout + RESPONSE_MARGIN;
         let sequence = self.commands.push_task(task, version, deadline);
-        let Some(key) = key else { return self.scans.push_back(sequence) };
-        let queue = self.key_queues.entry(key).or_insert_with_key(|key| {
-            self.ready_keys.push(key.clone());
-            KeyQueue::default()
-        });
-        queue.sequences.push_back(sequence);
+        let keys = self.commands.get_task(sequence).get_keys();
+        if keys.is_empty() {
+            self.scans.push_back(sequence);
+        }
+        for key in keys {
+            let queue = self.key_queues.entry(key.clone()).or_insert_with(|| {
+                self.ready_keys.push_back(key.clone());
+                KeyQueue::default()
+            });
+            queue.sequences.push_back(sequence);
+        }
     }
 
     /// Returns the tagged requests that may go to the node at `now`.
     pub fn take_requests(&mut self, options: RequestOptions, now: Instant) -> Vec<(u64, Request)> {
-        let mut requests = Vec::with_capacity(self.ready_keys.len());
-        let scan_sequence = self.get_scan_sequence();
-        for key in std::mem::take(&mut self.ready_keys) {
-            let Some(queue) = self.key_queues.get_mut(&key) else { continue };
-            let tag = queue.sequences[0];
-            if queue.submission.is_some() || tag > scan_sequence {
-                continue;
-            }
-            let request = match self.unresolved_ids.find_resolution(&key) {
-                Some(resolution) => queue.create_resolution(resolution, &self.commands),
-                None => queue.create_request(&key, &self.commands, scan_sequence, options),
-            };
-            requests.push((tag, request));
+        self.resume_deferred_commands();
+        let max_count = self.max_request_count - self.request_count;
+        let mut requests = Vec::with_capacity(self.ready_keys.len().min(max_count));
+        while requests.len() < max_count
+            && let Some(key) = self.ready_keys.pop_front()
+        {
+            requests.extend(self.create_key_request(&key, options));
         }
-        let oldest_sequence = self.commands.find_oldest_task().map(|(sequence, _)| sequence);
-        if oldest_sequence == Some(scan_sequence) && !self.is_scan_submitted {
-            self.is_scan_submitted = true;
-            let request = self.commands.get_task(scan_sequence).create_request(options.unix_ms);
-            requests.push((scan_sequence, request));
+        while requests.len() < max_count
+            && let Some(sequence) = self.find_ready_scan()
+        {
+            self.submitted_scan_count += 1;
+            let request = self.commands.get_task(sequence).create_request(options.unix_ms);
+            requests.push((sequence, request));
         }
+        self.request_count += requests.len();
         requests.extend(self.unresolved_ids.take_round(now));
         requests
+    }
+
+    /// Resumes two deferred commands for each success, so that their rate doubles with each round trip.
+    fn resume_deferred_commands(&mut self) {
+        let deferred = std::iter::from_fn(|| self.deferred_sequences.pop_front());
+        let tasks = deferred.filter_map(|sequence| self.commands.find_task(sequence));
+        for task in tasks.take(2 * std::mem::take(&mut self.success_count)) {
+            task.get_keys().iter().for_each(|key| self.ready_keys.push_front(key.clone()));
+        }
+    }
+
+    fn create_key_request(
+        &mut self,
+        key: &Bytes,
+        options: RequestOptions,
+    ) -> Option<(u64, Request)> {
+        let scan_sequence = self.get_scan_sequence();
+        let queue = self.key_queues.get_mut(key)?;
+        let sequence = queue.sequences[0];
+        if queue.submission.is_some() || sequence > scan_sequence {
+            return None;
+        }
+        let task = self.commands.get_task(sequence);
+        let resolution = self.unresolved_ids.find_resolution(key);
+        // The result of a retry ends the uncertainty about its ID, as that of a resolution does.
+        let is_retry = resolution
+            .as_ref()
+            .is_some_and(|resolution| task.find_client_id() == Some(&resolution.request_id));
+        if let Some(resolution) = resolution.filter(|_| !is_retry) {
+            let key_index = task.get_keys().partition_point(|other| other < key);
+            queue.record_submission(0);
+            return Some((create_tag(sequence, key_index), Request::Write(resolution)));
+        }
+        let request = match task {
+            Task::Transaction(_) => {
+                queue.record_submission(1);
+                return self.create_transaction_request(
+                    sequence,
+                    task.get_keys().len(),
+                    options.unix_ms,
+                );
+            }
+            _ if is_retry => {
+                queue.record_submission(1);
+                task.create_request(options.unix_ms)
+            }
+            _ => queue.create_request(key, &self.commands, scan_sequence, options),
+        };
+        Some((sequence, request))
+    }
+
+    /// Returns the first scan that is not at the node, if only scans precede it.
+    fn find_ready_scan(&self) -> Option<u64> {
+        let sequence = *self.scans.get(self.submitted_scan_count)?;
+        let mut earlier_sequences = match self.submitted_scan_count {
+            0 => self.commands.find_oldest_task()?.0..sequence,
+            count => self.scans[count - 1] + 1..sequence,
+        };
+        earlier_sequences.all(|other| self.commands.find_task(other).is_none()).then_some(sequence)
     }
 
     /// Handles the response to the request with `tag`. `max_size` is that of [`CommandQueue::set_reply`].
@@ -113,44 +202,80 @@ impl Pipeline {
         if self.unresolved_ids.handle_response(tag, &response) {
             return;
         }
-        let Some(task) = self.commands.find_task(tag) else {
-            self.abandoned_tags.remove(&tag);
-            return;
-        };
-        let reply = match (task, response) {
-            (Task::Scan { filter, .. }, Response::Scan(page)) => filter.format_reply(page, cursors),
-            (Task::Scan { .. }, response) => task.format_reply(response),
-            (_, response) => return self.handle_key_response(tag, response, max_size),
-        };
-        self.finish_scan(reply, max_size);
+        self.request_count -= 1;
+        self.success_count +=
+            usize::from(!matches!(response, Response::Refused(_) | Response::Unknown));
+        let (sequence, key_index) = split_tag(tag);
+        match (self.commands.find_task(sequence), response) {
+            (None, _) => _ = self.abandoned_tags.remove(&tag),
+            (Some(Task::Scan { filter, .. }), Response::Scan(page)) => {
+                self.finish_scan(sequence, filter.format_reply(page, cursors), max_size);
+            }
+            (Some(task @ Task::Scan { .. }), response) => {
+                self.finish_scan(sequence, task.format_reply(response), max_size);
+            }
+            (Some(_), response) => {
+                self.handle_key_response(sequence, key_index, response, max_size)
+            }
+        }
+        if self.request_count == 0 && self.success_count == 0 {
+            while let Some(sequence) = self.deferred_sequences.pop_front() {
+                if self.commands.find_task(sequence).is_some() {
+                    self.refuse_commands(vec![sequence], &format_cause(&Refusal::Overloaded));
+                }
+            }
+        }
     }
 
-    fn handle_key_response(&mut self, tag: u64, response: Response, max_size: usize) {
-        let (key, mut queue) = self.remove_queue(tag).expect("the command has a key");
-        let submission = queue.submission.take().expect("a response follows a request");
-        let cause = match &response {
-            Response::Refused(refusal) => Some(format_cause(refusal)),
-            _ => None,
+    fn handle_key_response(
+        &mut self,
+        sequence: u64,
+        key_index: usize,
+        response: Response,
+        max_size: usize,
+    ) {
+        if self.is_transaction_submitted(sequence) {
+            let cause = find_failure_cause(&response);
+            return self.handle_transaction_response(
+                sequence,
+                response,
+                max_size,
+                cause.as_deref().unwrap_or(BEHIND_FAILURE),
+            );
+        }
+        let key = self.commands.get_task(sequence).get_keys()[key_index].clone();
+        let Entry::Occupied(mut entry) = self.key_queues.entry(key) else {
+            panic!("the unanswered command {sequence} has no queue");
         };
-        if let (Response::Unknown, Some(request_id)) = (&response, &submission.cancellation_id) {
-            self.unresolved_ids.insert_id(key.clone(), request_id.clone());
+        let submission = entry.get_mut().submission.take().expect("a response follows a request");
+        match (&response, &submission.cancellation_id) {
+            (Response::Refused(Refusal::Overloaded), _) => {
+                return self.deferred_sequences.push_back(sequence);
+            }
+            (Response::Unknown, Some(request_id)) => {
+                self.unresolved_ids.insert_id(entry.key(), request_id)
+            }
+            (Response::Write(_), _) => self.unresolved_ids.remove_id(entry.key()),
+            _ => {}
         }
-        if matches!(response, Response::Write(_)) {
-            self.unresolved_ids.remove_id(&key);
-        }
+        let cause = find_failure_cause(&response);
         let has_failed = match submission.command_count {
             0 if is_resolved(&response) => {
-                self.unresolved_ids.remove_id(&key);
+                self.unresolved_ids.remove_id(entry.key());
                 false
             }
             0 => true,
-            _ => queue.handle_response(&submission, response, &mut self.commands, max_size),
+            _ => {
+                entry.get_mut().handle_response(&submission, response, &mut self.commands, max_size)
+            }
         };
         if has_failed {
-            self.refuse_commands(queue, cause.as_deref().unwrap_or(BEHIND_FAILURE));
-        } else if !queue.sequences.is_empty() {
-            self.ready_keys.push(key.clone());
-            self.key_queues.insert(key, queue);
+            let sequences = entry.remove().sequences.into();
+            self.refuse_commands(sequences, cause.as_deref().unwrap_or(BEHIND_FAILURE));
+        } else if entry.get().sequences.is_empty() {
+            entry.remove();
+        } else {
+            self.ready_keys.push_back(entry.key().clone());
         }
     }
 
@@ -159,21 +284,38 @@ impl Pipeline {
         while let Some((sequence, deadline)) = self.commands.find_oldest_task()
             && deadline <= now
         {
-            let Some((key, mut queue)) = self.remove_queue(sequence) else {
-                if self.is_scan_submitted {
-                    self.abandoned_tags.insert(sequence);
+            match self.commands.get_task(sequence) {
+                Task::Scan { .. } => {
+                    if self.submitted_scan_count > 0 {
+                        self.abandoned_tags.insert(sequence);
+                    }
+                    self.finish_scan(sequence, Reply::from_refusal(false, TIMED_OUT), usize::MAX);
                 }
-                self.finish_scan(Reply::from_refusal(false, TIMED_OUT), usize::MAX);
-                continue;
-            };
-            if let Some(submission) = queue.submission.take() {
-                self.abandoned_tags.insert(sequence);
-                queue.handle_response(&submission, Response::Unknown, &mut self.commands, 0);
-                if let Some(request_id) = submission.cancellation_id {
-                    self.unresolved_ids.insert_id(key, request_id);
+                Task::Transaction(_) if self.is_transaction_submitted(sequence) => {
+                    self.abandoned_tags.insert(sequence);
+                    self.handle_transaction_response(sequence, Response::Unknown, 0, TIMED_OUT);
+                }
+                Task::Transaction(_) => self.refuse_commands(vec![sequence], TIMED_OUT),
+                Task::Read { key, .. } | Task::Write { key, .. } => {
+                    let (key, mut queue) = self
+                        .key_queues
+                        .remove_entry(key)
+                        .expect("an unanswered command has a queue");
+                    if let Some(submission) = queue.submission.take() {
+                        self.abandoned_tags.insert(sequence);
+                        queue.handle_response(
+                            &submission,
+                            Response::Unknown,
+                            &mut self.commands,
+                            0,
+                        );
+                        if let Some(request_id) = submission.cancellation_id {
+                            self.unresolved_ids.insert_id(&key, &request_id);
+                        }
+                    }
+                    self.refuse_commands(queue.sequences.into(), TIMED_OUT);
                 }
             }
-            self.refuse_commands(queue, TIMED_OUT);
         }
     }
 
@@ -184,37 +326,53 @@ impl Pipeline {
         }
     }
 
-    /// Removes the queue of the command with `sequence`, unless that is a scan.
-    fn remove_queue(&mut self, sequence: u64) -> Option<(Bytes, KeyQueue)> {
-        let key = self.commands.get_task(sequence).get_key()?;
-        Some(self.key_queues.remove_entry(key).expect("an unanswered command has a queue"))
-    }
-
-    /// Refuses the commands of `queue`, none of which is at the node, and the scans that wait for them.
-    fn refuse_commands(&mut self, queue: KeyQueue, cause: &str) {
+    /// Refuses the commands with `sequences`, none of which is at the node, the later commands on their keys, and the scans.
+    fn refuse_commands(&mut self, mut sequences: Vec<u64>, cause: &str) {
         self.has_failure |= self.commands.get_count() > 1;
-        for sequence in queue.sequences {
-            let reply = Reply::from_refusal(self.commands.get_task(sequence).is_write(), cause);
-            self.commands.set_reply(sequence, reply, usize::MAX);
+        while let Some(sequence) = sequences.pop() {
+            let Some(task) = self.commands.find_task(sequence) else { continue };
+            for (key_index, key) in task.get_keys().iter().enumerate() {
+                let Some(queue) = self.key_queues.get_mut(key) else { continue };
+                let earlier_count = queue.sequences.partition_point(|&other| other < sequence);
+                sequences.extend(queue.sequences.drain(earlier_count..));
+                if earlier_count == 0 {
+                    if queue.is_resolving() {
+                        self.abandoned_tags.insert(create_tag(sequence, key_index));
+                    }
+                    self.key_queues.remove(key);
+                }
+            }
+            self.transactions.remove(&sequence);
+            self.commands.set_reply(
+                sequence,
+                Reply::from_refusal(task.is_write(), cause),
+                usize::MAX,
+            );
         }
-        while !self.scans.is_empty() {
-            self.finish_scan(Reply::from_refusal(false, cause), usize::MAX);
+        while let Some(&sequence) = self.scans.front() {
+            self.finish_scan(sequence, Reply::from_refusal(false, cause), usize::MAX);
         }
     }
 
-    /// Answers the first scan, and lets the commands up to the next one run.
-    fn finish_scan(&mut self, reply: Reply, max_size: usize) {
-        let sequence = self.scans.pop_front().expect("a scan is unanswered");
-        self.is_scan_submitted = false;
+    /// Answers the scan with `sequence`. If it is the first, the commands up to the next one can run.
+    fn finish_scan(&mut self, sequence: u64, reply: Reply, max_size: usize) {
+        let index = self.scans.binary_search(&sequence).expect("the scan is unanswered");
+        self.scans.remove(index);
+        self.submitted_scan_count = self.submitted_scan_count.saturating_sub(1);
         self.commands.set_reply(sequence, reply, max_size);
         let tasks = (sequence + 1..self.get_scan_sequence())
             .filter_map(|sequence| self.commands.find_task(sequence));
-        self.ready_keys.extend(tasks.filter_map(Task::get_key).cloned());
+        self.ready_keys.extend(tasks.flat_map(Task::get_keys).cloned());
     }
 
     /// Returns the sequence number of the first unanswered scan, or else that of the next command.
     fn get_scan_sequence(&self) -> u64 {
         self.scans.front().copied().unwrap_or(self.commands.get_end_sequence())
+    }
+
+    /// Returns whether a further command would wait for a scan, and so adds no request.
+    pub fn has_scan(&self) -> bool {
+        !self.scans.is_empty()
     }
 
     /// Returns when [`Self::expire_commands`] or [`Self::take_requests`] has work without a further event.
@@ -233,7 +391,10 @@ impl Pipeline {
         self.commands.encode_replies(output, max_output_size);
         if self.commands.get_count() == 0 {
             let capacity = CONNECTION_ALLOWANCE / 2 / size_of::<KeyQueue>();
+            self.deferred_sequences = VecDeque::new();
             self.key_queues.shrink_to(capacity);
+            self.ready_keys.shrink_to(capacity);
+            self.transactions.shrink_to(capacity);
             self.abandoned_tags.shrink_to(capacity);
             self.scans.shrink_to(capacity);
         }
@@ -243,7 +404,8 @@ impl Pipeline {
     /// A request's part covers one reply of [`PRECHARGED_REPLY_SIZE`], and each further unanswered command adds one.
     pub fn get_request_overhead(&self) -> usize {
         (self.key_queues.len() + self.abandoned_tags.len()) * REQUEST_OVERHEAD / 2
-            + (self.commands.get_unanswered_count() - self.key_queues.len()) * PRECHARGED_REPLY_SIZE
+            + self.commands.get_unanswered_count().saturating_sub(self.key_queues.len())
+                * PRECHARGED_REPLY_SIZE
             + self.unresolved_ids.get_size()
     }
 
@@ -252,15 +414,14 @@ impl Pipeline {
         let copy_count = match (self.commands.find_task(tag), response) {
             (None, _) => 0,
             (Some(Task::Read { key, .. }), Response::Get(_)) => {
-                let submission = self.key_queues[key].submission.as_ref();
-                submission.map_or(0, |submission| submission.command_count)
+                self.key_queues[key].get_submitted_count()
             }
             _ => 1,
         };
         copy_count * response.get_size()
     }
 
-    /// Returns the scan that is at the node with `tag`, and its deadline.
+    /// Returns the scan that is at the node with `tag`, and the earliest deadline.
     pub fn find_scan(&self, tag: u64) -> Option<(epochkv_kv::Scan, Instant)> {
         let Task::Scan { scan, .. } = self.commands.find_task(tag)? else { return None };
         Some((scan.clone(), self.commands.find_oldest_task()?.1))
@@ -274,6 +435,14 @@ impl Pipeline {
     /// Returns whether a resolution is outstanding that no command waits for.
     pub fn has_background_request(&self) -> bool {
         self.unresolved_ids.has_round()
+    }
+}
+
+/// Returns the cause for the commands behind a request that has failed with `response`, if that is a refusal.
+fn find_failure_cause(response: &Response) -> Option<String> {
+    match response {
+        Response::Refused(refusal) => Some(format_cause(refusal)),
+        _ => None,
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::arguments::Keyword;
 use super::catalog::Specification;
 
 const WORD_BITS: u64 = u64::BITS as u64;
@@ -20,10 +19,9 @@ pub struct RefusedCommands {
 
 /// Returns whether a command that starts with `arguments` may be a write.
 pub fn may_write(arguments: &[Bytes]) -> bool {
-    arguments.first().is_none_or(|name| {
-        Specification::find_by_name(&Keyword::new(name))
-            .is_some_and(|specification| specification.handler.is_write())
-    })
+    arguments.is_empty()
+        || Specification::find_handler(arguments)
+            .is_some_and(|handler| handler.is_write() || handler.executes_transaction())
 }
 
 impl RefusedCommands {

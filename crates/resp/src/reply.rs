@@ -17,6 +17,8 @@ pub enum Version {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     Null,
+    /// The reply to `EXEC` after a watched key has changed.
+    NullArray,
     Status(&'static str),
     /// The error code, a space and the message, on one line.
     Error(String),
@@ -47,6 +49,11 @@ impl Reply {
         value.map_or(Self::Null, Self::Bulk)
     }
 
+    /// Returns the text of an error.
+    pub fn find_error_message(&self) -> Option<&str> {
+        if let Self::Error(message) = self { Some(message) } else { None }
+    }
+
     /// Returns whether the command has no result.
     pub fn is_failure(&self) -> bool {
         matches!(self, Self::Error(text) if text.starts_with("UNAVAILABLE ") || text.starts_with("UNKNOWN "))
@@ -69,7 +76,7 @@ impl Reply {
     pub fn get_size(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Null | Self::Status(_) | Self::Integer(_) => 0,
+                Self::Null | Self::NullArray | Self::Status(_) | Self::Integer(_) => 0,
                 Self::Error(text) | Self::Verbatim(text) => text.len(),
                 Self::Bulk(value) => value.len(),
                 Self::Array(items) => items.iter().map(Self::get_size).sum(),
@@ -80,7 +87,10 @@ impl Reply {
     /// Appends the encoding to `output`.
     pub fn encode(&self, version: Version, output: &mut BytesMut) {
         match self {
-            Self::Null if version == Version::Resp3 => output.extend_from_slice(b"_\r\n"),
+            Self::Null | Self::NullArray if version == Version::Resp3 => {
+                output.extend_from_slice(b"_\r\n")
+            }
+            Self::NullArray => output.extend_from_slice(b"*-1\r\n"),
             Self::Null => encode_scalar(&BorrowedFrame::Null, output),
             Self::Status(text) => {
                 encode_scalar(&BorrowedFrame::SimpleString(text.as_bytes()), output)

@@ -8,12 +8,15 @@ use epochkv_platform::{AccessError, Role};
 
 use super::ListenerState;
 use super::arguments::{CommandError, Keyword, quote_argument};
-use super::catalog::{Handler, NO_TRANSACTIONS, NOT_ATOMIC, Specification};
+use super::catalog::{Handler, Specification};
 use super::handshake::{ClientState, SessionCommand};
 use super::reply::{Reply, Version};
 use super::scan::parse_scan;
+use super::several_keys::{CommandFormat, TransactionCommand};
 use super::task::Task;
-use super::writes::{WriteCommand, WriteFormat};
+use super::transaction_builder::{ControlCommand, TransactionBuilder};
+use super::transaction_task::{TransactionKind, TransactionTask};
+use super::writes::WriteFormat;
 
 /// What the connection does with a command.
 #[derive(Debug)]
@@ -28,8 +31,7 @@ pub enum Action {
 pub struct Session<'a> {
     listener_state: &'a ListenerState,
     client: ClientState,
-    /// Set from a refused `MULTI` until `EXEC` or `DISCARD`.
-    is_in_transaction: bool,
+    transaction: TransactionBuilder,
 }
 
 impl<'a> Session<'a> {
@@ -37,7 +39,7 @@ impl<'a> Session<'a> {
     pub fn new(listener_state: &'a ListenerState, cluster_id: Option<u64>) -> Self {
         let client =
             ClientState::new(listener_state.client_ids.fetch_add(1, Ordering::Relaxed), cluster_id);
-        Self { listener_state, client, is_in_transaction: false }
+        Self { listener_state, client, transaction: TransactionBuilder::default() }
     }
 
     /// Looks the token up again, so that a reload of the token file reaches open connections.
@@ -60,30 +62,55 @@ impl<'a> Session<'a> {
         self.client.version
     }
 
+    /// Returns the memory of the watched keys and of the commands since `MULTI`.
+    pub fn get_size(&self) -> usize {
+        self.transaction.get_size()
+    }
+
     /// Handles `command`: a name and its arguments.
     pub fn handle_command(&mut self, command: &[Bytes]) -> Action {
-        let result = match (Keyword::new(&command[0]).as_str(), self.is_in_transaction) {
-            ("quit", _) => Ok(Action::Close(Reply::OK)),
+        match Keyword::new(&command[0]).as_str() {
+            "quit" => Action::Close(Reply::OK),
             // A web page can make a browser send a request whose body is inline commands.
-            ("post" | "host:", _) => {
-                Ok(Action::Close(Reply::from_error("ERR this port does not serve HTTP")))
+            "post" | "host:" => {
+                Action::Close(Reply::from_error("ERR this port does not serve HTTP"))
             }
-            (name @ ("exec" | "discard"), true) => {
-                self.is_in_transaction = false;
-                Ok(Action::Reply(if name == "discard" {
-                    Reply::OK
-                } else {
-                    Reply::from_error("EXECABORT Transaction discarded because of previous errors.")
-                }))
+            _ => self.dispatch_command(command).unwrap_or_else(|mut error| {
+                if self.transaction.is_open()
+                    && Specification::find_handler(command)
+                        .is_some_and(Handler::executes_transaction)
+                {
+                    error = error.into_exec_error();
+                }
+                // A `WATCH` without a key protects nothing.
+                if error != CommandError::ArgumentCount("watch") || self.transaction.is_open() {
+                    self.record_refused_command(command);
+                }
+                Action::Reply(Reply::from_error(error))
+            }),
+        }
+    }
+
+    /// Notes that the command that starts with `arguments` is not executed. Clients send a transaction without waiting for
+    /// any reply, so none of it may execute then, and its last command must still end it.
+    pub fn record_refused_command(&mut self, arguments: &[Bytes]) {
+        match (Specification::find_handler(arguments), self.transaction.is_open()) {
+            (
+                Some(Handler::Control(
+                    ControlCommand::Exec | ControlCommand::Commit | ControlCommand::Discard,
+                )),
+                true,
+            ) => {
+                self.transaction = TransactionBuilder::default();
             }
-            // Clients send a transaction's commands without waiting for the reply to `MULTI`.
-            (_, true) => Err(CommandError::Unsupported("MULTI".into(), NO_TRANSACTIONS)),
-            (name, false) => {
-                self.is_in_transaction = name == "multi";
-                self.dispatch_command(command)
+            (Some(Handler::Control(ControlCommand::Multi)), _) | (_, true) => {
+                self.transaction.fail_transaction()
             }
-        };
-        result.unwrap_or_else(|error| Action::Reply(Reply::from_error(error)))
+            (Some(Handler::Control(ControlCommand::Watch)), _) => {
+                self.transaction.record_refused_watch()
+            }
+            _ => {}
+        }
     }
 
     /// Handles a `command` that the connection discards, if it decides whether later commands execute. Returns whether
@@ -91,9 +118,13 @@ impl<'a> Session<'a> {
     pub fn handle_discarded_command(&mut self, command: &[Bytes]) -> bool {
         if !matches!(
             Keyword::new(&command[0]).as_str(),
-            "multi" | "exec" | "discard" | "select" | "auth" | "hello" | "quit" | "post" | "host:"
+            "unwatch" | "select" | "auth" | "hello" | "quit" | "post" | "host:"
         ) {
+            self.record_refused_command(command);
             return false;
+        }
+        if self.transaction.is_open() {
+            self.transaction.fail_transaction();
         }
         // A client that gets an error for `HELLO` keeps its protocol version.
         let version = self.client.version;
@@ -103,28 +134,50 @@ impl<'a> Session<'a> {
     }
 
     fn dispatch_command(&mut self, command: &[Bytes]) -> Result<Action, CommandError> {
-        let specification = Specification::match_command(command)?;
+        let mut specification = Specification::match_command(command)?;
         self.authorize_command(specification)?;
-        let arguments = &command[1..];
-        let task = match specification.handler {
-            Handler::Session(command) => {
-                let reply = self.client.execute_command(
-                    command,
-                    arguments,
-                    &self.listener_state.context,
-                )?;
-                return Ok(Action::Reply(reply));
+        let (mut arguments, mut request_id) = (&command[1..], None);
+        if specification.handler == Handler::Once {
+            specification = match_command_under_once(&arguments[1..])?;
+            (request_id, arguments) = (Some(arguments[0].clone()), &arguments[2..]);
+        }
+        match specification.handler {
+            Handler::Control(command) => {
+                self.execute_control_command(command, specification.name, arguments, request_id)
             }
-            Handler::Read(command) => {
-                Task::Read { key: get_only_key(specification, arguments)?, command }
+            _ if self.transaction.is_open() => {
+                let command = self.parse_queued_command(specification, arguments)?;
+                self.queue_command(command, request_id)
             }
-            Handler::Write(_) => self.parse_write(specification, arguments, None)?,
-            Handler::Once => {
-                let inner = Specification::match_command(&arguments[1..])?;
-                self.parse_write(inner, &arguments[2..], Some(arguments[0].clone()))?
+            Handler::Session(command) => self
+                .client
+                .execute_command(command, arguments, &self.listener_state.context)
+                .map(Action::Reply),
+            _ => self.submit_task(
+                self.parse_task(specification, arguments, request_id)?,
+                specification.name,
+            ),
+        }
+    }
+
+    fn parse_task(
+        &self,
+        specification: &Specification,
+        arguments: &[Bytes],
+        request_id: Option<Bytes>,
+    ) -> Result<Task, CommandError> {
+        let key = arguments[0].clone();
+        Ok(match specification.handler {
+            Handler::Read(command) => Task::Read { key, command },
+            Handler::Write(command) => {
+                let (operation, format) = command.parse(&arguments[1..])?;
+                Task::Write { key, request_id, operation, format }
+            }
+            Handler::Keys(command) => {
+                command.parse(specification.name, arguments)?.into_task(request_id)
             }
             Handler::Resolve => Task::Write {
-                key: arguments[0].clone(),
+                key,
                 request_id: Some(arguments[1].clone()),
                 operation: Operation::Resolve,
                 format: WriteFormat::Fields,
@@ -133,7 +186,141 @@ impl<'a> Session<'a> {
                 let (scan, filter) = parse_scan(arguments, &self.listener_state.cursors)?;
                 Task::Scan { scan, filter }
             }
+            handler => panic!("{handler:?} has no task"),
+        })
+    }
+
+    /// Parses a command after `MULTI`. As in Redis, an invalid option fails only that command, and only at `EXEC`.
+    fn parse_queued_command(
+        &mut self,
+        specification: &Specification,
+        arguments: &[Bytes],
+    ) -> Result<TransactionCommand, CommandError> {
+        let result = match specification.handler {
+            Handler::Read(command) => Ok(TransactionCommand::from_operation(
+                arguments[0].clone(),
+                command.create_operation(),
+                CommandFormat::Read(command),
+            )),
+            Handler::Write(command) => command.parse(&arguments[1..]).map(|(operation, format)| {
+                TransactionCommand::from_operation(
+                    arguments[0].clone(),
+                    operation,
+                    CommandFormat::Write(format),
+                )
+            }),
+            Handler::Keys(command) => command.parse(specification.name, arguments),
+            Handler::Session(
+                command @ (SessionCommand::Ping
+                | SessionCommand::Echo
+                | SessionCommand::Info
+                | SessionCommand::Config
+                | SessionCommand::Command),
+            ) => self
+                .client
+                .execute_command(command, arguments, &self.listener_state.context)
+                .map(TransactionCommand::from_reply),
+            _ => Err(CommandError::Unsupported(
+                format!("{} inside MULTI", specification.name.to_ascii_uppercase()),
+                "send it before or after the transaction",
+            )),
         };
+        result.or_else(|error| match error {
+            // Redis would execute the command, so the others must not execute without it.
+            CommandError::Unsupported(..) => Err(error),
+            _ => Ok(TransactionCommand::from_reply(Reply::from_error(error))),
+        })
+    }
+
+    fn queue_command(
+        &mut self,
+        command: TransactionCommand,
+        request_id: Option<Bytes>,
+    ) -> Result<Action, CommandError> {
+        self.transaction.queue_command(command, request_id)?;
+        Ok(Action::Reply(Reply::Status("QUEUED")))
+    }
+
+    fn execute_control_command(
+        &mut self,
+        command: ControlCommand,
+        name: &'static str,
+        arguments: &[Bytes],
+        request_id: Option<Bytes>,
+    ) -> Result<Action, CommandError> {
+        // As in Redis, these errors leave the transaction as it is.
+        let reply_with_error =
+            |message: &str| Ok(Action::Reply(Reply::from_error(format_args!("ERR {message}"))));
+        match (command, self.transaction.is_open()) {
+            (ControlCommand::Multi, false) => self.transaction.open_transaction(),
+            (ControlCommand::Multi, true) => {
+                return reply_with_error("MULTI calls can not be nested");
+            }
+            (ControlCommand::Watch, false) => {
+                let task = self.transaction.watch_keys(arguments)?;
+                return self.submit_task(Task::Transaction(task.into()), name);
+            }
+            (ControlCommand::Watch, true) => {
+                return reply_with_error("WATCH inside MULTI is not allowed");
+            }
+            (ControlCommand::Unwatch, true) => {
+                return self.queue_command(TransactionCommand::from_reply(Reply::OK), None);
+            }
+            (ControlCommand::Unwatch, false) | (ControlCommand::Discard, true) => {
+                self.transaction = TransactionBuilder::default()
+            }
+            (ControlCommand::Exec | ControlCommand::Commit, true) => {
+                let kind = if command == ControlCommand::Exec {
+                    TransactionKind::Exec
+                } else {
+                    TransactionKind::Commit
+                };
+                let task = std::mem::take(&mut self.transaction).create_task(kind, request_id);
+                return task
+                    .and_then(|task| self.submit_transaction(task, name))
+                    .map_err(CommandError::into_exec_error);
+            }
+            (ControlCommand::Exec | ControlCommand::Commit | ControlCommand::Discard, false) => {
+                return reply_with_error(&format!("{} without MULTI", name.to_ascii_uppercase()));
+            }
+        }
+        Ok(Action::Reply(Reply::OK))
+    }
+
+    fn submit_transaction(
+        &self,
+        task: TransactionTask,
+        name: &'static str,
+    ) -> Result<Action, CommandError> {
+        if task.keys.is_empty() {
+            return Ok(Action::Reply(task.format_applied(&[])));
+        }
+        // The token file may have been reloaded since the commands were queued.
+        self.require_role(if task.is_write { Role::Write } else { Role::Read }, name)?;
+        self.submit_task(Task::Transaction(task.into()), name)
+    }
+
+    /// Checks the `task` of the command that is called `name` against the node's settings and the limits.
+    fn submit_task(&self, task: Task, name: &str) -> Result<Action, CommandError> {
+        if let Task::Transaction(transaction) = &task {
+            transaction.validate_arguments()?;
+        }
+        if task.is_write() && !task.has_client_id() {
+            let (context, get_name) = (&self.listener_state.context, || name.to_ascii_uppercase());
+            if context.requires_request_ids {
+                return Err(CommandError::Invalid(format!(
+                    "the node has require_request_ids set; use ONCE <request-id> {} ...",
+                    get_name()
+                )));
+            }
+            if task.updates_counter() && !context.allows_counters_without_id {
+                return Err(CommandError::Invalid(format!(
+                    "a client that reconnects may send a counter update twice; use \
+                     ONCE <request-id> {} ..., or set allow_counters_without_id on the node",
+                    get_name()
+                )));
+            }
+        }
         // Clients send their commands without waiting for the reply to `SELECT`, or ignore its error.
         if let index @ 1.. = self.client.database_index {
             return Err(CommandError::Invalid(format!(
@@ -144,58 +331,32 @@ impl<'a> Session<'a> {
     }
 
     fn authorize_command(&self, specification: &Specification) -> Result<(), CommandError> {
-        let required = match specification.handler {
-            Handler::Session(SessionCommand::Hello | SessionCommand::Auth) => return Ok(()),
-            handler if handler.is_write() => Role::Write,
-            _ => Role::Read,
-        };
+        match specification.handler {
+            Handler::Session(SessionCommand::Hello | SessionCommand::Auth) => Ok(()),
+            handler if handler.is_write() => self.require_role(Role::Write, specification.name),
+            _ => self.require_role(Role::Read, specification.name),
+        }
+    }
+
+    fn require_role(&self, required: Role, name: &'static str) -> Result<(), CommandError> {
         let Some(role) = self.client.role else {
             self.listener_state.context.authenticator.record_failure(AccessError::MissingToken);
             return Err(CommandError::Unauthenticated);
         };
-        role.require_role(required)
-            .map_err(|error| CommandError::Forbidden(specification.name, error))
-    }
-
-    fn parse_write(
-        &self,
-        specification: &Specification,
-        arguments: &[Bytes],
-        request_id: Option<Bytes>,
-    ) -> Result<Task, CommandError> {
-        let Handler::Write(command) = specification.handler else {
-            let name = quote_argument(specification.name.as_bytes());
-            return Err(CommandError::Invalid(format!("ONCE takes one write command, not {name}")));
-        };
-        if command == WriteCommand::Delete {
-            get_only_key(specification, arguments)?;
-        }
-        let (operation, format) = command.parse(&arguments[1..])?;
-        if request_id.is_none() && self.listener_state.context.requires_request_ids {
-            return Err(CommandError::Invalid(format!(
-                "the node has require_request_ids set; use ONCE <request-id> {} ...",
-                specification.name.to_ascii_uppercase()
-            )));
-        }
-        if matches!(operation, Operation::Add { .. })
-            && request_id.is_none()
-            && !self.listener_state.context.allows_counters_without_id
-        {
-            return Err(CommandError::Invalid(format!(
-                "a client that reconnects may send a counter update twice; use \
-                 ONCE <request-id> {} ..., or set allow_counters_without_id on the node",
-                specification.name.to_ascii_uppercase()
-            )));
-        }
-        Ok(Task::Write { key: arguments[0].clone(), request_id, operation, format })
+        role.require_role(required).map_err(|error| CommandError::Forbidden(name, error))
     }
 }
 
-/// Returns the key of a command that takes several keys in Redis.
-fn get_only_key(specification: &Specification, keys: &[Bytes]) -> Result<Bytes, CommandError> {
-    let [key] = keys else {
-        let name = format!("{} with several keys", specification.name.to_ascii_uppercase());
-        return Err(CommandError::Unsupported(name, NOT_ATOMIC));
-    };
-    Ok(key.clone())
+/// Returns the specification of `command`, which follows `ONCE` and its request ID.
+fn match_command_under_once(command: &[Bytes]) -> Result<&'static Specification, CommandError> {
+    let specification = Specification::match_command(command)?;
+    match specification.handler {
+        Handler::Write(_) => Ok(specification),
+        Handler::Keys(command) if command.is_write() => Ok(specification),
+        handler if handler.executes_transaction() => Ok(specification),
+        _ => {
+            let name = quote_argument(specification.name.as_bytes());
+            Err(CommandError::Invalid(format!("ONCE takes one write command, not {name}")))
+        }
+    }
 }

@@ -1,12 +1,17 @@
 //! A command that needs the node: its request, and the reply to its response.
 
 use bytes::Bytes;
-use epochkv_kv::{BatchStep, Command, Condition, Operation, Scan, WriteResult, format_request_id};
+use epochkv_kv::{
+    BatchStep, Command, Operation, Scan, TransactionOperation, WriteResult, format_request_id,
+};
 use epochkv_node::{Refusal, Request, Response};
 
+use super::arguments::CommandError;
 use super::reads::ReadCommand;
 use super::reply::Reply;
 use super::scan::ScanFilter;
+use super::several_keys::CommandFormat;
+use super::transaction_task::TransactionTask;
 use super::writes::WriteFormat;
 
 /// A parsed and authorized command.
@@ -15,47 +20,62 @@ pub enum Task {
     Read { key: Bytes, command: ReadCommand },
     Write { key: Bytes, request_id: Option<Bytes>, operation: Operation, format: WriteFormat },
     Scan { scan: Scan, filter: ScanFilter },
+    Transaction(Box<TransactionTask>),
 }
 
 impl Task {
-    /// Returns the key, or `None` for a scan.
-    pub fn get_key(&self) -> Option<&Bytes> {
+    /// Returns the distinct keys, ascending. Only a scan has none.
+    pub fn get_keys(&self) -> &[Bytes] {
         match self {
-            Self::Read { key, .. } | Self::Write { key, .. } => Some(key),
-            Self::Scan { .. } => None,
+            Self::Read { key, .. } | Self::Write { key, .. } => std::slice::from_ref(key),
+            Self::Transaction(transaction) => &transaction.keys,
+            Self::Scan { .. } => &[],
         }
     }
 
     /// Returns the size of the arguments that the task holds.
     pub fn get_size(&self) -> usize {
-        let get_condition_size = |condition: &Condition| match condition {
-            Condition::ValueEquals(expected) => expected.len(),
-            _ => 0,
-        };
         match self {
             Self::Read { key, .. } => key.len(),
             Self::Scan { scan, .. } => 3 * scan.start.len(),
             Self::Write { key, request_id, operation, .. } => {
-                let operand_size = match operation {
-                    Operation::Put { value, condition, .. } => {
-                        value.len() + get_condition_size(condition)
-                    }
-                    Operation::Delete { condition } => get_condition_size(condition),
-                    _ => 0,
-                };
-                key.len() + request_id.as_ref().map_or(0, Bytes::len) + operand_size
+                key.len() + request_id.as_ref().map_or(0, Bytes::len) + operation.get_size()
             }
+            Self::Transaction(transaction) => transaction.size,
         }
     }
 
-    /// Returns whether the task is a write or a `RESOLVE`.
+    /// Returns whether the task can change a key, or is a `RESOLVE`.
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Write { .. })
+        match self {
+            Self::Write { .. } => true,
+            Self::Transaction(transaction) => transaction.is_write,
+            Self::Read { .. } | Self::Scan { .. } => false,
+        }
+    }
+
+    /// Returns whether a second execution would add to a counter again.
+    pub fn updates_counter(&self) -> bool {
+        let is_add = |operation: &Operation| matches!(operation, Operation::Add { .. });
+        match self {
+            Self::Write { operation, .. } => is_add(operation),
+            Self::Transaction(transaction) => transaction.iter_operations().any(is_add),
+            Self::Read { .. } | Self::Scan { .. } => false,
+        }
+    }
+
+    /// Returns the request ID, if the client has chosen it.
+    pub fn find_client_id(&self) -> Option<&Bytes> {
+        match self {
+            Self::Write { request_id, .. } => request_id.as_ref(),
+            Self::Transaction(transaction) => transaction.request_id.as_ref(),
+            Self::Read { .. } | Self::Scan { .. } => None,
+        }
     }
 
     /// Returns whether the client has chosen the request ID.
     pub fn has_client_id(&self) -> bool {
-        matches!(self, Self::Write { request_id: Some(_), .. })
+        self.find_client_id().is_some()
     }
 
     /// Returns whether the task is a write under `ONCE`.
@@ -65,11 +85,15 @@ impl Task {
 
     /// Returns whether the response can carry a value, whose size is unknown until it arrives.
     pub fn returns_value(&self) -> bool {
-        matches!(
-            self,
-            Self::Read { .. }
-                | Self::Write { format: WriteFormat::PreviousValue | WriteFormat::Fields, .. }
-        )
+        match self {
+            Self::Read { .. } | Self::Scan { .. } => true,
+            Self::Write { format, .. } => {
+                matches!(format, WriteFormat::PreviousValue | WriteFormat::Fields)
+            }
+            Self::Transaction(transaction) => {
+                transaction.iter_operations().any(Operation::returns_value)
+            }
+        }
     }
 
     /// Returns the request. A write without a request ID gets one of the time `unix_ms`, so that the time that it
@@ -78,6 +102,9 @@ impl Task {
         match self {
             Self::Read { key, .. } => Request::Get(key.clone()),
             Self::Scan { scan, .. } => Request::Scan(scan.clone()),
+            Self::Transaction(transaction) => {
+                Request::Transaction(transaction.create_transaction(unix_ms))
+            }
             Self::Write { key, request_id, operation, .. } => Request::Write(Command {
                 key: key.clone(),
                 request_id: request_id.clone().unwrap_or_else(|| generate_request_id(unix_ms)),
@@ -86,13 +113,12 @@ impl Task {
         }
     }
 
-    /// Like [`Self::create_request`], for a batch. The task must have a key.
+    /// Like [`Self::create_request`], for a batch. The task must be a read or a write.
     pub fn create_step(&self, unix_ms: u64) -> BatchStep {
         let (request_id, operation) = match self {
             Self::Write { request_id, operation, .. } => (request_id.clone(), operation.clone()),
-            Self::Read { command, .. } if command.needs_value() => (None, Operation::Get),
-            Self::Read { .. } => (None, Operation::Check { condition: Condition::Always }),
-            Self::Scan { .. } => panic!("a scan is no step of a batch"),
+            Self::Read { command, .. } => (None, command.create_operation()),
+            Self::Scan { .. } | Self::Transaction(_) => panic!("{self:?} is no step of a batch"),
         };
         BatchStep {
             request_id: request_id.unwrap_or_else(|| generate_request_id(unix_ms)),
@@ -100,15 +126,27 @@ impl Task {
         }
     }
 
+    /// Returns the operations with which the task can share the request of a read-only transaction, if it can.
+    pub fn create_read_operations(&self) -> Option<Vec<TransactionOperation>> {
+        match self {
+            Self::Read { key, command } => Some(vec![TransactionOperation {
+                key: key.clone(),
+                operation: command.create_operation(),
+                is_required: false,
+            }]),
+            Self::Transaction(task) if task.is_plain_read() => {
+                Some(task.create_transaction(0).operations)
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the reply for the `result` of this task's write or step.
     pub fn format_result(&self, result: WriteResult) -> Reply {
         match self {
             Self::Write { format, .. } => format.format_reply(result),
-            Self::Read { command, .. } => {
-                let value = result.was_present.then(|| result.previous_value.unwrap_or_default());
-                command.format_reply(value.as_ref())
-            }
-            Self::Scan { .. } => panic!("a scan has no write result"),
+            Self::Read { command, .. } => command.format_result(result),
+            Self::Scan { .. } | Self::Transaction(_) => panic!("{self:?} has no write result"),
         }
     }
 
@@ -118,6 +156,15 @@ impl Task {
             (Self::Read { command, .. }, Response::Get(result)) => {
                 command.format_reply(result.value.as_ref())
             }
+            (Self::Transaction(transaction), Response::Transaction(result)) => {
+                transaction.format_reply(result)
+            }
+            (Self::Transaction(transaction), Response::Refused(Refusal::Invalid(reason))) => {
+                transaction.format_error(CommandError::Invalid(reason))
+            }
+            (Self::Read { command, .. }, Response::Transaction(result)) => {
+                CommandFormat::Read(*command).format_reply(&result.operations)
+            }
             (_, Response::Write(result)) => self.format_result(result),
             (_, Response::Refused(Refusal::Invalid(reason))) => {
                 Reply::from_error(format_args!("ERR {reason}"))
@@ -125,10 +172,10 @@ impl Task {
             (_, Response::Refused(refusal)) => {
                 Reply::from_refusal(self.is_write(), format_cause(&refusal))
             }
-            (Self::Write { request_id: Some(_), .. }, _) => Reply::from_error(
+            _ if self.has_client_id() => Reply::from_error(
                 "UNKNOWN the write may or may not execute; retry it with the same request ID",
             ),
-            (Self::Write { request_id: None, .. }, _) => Reply::from_error(
+            _ if self.is_write() => Reply::from_error(
                 "UNKNOWN the write may or may not execute; only a write under ONCE is safe to retry",
             ),
             _ => Reply::from_refusal(false, Refusal::Unavailable),

@@ -46,10 +46,13 @@ pub fn is_resolved(response: &Response) -> bool {
 }
 
 impl UnresolvedIds {
-    pub fn insert_id(&mut self, key: Bytes, request_id: Bytes) {
-        self.size += ENTRY_SIZE + key.len();
-        let previous_id = self.ids.insert(key, request_id);
-        assert!(previous_id.is_none(), "a request overtook the resolution of {previous_id:?}");
+    pub fn insert_id(&mut self, key: &Bytes, request_id: &Bytes) {
+        match self.ids.insert(key.clone(), request_id.clone()) {
+            None => self.size += ENTRY_SIZE + key.len(),
+            Some(previous_id) => {
+                assert_eq!(previous_id, request_id, "a request overtook a resolution")
+            }
+        }
     }
 
     /// Returns the request that must succeed before the next command on `key`.

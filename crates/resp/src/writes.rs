@@ -13,7 +13,6 @@ pub enum WriteCommand {
     Set,
     SetIfAbsent,
     GetAndSet,
-    Delete,
     DeleteIfEqual,
     DeleteWithCondition,
     Increment,
@@ -60,7 +59,6 @@ impl WriteCommand {
             Self::GetAndSet => {
                 Ok((create_put(Condition::Always, true), WriteFormat::PreviousValue))
             }
-            Self::Delete => create_delete(Condition::Always),
             Self::DeleteIfEqual => create_delete(Condition::ValueEquals(arguments[0].clone())),
             Self::DeleteWithCondition => create_delete(parse_delete_condition(arguments)?),
             Self::Increment => parse_counter_update(arguments, 1),
@@ -152,25 +150,16 @@ fn parse_bounded_update(options: &[Bytes]) -> ParsedWrite {
 impl WriteFormat {
     /// Returns the reply for `result`.
     pub fn format_reply(self, result: WriteResult) -> Reply {
+        if let Some(error) = find_status_error(result.status)
+            && (self != Self::Fields
+                || matches!(result.status, WriteStatus::IdExpired | WriteStatus::IdMismatch))
+        {
+            return error;
+        }
         let is_applied = result.status == WriteStatus::Applied;
         let counter = result.counter.map_or(Reply::Null, Reply::Integer);
         match (self, result.status) {
-            (_, WriteStatus::IdExpired) => Reply::from_error(
-                "IDEXPIRED the request ID has expired: its outcome is unknown, and it never executes again",
-            ),
-            (_, WriteStatus::IdMismatch) => Reply::from_error(
-                "IDMISMATCH the request ID was used for another operation on this key",
-            ),
-            (Self::Fields, status) => Reply::Map(vec![
-                ("status", Reply::from_text(get_status_name(status))),
-                ("version", Reply::Integer(result.version as i64)),
-                ("was_present", Reply::Integer(result.was_present.into())),
-                ("counter", counter),
-                ("previous_value", Reply::from_value(result.previous_value)),
-            ]),
-            (_, WriteStatus::Cancelled) => Reply::from_error(
-                "CANCELLED the request ID was cancelled; the write never executes",
-            ),
+            (Self::Fields, _) => format_fields(result),
             (_, WriteStatus::NotAnInteger) => {
                 Reply::from_error(CommandError::NotAnInteger("value"))
             }
@@ -190,7 +179,45 @@ impl WriteFormat {
     }
 }
 
-fn get_status_name(status: WriteStatus) -> &'static str {
+/// Returns every field of `result`. That of a transaction has those of its operations on the key in `operations`.
+fn format_fields(result: WriteResult) -> Reply {
+    let operations = result.decode_operation_results();
+    let is_aborted = operations.is_some() && result.status != WriteStatus::Applied;
+    let status = if is_aborted { "aborted" } else { get_status_name(result.status) };
+    let counter = result.counter.filter(|_| operations.is_none());
+    let mut fields = vec![
+        ("status", Reply::from_text(status)),
+        ("version", Reply::Integer(result.version as i64)),
+        ("was_present", Reply::Integer(result.was_present.into())),
+        ("counter", counter.map_or(Reply::Null, Reply::Integer)),
+        (
+            "previous_value",
+            Reply::from_value(result.previous_value.filter(|_| operations.is_none())),
+        ),
+    ];
+    fields.extend(operations.map(|results| {
+        ("operations", Reply::Array(results.into_iter().map(format_fields).collect()))
+    }));
+    Reply::Map(fields)
+}
+
+/// Returns the error for a `status` that has the same reply for every command.
+pub fn find_status_error(status: WriteStatus) -> Option<Reply> {
+    Some(Reply::from_error(match status {
+        WriteStatus::IdExpired => {
+            "IDEXPIRED the request ID has expired: its outcome is unknown, and it never executes again"
+        }
+        WriteStatus::IdMismatch => {
+            "IDMISMATCH the request ID was used for another operation on this key"
+        }
+        WriteStatus::Cancelled => {
+            "CANCELLED the request ID was cancelled; the write never executes"
+        }
+        _ => return None,
+    }))
+}
+
+pub fn get_status_name(status: WriteStatus) -> &'static str {
     match status {
         WriteStatus::Applied => "applied",
         WriteStatus::ConditionFailed => "condition-failed",

@@ -106,6 +106,13 @@ fn incomplete_commands_exhaust_only_the_shared_memory() {
     assert!(replies[0].starts_with(REFUSED_WRITE), "{replies:?}");
     assert_eq!(replies[1..], ["+OK", "+OK"]);
     assert_eq!(client.execute_inline("GET c"), "2");
+    client.send_bytes(format!("MULTI\r\n{header}{value}\r\nSET c 3\r\nSET d 3\r\nEXEC\r\n"));
+    let replies = [(); 5].map(|()| client.read_reply());
+    assert!(
+        replies[1].starts_with(REFUSED_WRITE) && replies[4].starts_with("-EXECABORT"),
+        "{replies:?}"
+    );
+    client.assert_replies(&[("GET c", "2"), ("GET d", "2")]);
     let reply = client.execute(&["ONCE", "id", "SET", "e", &value]);
     assert!(reply.starts_with("-UNKNOWN") && reply.contains("no buffer is free"), "{reply}");
     drop(stalled_clients);
@@ -161,15 +168,17 @@ fn client_that_reads_only_after_its_whole_pipeline_gets_every_reply() {
     let (mut client, key, value) = (node.connect_resp(), "k".repeat(4000), "v".repeat(20_000));
     assert_eq!(client.execute(&["SET", &key, &value]), "+OK");
     client.0.get_ref().set_write_timeout(Some(crate::common::TIMEOUT)).unwrap();
-    client.send_bytes(format!("GET {key}\r\n").repeat(READ_COUNT) + &format!("DEL {key}\r\n"));
-    for _ in 0..READ_COUNT {
+    // The reads after `DEL` exceed the socket buffers, so the node discards it while the client still sends.
+    let reads = format!("GET {key}\r\n").repeat(READ_COUNT);
+    client.send_bytes(format!("{reads}DEL {key}\r\n{reads}"));
+    for index in 0..=2 * READ_COUNT {
         let reply = client.read_reply();
-        assert!(reply == value || reply.starts_with("-UNAVAILABLE"), "{reply}");
+        match index {
+            READ_COUNT => assert!(reply.starts_with(REFUSED_WRITE), "{reply}"),
+            _ => assert!(reply == value || reply.starts_with("-UNAVAILABLE"), "{reply}"),
+        }
     }
-    let reply = client.read_reply();
-    let is_deleted = reply == ":1";
-    assert!(is_deleted || reply.starts_with(REFUSED_WRITE), "{reply}");
-    assert_eq!(client.execute(&["STRLEN", &key]), if is_deleted { ":0" } else { ":20000" });
+    assert!(client.execute(&["GET", &key]) == value);
 }
 
 #[test]

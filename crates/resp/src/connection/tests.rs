@@ -185,16 +185,30 @@ async fn unknown_write_is_cancelled_before_the_next_one_after_any_pause() {
 /// A client resends the commands without a reply first, so they would precede its repetition of the failed one.
 #[tokio::test(start_paused = true)]
 async fn shutdown_does_not_separate_the_errors_of_a_key() {
-    let mut connection = TestConnection::new();
-    let (_, tag, sink) =
-        connection.submit_commands("SET a 1\r\nSCAN 0\r\nSET a 2\r\n").await.remove(0);
-    connection.shutdown.cancel();
-    connection.run_connection(Duration::from_millis(10)).await;
-    sink.send(tag, Response::Refused(Refusal::Unavailable));
-    connection.run_connection(Duration::from_millis(10)).await;
-    assert!(connection.node.take_requests().is_empty());
-    let expected_codes = [REFUSED_WRITE, "-UNAVAILABLE", REFUSED_WRITE, ""];
-    assert_eq!([(); 4].map(|()| connection.read_error_code()), expected_codes);
+    let reads: String = (0..200).map(|index| format!("GET {index}\r\n")).collect();
+    for blocking_commands in ["SCAN 0\r\n", &reads] {
+        let mut connection = TestConnection::new();
+        let commands = format!("SET a 1\r\n{blocking_commands}SET a 2\r\nSET b 1\r\n");
+        let mut requests = connection.submit_commands(&commands).await;
+        connection.shutdown.cancel();
+        connection.run_connection(Duration::from_millis(10)).await;
+        while !requests.is_empty() {
+            for (request, tag, sink) in requests {
+                assert!(
+                    tag == 0 || request.find_written_key().is_none_or(|key| key != "a"),
+                    "{request:?}"
+                );
+                sink.send(tag, Response::Refused(Refusal::Unavailable));
+            }
+            connection.run_connection(Duration::from_millis(10)).await;
+            requests = connection.node.take_requests();
+        }
+        for command in commands.lines() {
+            let expected = if command.starts_with("SET") { REFUSED_WRITE } else { "-UNAVAILABLE" };
+            assert_eq!(connection.read_error_code(), expected, "{command}");
+        }
+        assert_eq!(connection.read_error_code(), "", "the connection is closed");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -273,6 +287,52 @@ async fn discarded_command_decides_whether_later_commands_execute() {
     }
     assert_eq!(connection.refused_commands.get_count(), cases.len() as u64);
     assert_eq!(connection.session.get_version(), Version::Resp2);
+}
+
+/// Overload can discard any one command of a transaction.
+#[tokio::test]
+async fn transaction_with_a_discarded_command_executes_nothing_and_ends() {
+    let state = create_listener_state(NodeHandle::create_without_core());
+    let memory = state.context.node.get_memory_budget().create_account();
+    for last_command in ["EXEC", "COMMIT", "ONCE id EXEC"] {
+        let commands = ["WATCH w", "MULTI", "SET a 1", "SET b 1", last_command];
+        for discarded_index in 0..=commands.len() {
+            let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
+            connection.session.refresh_role();
+            let mut write_count = 0;
+            for (index, command) in commands.iter().enumerate() {
+                connection.input.extend(format!("{command}\r\n").bytes());
+                if index == discarded_index {
+                    connection.refuse_input();
+                } else if let Some(Action::Submit(task)) = connection.decode_action() {
+                    write_count += usize::from(task.is_write());
+                }
+            }
+            let case = format!("{last_command}, discarded_index {discarded_index}");
+            assert_eq!(write_count, usize::from(discarded_index == commands.len()), "{case}");
+            let action = connection.session.handle_command(&["SET".into(), "a".into(), "1".into()]);
+            assert!(matches!(action, Action::Submit(_)), "{case}: {action:?}");
+            assert_eq!(connection.session.get_size(), 0, "{case}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn open_transaction_stays_within_the_allowance_without_shared_memory() {
+    let state = create_listener_state(NodeHandle::create_without_core());
+    let other_memory = state.context.node.get_memory_budget().create_account();
+    let _charge = other_memory.create_charge(other_memory.get_free_bytes(), Awaited::Node);
+    let memory = state.context.node.get_memory_budget().create_account();
+    let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
+    let write = format!("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$10000\r\n{}\r\n", "v".repeat(10_000));
+    for command in ["MULTI\r\n"].into_iter().chain([write.as_str(); 100]).chain(["EXEC\r\n"]) {
+        connection.input.extend(command.bytes());
+        connection.process_commands(Instant::now());
+        assert!(connection.session.get_size() <= CONNECTION_ALLOWANCE);
+    }
+    let mut replies = Vec::new();
+    connection.output.write_part(&mut replies).now_or_never().unwrap().unwrap();
+    assert!(replies.lines().last().unwrap().unwrap().starts_with("-EXECABORT"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -429,7 +489,7 @@ async fn replies_behind_an_unanswered_write_do_not_count_as_requests() {
 
 #[tokio::test]
 async fn input_after_a_scan_is_consumed_behind_an_unanswered_write() {
-    const WRITE_COUNT: usize = 30_000;
+    const WRITE_COUNT: usize = 100_000;
     let state = create_listener_state(NodeHandle::create_without_core());
     let memory = state.context.node.get_memory_budget().create_account();
     let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
@@ -438,12 +498,29 @@ async fn input_after_a_scan_is_consumed_behind_an_unanswered_write() {
     let now = Instant::now();
     connection.process_commands(now);
     assert!(connection.input.is_empty(), "input is not consumed: {} bytes", connection.input.len());
+    assert!(connection.pipeline.get_commands().get_size() < MAX_CONNECTION_SIZE);
     let page = Response::Scan(ScanPage { entries: Vec::new(), next_start: None });
     for response in [(0, APPLIED), (1, page)] {
         assert_eq!(connection.take_requests(now).len(), 1);
         connection.handle_responses(vec![response]);
     }
-    assert_eq!(connection.take_requests(now).len(), WRITE_COUNT);
+    let max_request_count = state.context.limits.max_requests_per_connection;
+    for remaining_count in (1..=WRITE_COUNT).rev().step_by(max_request_count) {
+        let requests = connection.take_requests(now);
+        assert_eq!(requests.len(), remaining_count.min(max_request_count));
+        assert!(connection.take_requests(now).is_empty());
+        connection.handle_responses(requests.into_iter().map(|(tag, _)| (tag, APPLIED)).collect());
+    }
+    connection.process_commands(now);
+    let mut replies = Vec::new();
+    while connection.output.get_size() > 0 {
+        connection.output.write_part(&mut replies).now_or_never().unwrap().unwrap();
+    }
+    assert!(
+        replies
+            == format!("+OK\r\n*2\r\n$1\r\n0\r\n*0\r\n{}", "+OK\r\n".repeat(WRITE_COUNT))
+                .as_bytes()
+    );
 }
 
 /// Buffers `SET hot 1` and `write_count` writes of distinct keys, and answers every request but the first until none is submitted.

@@ -1,22 +1,26 @@
 //! Runs random commands of one connection against a store whose requests are refused, delayed, duplicated and lost.
 
 use epochkv_kv::{
-    ApplySink, CommandOutcome, CommandTime, KeyChange, Store, encode_batch, encode_command,
+    ApplySink, Command, CommandOutcome, CommandTime, KeyChange, Operation, OperationResult, Store,
+    Transaction, TransactionResult, TransactionStatus, WriteResult, WriteStatus, encode_batch,
+    encode_command,
 };
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use redis_protocol::resp2::decode::decode;
+use redis_protocol::resp2::types::OwnedFrame;
 
-use super::super::reads::ReadCommand;
-use super::super::writes::WriteCommand;
+use super::super::several_keys::KeysCommand;
 use super::*;
 
 const COMMAND_COUNT: usize = 60;
-const KEYS: [&str; 2] = ["a", "b"];
+const KEYS: [&str; 3] = ["a", "b", "c"];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The key of each applied write, and its value: the index of its command.
+/// The key of each applied write, with its value: the index of its command. And the IDs that a resolve has cancelled.
 #[derive(Default)]
-struct AppliedWrites(Vec<(Vec<u8>, usize)>);
+struct AppliedWrites(Vec<(Vec<u8>, usize)>, HashSet<Bytes>);
 
 impl ApplySink for AppliedWrites {
     fn push_queue_event(&mut self, _: &[u8], _: epochkv_kv::QueueEvent) {}
@@ -33,35 +37,112 @@ fn execute_request(store: &mut Store, request: &Request, writes: &mut AppliedWri
         Request::Get(key) => return Response::Get(store.get(key)),
         Request::Write(command) => encode_command(command, &mut payload),
         Request::Batch(batch) => encode_batch(batch, 1, &mut payload),
+        Request::Transaction(transaction) => {
+            return execute_transaction(store, transaction, writes);
+        }
         _ => panic!("unexpected {request:?}"),
     }
     match store.apply_command(&payload, CommandTime::new(0, Some(1)), writes).unwrap() {
-        CommandOutcome::Write(result) => Response::Write(result),
+        CommandOutcome::Write(result) => {
+            if let (Request::Write(command), WriteStatus::Cancelled) = (request, result.status) {
+                writes.1.insert(command.request_id.clone());
+            }
+            Response::Write(result)
+        }
         CommandOutcome::Batch(results) => Response::Batch(results),
         outcome => panic!("unexpected {outcome:?}"),
     }
 }
 
+/// Executes the operations as commands, with no other between them.
+fn execute_transaction(
+    store: &mut Store,
+    transaction: &Transaction,
+    writes: &mut AppliedWrites,
+) -> Response {
+    if writes.1.contains(&transaction.request_id) {
+        return Response::Transaction(TransactionResult {
+            status: TransactionStatus::Cancelled,
+            operations: Vec::new(),
+        });
+    }
+    let operations = transaction.operations.iter().cloned().map(|item| {
+        OperationResult::Exact(match item.operation {
+            Operation::Get => {
+                let state = store.get(&item.key);
+                let (version, was_present) = (state.version, state.value.is_some());
+                WriteResult {
+                    status: WriteStatus::Applied,
+                    version,
+                    was_present,
+                    counter: None,
+                    previous_value: state.value,
+                }
+            }
+            operation => {
+                let command = Command {
+                    key: item.key,
+                    request_id: transaction.request_id.clone(),
+                    operation,
+                };
+                execute_request(store, &Request::Write(command), writes).get_write_results()[0]
+                    .clone()
+            }
+        })
+    });
+    Response::Transaction(TransactionResult {
+        status: TransactionStatus::Applied,
+        operations: operations.collect(),
+    })
+}
+
+/// Returns the reply at the start of `output` for the key at `key_index` as text, and the size of the whole reply.
+fn decode_reply(output: &[u8], key_index: usize) -> (String, usize) {
+    let (frame, size) = decode(output).unwrap().expect("each command has a reply");
+    let text = match if let OwnedFrame::Array(items) = &frame { &items[key_index] } else { &frame }
+    {
+        OwnedFrame::Null => "$-1".to_owned(),
+        OwnedFrame::Error(message) => format!("-{message}"),
+        OwnedFrame::SimpleString(text) => format!("+{}", text.escape_ascii()),
+        OwnedFrame::BulkString(value) => value.escape_ascii().to_string(),
+        frame => panic!("unexpected {frame:?}"),
+    };
+    (text, size)
+}
+
 /// Returns the count of writes that were applied although their reply was an error.
-fn run_schedule(seed: u64, supports_batches: bool) -> usize {
+fn run_schedule(seed: u64, supports_batches: bool, transaction_fraction: f64) -> usize {
     let mut random = StdRng::seed_from_u64(seed);
-    let (mut pipeline, cursors) = (Pipeline::new(REQUEST_TIMEOUT), CursorTable::new());
+    let (mut pipeline, cursors) = (Pipeline::new(REQUEST_TIMEOUT, usize::MAX), CursorTable::new());
     let (mut store, mut writes) = (Store::new(0), AppliedWrites::default());
     let (mut now, mut commands) = (Instant::now(), Vec::new());
     let (mut unanswered_requests, mut late_requests) = (Vec::new(), Vec::new());
     while commands.len() < COMMAND_COUNT || pipeline.needs_response() || !late_requests.is_empty() {
         match random.random_range(0..12) {
             0..5 if commands.len() < COMMAND_COUNT => {
-                let key = Bytes::from(KEYS[random.random_range(0..KEYS.len())]);
+                let key_count = if random.random_bool(transaction_fraction) {
+                    random.random_range(2..=3)
+                } else {
+                    1
+                };
+                // Few keys make long queues.
+                let candidates = if transaction_fraction > 0.0 { &KEYS[..] } else { &KEYS[..2] };
+                let keys: Vec<_> = candidates
+                    .choose_multiple(&mut random, key_count)
+                    .map(|&key| Bytes::from(key))
+                    .collect();
                 let (value, is_write) =
                     (Bytes::from(commands.len().to_string()), random.random_bool(0.7));
-                commands.push((key.clone(), is_write));
                 let request_id = random.random_bool(0.5).then(|| value.clone());
-                let (operation, format) = WriteCommand::Set.parse(&[value]).unwrap();
-                let task = match is_write {
-                    true => Task::Write { key, request_id, operation, format },
-                    false => Task::Read { key, command: ReadCommand::Get },
+                let command = match is_write {
+                    true => KeysCommand::Set.parse(
+                        "mset",
+                        &Vec::from_iter(keys.iter().flat_map(|key| [key.clone(), value.clone()])),
+                    ),
+                    false => KeysCommand::Get.parse("mget", &keys),
                 };
+                let task = command.unwrap().into_task(request_id);
+                commands.push((keys, is_write));
                 pipeline.push_task(task, Version::Resp2, now);
             }
             5..9 if !unanswered_requests.is_empty() => {
@@ -93,14 +174,26 @@ fn run_schedule(seed: u64, supports_batches: bool) -> usize {
         unanswered_requests.extend(pipeline.take_requests(options, now));
     }
     assert_eq!(pipeline.get_commands().get_reserved_size(), 0);
+    assert!(
+        pipeline.request_count == 0
+            && pipeline.key_queues.is_empty()
+            && pipeline.transactions.is_empty()
+    );
     let mut output = BytesMut::new();
     pipeline.encode_replies(&mut output, usize::MAX);
-    let lines = str::from_utf8(&output).unwrap().lines();
-    let replies: Vec<_> = lines.filter(|&line| line == "$-1" || !line.starts_with('$')).collect();
-    assert_eq!(replies.len(), COMMAND_COUNT);
+    let mut replies = Vec::new();
+    for (index, (keys, is_write)) in commands.iter().enumerate() {
+        let key_replies = keys
+            .iter()
+            .enumerate()
+            .map(|(key_index, key)| (index, key, is_write, decode_reply(&output, key_index).0));
+        replies.extend(key_replies);
+        _ = output.split_to(decode_reply(&output, 0).1);
+    }
+    assert!(output.is_empty());
 
     let mut late_count = 0;
-    for (index, ((key, is_write), reply)) in commands.iter().zip(replies).enumerate() {
+    for (index, key, is_write, reply) in replies {
         let case = format!("seed {seed}, command {index}, reply {reply}");
         let applied: Vec<_> =
             writes.0.iter().filter(|write| write.0 == *key).map(|write| write.1).collect();
@@ -123,8 +216,9 @@ fn run_schedule(seed: u64, supports_batches: bool) -> usize {
 
 #[test]
 fn commands_on_a_key_take_effect_in_the_order_sent_or_never() {
-    for supports_batches in [true, false] {
-        let late_count: usize = (0..500).map(|seed| run_schedule(seed, supports_batches)).sum();
+    for (supports_batches, transaction_fraction) in [(true, 0.0), (false, 0.0), (true, 0.3)] {
+        let late_count: usize =
+            (0..500).map(|seed| run_schedule(seed, supports_batches, transaction_fraction)).sum();
         assert!(late_count > 100, "late_count {late_count}");
     }
 }

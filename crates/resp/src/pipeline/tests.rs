@@ -1,10 +1,11 @@
 use epochkv_kv::{
-    Command, MAX_BATCH_STEP_COUNT, MAX_VALUE_SIZE, Operation, ReadResult, ScanPage, WriteResult,
-    WriteStatus,
+    Command, MAX_BATCH_STEP_COUNT, MAX_VALUE_SIZE, Operation, ReadResult, ScanPage,
+    TransactionResult, TransactionStatus, WriteResult, WriteStatus,
 };
 
 use super::super::reads::ReadCommand;
 use super::super::scan::parse_scan;
+use super::super::several_keys::KeysCommand;
 use super::super::writes::WriteCommand;
 use super::*;
 
@@ -16,12 +17,21 @@ const APPLIED: Response = Response::Write(WriteResult {
     previous_value: None,
 });
 
-/// Appends commands such as `set:a`, `once:a`, `get:a` and `scan:0`.
+/// Appends commands such as `set:a`, `once:a`, `get:a`, `mset:a,b` and `scan:0`.
 fn push_commands(pipeline: &mut Pipeline, commands: &str) {
     for (name, key) in commands.split_whitespace().map(|word| word.split_once(':').unwrap()) {
         let key = Bytes::copy_from_slice(key.as_bytes());
         let task = match name {
             "get" => Task::Read { key, command: ReadCommand::Get },
+            "mset" | "once-mset" | "mget" => {
+                let keys = key.split(|&byte| byte == b',').map(Bytes::copy_from_slice);
+                let command = match name {
+                    "mget" => KeysCommand::Get.parse("mget", &Vec::from_iter(keys)),
+                    _ => KeysCommand::Set
+                        .parse("mset", &Vec::from_iter(keys.flat_map(|key| [key, "v".into()]))),
+                };
+                command.unwrap().into_task((name == "once-mset").then(|| "id".into()))
+            }
             "scan" => {
                 let (scan, filter) = parse_scan(&[key], &CursorTable::new()).unwrap();
                 Task::Scan { scan, filter }
@@ -42,7 +52,7 @@ fn push_commands(pipeline: &mut Pipeline, commands: &str) {
 }
 
 fn create_pipeline(commands: &str) -> Pipeline {
-    let mut pipeline = Pipeline::default();
+    let mut pipeline = Pipeline::new(Duration::ZERO, usize::MAX);
     push_commands(&mut pipeline, commands);
     pipeline
 }
@@ -312,4 +322,139 @@ fn unguarded_write_under_once_is_cancelled_only_by_another_command() {
         assert_eq!(deliver_response(&mut pipeline, tag, APPLIED).is_empty(), is_cancelled);
         assert_eq!(pipeline.unresolved_ids.get_size(), 0);
     }
+}
+
+fn create_transaction_response() -> Response {
+    let operations = vec![epochkv_kv::OperationResult::Status(WriteStatus::Applied); 2];
+    Response::Transaction(TransactionResult { status: TransactionStatus::Applied, operations })
+}
+
+#[test]
+fn consecutive_scans_run_concurrently() {
+    let mut pipeline = create_pipeline("scan:0 scan:0 scan:0 set:a scan:0");
+    assert_eq!(take_tags(&mut pipeline), [0, 1, 2]);
+    for tag in [1, 0, 2] {
+        assert!(take_tags(&mut pipeline).is_empty());
+        deliver_response(
+            &mut pipeline,
+            tag,
+            Response::Scan(ScanPage { entries: Vec::new(), next_start: None }),
+        );
+    }
+    assert_eq!(take_tags(&mut pipeline), [3]);
+}
+
+#[test]
+fn overload_defers_commands_while_other_requests_succeed() {
+    let mut pipeline = create_pipeline("set:a set:b set:c mset:d,e set:f");
+    assert_eq!(take_tags(&mut pipeline), [0, 1, 2, 3, 4]);
+    let refusal = Response::Refused(Refusal::Overloaded);
+    for tag in 1..5 {
+        deliver_response(&mut pipeline, tag, refusal.clone());
+    }
+    assert!(take_tags(&mut pipeline).is_empty());
+    assert_eq!(deliver_response(&mut pipeline, 0, APPLIED), "+OK\r\n");
+    assert_eq!(take_tags(&mut pipeline), [2, 1]);
+    assert_eq!(deliver_response(&mut pipeline, 2, refusal.clone()), "");
+    assert_eq!(deliver_response(&mut pipeline, 1, APPLIED), "+OK\r\n");
+    assert_eq!(take_tags(&mut pipeline), [4, 3]);
+    assert_eq!(deliver_response(&mut pipeline, 3, refusal.clone()), "");
+    let replies = deliver_response(&mut pipeline, 4, refusal);
+    assert_eq!(replies.matches("refused: too many requests").count(), 3, "{replies}");
+    assert!(!pipeline.needs_response());
+}
+
+#[test]
+fn transaction_waits_for_its_keys_and_no_other() {
+    let mut pipeline = create_pipeline("set:a set:b mset:a,b get:b set:c");
+    assert_eq!(take_tags(&mut pipeline), [0, 1, 4]);
+    deliver_response(&mut pipeline, 1, APPLIED);
+    assert!(take_tags(&mut pipeline).is_empty());
+    deliver_response(&mut pipeline, 0, APPLIED);
+    assert_eq!(take_tags(&mut pipeline), [2]);
+    assert_eq!(deliver_response(&mut pipeline, 2, create_transaction_response()), "+OK\r\n");
+    assert_eq!(take_tags(&mut pipeline), [3]);
+}
+
+#[test]
+fn failure_reaches_the_later_commands_on_all_keys_of_a_transaction() {
+    let mut pipeline = create_pipeline("set:a set:b mset:a,b mget:b,c set:c set:d");
+    assert_eq!(take_tags(&mut pipeline), [0, 1, 5]);
+    deliver_response(&mut pipeline, 5, APPLIED);
+    deliver_response(&mut pipeline, 0, Response::Unknown);
+    let replies = deliver_response(&mut pipeline, 1, APPLIED);
+    let codes: Vec<_> = replies.lines().filter_map(|line| line.split(' ').next()).collect();
+    assert_eq!(codes, ["+OK", "-UNKNOWN", "-UNAVAILABLE", "-UNKNOWN", "+OK"]);
+    assert!(take_tags(&mut pipeline).is_empty());
+    assert!(pipeline.key_queues.is_empty() && pipeline.transactions.is_empty());
+}
+
+#[test]
+fn unknown_transaction_is_resolved_on_its_keys_unless_it_is_retried() {
+    for (next_command, is_resolved) in [("once-mset:a,b", false), ("mset:a,b", true)] {
+        let mut pipeline = create_pipeline("once-mset:a,b");
+        take_tags(&mut pipeline);
+        assert!(deliver_response(&mut pipeline, 0, Response::Unknown).contains("same request ID"));
+        push_commands(&mut pipeline, next_command);
+        if is_resolved {
+            let requests = take_requests(&mut pipeline);
+            assert_eq!(requests.len(), 2);
+            for ((tag, request), key) in requests.into_iter().zip(["a", "b"]) {
+                let expected = Command {
+                    key: key.into(),
+                    request_id: "id".into(),
+                    operation: Operation::Resolve,
+                };
+                assert_eq!(request, Request::Write(expected));
+                assert!(take_tags(&mut pipeline).is_empty());
+                deliver_response(&mut pipeline, tag, APPLIED);
+            }
+        }
+        assert!(matches!(take_requests(&mut pipeline)[..], [(1, Request::Transaction(_))]));
+        assert_eq!(deliver_response(&mut pipeline, 1, create_transaction_response()), "+OK\r\n");
+        assert_eq!(pipeline.unresolved_ids.get_size(), 0);
+    }
+}
+
+/// Answers the only request, a read-only transaction, with each key as its value. Returns its keys, and the replies.
+fn answer_shared_reads(pipeline: &mut Pipeline) -> (String, String) {
+    let [(tag, Request::Transaction(transaction))] = &take_requests(pipeline)[..] else {
+        panic!("the only request must be a transaction");
+    };
+    let keys = transaction.operations.iter().map(|item| item.key.clone());
+    let create_result = |key| WriteResult {
+        was_present: true,
+        previous_value: Some(key),
+        ..APPLIED.get_write_results()[0].clone()
+    };
+    let operations =
+        keys.clone().map(create_result).map(epochkv_kv::OperationResult::Exact).collect();
+    let response =
+        Response::Transaction(TransactionResult { status: TransactionStatus::Applied, operations });
+    let replies = deliver_response(pipeline, *tag, response);
+    (
+        String::from_utf8(keys.flatten().collect()).unwrap(),
+        replies.replace("$1\r\n", "").replace("\r\n", " "),
+    )
+}
+
+#[test]
+fn reads_share_the_request_of_a_read_only_transaction_up_to_a_write() {
+    let mut pipeline = create_pipeline("mget:a,b mget:a,c get:c set:b mget:a,b");
+    assert_eq!(answer_shared_reads(&mut pipeline), ("abacc".into(), "*2 a b *2 a c c ".into()));
+    assert_eq!(take_tags(&mut pipeline), [3]);
+    deliver_response(&mut pipeline, 3, APPLIED);
+    assert_eq!(answer_shared_reads(&mut pipeline).0, "ab");
+}
+
+#[test]
+fn reads_that_are_invalid_together_are_submitted_apart() {
+    let mut pipeline = create_pipeline("mget:a,b mget:a,c mget:a,d");
+    assert_eq!(take_tags(&mut pipeline), [0]);
+    assert_eq!(
+        deliver_response(&mut pipeline, 0, Response::Refused(Refusal::Invalid("size".into()))),
+        ""
+    );
+    assert_eq!(answer_shared_reads(&mut pipeline).0, "ab");
+    assert_eq!(answer_shared_reads(&mut pipeline).0, "acad");
 }

@@ -1,4 +1,4 @@
-//! Inserts the bugs of `mutants/*.toml` and `{model_check,kv}/mutants.toml` into a temporary copy of the workspace. Prints
+//! Inserts the bugs of `mutants/*.toml` and `{model_check,kv,resp}/mutants.toml` into a temporary copy of the workspace. Prints
 //! the names of the former, each with its seed family and the simulator's argument for it.
 //!
 //! Each bug is compiled in behind a run-time switch, `EPOCHKV_MUTANT=NAME`, so that one build serves all of them.
@@ -80,7 +80,8 @@ struct Catalog {
     crates_directory: PathBuf,
     simulator: Vec<Mutant>,
     model_check: Vec<Mutant>,
-    store_tests: Vec<Mutant>,
+    /// Those of `kv` and `resp`.
+    crate_tests: Vec<Mutant>,
 }
 
 impl Catalog {
@@ -94,14 +95,15 @@ impl Catalog {
             simulator.extend(read_mutants(&path)?);
         }
         let model_check = read_mutants(&crates_directory.join("model_check/mutants.toml"))?;
-        let store_tests = read_mutants(&crates_directory.join("kv/mutants.toml"))?;
-        Ok(Self { crates_directory, simulator, model_check, store_tests })
+        let mut crate_tests = read_mutants(&crates_directory.join("kv/mutants.toml"))?;
+        crate_tests.extend(read_mutants(&crates_directory.join("resp/mutants.toml"))?);
+        Ok(Self { crates_directory, simulator, model_check, crate_tests })
     }
 
     /// Applies all mutants in memory. The error names every mutant that cannot be applied.
     fn mutate_sources(&self) -> anyhow::Result<Sources> {
         let (mut sources, mut errors) = (Sources::new(), Vec::new());
-        for mutant in self.simulator.iter().chain(&self.model_check).chain(&self.store_tests) {
+        for mutant in self.simulator.iter().chain(&self.model_check).chain(&self.crate_tests) {
             if let Err(error) = mutant.apply_in(&self.crates_directory, &mut sources) {
                 errors.push(format!("mutant {} in {:?}: {error}", mutant.name, mutant.file));
             }
