@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, IdFingerprint, Operation, WriteResult};
+use crate::{Command, IdFingerprint, Lifetime, Operation, ReadResult, WriteResult};
 
 /// One key record or request record of a [`Store`](crate::Store).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,30 @@ pub enum RestoredRecord {
     ExpiryFloor(u32),
     /// Since cluster version 4: some of the permanent request IDs that were removed from the key. They are answered as expired.
     Fingerprints(Vec<IdFingerprint>),
+    /// Since cluster version 5: the state of a key whose lifetime is not unlimited. One with a deadline pauses all expiry
+    /// in its range until [`Self::ResumeExpiry`].
+    KeyWithLifetime(ReadResult),
+    /// Since cluster version 5, for the key's whole range: the restore whose keys have at most this version has finished.
+    ResumeExpiry(u64),
+}
+
+impl RestoredRecord {
+    /// Returns the record of a key with `state`.
+    pub fn from_key_state(state: ReadResult) -> Self {
+        match state {
+            ReadResult { value, version, lifetime: Lifetime::Unlimited } => Self::Key { value, version },
+            state => Self::KeyWithLifetime(state),
+        }
+    }
+
+    /// Returns the state of the key, if this is a key record.
+    pub fn find_key_state(&self) -> Option<ReadResult> {
+        match self {
+            Self::Key { value, version } => Some(ReadResult::new(value.clone(), *version)),
+            Self::KeyWithLifetime(state) => Some(state.clone()),
+            _ => None,
+        }
+    }
 }
 
 /// An item that [`BackupItem::decode_items`] cannot decode.

@@ -1,9 +1,9 @@
 //! The operations of the data model and their results.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{RemovalStep, RestoredRecord};
+use crate::{Lifetime, LifetimeOperation, RemovalStep, RestoredRecord};
 
 /// The largest key, in bytes.
 pub const MAX_KEY_SIZE: usize = 4096;
@@ -26,7 +26,7 @@ pub struct Command {
 /// An operation on one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
-    /// Stores a value.
+    /// Stores a value, and removes the deadline.
     Put {
         /// The new value.
         value: Bytes,
@@ -40,7 +40,7 @@ pub enum Operation {
         /// The precondition.
         condition: Condition,
     },
-    /// Adds to a signed 64-bit decimal counter. An absent key counts as 0.
+    /// Adds to a signed 64-bit decimal counter. An absent key counts as 0, and a deadline stays.
     Add {
         /// The amount to add.
         delta: i64,
@@ -75,22 +75,26 @@ pub enum Operation {
     /// Since cluster version 5, as the first step of a batch: gives `Applied`, and stores no record, unless the request ID
     /// is cancelled or expired. So a resolve of that ID always cancels it, and the batch executes no step after that.
     Guard,
+    /// Since cluster version 5: an operation with a deadline, or on a hold.
+    Lifetime(Box<LifetimeOperation>),
 }
 
 impl Operation {
     /// Returns whether this is a get or a check.
     pub fn is_read(&self) -> bool {
         matches!(self, Self::Get | Self::Check { .. })
+ || self.find_lifetime_operation().is_some_and(LifetimeOperation::is_read)
     }
 
     /// Returns whether the result has the key's value.
     pub fn returns_value(&self) -> bool {
         matches!(self, Self::Get | Self::Put { returns_previous: true, .. })
+ || self.find_lifetime_operation().is_some_and(LifetimeOperation::returns_value)
     }
 
-    /// Returns whether this is a get, check, put, delete or add.
+    /// Returns whether this is a get, check, put, delete or add, or a [`LifetimeOperation`].
     pub fn is_key_operation(&self) -> bool {
-        self.is_read() || matches!(self, Self::Put { .. } | Self::Delete { .. } | Self::Add { .. })
+        self.is_read() || matches!(self, Self::Put { .. } | Self::Delete { .. } | Self::Add { .. } | Self::Lifetime(_))
     }
 }
 
@@ -130,6 +134,16 @@ pub enum WriteStatus {
     IdExpired,
     /// The request ID was used for another operation on this key.
     IdMismatch,
+    /// Since cluster version 5, like the following ones: the key is a hold, which only the operations of holds change.
+    KeyIsHold,
+    /// The key is present, and is not the hold with this ID.
+    HoldMismatch,
+    /// A confirmation has ended the hold.
+    HoldConfirmed,
+    /// A release has ended the hold.
+    HoldReleased,
+    /// The hold has expired.
+    HoldExpired,
 }
 
 /// The result of an executed command. A duplicate gets the original result.
@@ -149,11 +163,58 @@ pub struct WriteResult {
 
 /// The state of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ReadResult {
     /// The value, if present.
     pub value: Option<Bytes>,
     /// The version, also of an absent key.
     pub version: u64,
+    /// Since cluster version 5: the deadline, and whether the key is a hold.
+    #[serde(default, skip_serializing_if = "Lifetime::is_unlimited")]
+    pub lifetime: Lifetime,
+}
+
+/// The binary form of a [`ReadResult`]. The first two variants have the bytes of cluster version 1, where an `Option`
+/// preceded the version.
+#[derive(Serialize, Deserialize)]
+enum EncodedReadResult<Value> {
+    Absent(u64),
+    Present(Value, u64),
+    WithLifetime(Option<Value>, u64, Lifetime),
+}
+
+impl ReadResult {
+    /// Returns the state of a key without a deadline.
+    pub fn new(value: Option<Bytes>, version: u64) -> Self {
+        Self { value, version, lifetime: Lifetime::Unlimited }
+    }
+}
+
+impl Serialize for ReadResult {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let encoded = match (self.value.as_ref(), self.lifetime) {
+            (None, Lifetime::Unlimited) => EncodedReadResult::Absent(self.version),
+            (Some(value), Lifetime::Unlimited) => EncodedReadResult::Present(value, self.version),
+            (value, lifetime) => EncodedReadResult::WithLifetime(value, self.version, lifetime),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ReadResult {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        Ok(match EncodedReadResult::deserialize(deserializer)? {
+            EncodedReadResult::Absent(version) => Self::new(None, version),
+            EncodedReadResult::Present(value, version) => Self::new(Some(value), version),
+            EncodedReadResult::WithLifetime(value, version, lifetime) => Self { value, version, lifetime },
+        })
+    }
 }
 
 /// A request for the present keys of an interval, in byte order.

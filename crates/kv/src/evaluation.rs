@@ -2,22 +2,34 @@
 
 use bytes::Bytes;
 
+use crate::lifetime::evaluate_lifetime_operation;
 use crate::payload::{Addition, BatchView, Change, ConditionView, PartOperationView};
 use crate::queue::StoredResult;
 use crate::records::{KeyRecord, parse_counter};
 use crate::transaction::PartResultWriter;
-use crate::{MAX_VALUE_SIZE, ReadResult, WriteResult, WriteStatus};
+use crate::{Lifetime, MAX_VALUE_SIZE, ReadResult, WriteResult, WriteStatus};
 
-/// Returns the result of `change` on `state`, and the new state if it changes the key. `digits` holds a new counter value.
+/// Holds a new value that is not in the payload.
+#[derive(Default)]
+pub(crate) struct ValueBuffer {
+    digits: itoa::Buffer,
+    bytes: Vec<u8>,
+}
+
+/// Returns the result of `change` on `state`, and the new state if it changes the key.
 #[inline]
 pub(crate) fn evaluate_change<'a>(
     change: &Change<'a>,
     state: KeyRecord,
     stamp_s: u32,
-    digits: &'a mut itoa::Buffer,
+    buffer: &'a mut ValueBuffer,
 ) -> (WriteResult, Option<KeyRecord<'a>>) {
     let mut result = describe_state(WriteStatus::Applied, state);
+    let mut lifetime = Lifetime::Unlimited;
     let value = match change {
+        Change::Lifetime(operation) => {
+            return evaluate_lifetime_operation(operation, state, stamp_s, &mut buffer.bytes);
+        }
         Change::Guard => return (result, None),
         Change::Get => {
             result.previous_value = state.value.map(Bytes::copy_from_slice);
@@ -27,6 +39,7 @@ pub(crate) fn evaluate_change<'a>(
             result.status = check_condition(condition, state);
             return (result, None);
         }
+        _ if state.lifetime.is_hold() => return (describe_state(WriteStatus::KeyIsHold, state), None),
         Change::Put { value, condition, returns_previous } => {
             if *returns_previous {
                 result.previous_value = state.value.map(Bytes::copy_from_slice);
@@ -43,7 +56,8 @@ pub(crate) fn evaluate_change<'a>(
         }
         Change::Add(addition) => {
             (result.status, result.counter) = compute_sum(addition, state.value);
-            result.counter.map(|counter| digits.format(counter).as_bytes())
+            lifetime = state.lifetime.find_deadline().map_or(lifetime, Lifetime::Expiring);
+            result.counter.map(|counter| buffer.digits.format(counter).as_bytes())
         }
     };
     if result.status != WriteStatus::Applied {
@@ -51,7 +65,7 @@ pub(crate) fn evaluate_change<'a>(
     }
     result.version = state.version.saturating_add(1);
     let record = KeyRecord::new(stamp_s, result.version, value);
-    (result, Some(record))
+    (result, Some(KeyRecord { lifetime, ..record }))
 }
 
 /// Returns the result of a part with `operations` on `state`, and the state after all that succeed. The status says whether
@@ -62,20 +76,17 @@ pub(crate) fn evaluate_part(
 ) -> (WriteResult, ReadResult) {
     let (mut summary, mut new_state) =
         (describe_state(WriteStatus::Applied, state.into()), state.clone());
-    let (mut writer, mut digits) = (PartResultWriter::default(), itoa::Buffer::new());
+    let (mut writer, mut buffer) = (PartResultWriter::default(), ValueBuffer::default());
     for PartOperationView { change, is_required } in operations {
         // Each operation starts from the version before the part, so that they raise it by 1 together.
         let (result, record) = evaluate_change(
             change,
-            KeyRecord::new(0, state.version, new_state.value.as_deref()),
+            KeyRecord { version: state.version, ..(&new_state).into() },
             0,
-            &mut digits,
+            &mut buffer,
         );
         if let Some(record) = record {
-            new_state = ReadResult {
-                value: record.value.map(Bytes::copy_from_slice),
-                version: record.version,
-            };
+            new_state = record.into();
         }
         if *is_required && result.status != WriteStatus::Applied {
             summary.status = WriteStatus::ConditionFailed;
@@ -131,7 +142,7 @@ pub(crate) fn describe_state(status: WriteStatus, state: KeyRecord) -> WriteResu
     WriteResult { status, version: state.version, was_present, counter: None, previous_value: None }
 }
 
-fn check_condition(condition: &ConditionView, state: KeyRecord) -> WriteStatus {
+pub(crate) fn check_condition(condition: &ConditionView, state: KeyRecord) -> WriteStatus {
     let holds = match *condition {
         ConditionView::Always => true,
         ConditionView::Absent => state.value.is_none(),

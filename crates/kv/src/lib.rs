@@ -11,6 +11,7 @@ mod codec;
 mod command;
 mod evaluation;
 mod expired_ids;
+mod lifetime;
 mod packed_map;
 mod payload;
 mod queue;
@@ -27,6 +28,10 @@ pub use batch::{Batch, BatchStep, MAX_BATCH_BYTES, MAX_BATCH_RESULT_BYTES, MAX_B
 pub use codec::DecodeError;
 pub use command::*;
 pub use expired_ids::ExpiredIdSet;
+pub use lifetime::{
+    Deadline, Expiry, ExpiryCondition, Hold, HoldAction, HoldEnd, HoldLeg, HoldRequest, HoldResult,
+    Lifetime, LifetimeOperation, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT, TimeBounds,
+};
 pub use packed_map::prefetch_value;
 pub use payload::{
     encode_batch, encode_command, encode_part, encode_settle, find_encoded_expiry_s,
@@ -45,7 +50,7 @@ pub use request_id::{
     get_request_expiry_s, is_permanent_id, normalize_request_id,
 };
 pub use store::{
-    ACCESS_GROUP_SIZE, Access, ExpiryChange, IdFingerprint, LostRecords, MAX_COPIED_VALUE_SIZE,
+    ACCESS_GROUP_SIZE, Access, ExpiringKey, ExpiryChange, IdFingerprint, LostRecords, MAX_COPIED_VALUE_SIZE,
     MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats, TransactionProgress,
     compute_id_fingerprint, is_id_in_sets, prefetch_accesses,
 };

@@ -7,12 +7,17 @@ use bytes::Bytes;
 use crate::codec::{Reader, Writer, select_flag};
 use crate::queue::StoredResult;
 use crate::transaction::EncodedAttempt;
-use crate::{ReadResult, WriteResult, WriteStatus};
+use crate::{Lifetime, ReadResult, WriteResult, WriteStatus};
 
-/// The flags of a key record. 0x04 is reserved for a deadline, and 0x08 for a hold.
+/// The flags of a key record.
 const VALUE_FLAG: u8 = 0x01;
 /// Since cluster version 5.
 const TIMESTAMP_FLAG: u8 = 0x02;
+/// Since cluster version 5.
+const LIFETIME_FLAG: u8 = 0x04;
+
+/// The longest postcard encoding of a [`Lifetime`].
+const MAX_LIFETIME_SIZE: usize = 21;
 
 const STATUS_MASK: u8 = 0x0f;
 /// Since cluster version 5: the status code is in the next byte.
@@ -24,7 +29,7 @@ const PREVIOUS_VALUE_FLAG: u8 = 0x40;
 const FIRST_USE_FLAG: u8 = 0x80;
 
 /// The statuses by their stored code.
-const STATUSES: [WriteStatus; 9] = [
+const STATUSES: [WriteStatus; 14] = [
     WriteStatus::Applied,
     WriteStatus::ConditionFailed,
     WriteStatus::NotFound,
@@ -34,6 +39,11 @@ const STATUSES: [WriteStatus; 9] = [
     WriteStatus::Cancelled,
     WriteStatus::IdExpired,
     WriteStatus::IdMismatch,
+    WriteStatus::KeyIsHold,
+    WriteStatus::HoldMismatch,
+    WriteStatus::HoldConfirmed,
+    WriteStatus::HoldReleased,
+    WriteStatus::HoldExpired,
 ];
 
 /// Parses a counter as Redis does: no `+`, whitespace, leading zero or `-0`.
@@ -54,8 +64,8 @@ pub(crate) fn get_stamp_s(record: &[u8]) -> u32 {
 /// Returns whether `record`, read as a key record, has no value. Any bytes are accepted.
 #[inline]
 pub(crate) fn is_tombstone(record: &[u8]) -> bool {
-    // A stamp, the longest version, the flags and a timestamp.
-    const MAX_TOMBSTONE_SIZE: usize = 4 + 10 + 1 + size_of::<EncodedAttempt>();
+    // A stamp, the longest version, the flags, a timestamp and a lifetime.
+    const MAX_TOMBSTONE_SIZE: usize = 4 + 10 + 1 + size_of::<EncodedAttempt>() + MAX_LIFETIME_SIZE;
     record.len() <= MAX_TOMBSTONE_SIZE
         && KeyRecord::decode(record).is_some_and(|record| record.value.is_none())
 }
@@ -63,7 +73,7 @@ pub(crate) fn is_tombstone(record: &[u8]) -> bool {
 /// The state of a key. Without a value it is a tombstone, which keeps the version.
 ///
 /// ```text
-/// stamp | version | flags, unless 0 | timestamp, if flagged | value, if flagged
+/// stamp | version | flags, unless 0 | timestamp, if flagged | lifetime (postcard), if flagged | value, if flagged
 /// ```
 #[derive(Clone, Copy)]
 pub(crate) struct KeyRecord<'a> {
@@ -72,29 +82,42 @@ pub(crate) struct KeyRecord<'a> {
     pub value: Option<&'a [u8]>,
     /// The highest attempt that the key has admitted or fenced.
     pub timestamp: Option<&'a EncodedAttempt>,
+    pub lifetime: Lifetime,
 }
 
 impl<'a> From<&'a ReadResult> for KeyRecord<'a> {
     fn from(state: &'a ReadResult) -> Self {
-        Self::new(0, state.version, state.value.as_deref())
+        Self { lifetime: state.lifetime, ..Self::new(0, state.version, state.value.as_deref()) }
+    }
+}
+
+impl From<KeyRecord<'_>> for ReadResult {
+    fn from(KeyRecord { value, version, lifetime, .. }: KeyRecord) -> Self {
+        Self { value: value.map(Bytes::copy_from_slice), version, lifetime }
     }
 }
 
 impl<'a> KeyRecord<'a> {
     pub fn new(stamp_s: u32, version: u64, value: Option<&'a [u8]>) -> Self {
-        Self { stamp_s, version, value, timestamp: None }
+        Self { stamp_s, version, value, timestamp: None, lifetime: Lifetime::Unlimited }
     }
 
     pub fn write(&self, output: &mut impl Writer) {
         output.write_slice(&self.stamp_s.to_le_bytes());
         output.write_varint(self.version);
         let flags = select_flag(self.value.is_some(), VALUE_FLAG)
-            | select_flag(self.timestamp.is_some(), TIMESTAMP_FLAG);
+            | select_flag(self.timestamp.is_some(), TIMESTAMP_FLAG)
+ | select_flag(!self.lifetime.is_unlimited(), LIFETIME_FLAG);
         if flags != 0 {
             output.write_byte(flags);
         }
         if let Some(timestamp) = self.timestamp {
             output.write_slice(timestamp);
+        }
+        if !self.lifetime.is_unlimited() {
+            let mut buffer = [0; MAX_LIFETIME_SIZE];
+            let bytes = postcard::to_slice(&self.lifetime, &mut buffer);
+            output.write_slice(bytes.expect("a lifetime fits in MAX_LIFETIME_SIZE"));
         }
         if let Some(value) = self.value {
             output.write_slice(value);
@@ -106,17 +129,26 @@ impl<'a> KeyRecord<'a> {
         let mut reader = Reader(bytes);
         let stamp_s = reader.read_u32()?;
         let version = reader.read_varint()?;
-        let (timestamp, value) = match reader.0 {
-            [VALUE_FLAG, value @ ..] => (None, Some(value)),
-            [] => (None, None),
-            [TIMESTAMP_FLAG, timestamp @ ..] => (Some(timestamp.try_into().ok()?), None),
-            [flags, rest @ ..] => {
-                let (timestamp, value) =
-                    rest.split_first_chunk().filter(|_| *flags == VALUE_FLAG | TIMESTAMP_FLAG)?;
-                (Some(timestamp), Some(value))
-            }
-        };
-        Some(Self { stamp_s, version, value, timestamp })
+        match reader.0 {
+            [VALUE_FLAG, value @ ..] => Some(Self::new(stamp_s, version, Some(value))),
+            [] => Some(Self::new(stamp_s, version, None)),
+            _ => Self::new(stamp_s, version, None).read_flagged_fields(reader),
+        }
+    }
+
+    /// Reads the flags and what follows them.
+    fn read_flagged_fields(mut self, mut reader: Reader<'a>) -> Option<Self> {
+        const KNOWN_FLAGS: u8 = VALUE_FLAG | TIMESTAMP_FLAG | LIFETIME_FLAG;
+        let flags = reader.read_byte().filter(|&flags| flags != 0 && flags & !KNOWN_FLAGS == 0)?;
+        if flags & TIMESTAMP_FLAG != 0 {
+            let (timestamp, rest) = reader.0.split_first_chunk()?;
+            (self.timestamp, reader.0) = (Some(timestamp), rest);
+        }
+        if flags & LIFETIME_FLAG != 0 {
+            (self.lifetime, reader.0) = postcard::take_from_bytes(reader.0).ok()?;
+        }
+        self.value = (flags & VALUE_FLAG != 0).then(|| reader.read_rest());
+        (reader.0.is_empty() && self.lifetime.is_valid(self.value.is_some())).then_some(self)
     }
 
     /// Decodes a record from a store's table, which holds only valid ones.

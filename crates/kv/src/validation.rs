@@ -2,7 +2,7 @@
 
 use crate::request_id::find_embedded_time;
 use crate::{
-    Command, Condition, MAX_BATCH_BYTES, MAX_BATCH_STEP_COUNT, MAX_KEY_SIZE, MAX_PART_RESULT_BYTES,
+    Command, Condition, MAX_BATCH_BYTES, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT, ReadResult, MAX_BATCH_STEP_COUNT, MAX_KEY_SIZE, MAX_PART_RESULT_BYTES,
     MAX_REQUEST_ID_SIZE, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_BYTES,
     MAX_TRANSACTION_OPERATION_COUNT, MAX_VALUE_SIZE, Operation, RestoredRecord,
 };
@@ -86,6 +86,27 @@ pub enum InvalidCommand {
         /// The operation's index in the list.
         index: usize,
     },
+    /// A duration or an absolute deadline is too large.
+    #[error("expiry time {0} ms exceeds max_expiry_ms {MAX_EXPIRY_MS}")]
+    ExpiryTime(u64),
+    /// A hold has no positive duration.
+    #[error("the ttl of a hold must be at least 1 ms")]
+    HoldDuration,
+    /// The ID of a hold is empty or too long.
+    #[error("hold_id_size {0} is outside 1 to {MAX_REQUEST_ID_SIZE} bytes")]
+    HoldIdSize(usize),
+    /// A hold has no leg or too many.
+    #[error("leg_count {0} is outside 1 to {MAX_HOLD_LEG_COUNT}")]
+    HoldLegCount(usize),
+    /// A leg takes no units, or takes them from the hold itself.
+    #[error("the leg at index {index} needs an amount of at least 1, and another key than the hold")]
+    HoldLeg {
+        /// The leg's index in the request.
+        index: usize,
+    },
+    /// A restored key has a deadline and no value, or is an ended hold with a value.
+    #[error("the lifetime of a restored key contradicts its value")]
+    RestoredLifetime,
     /// No counter value satisfies both bounds.
     #[error("min {min} exceeds max {max}")]
     EmptyBounds {
@@ -116,6 +137,14 @@ pub(crate) fn validate_request_id_size(request_id: &[u8]) -> Result<(), InvalidC
     match request_id.len() {
         1..=MAX_REQUEST_ID_SIZE => Ok(()),
         size => Err(InvalidCommand::RequestIdSize(size)),
+    }
+}
+
+/// Returns the size of the value that `condition` compares, 0 for none.
+pub(crate) fn get_condition_size(condition: &Condition) -> usize {
+    match condition {
+        Condition::ValueEquals(value) => value.len(),
+        _ => 0,
     }
 }
 
@@ -155,6 +184,8 @@ impl Command {
     /// an ID that expires. `has_value` tells whether the key exists.
     pub fn may_grow_data(&self, has_value: impl FnOnce() -> bool) -> bool {
         match self.operation {
+            Operation::Lifetime(ref operation) => operation.may_grow_data(),
+            Operation::Restore(ref record) if matches!(**record, RestoredRecord::ResumeExpiry(_)) => false,
             Operation::Put { .. } | Operation::Restore(_) | Operation::Get => true,
             Operation::Add { if_present, .. } => {
                 crate::get_request_expiry_s(&self.request_id).is_none()
@@ -185,18 +216,20 @@ impl Operation {
             return Err(InvalidCommand::ValueSize(size));
         }
         match self {
+            Operation::Lifetime(operation) => operation.validate_arguments(),
             Operation::RemoveRequestIds { .. } => Err(InvalidCommand::RemovalByAge),
             &Operation::Add { min: Some(min), max: Some(max), .. } if min > max => {
                 Err(InvalidCommand::EmptyBounds { min, max })
             }
             Operation::Restore(record) => match &**record {
                 RestoredRecord::Request { request_id, .. } => validate_request_id_size(request_id),
-                &(RestoredRecord::Key { version, .. } | RestoredRecord::VersionFloor(version))
+                RestoredRecord::KeyWithLifetime(state) if !state.lifetime.is_valid(state.value.is_some()) => Err(InvalidCommand::RestoredLifetime),
+&(RestoredRecord::Key { version, .. } | RestoredRecord::KeyWithLifetime(ReadResult { version, .. }) | RestoredRecord::VersionFloor(version))
                     if version > MAX_RESTORED_VERSION =>
                 {
                     Err(InvalidCommand::RestoredVersion(version))
                 }
-                RestoredRecord::Key { .. }
+                RestoredRecord::Key { .. } | RestoredRecord::KeyWithLifetime(_) | RestoredRecord::ResumeExpiry(_)
                 | RestoredRecord::VersionFloor(_)
                 | RestoredRecord::Fingerprints(_)
                 | RestoredRecord::ExpiryFloor(_) => Ok(()),
@@ -212,11 +245,8 @@ impl Operation {
 
     /// Returns the sizes of the stored value and of the condition's value, 0 for none.
     fn get_value_sizes(&self) -> [usize; 2] {
-        let get_condition_size = |condition: &Condition| match condition {
-            Condition::ValueEquals(value) => value.len(),
-            _ => 0,
-        };
         match self {
+ Operation::Lifetime(operation) => operation.get_value_sizes(),
             Operation::Put { value, condition, .. } => [value.len(), get_condition_size(condition)],
             Operation::Delete { condition } | Operation::Check { condition } => {
                 [0, get_condition_size(condition)]
@@ -228,9 +258,9 @@ impl Operation {
             Operation::Removal(step) => [0, step.get_size()],
             Operation::Restore(record) => {
                 let value = match &**record {
-                    RestoredRecord::Key { value, .. } => value,
+                    RestoredRecord::Key { value, .. } | RestoredRecord::KeyWithLifetime(ReadResult { value, .. }) => value,
                     RestoredRecord::Request { result, .. } => &result.previous_value,
-                    RestoredRecord::VersionFloor(_) | RestoredRecord::ExpiryFloor(_) => &None,
+                    RestoredRecord::VersionFloor(_) | RestoredRecord::ExpiryFloor(_) | RestoredRecord::ResumeExpiry(_) => &None,
                     RestoredRecord::Fingerprints(fingerprints) => {
                         return [fingerprints.as_flattened().len(), 0];
                     }

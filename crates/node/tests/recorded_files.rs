@@ -96,7 +96,7 @@ impl Process {
             ("deleted", None, 2),
             ("other", Some("last"), other_version),
         ] {
-            let expected = epochkv_kv::ReadResult { value: value.map(Into::into), version };
+            let expected = epochkv_kv::ReadResult::new(value.map(Into::into), version);
             assert_eq!(self.execute_request(Request::Get(key.into())), Response::Get(expected));
         }
         // The first request is in a snapshot, and the second in the log.

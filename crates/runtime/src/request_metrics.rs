@@ -177,7 +177,7 @@ mod tests {
     fn latency_leaves_recent_window_and_stays_in_totals() {
         let metrics = RequestMetrics::default();
         let start = Instant::now();
-        let read = Response::Get(ReadResult { value: None, version: 0 });
+        let read = Response::Get(ReadResult::new(None, 0));
         let now = start + Duration::from_micros(100);
         metrics.record(now, [(&read, start), (&read, start), (&Response::Unknown, start)]);
 

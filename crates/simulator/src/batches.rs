@@ -105,7 +105,7 @@ pub(crate) fn split_batch(batch: &Batch, response: &Response) -> Vec<(Request, R
                     version,
                     ..
                 }),
-            ) if is_read => Response::Get(ReadResult { value, version }),
+            ) if is_read => Response::Get(ReadResult::new(value, version)),
             (_, Some(result)) if !is_read => Response::Write(result),
             (Response::Batch(_), _) => Response::Refused(Refusal::Unavailable),
             _ => response.clone(),

@@ -595,7 +595,7 @@ mod tests {
                     &checker::Event::from_command(&command, Outcome::Unknown, 1, 2),
                 );
             }
-            let result = ReadResult { value: Some(counter.into()), version: 5 };
+            let result = ReadResult::new(Some(counter.into()), 5);
             history.record(b"key", &checker::Event::from_get((&result).into(), 3, 4));
             let (report, undecided_count) = search_history(&history);
             assert_eq!((report.is_ok(), undecided_count), (is_linearizable, 1), "{report}");

@@ -70,7 +70,7 @@ impl Workload {
         Self {
             transaction_keys: TransactionKeys::new(&keys, &scenario.transactions, random),
             keys,
-            last_reads: vec![ReadResult { value: None, version: 0 }; scenario.key_count],
+            last_reads: vec![ReadResult::new(None, 0); scenario.key_count],
             write_once_keys: Vec::new(),
             request_count: 0,
         }

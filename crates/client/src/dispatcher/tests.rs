@@ -182,7 +182,7 @@ fn reply_of_the_wrong_type_is_retried() {
     let mut harness = Harness::new();
     harness.submit(create_write());
     let attempt = harness.expect_attempt(Duration::ZERO);
-    harness.respond(&attempt, Reply::Get(ReadResult { value: None, version: 0 }));
+    harness.respond(&attempt, Reply::Get(ReadResult::new(None, 0)));
     assert_eq!(harness.expect_attempt(Duration::ZERO).1, attempt.1);
 }
 

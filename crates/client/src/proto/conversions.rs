@@ -154,7 +154,7 @@ map_write_statuses! {
 impl From<Reply> for response::Outcome {
     fn from(reply: Reply) -> Self {
         match reply {
-            Reply::Get(kv::ReadResult { value, version }) => {
+            Reply::Get(kv::ReadResult { value, version, .. }) => {
                 Self::Get(proto::GetResponse { value, version })
             }
             Reply::Write(result) => Self::Write(proto::WriteResponse {
@@ -209,7 +209,7 @@ impl TryFrom<proto::Response> for Reply {
         use response::Outcome;
         match response.outcome {
             Some(Outcome::Get(proto::GetResponse { value, version })) => {
-                Ok(Self::Get(kv::ReadResult { value, version }))
+                Ok(Self::Get(kv::ReadResult::new(value, version)))
             }
             Some(Outcome::Write(write)) => Ok(Self::Write(kv::WriteResult {
                 status: decode_write_status(write.status()).ok_or_else(|| {

@@ -13,7 +13,7 @@ use crate::codec::{Reader, Scratch, Writer, select_flag};
 use crate::records::RequestRecord;
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{
-    Command, Condition, IdFingerprint, MAX_KEY_SIZE, Operation, RemovalStep, RestoredRecord,
+    Command, Condition, IdFingerprint, LifetimeOperation, MAX_KEY_SIZE, Operation, ReadResult, RemovalStep, RestoredRecord,
     Settle, WriteStatus,
 };
 pub(crate) use steps::BatchView;
@@ -37,11 +37,14 @@ const RESTORE_FINGERPRINTS: u8 = 10;
 const BATCH: u8 = 11;
 const PART: u8 = 12;
 const SETTLE: u8 = 13;
+const LIFETIME: u8 = 14;
 const EXTENSION: u8 = 15;
 
 const EXTENDED_GET: u8 = 0;
 const EXTENDED_CHECK: u8 = 1;
 const EXTENDED_GUARD: u8 = 2;
+const EXTENDED_RESTORE_KEY_WITH_LIFETIME: u8 = 3;
+const EXTENDED_RESUME_EXPIRY: u8 = 4;
 
 const RETURNS_PREVIOUS_FLAG: u8 = 0x10;
 const MIN_FLAG: u8 = 0x10;
@@ -98,10 +101,23 @@ fn encode_operation(operation: &Operation, output: &mut Vec<u8>) {
         }
         Operation::Removal(step) => {
             output.push(REMOVAL_STEP);
-            *output = postcard::to_extend(step, std::mem::take(output))
-                .expect("encoding to a Vec cannot fail");
+            append_postcard(step, output);
+        }
+        Operation::Lifetime(operation) => {
+            output.push(LIFETIME);
+            append_postcard(operation, output);
         }
     }
+}
+
+fn append_postcard(value: &impl serde::Serialize, output: &mut Vec<u8>) {
+    *output = postcard::to_extend(value, std::mem::take(output)).expect("encoding to a Vec cannot fail");
+}
+
+fn read_postcard<'a, Value: serde::Deserialize<'a>>(reader: &mut Reader<'a>) -> Option<Value> {
+    let value;
+    (value, reader.0) = postcard::take_from_bytes(reader.0).ok()?;
+    Some(value)
 }
 
 fn encode_addition(addition: &Addition, output: &mut impl Writer) {
@@ -142,6 +158,14 @@ fn encode_restored_record(record: &RestoredRecord, output: &mut Vec<u8>) {
             output.push(RESTORE_REQUEST);
             EncodedId::write(request_id, output);
             RequestRecord::write(0, None, *fingerprint, result, output);
+        }
+        RestoredRecord::KeyWithLifetime(state) => {
+            output.write_slice(&[EXTENSION, EXTENDED_RESTORE_KEY_WITH_LIFETIME]);
+            append_postcard(state, output);
+        }
+        RestoredRecord::ResumeExpiry(version) => {
+            output.write_slice(&[EXTENSION, EXTENDED_RESUME_EXPIRY]);
+            output.write_varint(*version);
         }
         RestoredRecord::ExpiryFloor(floor_s) => {
             output.push(RESTORE_EXPIRY_FLOOR);
@@ -227,6 +251,7 @@ impl<'a> PayloadView<'a> {
             (command.id, matches!(command.operation, OperationView::Resolve))
         };
         match self {
+            Self::Command(command) if command.operation.is_key_expiry() => Vec::new(),
             Self::Command(command) => vec![get_id(command)],
             Self::Batch(batch) => batch.steps[..batch.recorded_step_count]
                 .iter()
@@ -263,6 +288,8 @@ pub(crate) enum OperationView<'a> {
     Resolve,
     RestoreKey { value: Option<&'a [u8]>, version: u64 },
     RestoreRequest { id: EncodedId<'a>, record: RequestRecord<'a> },
+    RestoreKeyWithLifetime(Box<ReadResult>),
+    ResumeExpiry(u64),
     RestoreVersionFloor(u64),
     RestoreExpiryFloor(u32),
     RestoreFingerprints(&'a [IdFingerprint]),
@@ -273,6 +300,12 @@ pub(crate) enum OperationView<'a> {
 impl<'a> OperationView<'a> {
     pub fn find_change(&self) -> Option<&Change<'a>> {
         if let Self::Change(change) = self { Some(change) } else { None }
+    }
+
+    /// Returns whether this is the timer's delete, which ignores its request ID.
+    #[inline]
+    pub fn is_key_expiry(&self) -> bool {
+        matches!(self, Self::Change(Change::Lifetime(operation)) if matches!(**operation, LifetimeOperation::Expire { .. }))
     }
 
     /// Returns whether a batch ends after a step with this operation and `status`.
@@ -286,7 +319,7 @@ impl<'a> OperationView<'a> {
         matches!(
             self,
             Self::Resolve | Self::Change(Change::Get | Change::Put { returns_previous: true, .. })
-        )
+        ) || matches!(self, Self::Change(Change::Lifetime(operation)) if operation.returns_value())
     }
 }
 
@@ -298,11 +331,12 @@ pub(crate) enum Change<'a> {
     Put { value: &'a [u8], condition: ConditionView<'a>, returns_previous: bool },
     Delete { condition: ConditionView<'a> },
     Add(Addition),
+    Lifetime(Box<LifetimeOperation>),
 }
 
 impl Change<'_> {
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Get | Self::Check(_))
+        matches!(self, Self::Get | Self::Check(_)) || matches!(self, Self::Lifetime(operation) if operation.is_read())
     }
 }
 
@@ -319,6 +353,18 @@ pub(crate) enum ConditionView<'a> {
     Present,
     ValueEquals(&'a [u8]),
     VersionEquals(u64),
+}
+
+impl<'a> From<&'a Condition> for ConditionView<'a> {
+    fn from(condition: &'a Condition) -> Self {
+        match condition {
+            Condition::Always => Self::Always,
+            Condition::Absent => Self::Absent,
+            Condition::Present => Self::Present,
+            Condition::ValueEquals(value) => Self::ValueEquals(value),
+            &Condition::VersionEquals(version) => Self::VersionEquals(version),
+        }
+    }
 }
 
 impl<'a> CommandView<'a> {
@@ -345,6 +391,7 @@ impl<'a> CommandView<'a> {
                 encode_addition(&Addition { delta, min, max, if_present }, &mut bytes);
                 xxh3_64(&bytes)
             }
+            OperationView::Change(Change::Lifetime(ref operation)) => operation.compute_fingerprint(),
             _ => xxh3_64(self.operation_bytes),
         }
     }
@@ -406,13 +453,16 @@ fn read_operation<'a>(reader: &mut Reader<'a>) -> Option<OperationView<'a>> {
             min_age_s: reader.read_u32()?,
             end: (tag & END_FLAG != 0).then(|| reader.read_rest()),
         },
-        REMOVAL_STEP => {
-            let step;
-            (step, reader.0) = postcard::take_from_bytes(reader.0).ok()?;
-            OperationView::Removal(step)
-        }
+        REMOVAL_STEP => OperationView::Removal(read_postcard(reader)?),
+        LIFETIME => OperationView::Change(Change::Lifetime(read_postcard(reader)?)),
         EXTENSION => OperationView::Change(match reader.read_byte()? {
             EXTENDED_GUARD => Change::Guard,
+            EXTENDED_RESTORE_KEY_WITH_LIFETIME => {
+                let state: Box<ReadResult> = read_postcard(reader)?;
+                let is_valid = state.lifetime.is_valid(state.value.is_some());
+                return is_valid.then_some(OperationView::RestoreKeyWithLifetime(state));
+            }
+            EXTENDED_RESUME_EXPIRY => return reader.read_varint().map(OperationView::ResumeExpiry),
             EXTENDED_GET => Change::Get,
             EXTENDED_CHECK => Change::Check(read_condition(reader)?),
             _ => return None,

@@ -8,7 +8,7 @@
 //! The steps of a part have no request IDs, and their flag is `is_required`.
 
 use super::steps::{encode_steps, read_steps};
-use super::{Change, KIND_MASK, OperationView, PART, SETTLE, encode_header, read_operation};
+use super::{Change, KIND_MASK, OperationView, PART, SETTLE, append_postcard, encode_header, read_operation};
 use crate::codec::{Reader, Writer, select_flag};
 use crate::request_id::EncodedId;
 use crate::{Attempt, MAX_KEY_SIZE, Part, Settle};
@@ -39,8 +39,7 @@ pub fn encode_part(part: &Part, output: &mut Vec<u8>) {
 pub fn encode_settle(key: &[u8], settle: &Settle, output: &mut Vec<u8>) {
     encode_header(key, &[], output);
     output.push(SETTLE);
-    *output =
-        postcard::to_extend(settle, std::mem::take(output)).expect("encoding to a Vec cannot fail");
+    append_postcard(settle, output);
 }
 
 /// A [`Part`] that borrows from its payload.

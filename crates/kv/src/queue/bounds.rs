@@ -1,7 +1,7 @@
 //! Early votes: those of parts behind an undecided part.
 
-use crate::Vote;
 use crate::payload::{Change, PartOperationView};
+use crate::{ReadResult, Vote};
 
 /// The key is a counter from `lowest` to `highest`, whichever of the undecided entries take effect.
 #[derive(Clone, Copy, Debug)]
@@ -11,7 +11,8 @@ pub(super) struct CounterBounds {
 }
 
 impl CounterBounds {
-    pub fn from_value(value: Option<&[u8]>) -> Option<Self> {
+    pub fn from_state(state: &ReadResult) -> Option<Self> {
+ let value = state.value.as_deref().filter(|_| !state.lifetime.is_hold());
         let counter = crate::parse_counter(value?)?.into();
         Some(Self { lowest: counter, highest: counter })
     }
@@ -20,6 +21,7 @@ impl CounterBounds {
     pub fn include_change(self, change: &Change) -> Option<Self> {
         match change {
             Change::Guard | Change::Get | Change::Check(_) => Some(self),
+            Change::Lifetime(operation) => operation.is_read().then_some(self),
             Change::Put { .. } | Change::Delete { .. } => None,
             Change::Add(addition) => Some(Self {
                 lowest: self.lowest + i128::from(addition.delta.min(0)),

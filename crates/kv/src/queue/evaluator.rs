@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::bounds::{CounterBounds, find_early_vote};
 use super::{AttemptKnowledge, IdState, QueueEntry, QueuedId, StoredResult, Vote};
-use crate::evaluation::{
+use crate::evaluation::{ValueBuffer, 
     answer_duplicate, collect_batch_results, describe_state, evaluate_change, evaluate_part,
 };
 use crate::payload::{Change, CommandView, OperationView, PartView, PayloadView};
@@ -146,7 +146,7 @@ impl QueueEvaluator {
     fn get_bounds(&self) -> Option<CounterBounds> {
         self.state
             .as_ref()
-            .map_or(self.bounds, |state| CounterBounds::from_value(state.value.as_deref()))
+            .map_or(self.bounds, CounterBounds::from_state)
     }
 
     fn widen_bounds<'a>(
@@ -366,16 +366,13 @@ impl StepExecutor<'_> {
     }
 
     fn execute_operation(&mut self, operation: &OperationView) -> WriteResult {
-        let (state, mut digits) = ((&self.state).into(), itoa::Buffer::new());
+        let (state, mut buffer) = ((&self.state).into(), ValueBuffer::default());
         let Some(change) = operation.find_change() else {
             return describe_state(WriteStatus::Cancelled, state);
         };
-        let (result, record) = evaluate_change(change, state, 0, &mut digits);
+        let (result, record) = evaluate_change(change, state, 0, &mut buffer);
         if let Some(record) = record {
-            self.state = ReadResult {
-                value: record.value.map(Bytes::copy_from_slice),
-                version: record.version,
-            };
+            self.state = record.into();
             self.evaluation.changes.push(self.state.clone());
         }
         result

@@ -1,7 +1,7 @@
 //! The execution of a [`Batch`].
 
 use super::Store;
-use crate::evaluation::{collect_batch_results, describe_state, evaluate_change};
+use crate::evaluation::{ValueBuffer, collect_batch_results, describe_state, evaluate_change};
 use crate::payload::{BatchView, Change, OperationView, PayloadView};
 use crate::{ApplySink, Batch, CommandTime, WriteResult, WriteStatus, encode_batch};
 
@@ -17,7 +17,7 @@ impl Store {
             Some(match &command.operation {
                 OperationView::Change(read) if index >= batch.recorded_step_count => {
                     let state = self.keys.find_state(command.key);
-                    evaluate_change(read, state, 0, &mut itoa::Buffer::new()).0
+                    evaluate_change(read, state, 0, &mut ValueBuffer::default()).0
                 }
                 OperationView::Resolve if self.has_lost_records() => {
                     let result =

@@ -81,6 +81,10 @@ impl Store {
                     (self.keys.purge_state.timestamp_floor, self.progress) =
                         fields.ok_or(DecodeError::Malformed("transaction fields"))?;
                 }
+                section_tags::RESTORE_PROGRESS => {
+                    let progress = reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
+                    self.restore_progress = progress.ok_or(DecodeError::Malformed("restore progress"))?;
+                }
                 _ => {
                     let mut tables = self.list_tables_mut().into_iter();
                     let table = tables
@@ -114,6 +118,10 @@ impl Store {
         if let Some(fields) = self.encode_transaction_fields() {
             chunk.push(section_tags::TRANSACTION_FIELDS);
             chunk.write_sized(&fields);
+        }
+        if let Some(progress) = self.encode_restore_progress() {
+            chunk.push(section_tags::RESTORE_PROGRESS);
+            chunk.write_sized(&progress);
         }
     }
 

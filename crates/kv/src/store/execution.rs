@@ -7,7 +7,7 @@ use super::id_removal::is_removable;
 use super::request_table::RequestSlot;
 use super::retention::RemovalByAge;
 use crate::codec::{Reader, Scratch};
-use crate::evaluation::{answer_duplicate, describe_state, evaluate_change};
+use crate::evaluation::{ValueBuffer, answer_duplicate, describe_state, evaluate_change};
 use crate::packed_map::Position;
 use crate::payload::{Change, CommandView, OperationView, PayloadView};
 use crate::queue::StoredResult;
@@ -75,11 +75,14 @@ impl Store {
         let CommandTime { horizon_s, origin_s: time_s, .. } = time;
         let position = self.keys.get_map().find_position(command.key);
         match &command.operation {
+            OperationView::Change(change) if command.operation.is_key_expiry() => {
+                self.execute_change(command.key, change, position, horizon_s, sink)
+            }
             OperationView::Change(change) => {
                 self.execute_once(command, Some(change), position, time, sink)
             }
             OperationView::Resolve => self.execute_once(command, None, position, time, sink),
-            OperationView::RestoreKey { .. } | OperationView::RestoreRequest { .. }
+            OperationView::RestoreKey { .. } | OperationView::RestoreKeyWithLifetime(_) | OperationView::RestoreRequest { .. }
                 if self.find_queue_end(command.key).is_some() =>
             {
                 describe_state(WriteStatus::ConditionFailed, self.keys.get_state(position))
@@ -87,6 +90,19 @@ impl Store {
             &OperationView::RestoreKey { value, version } => {
                 let record = KeyRecord::new(horizon_s, version, value);
                 self.restore_key(position, command.key, record, sink)
+            }
+            OperationView::RestoreKeyWithLifetime(state) => {
+                if state.lifetime.find_deadline().is_some() {
+                    let restored = &mut self.restore_progress.restored_version;
+                    *restored = state.version.max(*restored);
+                }
+                let record = KeyRecord { stamp_s: horizon_s, ..(&**state).into() };
+                self.restore_key(position, command.key, record, sink)
+            }
+            &OperationView::ResumeExpiry(version) => {
+                let resumed = &mut self.restore_progress.resumed_version;
+                *resumed = version.max(*resumed);
+                describe_state(WriteStatus::Applied, self.keys.get_state(position))
             }
             OperationView::RestoreRequest { id, record } => {
                 let status = self.restore_request(*id, command.key, record, time);
@@ -273,9 +289,9 @@ impl Store {
         stamp_s: u32,
         sink: &mut dyn ApplySink,
     ) -> WriteResult {
-        let mut digits = itoa::Buffer::new();
+        let mut buffer = ValueBuffer::default();
         let (result, record) =
-            evaluate_change(change, self.keys.get_state(position), stamp_s, &mut digits);
+            evaluate_change(change, self.keys.get_state(position), stamp_s, &mut buffer);
         if let Some(record) = record {
             self.keys.put(position, key, record);
             sink.push_change(KeyChange { key, value: record.value, version: record.version });

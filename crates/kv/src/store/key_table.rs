@@ -4,11 +4,12 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::StoreStats;
+use super::deadline_index::DeadlineIndex;
 use super::table::{StoreTable, hash_entry, section_tags};
 use crate::codec::{Reader, Scratch};
 use crate::packed_map::{Entry, PackedMap, Page, Position};
 use crate::records::KeyRecord;
-use crate::{Attempt, MAX_KEY_SIZE, RestoredRecord};
+use crate::{Attempt, Lifetime, MAX_KEY_SIZE, ReadResult, RestoredRecord};
 
 /// The size that a tombstone counts for, beside its key.
 const TOMBSTONE_OVERHEAD: u64 = 16;
@@ -31,6 +32,7 @@ pub(super) struct PurgeState {
 #[derive(Clone, Default)]
 pub(super) struct KeyTable {
     map: PackedMap,
+    deadlines: DeadlineIndex,
     stats: StoreStats,
     /// A lower bound of the tombstones' stamps, which lets most purges skip the scan.
     oldest_tombstone_s: Option<u32>,
@@ -41,6 +43,10 @@ impl KeyTable {
     pub fn get_map(&self) -> &PackedMap {
         &self.map
     }
+
+    pub fn get_deadlines(&self) -> &DeadlineIndex {
+ &self.deadlines
+}
 
     pub fn get_stats(&self) -> StoreStats {
         self.stats
@@ -81,20 +87,21 @@ impl KeyTable {
         {
             return Err(timestamp);
         }
-        let KeyRecord { version, value, .. } = self.get_state(position);
+        let KeyRecord { version, value, lifetime, .. } = self.get_state(position);
         let value = value.map(Scratch::from_slice);
         let record = KeyRecord::new(horizon_s, version, value.as_deref());
-        self.put(position, key, KeyRecord { timestamp: Some(&attempt.encode()), ..record });
+        self.put(position, key, KeyRecord { timestamp: Some(&attempt.encode()), lifetime, ..record });
         Ok(())
     }
 
     /// Keeps the tombstone of `key` from a purge with `before_s`, here and on a replica that repeats the purge with a delta.
     pub fn restamp_tombstone(&mut self, key: &[u8], before_s: u32, horizon_s: u32) {
         let position = self.map.find_position(key);
-        if let Some(KeyRecord { stamp_s, version, value: None, .. }) = self.get_record(position)
+        if let Some(KeyRecord { stamp_s, version, value: None, lifetime, .. }) = self.get_record(position)
             && stamp_s < before_s
         {
-            self.put(position, key, KeyRecord::new(horizon_s.max(before_s), version, None));
+            let record = KeyRecord::new(horizon_s.max(before_s), version, None);
+self.put(position, key, KeyRecord { lifetime, ..record });
         }
     }
 
@@ -108,9 +115,13 @@ impl KeyTable {
         let mut bytes = Scratch::new();
         KeyRecord { timestamp: record.timestamp.or(old.and_then(|old| old.timestamp)), ..record }
             .write(&mut bytes);
+        let old_lifetime = old.map_or(Lifetime::Unlimited, |old| old.lifetime);
         if let Some(old) = old {
             self.stats.subtract(measure_record(key.len(), old));
         }
+        if old_lifetime != record.lifetime {
+ self.deadlines.update_key(key, old_lifetime, record.lifetime);
+}
         self.count_record(key.len(), record);
         self.map.put(position, key, &bytes);
     }
@@ -169,7 +180,7 @@ impl StoreTable for KeyTable {
     }
 
     fn get_size(&self) -> u64 {
-        self.map.get_size()
+        self.map.get_size() + self.deadlines.get_size()
     }
 
     fn export_map(&self) -> PackedMap {
@@ -187,7 +198,11 @@ impl StoreTable for KeyTable {
     fn load_entries(&mut self, entries: &[Entry]) {
         if self.map.ends_before(entries[0]) {
             for entry in entries {
-                self.count_record(entry.get_key_size(), KeyRecord::decode_stored(entry.value));
+                let record = KeyRecord::decode_stored(entry.value);
+if !record.lifetime.is_unlimited() {
+self.deadlines.update_key(&entry.copy_key(), Lifetime::Unlimited, record.lifetime);
+}
+self.count_record(entry.get_key_size(), record);
             }
             return self.map.append_entries(entries);
         }
@@ -205,8 +220,9 @@ impl StoreTable for KeyTable {
     }
 
     fn find_backup_record(&self, entry: Entry, page: &Page) -> Option<RestoredRecord> {
-        let KeyRecord { value, version, .. } = KeyRecord::decode_stored(entry.value);
-        Some(RestoredRecord::Key { value: value.map(|value| page.share_bytes(value)), version })
+        let KeyRecord { value, version, lifetime, .. } = KeyRecord::decode_stored(entry.value);
+let value = value.map(|value| page.share_bytes(value));
+        Some(RestoredRecord::from_key_state(ReadResult { value, version, lifetime }))
     }
 
     fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
@@ -220,7 +236,8 @@ impl StoreTable for KeyTable {
             stats[index].add(measure_record(entry.get_key_size(), record));
             Some(index)
         });
-        maps.into_iter().zip(stats).map(|(map, stats)| Self { map, stats, ..*self })
+        let parts = maps.into_iter().zip(stats).zip(self.deadlines.split_at_keys(split_keys));
+parts.map(|((map, stats), deadlines)| Self { map, deadlines, stats, ..*self })
     }
 }
 

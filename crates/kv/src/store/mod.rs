@@ -2,6 +2,7 @@
 
 mod batch_execution;
 mod chunks;
+mod deadline_index;
 mod entry_table;
 mod execution;
 mod expired_intervals;
@@ -29,6 +30,8 @@ use crate::records::KeyRecord;
 use crate::request_id::NO_EXPIRY;
 use crate::{BackupItem, QueueEntry, ReadResult, RetainedOutcome, Scan, ScanEntry, ScanPage};
 pub use chunks::StoreChunks;
+pub use deadline_index::ExpiringKey;
+use deadline_index::RestoreProgress;
 use entry_table::EntryTable;
 use fingerprint_table::FingerprintTable;
 pub use fingerprint_table::{IdFingerprint, compute_id_fingerprint};
@@ -69,7 +72,7 @@ pub struct StoreStats {
 /// The size of everything in a [`Store`]. Replicas differ in it until each has removed the expired request records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MemoryUse {
-    /// The size of keys, values, tombstones, request records, queues and retained outcomes, with the overhead of each.
+    /// The size of keys, values, tombstones, deadlines, request records, queues and retained outcomes, with the overhead of each.
     pub stored_bytes: u64,
     /// The size of the tombstones and request records alone.
     pub record_bytes: u64,
@@ -86,6 +89,7 @@ pub struct Store {
     queues: EntryTable<QueueEntry>,
     retained: EntryTable<RetainedOutcome>,
     progress: TransactionProgress,
+    restore_progress: RestoreProgress,
     /// `None` unless the store comes from a damaged snapshot.
     lost_records: Option<Box<LostRecords>>,
 }
@@ -129,10 +133,10 @@ impl Store {
     pub fn get(&self, key: &[u8]) -> ReadResult {
         let map = self.keys.get_map();
         let Some((bytes, page)) = map.get_value(map.find_position(key)) else {
-            return ReadResult { value: None, version: self.get_version_floor() };
+            return ReadResult::new(None, self.get_version_floor());
         };
-        let KeyRecord { value, version, .. } = KeyRecord::decode_stored(bytes);
-        ReadResult { value: value.map(|value| page.share_bytes(value)), version }
+        let KeyRecord { value, version, lifetime, .. } = KeyRecord::decode_stored(bytes);
+        ReadResult { value: value.map(|value| page.share_bytes(value)), version, lifetime }
     }
 
     /// Returns one page of `scan`, with bounded work and size. A `limit` of 0 counts as 1.
@@ -218,6 +222,7 @@ impl Store {
                 queues: queues.next()?,
                 retained: retained.next()?,
                 progress: self.progress,
+restore_progress: self.restore_progress,
                 lost_records: self.lost_records.clone(),
             })
         };
@@ -262,6 +267,7 @@ impl Store {
         let mut hasher = Xxh3Default::new();
         self.list_tables().iter().for_each(|table| table.hash_state(floor_s, &mut hasher));
         hasher.update(&self.encode_transaction_fields().unwrap_or_default());
+        hasher.update(&self.encode_restore_progress().unwrap_or_default());
         hasher.digest128()
     }
 

@@ -77,4 +77,6 @@ pub(super) mod section_tags {
     pub const RETAINED_OUTCOMES: u8 = 7;
     /// It follows the fields.
     pub const TRANSACTION_FIELDS: u8 = 8;
+    /// It follows the fields.
+    pub const RESTORE_PROGRESS: u8 = 9;
 }

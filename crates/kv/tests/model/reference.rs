@@ -85,7 +85,7 @@ fn evaluate_operation(
 
 impl Reference {
     pub fn get(&self, key: &[u8]) -> ReadResult {
-        let absent = ReadResult { value: None, version: self.version_floor };
+        let absent = ReadResult::new(None, self.version_floor);
         self.keys.get(key).map_or(absent, |(state, _)| state.clone())
     }
 
@@ -111,7 +111,7 @@ impl Reference {
         match evaluate_operation(&command.operation, &state, &mut result) {
             Ok(value) => {
                 result.version += 1;
-                let state = ReadResult { value, version: result.version };
+                let state = ReadResult::new(value, result.version);
                 self.keys.insert(command.key.clone(), (state, horizon_s.max(self.purged_before_s)));
             }
             Err(status) => result.status = status,

@@ -46,7 +46,7 @@ fn answer_requests(connection: &mut Connection, response: &Response) {
 }
 
 fn create_read_response(value_size: usize) -> Response {
-    Response::Get(ReadResult { value: Some(vec![b'v'; value_size].into()), version: 1 })
+    Response::Get(ReadResult::new(Some(vec![b'v'; value_size].into()), 1))
 }
 
 fn assert_no_eviction(accounts: &[ClientMemory]) {

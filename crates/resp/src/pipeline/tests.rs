@@ -79,7 +79,7 @@ fn create_batch_response(statuses: &[WriteStatus]) -> Response {
 }
 
 fn create_read_response(value: impl Into<Bytes>) -> Response {
-    Response::Get(ReadResult { value: Some(value.into()), version: 1 })
+    Response::Get(ReadResult::new(Some(value.into()), 1))
 }
 
 fn take_tags(pipeline: &mut Pipeline) -> Vec<u64> {

@@ -43,7 +43,7 @@ impl DirectClient {
         let invoked_us = recorder.get_time_us();
         let response = self.stub.clone().get(proto::GetRequest { key: key.clone() }).await.ok()?;
         let proto::GetResponse { value, version } = response.into_inner();
-        let result = ReadResult { value, version };
+        let result = ReadResult::new(value, version);
         recorder.record_read(key, &result, invoked_us);
         Some(result)
     }

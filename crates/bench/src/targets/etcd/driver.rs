@@ -68,7 +68,7 @@ async fn execute_request(channel: &Channel, request: &Request) -> Result<Reply, 
     match request {
         Request::Get(key) => {
             let entry = read_key(channel, key, false).await?;
-            Ok(Reply::Get(ReadResult { value: entry.map(|entry| entry.value), version: 0 }))
+            Ok(Reply::Get(ReadResult::new(entry.map(|entry| entry.value), 0)))
         }
         Request::Write(command) => {
             let (status, was_present) = execute_write(channel, command).await?;

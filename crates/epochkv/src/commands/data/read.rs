@@ -47,7 +47,7 @@ pub(super) async fn run_get(
     let started_at = std::time::Instant::now();
     let client = connection.connect_client().await?;
     let reply = client.execute_after(Request::Get(key.clone()), started_at.elapsed()).await?;
-    let Reply::Get(ReadResult { value, version }) = reply else {
+    let Reply::Get(ReadResult { value, version, .. }) = reply else {
         unreachable!("the client checks the reply's variant")
     };
     let mut stdout = io::stdout();

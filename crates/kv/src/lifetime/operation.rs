@@ -1,0 +1,205 @@
+//! The operations that set, read or end the lifetime of a key.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Expiry, TimeBounds};
+use crate::validation::{get_condition_size, validate_request_id_size};
+use crate::{Condition, InvalidCommand, Operation};
+
+/// It separates these fingerprints from those of the other operations.
+const FINGERPRINT_SEED: u64 = 14;
+
+/// A precondition on the deadline of a key. A key without a deadline counts as having the latest one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ExpiryCondition {
+    /// Always holds.
+    Always,
+    /// The key has no deadline (`NX`).
+    NoDeadline,
+    /// The key has a deadline (`XX`, `PERSIST`).
+    HasDeadline,
+    /// The new deadline is later than the key's (`GT`, `XX GT`).
+    Later,
+    /// The new deadline is earlier than the key's (`LT`).
+    Earlier,
+    /// The key has a deadline, and the new one is earlier (`XX LT`).
+    HasDeadlineAndEarlier,
+}
+
+/// The content of [`Operation::Lifetime`]. Its postcard encoding is part of the disk format.
+///
+/// An operation on a hold that names its ID fails with `HoldConfirmed`, `HoldReleased` or `HoldExpired` if that hold has
+/// ended, with `HoldMismatch` if the key has another value, and otherwise with `NotFound`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LifetimeOperation {
+    /// Like [`Operation::Put`], which removes the key's deadline.
+    Put {
+        /// The new value.
+        value: Bytes,
+        /// The precondition.
+        condition: Condition,
+        /// Whether the result carries the value that the key had before.
+        returns_previous: bool,
+        /// The new deadline.
+        expiry: Expiry,
+    },
+    /// Sets or removes the deadline, and raises the version. An absent key gives `NotFound`.
+    SetExpiry {
+        /// The new deadline.
+        expiry: Expiry,
+        /// The precondition.
+        condition: ExpiryCondition,
+        /// Whether the result carries the key's value.
+        returns_previous: bool,
+    },
+    /// Among other operations: reads what [`WriteResult::decode_lifetime`](crate::WriteResult::decode_lifetime) returns.
+    GetLifetime,
+    /// Among other operations: gives `KeyIsHold` or `Applied`, and changes nothing.
+    CheckNotHold,
+    /// Ends a hold, and keeps its units taken. It succeeds also after the deadline, if it precedes the expiry.
+    ConfirmHold {
+        /// The request ID that has created the hold.
+        hold_id: Bytes,
+    },
+    /// Moves the deadline of a hold, unless that is later already.
+    ExtendHold {
+        /// The request ID that has created the hold.
+        hold_id: Bytes,
+        /// The new deadline.
+        expiry: Expiry,
+    },
+    /// Only in the node's own transaction, which takes the units: creates an absent key as a hold.
+    CreateHold {
+        /// The encoded [`Hold`](crate::Hold).
+        value: Bytes,
+        /// The deadline.
+        expiry: Expiry,
+    },
+    /// Only as the first operation of the node's own transaction, which returns the units: ends a hold.
+    ReturnHold {
+        /// The request ID that has created the hold.
+        hold_id: Bytes,
+        /// The hash of the hold whose units the transaction returns. With `None` it returns none, and cannot succeed.
+        value_hash: Option<u64>,
+        /// For an expiry: a Unix time that has passed. A later deadline gives `ConditionFailed`.
+        passed_ms: Option<u64>,
+    },
+    /// Only from the node's timer: deletes a key that is no hold. It is idempotent, so a command stores no request record.
+    Expire {
+        /// A Unix time that has passed. A later deadline, or none, gives `ConditionFailed`.
+        passed_ms: u64,
+    },
+}
+
+impl From<LifetimeOperation> for Operation {
+    fn from(operation: LifetimeOperation) -> Self {
+        Self::Lifetime(Box::new(operation))
+    }
+}
+
+impl Operation {
+    /// Returns the content of [`Self::Lifetime`].
+    #[inline]
+    pub fn find_lifetime_operation(&self) -> Option<&LifetimeOperation> {
+        if let Self::Lifetime(operation) = self { Some(operation) } else { None }
+    }
+
+    /// Returns the relative or absolute deadline, which needs [`Expiry::assign_time`].
+    #[inline]
+    pub fn find_timed_expiry_mut(&mut self) -> Option<&mut Expiry> {
+        let Self::Lifetime(operation) = self else { return None };
+        (operation.find_expiry_mut())
+            .filter(|expiry| matches!(expiry, Expiry::Relative(_) | Expiry::Absolute(_)))
+    }
+}
+
+impl LifetimeOperation {
+    /// Returns whether this operation never changes the key.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::GetLifetime | Self::CheckNotHold)
+    }
+
+    /// Returns whether the result has a `previous_value`.
+    pub fn returns_value(&self) -> bool {
+        matches!(
+            self,
+            Self::GetLifetime
+                | Self::Put { returns_previous: true, .. }
+                | Self::SetExpiry { returns_previous: true, .. }
+        )
+    }
+
+    /// Returns whether this is the expiry of a key or of a hold.
+    pub fn is_expiry(&self) -> bool {
+        matches!(self, Self::Expire { .. } | Self::ReturnHold { passed_ms: Some(_), .. })
+    }
+
+    /// Returns whether the operation stores a new value, or a request record with a value.
+    pub(crate) fn may_grow_data(&self) -> bool {
+        matches!(
+            self,
+            Self::Put { .. }
+                | Self::CreateHold { .. }
+                | Self::SetExpiry { returns_previous: true, .. }
+        )
+    }
+
+    fn find_expiry_mut(&mut self) -> Option<&mut Expiry> {
+        match self {
+            Self::Put { expiry, .. }
+            | Self::SetExpiry { expiry, .. }
+            | Self::ExtendHold { expiry, .. }
+            | Self::CreateHold { expiry, .. } => Some(expiry),
+            _ => None,
+        }
+    }
+
+    /// Returns the hash of what the client has given. It omits what the node adds, which differs between attempts.
+    pub(crate) fn compute_fingerprint(&self) -> u64 {
+        let mut operation = self.clone();
+        if let Some(expiry) = operation.find_expiry_mut() {
+            expiry.assign_time(TimeBounds { earliest_ms: 0, latest_ms: 0 });
+        }
+        if let Self::ReturnHold { value_hash, .. } = &mut operation {
+            *value_hash = None;
+        }
+        let bytes =
+            postcard::to_extend(&operation, Vec::new()).expect("encoding to a Vec cannot fail");
+        xxh3_64_with_seed(&bytes, FINGERPRINT_SEED)
+    }
+
+    /// Returns the sizes of the stored value and of the compared value, 0 for none.
+    pub(crate) fn get_value_sizes(&self) -> [usize; 2] {
+        match self {
+            Self::Put { value, condition, .. } => [value.len(), get_condition_size(condition)],
+            Self::CreateHold { value, .. } => [value.len(), 0],
+            Self::ConfirmHold { hold_id }
+            | Self::ExtendHold { hold_id, .. }
+            | Self::ReturnHold { hold_id, .. } => [0, hold_id.len()],
+            Self::SetExpiry { .. }
+            | Self::GetLifetime
+            | Self::CheckNotHold
+            | Self::Expire { .. } => [0, 0],
+        }
+    }
+
+    pub(crate) fn validate_arguments(&self) -> Result<(), InvalidCommand> {
+        if let Self::ConfirmHold { hold_id }
+        | Self::ExtendHold { hold_id, .. }
+        | Self::ReturnHold { hold_id, .. } = self
+        {
+            validate_request_id_size(hold_id)
+                .map_err(|_| InvalidCommand::HoldIdSize(hold_id.len()))?;
+        }
+        match self {
+            Self::Put { expiry, .. } | Self::SetExpiry { expiry, .. } => expiry.validate_range(),
+            Self::CreateHold { expiry, .. } | Self::ExtendHold { expiry, .. } => match expiry {
+                Expiry::Relative(deadline) if deadline.ttl_ms > 0 => expiry.validate_range(),
+                _ => Err(InvalidCommand::HoldDuration),
+            },
+            _ => Ok(()),
+        }
+    }
+}
