@@ -144,8 +144,7 @@ mod tests {
 
     #[test]
     fn full_budget_discards_only_large_responses_and_never_refuses_a_write() {
-        let create_read =
-            |size| Response::Get(ReadResult::new(Some(vec![0; size].into()), 1));
+        let create_read = |size| Response::Get(ReadResult::new(Some(vec![0; size].into()), 1));
         let large_write = Response::Write(WriteResult {
             status: WriteStatus::Applied,
             version: 2,

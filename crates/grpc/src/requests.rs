@@ -118,6 +118,7 @@ pub fn encode_outcome(response: Response, generated_id: Bytes) -> Outcome {
         Response::Refused(refusal) => refusal.into(),
         Response::Unknown
         | Response::Batch(_)
+        | Response::Hold(_)
         | Response::Transaction(_)
         | Response::Configure(_)
         | Response::Query(_)

@@ -70,6 +70,7 @@ impl From<&kv::Operation> for Operation {
             | kv::Operation::Removal(_)
             | kv::Operation::Get
             | kv::Operation::Check { .. }
+            | kv::Operation::Lifetime(_)
             | kv::Operation::Guard => {
                 panic!("a history cannot hold the operation {operation:?}")
             }
@@ -89,6 +90,11 @@ impl From<kv::WriteStatus> for Status {
             kv::WriteStatus::Cancelled => Self::Cancelled,
             kv::WriteStatus::IdExpired => Self::IdExpired,
             kv::WriteStatus::IdMismatch => Self::IdMismatch,
+            kv::WriteStatus::KeyIsHold
+            | kv::WriteStatus::HoldMismatch
+            | kv::WriteStatus::HoldConfirmed
+            | kv::WriteStatus::HoldReleased
+            | kv::WriteStatus::HoldExpired => Self::ConditionFailed,
         }
     }
 }

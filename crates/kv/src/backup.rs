@@ -52,7 +52,9 @@ impl RestoredRecord {
     /// Returns the record of a key with `state`.
     pub fn from_key_state(state: ReadResult) -> Self {
         match state {
-            ReadResult { value, version, lifetime: Lifetime::Unlimited } => Self::Key { value, version },
+            ReadResult { value, version, lifetime: Lifetime::Unlimited } => {
+                Self::Key { value, version }
+            }
             state => Self::KeyWithLifetime(state),
         }
     }

@@ -83,18 +83,22 @@ impl Operation {
     /// Returns whether this is a get or a check.
     pub fn is_read(&self) -> bool {
         matches!(self, Self::Get | Self::Check { .. })
- || self.find_lifetime_operation().is_some_and(LifetimeOperation::is_read)
+            || self.find_lifetime_operation().is_some_and(LifetimeOperation::is_read)
     }
 
     /// Returns whether the result has the key's value.
     pub fn returns_value(&self) -> bool {
         matches!(self, Self::Get | Self::Put { returns_previous: true, .. })
- || self.find_lifetime_operation().is_some_and(LifetimeOperation::returns_value)
+            || self.find_lifetime_operation().is_some_and(LifetimeOperation::returns_value)
     }
 
     /// Returns whether this is a get, check, put, delete or add, or a [`LifetimeOperation`].
     pub fn is_key_operation(&self) -> bool {
-        self.is_read() || matches!(self, Self::Put { .. } | Self::Delete { .. } | Self::Add { .. } | Self::Lifetime(_))
+        self.is_read()
+            || matches!(
+                self,
+                Self::Put { .. } | Self::Delete { .. } | Self::Add { .. } | Self::Lifetime(_)
+            )
     }
 }
 
@@ -212,7 +216,9 @@ impl<'de> Deserialize<'de> for ReadResult {
         Ok(match EncodedReadResult::deserialize(deserializer)? {
             EncodedReadResult::Absent(version) => Self::new(None, version),
             EncodedReadResult::Present(value, version) => Self::new(Some(value), version),
-            EncodedReadResult::WithLifetime(value, version, lifetime) => Self { value, version, lifetime },
+            EncodedReadResult::WithLifetime(value, version, lifetime) => {
+                Self { value, version, lifetime }
+            }
         })
     }
 }

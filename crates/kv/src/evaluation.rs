@@ -39,7 +39,9 @@ pub(crate) fn evaluate_change<'a>(
             result.status = check_condition(condition, state);
             return (result, None);
         }
-        _ if state.lifetime.is_hold() => return (describe_state(WriteStatus::KeyIsHold, state), None),
+        _ if state.lifetime.is_hold() => {
+            return (describe_state(WriteStatus::KeyIsHold, state), None);
+        }
         Change::Put { value, condition, returns_previous } => {
             if *returns_previous {
                 result.previous_value = state.value.map(Bytes::copy_from_slice);

@@ -50,9 +50,9 @@ pub use request_id::{
     get_request_expiry_s, is_permanent_id, normalize_request_id,
 };
 pub use store::{
-    ACCESS_GROUP_SIZE, Access, ExpiringKey, ExpiryChange, IdFingerprint, LostRecords, MAX_COPIED_VALUE_SIZE,
-    MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats, TransactionProgress,
-    compute_id_fingerprint, is_id_in_sets, prefetch_accesses,
+    ACCESS_GROUP_SIZE, Access, ExpiringKey, ExpiryChange, IdFingerprint, LostRecords,
+    MAX_COPIED_VALUE_SIZE, MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats,
+    TransactionProgress, compute_id_fingerprint, is_id_in_sets, prefetch_accesses,
 };
 pub use transaction::{
     Attempt, AttemptOutcome, MAX_PART_RESULT_BYTES, MAX_TRANSACTION_BYTES,

@@ -107,7 +107,7 @@ impl<'a> KeyRecord<'a> {
         output.write_varint(self.version);
         let flags = select_flag(self.value.is_some(), VALUE_FLAG)
             | select_flag(self.timestamp.is_some(), TIMESTAMP_FLAG)
- | select_flag(!self.lifetime.is_unlimited(), LIFETIME_FLAG);
+            | select_flag(!self.lifetime.is_unlimited(), LIFETIME_FLAG);
         if flags != 0 {
             output.write_byte(flags);
         }

@@ -2,9 +2,10 @@
 
 use crate::request_id::find_embedded_time;
 use crate::{
-    Command, Condition, MAX_BATCH_BYTES, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT, ReadResult, MAX_BATCH_STEP_COUNT, MAX_KEY_SIZE, MAX_PART_RESULT_BYTES,
-    MAX_REQUEST_ID_SIZE, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_BYTES,
-    MAX_TRANSACTION_OPERATION_COUNT, MAX_VALUE_SIZE, Operation, RestoredRecord,
+    Command, Condition, MAX_BATCH_BYTES, MAX_BATCH_STEP_COUNT, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT,
+    MAX_KEY_SIZE, MAX_PART_RESULT_BYTES, MAX_REQUEST_ID_SIZE, MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_OPERATION_COUNT, MAX_VALUE_SIZE, Operation,
+    ReadResult, RestoredRecord,
 };
 
 /// How far the time in a request ID may be ahead of the node's clock.
@@ -99,7 +100,9 @@ pub enum InvalidCommand {
     #[error("leg_count {0} is outside 1 to {MAX_HOLD_LEG_COUNT}")]
     HoldLegCount(usize),
     /// A leg takes no units, or takes them from the hold itself.
-    #[error("the leg at index {index} needs an amount of at least 1, and another key than the hold")]
+    #[error(
+        "the leg at index {index} needs an amount of at least 1, and another key than the hold"
+    )]
     HoldLeg {
         /// The leg's index in the request.
         index: usize,
@@ -185,7 +188,11 @@ impl Command {
     pub fn may_grow_data(&self, has_value: impl FnOnce() -> bool) -> bool {
         match self.operation {
             Operation::Lifetime(ref operation) => operation.may_grow_data(),
-            Operation::Restore(ref record) if matches!(**record, RestoredRecord::ResumeExpiry(_)) => false,
+            Operation::Restore(ref record)
+                if matches!(**record, RestoredRecord::ResumeExpiry(_)) =>
+            {
+                false
+            }
             Operation::Put { .. } | Operation::Restore(_) | Operation::Get => true,
             Operation::Add { if_present, .. } => {
                 crate::get_request_expiry_s(&self.request_id).is_none()
@@ -223,13 +230,21 @@ impl Operation {
             }
             Operation::Restore(record) => match &**record {
                 RestoredRecord::Request { request_id, .. } => validate_request_id_size(request_id),
-                RestoredRecord::KeyWithLifetime(state) if !state.lifetime.is_valid(state.value.is_some()) => Err(InvalidCommand::RestoredLifetime),
-&(RestoredRecord::Key { version, .. } | RestoredRecord::KeyWithLifetime(ReadResult { version, .. }) | RestoredRecord::VersionFloor(version))
+                RestoredRecord::KeyWithLifetime(state)
+                    if !state.lifetime.is_valid(state.value.is_some()) =>
+                {
+                    Err(InvalidCommand::RestoredLifetime)
+                }
+                &(RestoredRecord::Key { version, .. }
+                | RestoredRecord::KeyWithLifetime(ReadResult { version, .. })
+                | RestoredRecord::VersionFloor(version))
                     if version > MAX_RESTORED_VERSION =>
                 {
                     Err(InvalidCommand::RestoredVersion(version))
                 }
-                RestoredRecord::Key { .. } | RestoredRecord::KeyWithLifetime(_) | RestoredRecord::ResumeExpiry(_)
+                RestoredRecord::Key { .. }
+                | RestoredRecord::KeyWithLifetime(_)
+                | RestoredRecord::ResumeExpiry(_)
                 | RestoredRecord::VersionFloor(_)
                 | RestoredRecord::Fingerprints(_)
                 | RestoredRecord::ExpiryFloor(_) => Ok(()),
@@ -246,7 +261,7 @@ impl Operation {
     /// Returns the sizes of the stored value and of the condition's value, 0 for none.
     fn get_value_sizes(&self) -> [usize; 2] {
         match self {
- Operation::Lifetime(operation) => operation.get_value_sizes(),
+            Operation::Lifetime(operation) => operation.get_value_sizes(),
             Operation::Put { value, condition, .. } => [value.len(), get_condition_size(condition)],
             Operation::Delete { condition } | Operation::Check { condition } => {
                 [0, get_condition_size(condition)]
@@ -258,9 +273,12 @@ impl Operation {
             Operation::Removal(step) => [0, step.get_size()],
             Operation::Restore(record) => {
                 let value = match &**record {
-                    RestoredRecord::Key { value, .. } | RestoredRecord::KeyWithLifetime(ReadResult { value, .. }) => value,
+                    RestoredRecord::Key { value, .. }
+                    | RestoredRecord::KeyWithLifetime(ReadResult { value, .. }) => value,
                     RestoredRecord::Request { result, .. } => &result.previous_value,
-                    RestoredRecord::VersionFloor(_) | RestoredRecord::ExpiryFloor(_) | RestoredRecord::ResumeExpiry(_) => &None,
+                    RestoredRecord::VersionFloor(_)
+                    | RestoredRecord::ExpiryFloor(_)
+                    | RestoredRecord::ResumeExpiry(_) => &None,
                     RestoredRecord::Fingerprints(fingerprints) => {
                         return [fingerprints.as_flattened().len(), 0];
                     }

@@ -5,8 +5,8 @@ use epochkv_api::Refusal;
 use epochkv_consensus::NodeId;
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, ConfigResult};
 use epochkv_kv::{
-    Batch, Command, Operation, ReadResult, Scan, ScanPage, Transaction, TransactionResult,
-    WriteResult,
+    Batch, Command, HoldAction, HoldRequest, HoldResult, Operation, ReadResult, Scan, ScanPage,
+    Transaction, TransactionResult, WriteResult,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub enum Request {
     Batch(Batch),
     /// Executes operations on any keys, all or none. The caller supplies the request ID, unless the transaction only reads.
     Transaction(Transaction),
+    /// Creates, ends, extends or reads a hold. The caller supplies the request ID of a change.
+    Hold(Box<HoldRequest>),
 }
 
 impl Request {
@@ -54,6 +56,7 @@ impl Request {
             Self::Write(command) => command.get_size(),
             Self::Batch(batch) => batch.get_size(),
             Self::Transaction(transaction) => transaction.get_size(),
+            Self::Hold(hold) => hold.get_size(),
             Self::Get(key) => key.len(),
             Self::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
             Self::Configure(_) | Self::Query(_) | Self::Copy(_) => 0,
@@ -76,6 +79,7 @@ impl Request {
     pub fn has_effect(&self) -> bool {
         match self {
             Self::Transaction(transaction) => !transaction.is_read_only(),
+            Self::Hold(hold) => hold.action != HoldAction::Show,
             _ => matches!(self, Self::Write(_) | Self::Batch(_) | Self::Configure(_)),
         }
     }
@@ -133,6 +137,8 @@ pub enum Response {
     Batch(Vec<WriteResult>),
     /// Answers [`Request::Transaction`].
     Transaction(TransactionResult),
+    /// Answers [`Request::Hold`].
+    Hold(Box<HoldResult>),
 }
 
 impl Response {

@@ -228,5 +228,10 @@ pub fn get_status_name(status: WriteStatus) -> &'static str {
         WriteStatus::Cancelled => "cancelled",
         WriteStatus::IdExpired => "id-expired",
         WriteStatus::IdMismatch => "id-mismatch",
+        WriteStatus::KeyIsHold => "key-is-hold",
+        WriteStatus::HoldMismatch => "hold-mismatch",
+        WriteStatus::HoldConfirmed => "hold-confirmed",
+        WriteStatus::HoldReleased => "hold-released",
+        WriteStatus::HoldExpired => "hold-expired",
     }
 }

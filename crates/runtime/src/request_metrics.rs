@@ -139,7 +139,10 @@ impl Windows {
     fn record_response(&mut self, response: &Response, latency: Duration) {
         let failure_index = match response {
             Response::Get(_) => return self.record_latency(0, latency),
-            Response::Write(_) | Response::Batch(_) | Response::Transaction(_) => {
+            Response::Write(_)
+            | Response::Batch(_)
+            | Response::Transaction(_)
+            | Response::Hold(_) => {
                 return self.record_latency(1, latency);
             }
             Response::Scan(_) => return self.record_latency(2, latency),

@@ -153,6 +153,7 @@ impl Clients {
                 }
             }
             Request::Transaction(_)
+            | Request::Hold(_)
             | Request::Scan(_)
             | Request::Configure(_)
             | Request::Query(_)
@@ -556,6 +557,7 @@ fn get_counter_name(request: &Request, response: &Response) -> &'static str {
         Response::Get(_) => "sim_response_get",
         Response::Scan(_) => "sim_response_scan",
         Response::Batch(_) => "sim_response_batch",
+        Response::Hold(_) => "sim_response_hold",
         Response::Transaction(_) => "sim_response_transaction",
         Response::Copy(_) => "sim_response_copy",
         Response::Write(result) => match result.status {

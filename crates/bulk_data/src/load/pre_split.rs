@@ -57,17 +57,24 @@ impl KeySample {
 
     pub(crate) fn add_backup_item(&mut self, BackupItem { key, record }: &BackupItem) {
         let payload_bytes = match record {
-            RestoredRecord::Key { value: Some(value), .. } => {
+            RestoredRecord::Key { value: Some(value), .. }
+            | RestoredRecord::KeyWithLifetime(epochkv_kv::ReadResult {
+                value: Some(value), ..
+            }) => {
                 return self.add_record(key, value.len());
             }
-            RestoredRecord::Key { value: None, .. } => RECORD_OVERHEAD_BYTES,
+            RestoredRecord::Key { value: None, .. } | RestoredRecord::KeyWithLifetime(_) => {
+                RECORD_OVERHEAD_BYTES
+            }
             RestoredRecord::Request { result, .. } => {
                 result.previous_value.as_ref().map_or(0, Bytes::len) as u64 + REQUEST_OVERHEAD_BYTES
             }
             RestoredRecord::Fingerprints(fingerprints) => {
                 fingerprints.as_flattened().len() as u64 + RECORD_OVERHEAD_BYTES
             }
-            RestoredRecord::VersionFloor(_) | RestoredRecord::ExpiryFloor(_) => return,
+            RestoredRecord::VersionFloor(_)
+            | RestoredRecord::ExpiryFloor(_)
+            | RestoredRecord::ResumeExpiry(_) => return,
         };
         // `byte_count` differs for every item, so the items of one key are sampled independently.
         self.sample_key(key, payload_bytes, self.byte_count);

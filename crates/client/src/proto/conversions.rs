@@ -47,6 +47,7 @@ impl From<Command> for request::Operation {
             | Operation::Removal(_)
             | Operation::Get
             | Operation::Check { .. }
+            | Operation::Lifetime(_)
             | Operation::Guard => {
                 let operation = postcard::to_stdvec(&operation).expect("operations serialize");
                 Self::Restore(proto::RestoreRequest {
@@ -148,7 +149,7 @@ macro_rules! map_write_statuses {
 
 map_write_statuses! {
     Applied, ConditionFailed, NotFound, OutOfBounds, NotAnInteger, Overflow, Cancelled, IdExpired,
-    IdMismatch
+    IdMismatch, KeyIsHold, HoldMismatch, HoldConfirmed, HoldReleased, HoldExpired
 }
 
 impl From<Reply> for response::Outcome {

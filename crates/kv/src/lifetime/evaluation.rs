@@ -40,7 +40,7 @@ pub(crate) fn evaluate_lifetime_operation<'a>(
     }
 }
 
-/// Returns what `operation` writes over `state`, `None` for a read, or the status of its failure.
+/// Returns what `operation` writes over `state`, `None` for nothing, or the status of its failure.
 fn compute_content<'a>(
     operation: &'a LifetimeOperation,
     state: KeyRecord<'a>,
@@ -66,7 +66,9 @@ fn compute_content<'a>(
             end_hold(hold_id, passed_ms.map_or(HoldEnd::Released, |_| HoldEnd::Expired))
         }
         _ if state.lifetime.is_hold() => return Err(WriteStatus::KeyIsHold),
-        LifetimeOperation::CheckNotHold => return Ok(None),
+        LifetimeOperation::DeleteIfPresent => {
+            return Ok(state.value.map(|_| (None, Lifetime::Unlimited)));
+        }
         LifetimeOperation::Put { value, condition, expiry, .. } => {
             let status = check_condition(&condition.into(), state);
             require(status == WriteStatus::Applied, status)?;

@@ -56,8 +56,8 @@ pub enum LifetimeOperation {
     },
     /// Among other operations: reads what [`WriteResult::decode_lifetime`](crate::WriteResult::decode_lifetime) returns.
     GetLifetime,
-    /// Among other operations: gives `KeyIsHold` or `Applied`, and changes nothing.
-    CheckNotHold,
+    /// Like an unconditional [`Operation::Delete`], but gives `Applied` on an absent key. So it fails only on a hold.
+    DeleteIfPresent,
     /// Ends a hold, and keeps its units taken. It succeeds also after the deadline, if it precedes the expiry.
     ConfirmHold {
         /// The request ID that has created the hold.
@@ -118,7 +118,7 @@ impl Operation {
 impl LifetimeOperation {
     /// Returns whether this operation never changes the key.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::GetLifetime | Self::CheckNotHold)
+        matches!(self, Self::GetLifetime)
     }
 
     /// Returns whether the result has a `previous_value`.
@@ -180,7 +180,7 @@ impl LifetimeOperation {
             | Self::ReturnHold { hold_id, .. } => [0, hold_id.len()],
             Self::SetExpiry { .. }
             | Self::GetLifetime
-            | Self::CheckNotHold
+            | Self::DeleteIfPresent
             | Self::Expire { .. } => [0, 0],
         }
     }

@@ -13,8 +13,8 @@ use crate::codec::{Reader, Scratch, Writer, select_flag};
 use crate::records::RequestRecord;
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{
-    Command, Condition, IdFingerprint, LifetimeOperation, MAX_KEY_SIZE, Operation, ReadResult, RemovalStep, RestoredRecord,
-    Settle, WriteStatus,
+    Command, Condition, IdFingerprint, LifetimeOperation, MAX_KEY_SIZE, Operation, ReadResult,
+    RemovalStep, RestoredRecord, Settle, WriteStatus,
 };
 pub(crate) use steps::BatchView;
 pub use steps::encode_batch;
@@ -111,7 +111,8 @@ fn encode_operation(operation: &Operation, output: &mut Vec<u8>) {
 }
 
 fn append_postcard(value: &impl serde::Serialize, output: &mut Vec<u8>) {
-    *output = postcard::to_extend(value, std::mem::take(output)).expect("encoding to a Vec cannot fail");
+    *output =
+        postcard::to_extend(value, std::mem::take(output)).expect("encoding to a Vec cannot fail");
 }
 
 fn read_postcard<'a, Value: serde::Deserialize<'a>>(reader: &mut Reader<'a>) -> Option<Value> {
@@ -336,7 +337,8 @@ pub(crate) enum Change<'a> {
 
 impl Change<'_> {
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Get | Self::Check(_)) || matches!(self, Self::Lifetime(operation) if operation.is_read())
+        matches!(self, Self::Get | Self::Check(_))
+            || matches!(self, Self::Lifetime(operation) if operation.is_read())
     }
 }
 
@@ -391,7 +393,9 @@ impl<'a> CommandView<'a> {
                 encode_addition(&Addition { delta, min, max, if_present }, &mut bytes);
                 xxh3_64(&bytes)
             }
-            OperationView::Change(Change::Lifetime(ref operation)) => operation.compute_fingerprint(),
+            OperationView::Change(Change::Lifetime(ref operation)) => {
+                operation.compute_fingerprint()
+            }
             _ => xxh3_64(self.operation_bytes),
         }
     }

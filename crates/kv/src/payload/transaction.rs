@@ -8,7 +8,9 @@
 //! The steps of a part have no request IDs, and their flag is `is_required`.
 
 use super::steps::{encode_steps, read_steps};
-use super::{Change, KIND_MASK, OperationView, PART, SETTLE, append_postcard, encode_header, read_operation};
+use super::{
+    Change, KIND_MASK, OperationView, PART, SETTLE, append_postcard, encode_header, read_operation,
+};
 use crate::codec::{Reader, Writer, select_flag};
 use crate::request_id::EncodedId;
 use crate::{Attempt, MAX_KEY_SIZE, Part, Settle};

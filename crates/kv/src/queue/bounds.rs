@@ -12,7 +12,7 @@ pub(super) struct CounterBounds {
 
 impl CounterBounds {
     pub fn from_state(state: &ReadResult) -> Option<Self> {
- let value = state.value.as_deref().filter(|_| !state.lifetime.is_hold());
+        let value = state.value.as_deref().filter(|_| !state.lifetime.is_hold());
         let counter = crate::parse_counter(value?)?.into();
         Some(Self { lowest: counter, highest: counter })
     }

@@ -10,8 +10,9 @@ use bytes::Bytes;
 
 use super::bounds::{CounterBounds, find_early_vote};
 use super::{AttemptKnowledge, IdState, QueueEntry, QueuedId, StoredResult, Vote};
-use crate::evaluation::{ValueBuffer, 
-    answer_duplicate, collect_batch_results, describe_state, evaluate_change, evaluate_part,
+use crate::evaluation::{
+    ValueBuffer, answer_duplicate, collect_batch_results, describe_state, evaluate_change,
+    evaluate_part,
 };
 use crate::payload::{Change, CommandView, OperationView, PartView, PayloadView};
 use crate::{Attempt, AttemptOutcome, CommandOutcome, ReadResult, WriteResult, WriteStatus};
@@ -144,9 +145,7 @@ impl QueueEvaluator {
     }
 
     fn get_bounds(&self) -> Option<CounterBounds> {
-        self.state
-            .as_ref()
-            .map_or(self.bounds, CounterBounds::from_state)
+        self.state.as_ref().map_or(self.bounds, CounterBounds::from_state)
     }
 
     fn widen_bounds<'a>(

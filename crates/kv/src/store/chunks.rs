@@ -82,8 +82,10 @@ impl Store {
                         fields.ok_or(DecodeError::Malformed("transaction fields"))?;
                 }
                 section_tags::RESTORE_PROGRESS => {
-                    let progress = reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
-                    self.restore_progress = progress.ok_or(DecodeError::Malformed("restore progress"))?;
+                    let progress =
+                        reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
+                    self.restore_progress =
+                        progress.ok_or(DecodeError::Malformed("restore progress"))?;
                 }
                 _ => {
                     let mut tables = self.list_tables_mut().into_iter();

@@ -82,7 +82,9 @@ impl Store {
                 self.execute_once(command, Some(change), position, time, sink)
             }
             OperationView::Resolve => self.execute_once(command, None, position, time, sink),
-            OperationView::RestoreKey { .. } | OperationView::RestoreKeyWithLifetime(_) | OperationView::RestoreRequest { .. }
+            OperationView::RestoreKey { .. }
+            | OperationView::RestoreKeyWithLifetime(_)
+            | OperationView::RestoreRequest { .. }
                 if self.find_queue_end(command.key).is_some() =>
             {
                 describe_state(WriteStatus::ConditionFailed, self.keys.get_state(position))

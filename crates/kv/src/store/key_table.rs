@@ -45,8 +45,8 @@ impl KeyTable {
     }
 
     pub fn get_deadlines(&self) -> &DeadlineIndex {
- &self.deadlines
-}
+        &self.deadlines
+    }
 
     pub fn get_stats(&self) -> StoreStats {
         self.stats
@@ -90,18 +90,23 @@ impl KeyTable {
         let KeyRecord { version, value, lifetime, .. } = self.get_state(position);
         let value = value.map(Scratch::from_slice);
         let record = KeyRecord::new(horizon_s, version, value.as_deref());
-        self.put(position, key, KeyRecord { timestamp: Some(&attempt.encode()), lifetime, ..record });
+        self.put(
+            position,
+            key,
+            KeyRecord { timestamp: Some(&attempt.encode()), lifetime, ..record },
+        );
         Ok(())
     }
 
     /// Keeps the tombstone of `key` from a purge with `before_s`, here and on a replica that repeats the purge with a delta.
     pub fn restamp_tombstone(&mut self, key: &[u8], before_s: u32, horizon_s: u32) {
         let position = self.map.find_position(key);
-        if let Some(KeyRecord { stamp_s, version, value: None, lifetime, .. }) = self.get_record(position)
+        if let Some(KeyRecord { stamp_s, version, value: None, lifetime, .. }) =
+            self.get_record(position)
             && stamp_s < before_s
         {
             let record = KeyRecord::new(horizon_s.max(before_s), version, None);
-self.put(position, key, KeyRecord { lifetime, ..record });
+            self.put(position, key, KeyRecord { lifetime, ..record });
         }
     }
 
@@ -120,8 +125,8 @@ self.put(position, key, KeyRecord { lifetime, ..record });
             self.stats.subtract(measure_record(key.len(), old));
         }
         if old_lifetime != record.lifetime {
- self.deadlines.update_key(key, old_lifetime, record.lifetime);
-}
+            self.deadlines.update_key(key, old_lifetime, record.lifetime);
+        }
         self.count_record(key.len(), record);
         self.map.put(position, key, &bytes);
     }
@@ -199,10 +204,14 @@ impl StoreTable for KeyTable {
         if self.map.ends_before(entries[0]) {
             for entry in entries {
                 let record = KeyRecord::decode_stored(entry.value);
-if !record.lifetime.is_unlimited() {
-self.deadlines.update_key(&entry.copy_key(), Lifetime::Unlimited, record.lifetime);
-}
-self.count_record(entry.get_key_size(), record);
+                if !record.lifetime.is_unlimited() {
+                    self.deadlines.update_key(
+                        &entry.copy_key(),
+                        Lifetime::Unlimited,
+                        record.lifetime,
+                    );
+                }
+                self.count_record(entry.get_key_size(), record);
             }
             return self.map.append_entries(entries);
         }
@@ -221,7 +230,7 @@ self.count_record(entry.get_key_size(), record);
 
     fn find_backup_record(&self, entry: Entry, page: &Page) -> Option<RestoredRecord> {
         let KeyRecord { value, version, lifetime, .. } = KeyRecord::decode_stored(entry.value);
-let value = value.map(|value| page.share_bytes(value));
+        let value = value.map(|value| page.share_bytes(value));
         Some(RestoredRecord::from_key_state(ReadResult { value, version, lifetime }))
     }
 
@@ -237,7 +246,7 @@ let value = value.map(|value| page.share_bytes(value));
             Some(index)
         });
         let parts = maps.into_iter().zip(stats).zip(self.deadlines.split_at_keys(split_keys));
-parts.map(|((map, stats), deadlines)| Self { map, deadlines, stats, ..*self })
+        parts.map(|((map, stats), deadlines)| Self { map, deadlines, stats, ..*self })
     }
 }
 

@@ -222,7 +222,7 @@ impl Store {
                 queues: queues.next()?,
                 retained: retained.next()?,
                 progress: self.progress,
-restore_progress: self.restore_progress,
+                restore_progress: self.restore_progress,
                 lost_records: self.lost_records.clone(),
             })
         };

@@ -77,6 +77,7 @@ fn evaluate_operation(
         | Operation::Removal(_)
         | Operation::Get
         | Operation::Check { .. }
+        | Operation::Lifetime(_)
         | Operation::Guard => {
             unreachable!("the generator makes only client operations")
         }

@@ -150,7 +150,8 @@ fn inspect_chunk(
     let mut store = Store::new(0);
     store.load_chunk(chunk)?;
     lost_records.add_sound_chunk(&store, Store::is_first_chunk(chunk));
-    let has_requests =
-        store.iter_backup_items().any(|item| !matches!(item.record, RestoredRecord::Key { .. }));
+    let has_requests = store.iter_backup_items().any(|item| {
+        !matches!(item.record, RestoredRecord::Key { .. } | RestoredRecord::KeyWithLifetime(_))
+    });
     Ok((super::salvage::find_key_bounds(&store), has_requests))
 }

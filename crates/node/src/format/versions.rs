@@ -238,7 +238,7 @@ impl VersionedContent for Request {
             // It never leaves the node.
             Self::Copy(_) => V1,
             Self::Write(command) => command.operation.get_min_version(),
-            Self::Batch(_) | Self::Transaction(_) => ClusterVersion::V5,
+            Self::Batch(_) | Self::Hold(_) | Self::Transaction(_) => ClusterVersion::V5,
             Self::Configure(command) => command.get_min_version(),
             Self::Get(_)
             | Self::Scan(_)
@@ -260,7 +260,8 @@ impl VersionedContent for Response {
             // They never leave the node.
             Self::Copy(_) | Self::Refused(Refusal::Saturated) => V1,
             Self::Write(result) => result.status.get_min_version(),
-            Self::Batch(_) | Self::Transaction(_) => ClusterVersion::V5,
+            Self::Batch(_) | Self::Hold(_) | Self::Transaction(_) => ClusterVersion::V5,
+            Self::Get(state) if !state.lifetime.is_unlimited() => ClusterVersion::V5,
             Self::Query(answer) => match **answer {
                 ConfigAnswer::Summary(_) | ConfigAnswer::Ranges(_) | ConfigAnswer::Epochs(_) => V1,
                 ConfigAnswer::RangesWithMoves(_) => ClusterVersion::V4,
@@ -291,7 +292,7 @@ impl VersionedContent for Operation {
                 | Condition::VersionEquals(_) => V1,
             },
             Self::Add { .. } | Self::Resolve => V1,
-            Self::Get | Self::Check { .. } | Self::Guard => ClusterVersion::V5,
+            Self::Get | Self::Check { .. } | Self::Guard | Self::Lifetime(_) => ClusterVersion::V5,
             Self::RemoveRequestIds { .. } => V2,
             Self::Removal(step) => match **step {
                 RemovalStep::RaiseStampFloor(_)
@@ -305,6 +306,9 @@ impl VersionedContent for Operation {
             Self::Restore(record) => match &**record {
                 RestoredRecord::Request { result, .. } => result.status.get_min_version(),
                 RestoredRecord::Key { .. } | RestoredRecord::VersionFloor(_) => V1,
+                RestoredRecord::KeyWithLifetime(_) | RestoredRecord::ResumeExpiry(_) => {
+                    ClusterVersion::V5
+                }
                 RestoredRecord::ExpiryFloor(_) => V2,
                 RestoredRecord::Fingerprints(_) => ClusterVersion::V4,
             },
@@ -324,6 +328,11 @@ impl VersionedContent for WriteStatus {
             | Self::Cancelled
             | Self::IdExpired
             | Self::IdMismatch => V1,
+            Self::KeyIsHold
+            | Self::HoldMismatch
+            | Self::HoldConfirmed
+            | Self::HoldReleased
+            | Self::HoldExpired => ClusterVersion::V5,
         }
     }
 }

@@ -24,7 +24,10 @@ pub(super) fn find_first_use_s(
     let is_permanent_change = |command: &Command| {
         matches!(
             command.operation,
-            Operation::Put { .. } | Operation::Delete { .. } | Operation::Add { .. }
+            Operation::Put { .. }
+                | Operation::Delete { .. }
+                | Operation::Add { .. }
+                | Operation::Lifetime(_)
         ) && is_permanent_id(&command.request_id)
     };
     request.has_command(is_permanent_change).then(|| match caller {

@@ -36,6 +36,7 @@ fn find_routing_key(request: &Request) -> Option<&[u8]> {
         Request::Get(key) => Some(key),
         Request::Write(command) => Some(&command.key),
         Request::Batch(batch) => Some(&batch.key),
+        Request::Hold(hold) => Some(&hold.key),
         Request::Transaction(transaction) => Some(&transaction.operations[0].key),
         Request::Scan(scan) => Some(&scan.start),
         Request::Configure(_) | Request::Query(_) | Request::Copy(_) => None,

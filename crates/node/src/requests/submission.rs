@@ -30,6 +30,9 @@ impl RequestRouter {
             Request::Write(command) => command.validate_arguments(),
             Request::Batch(batch) => batch.validate_arguments(),
             Request::Transaction(transaction) => transaction.validate_arguments(),
+            Request::Hold(_) => {
+                return Err(Refusal::Invalid("a request on a hold cannot be forwarded".into()));
+            }
             Request::Get(key) => epochkv_kv::validate_key(key),
             Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),
             Request::Copy(_) => Ok(()),
@@ -86,6 +89,9 @@ impl RequestRouter {
             }
             Request::Transaction(_) => {
                 return Err(Refusal::Invalid("this build executes no transactions yet".into()));
+            }
+            Request::Hold(_) => {
+                unreachable!("the router admits only the steps of a request on a hold")
             }
             Request::Configure(_) => self.configuration_entries.add_request(request_number),
             Request::Get(key) => read(range, Some(xxh3_64(key)), context)?,
@@ -183,7 +189,8 @@ impl RequestRouter {
             return Err(Refusal::Unavailable);
         }
         if let Operation::Restore(record) = &command.operation
-            && let RestoredRecord::Key { version, .. } = **record
+            && let RestoredRecord::Key { version, .. }
+            | RestoredRecord::KeyWithLifetime(epochkv_kv::ReadResult { version, .. }) = **record
             && version < range.data.version_floor
         {
             // A late duplicate would bring back a key whose tombstone has been purged since.

@@ -339,6 +339,11 @@ fn get_status_name(status: WriteStatus) -> &'static str {
         WriteStatus::Cancelled => "cancelled",
         WriteStatus::IdExpired => "id_expired",
         WriteStatus::IdMismatch => "id_mismatch",
+        WriteStatus::KeyIsHold => "key_is_hold",
+        WriteStatus::HoldMismatch => "hold_mismatch",
+        WriteStatus::HoldConfirmed => "hold_confirmed",
+        WriteStatus::HoldReleased => "hold_released",
+        WriteStatus::HoldExpired => "hold_expired",
     }
 }
 
@@ -365,6 +370,11 @@ fn describe_result(command: &Command, result: &WriteResult) -> String {
         WriteStatus::IdExpired => format!(
             "expired: the outcome of request ID {id} is unknown; if it is new, check the clocks"
         ),
+        WriteStatus::KeyIsHold => format!("key is a hold: confirm or release {key} first"),
+        WriteStatus::HoldMismatch => format!("hold mismatch: {key} is not the hold with this ID"),
+        WriteStatus::HoldConfirmed => format!("already confirmed: the hold {key} has ended"),
+        WriteStatus::HoldReleased => format!("already released: the hold {key} has ended"),
+        WriteStatus::HoldExpired => format!("hold expired: the units of {key} have returned"),
         WriteStatus::IdMismatch => {
             format!("mismatch: request ID {id} was used for another operation on {key}")
         }

@@ -104,8 +104,11 @@ pub(super) struct History {
 /// Returns the first and the last key that has a record in `store`.
 pub(crate) fn find_key_bounds(store: &Store) -> Option<(Bytes, Bytes)> {
     let items = store.iter_backup_items();
-    let mut keys =
-        items.filter(|item| matches!(item.record, RestoredRecord::Key { .. })).map(|item| item.key);
+    let mut keys = items
+        .filter(|item| {
+            matches!(item.record, RestoredRecord::Key { .. } | RestoredRecord::KeyWithLifetime(_))
+        })
+        .map(|item| item.key);
     let first = keys.next()?;
     Some((first.clone(), keys.last().unwrap_or(first)))
 }
