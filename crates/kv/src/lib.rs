@@ -18,6 +18,7 @@ mod queue;
 mod records;
 mod removal;
 mod request_id;
+mod scan;
 mod store;
 mod transaction;
 mod validation;
@@ -39,7 +40,8 @@ pub use payload::{
 };
 pub use queue::{
     AttemptKnowledge, AttemptStatus, DrainedEntry, EntryEvaluation, EntryNumber, KeyQueue,
-    PartHeader, QueueEntry, QueueEvaluator, QueueEvent, RetainedOutcome, Vote, evaluate_queue,
+    PartHeader, QueueEntry, QueueEvaluator, QueueEvent, QueueView, RetainedOutcome, ViewEntry,
+    ViewPosition, Vote, evaluate_queue,
 };
 pub use records::parse_counter;
 pub use removal::{

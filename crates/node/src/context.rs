@@ -277,7 +277,6 @@ impl NodeContext {
 
     /// Sends `message` to any `target`, which may be this node, at the end of the flush. It waits for no sync, and may
     /// be lost. The cluster version must be at least 5.
-    #[allow(dead_code, reason = "the origin and the views will use it")]
     pub fn send_transaction_message(&mut self, target: NodeId, message: &TransactionMessage) {
         self.transaction_buffers.push_message(target, message);
     }

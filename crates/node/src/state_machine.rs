@@ -6,7 +6,7 @@ use bytes::Bytes;
 use epochkv_consensus::{Instance, Proposal, RangeId, copy_payload};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
 use epochkv_kv::{
-    ApplySink, Batch, Command, CommandOutcome, CommandTime, ExpiryChange, MemoryUse, Store,
+    ApplySink, Batch, Command, CommandOutcome, CommandTime, ExpiryChange, MemoryUse, Settle, Store,
     StoreStats, WriteResult,
 };
 
@@ -28,6 +28,8 @@ const MAX_COPIED_COMMAND_SIZE: usize = 512;
 
 /// The request number of a horizon command, for which no request waits. Numbers of requests start at 1.
 pub(crate) const HORIZON_REQUEST_NUMBER: u64 = 0;
+/// The request number of a [`Settle`], which is no client's write.
+pub(crate) const SETTLE_REQUEST_NUMBER: u64 = u64::MAX - 1;
 
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "a box would add a cache miss to every operation")]
@@ -106,6 +108,15 @@ pub(crate) fn encode_batch(batch: &Batch, time_s: u32, permanent_time_s: u32) ->
     payload.push(FIRST_USE_COMMAND_KIND);
     payload.extend_from_slice(&time_s.to_le_bytes());
     epochkv_kv::encode_batch(batch, permanent_time_s, &mut payload);
+    payload.into()
+}
+
+/// Since cluster version 5.
+pub(crate) fn encode_settle(key: &[u8], settle: &Settle) -> Bytes {
+    let attempt_count = settle.outcomes.len() + settle.forgotten.len();
+    let mut payload = Vec::with_capacity(key.len() + 32 * (attempt_count + 1));
+    payload.push(COMMAND_KIND);
+    epochkv_kv::encode_settle(key, settle, &mut payload);
     payload.into()
 }
 

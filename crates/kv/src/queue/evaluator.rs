@@ -67,9 +67,8 @@ impl EntryEvaluation {
 
 /// What is known at one position of a queue. Each step takes time independent of the queue's length, but for a lookup.
 ///
-/// A view keeps one at the cursor, which passes an entry once its `state_after` is known, and one at the end, for the early
-/// votes of new entries. The latter stays correct when knowledge grows, and a new pass from the cursor gives it narrower
-/// bounds. A drain ends both, because the store then decides about the drained request IDs.
+/// Beyond the cursor it stays correct when knowledge grows, and a new pass from the cursor gives narrower bounds. A drain
+/// ends it, because the store then decides about the drained request IDs.
 #[derive(Clone, Debug)]
 pub struct QueueEvaluator {
     /// `None` beyond the cursor.
@@ -87,6 +86,17 @@ impl QueueEvaluator {
     /// Moves past the next entry, whose `evaluation` is from [`Self::evaluate_entry`].
     pub fn pass_entry(&mut self, evaluation: &EntryEvaluation) {
         (self.state, self.bounds) = (evaluation.state_after.clone(), evaluation.bounds_after);
+        self.record_id_uses(evaluation);
+    }
+
+    /// Starts after the entry that has `evaluation`, without the request IDs of any entry.
+    pub(super) fn resume_after(evaluation: &EntryEvaluation) -> Self {
+        let (state, bounds) = (evaluation.state_after.clone(), evaluation.bounds_after);
+        Self { state, bounds, id_uses: BTreeMap::new() }
+    }
+
+    /// Takes what an earlier entry does to its request IDs from its `evaluation`.
+    pub(super) fn record_id_uses(&mut self, evaluation: &EntryEvaluation) {
         for (id, (_, id_use)) in &evaluation.id_uses {
             self.id_uses.insert(id.clone(), id_use.clone());
         }
@@ -144,7 +154,7 @@ impl QueueEvaluator {
         }
     }
 
-    fn get_bounds(&self) -> Option<CounterBounds> {
+    pub(super) fn get_bounds(&self) -> Option<CounterBounds> {
         self.state.as_ref().map_or(self.bounds, CounterBounds::from_state)
     }
 

@@ -8,6 +8,7 @@
 
 mod bounds;
 mod evaluator;
+mod view;
 mod votes;
 
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::payload::{PartView, PayloadView};
 use crate::{Attempt, AttemptOutcome, CommandTime, ReadResult, WriteResult};
 pub use evaluator::{EntryEvaluation, QueueEvaluator};
+pub use view::{QueueView, ViewEntry, ViewPosition};
 pub use votes::{AttemptKnowledge, AttemptStatus, Vote};
 
 /// The position of an entry among all that its key ever queues.
@@ -147,6 +149,10 @@ pub enum QueueEvent {
     OutcomeLogged(Attempt, AttemptOutcome),
     /// [`KeyQueue::drain_entries`] has removed these entries, with only the logged outcomes.
     Drained(Vec<DrainedEntry>),
+    /// The retained outcomes of these attempts, if any, have been removed.
+    Forgotten(Vec<Attempt>),
+    /// A read part has found no queue, and has executed at once.
+    ReadExecuted(Attempt, WriteResult),
 }
 
 /// A copy of the queue of one key.

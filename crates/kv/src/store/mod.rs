@@ -50,13 +50,9 @@ pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::PAGE_SIZE;
 
 const TABLE_COUNT: usize = 5;
 
-/// A scan page ends after this many entries.
-const MAX_SCAN_ENTRY_COUNT: usize = 10_000;
 /// A scan page ends after reading this many records. A page of the map that has only
 /// tombstones counts as one.
 const MAX_SCAN_RECORD_COUNT: usize = 50_000;
-/// A scan page ends with the entry that takes its keys and values to this size.
-const MAX_SCAN_PAGE_SIZE: usize = 1 << 20;
 
 /// The logical size of a [`Store`], equal on all replicas in the same state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,8 +148,7 @@ impl Store {
                 break;
             }
             let KeyRecord { value, version, .. } = KeyRecord::decode_stored(entry.value);
-            let is_full = entries.len() >= (scan.limit as usize).clamp(1, MAX_SCAN_ENTRY_COUNT)
-                || size >= MAX_SCAN_PAGE_SIZE;
+            let is_full = scan.is_page_full(entries.len(), size);
             if record_count == MAX_SCAN_RECORD_COUNT || (is_full && value.is_some()) {
                 return ScanPage { entries, next_start: Some(Bytes::copy_from_slice(&key)) };
             }

@@ -72,7 +72,12 @@ impl Store {
             let evaluation = QueueEvaluator::new(self.get(key))
                 .evaluate_entry(&entry, &|_| AttemptKnowledge::Undecided);
             self.store_evaluation(key, &entry, &evaluation, time.horizon_s, sink);
-            return evaluation.outcome.expect("a first entry without a vote waits for nothing");
+            let outcome =
+                evaluation.outcome.expect("a first entry without a vote waits for nothing");
+            if let (Some(attempt), CommandOutcome::Write(result)) = (attempt, &outcome) {
+                sink.push_queue_event(key, QueueEvent::ReadExecuted(attempt, result.clone()));
+            }
+            return outcome;
         };
         self.queues.put_value(key, number, &entry);
         let initial_state = last_number.is_none().then(|| self.get(key));
@@ -151,9 +156,13 @@ impl Store {
                 sink.push_queue_event(key, QueueEvent::OutcomeLogged(attempt, outcome));
             }
         }
-        self.retained.remove_attempts(key, &settle.forgotten);
         if settle.drains {
             self.drain_queue(key, horizon_s, sink);
+        }
+        // The key that logs an outcome last needs no second `Settle` to forget it.
+        if !settle.forgotten.is_empty() {
+            self.retained.remove_attempts(key, &settle.forgotten);
+            sink.push_queue_event(key, QueueEvent::Forgotten(settle.forgotten.clone()));
         }
     }
 

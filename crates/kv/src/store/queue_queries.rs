@@ -6,7 +6,11 @@ use bytes::Bytes;
 
 use super::table::StoreTable;
 use super::{Store, TransactionProgress};
-use crate::{Attempt, AttemptStatus, EntryNumber, KeyQueue, RetainedOutcome};
+use crate::request_id::EncodedId;
+use crate::{
+    Attempt, AttemptStatus, EntryNumber, KeyQueue, QueueEntry, RetainedOutcome,
+    normalize_request_id,
+};
 
 impl Store {
     /// Returns the last entry of the queue of `key`. A read of that key is then blocked: [`Self::get`], [`Self::scan`] and
@@ -14,6 +18,14 @@ impl Store {
     #[inline]
     pub fn find_queue_end(&self, key: &[u8]) -> Option<EntryNumber> {
         self.queues.find_last_number(key)
+    }
+
+    /// Returns whether a queued command of `key` has `request_id`. [`Self::find_result`] does not see its result.
+    pub fn is_id_queued(&self, key: &[u8], request_id: &Bytes) -> bool {
+        let mut id = Vec::new();
+        EncodedId::write(&normalize_request_id(request_id), &mut id);
+        let has_id = |entry: &QueueEntry| entry.ids.iter().any(|queued| queued.id == id);
+        self.queues.list_values(key).iter().any(|(_, entry)| has_id(entry))
     }
 
     /// Iterates over the keys that have a queue, in no useful order.

@@ -93,6 +93,6 @@ pub struct Settle {
     pub fence: Option<Attempt>,
     /// Whether the entries before the first part without a logged outcome then leave the queue, and take effect.
     pub drains: bool,
-    /// The retained outcomes that no other key can ask for any longer.
+    /// The retained outcomes that no other key can ask for any longer. They are removed after the drain.
     pub forgotten: Vec<Attempt>,
 }

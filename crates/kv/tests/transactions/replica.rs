@@ -76,27 +76,19 @@ pub struct Replica {
     pub new_votes: Vec<Attempt>,
     /// It is maintained from the queue events alone.
     pub queue: KeyQueue,
-    /// With the count of entries that it has passed.
-    cursor: (QueueEvaluator, usize),
-    /// It passes each entry once, with the knowledge of that moment.
-    end: (QueueEvaluator, usize),
+    /// The incremental view of `queue`.
+    view: QueueView<()>,
 }
 
 impl Replica {
     /// Starts without volatile state, as after a restart or a catch-up.
     pub fn new(key: Bytes, store: Store, position: usize) -> Self {
         let queue = store.copy_queue(&key);
-        let cursor = (QueueEvaluator::new(queue.state.clone()), 0);
-        Self {
-            key,
-            store,
-            position,
-            attempts: BTreeMap::new(),
-            new_votes: Vec::new(),
-            queue,
-            end: cursor.clone(),
-            cursor,
+        let mut view = QueueView::new(queue.state.clone());
+        for (number, entry) in queue.entries.clone() {
+            view.push_entry(number, entry, ());
         }
+        Self { key, store, position, attempts: BTreeMap::new(), new_votes: Vec::new(), queue, view }
     }
 
     pub fn get_knowledge(&self, attempt: Attempt) -> AttemptKnowledge {
@@ -165,14 +157,16 @@ impl Replica {
         match event {
             QueueEvent::Joined { number, entry, initial_state } => {
                 if let Some(state) = initial_state {
+                    self.view = QueueView::new(state.clone());
                     self.queue.state = state;
-                    self.reset_evaluators();
                 }
+                self.view.push_entry(number, entry.clone(), ());
                 self.queue.entries.push((number, entry));
             }
             QueueEvent::Rejected { header, .. } => self.record_own_vote(header, Vote::Void),
             QueueEvent::OutcomeLogged(attempt, outcome) => {
                 self.queue.set_logged_outcome(attempt, outcome);
+                self.view.set_logged_outcome(self.view.find_position(attempt).unwrap(), outcome);
                 self.attempts.entry(attempt).or_default().outcome = Some(outcome);
             }
             QueueEvent::Drained(drained) => {
@@ -183,14 +177,18 @@ impl Replica {
                 drained
                     .iter()
                     .for_each(|drained| log.record_evaluation(drained.number, &drained.evaluation));
-                self.reset_evaluators();
+                self.evaluate_view(log);
+                drained.iter().for_each(|drained| _ = self.view.pop_entry(drained));
             }
+            QueueEvent::Forgotten(_) | QueueEvent::ReadExecuted(..) => {}
         }
     }
 
-    fn reset_evaluators(&mut self) {
-        self.cursor = (QueueEvaluator::new(self.queue.state.clone()), 0);
-        self.end = self.cursor.clone();
+    fn evaluate_view(&mut self, log: &mut KeyLog) {
+        while let Some(position) = self.view.evaluate_next_entry() {
+            let entry = self.view.get_entry(position);
+            log.record_evaluation(entry.number, &entry.evaluation);
+        }
     }
 
     fn record_own_vote(&mut self, header: PartHeader, vote: Vote) {
@@ -201,30 +199,22 @@ impl Replica {
         }
     }
 
-    /// Evaluates the queue from its start, at the cursor and at the end. All three must agree.
+    /// Evaluates the queue from its start, and incrementally. The latter must find as much.
     pub fn update_view(&mut self, log: &mut KeyLog) {
         let evaluations =
             Vec::from_iter(evaluate_queue(&self.queue, |attempt| self.get_knowledge(attempt)));
-        while let Some((number, entry)) = self.queue.entries.get(self.cursor.1) {
-            let evaluation =
-                self.cursor.0.evaluate_entry(entry, &|attempt| self.get_knowledge(attempt));
-            log.record_evaluation(*number, &evaluation);
-            if evaluation.state_after.is_none() {
-                break;
-            }
-            self.cursor.0.pass_entry(&evaluation);
-            self.cursor.1 += 1;
+        for position in self.view.get_positions() {
+            let attempt = self.view.get_entry(position).number.attempt;
+            self.view.set_knowledge(position, self.get_knowledge(attempt));
         }
-        assert_eq!(
-            self.cursor.1,
-            evaluations.iter().filter(|evaluation| evaluation.state_after.is_some()).count()
-        );
-        while let Some((number, entry)) = self.queue.entries.get(self.end.1) {
-            let evaluation =
-                self.end.0.evaluate_entry(entry, &|attempt| self.get_knowledge(attempt));
-            log.record_evaluation(*number, &evaluation);
-            self.end.0.pass_entry(&evaluation);
-            self.end.1 += 1;
+        self.view.add_repetition_budget(2 * evaluations.len());
+        self.evaluate_view(log);
+        for (position, expected) in self.view.get_positions().zip(&evaluations) {
+            let actual = &self.view.get_entry(position).evaluation;
+            assert_eq!(actual.state_after, expected.state_after);
+            if expected.awaits_outcome && expected.vote.is_some() {
+                assert_eq!(actual.vote, expected.vote);
+            }
         }
         for (index, evaluation) in evaluations.iter().enumerate() {
             let (number, entry) = &self.queue.entries[index];

@@ -7,7 +7,7 @@ mod parallel;
 
 use bytes::Bytes;
 use epochkv_consensus::{RangeId, Release};
-use epochkv_kv::{Command, Scan, Store, prefetch_value};
+use epochkv_kv::{Scan, ScanPage, Store, WriteResult, WriteStatus, prefetch_value};
 use smallvec::SmallVec;
 
 pub(crate) use self::parallel::Executor;
@@ -17,6 +17,7 @@ use crate::events::{Execution, Work};
 use crate::execution_task::batch::{Answer, Completion, StateSet, run_batch};
 use crate::range::{Range, RangeTable};
 use crate::requests::RequestRouter;
+use crate::state_events::{ViewEvent, ViewInput};
 use crate::state_machine::{Contents, StateMachine};
 use crate::{RangeCopy, Refusal, Request, Response};
 
@@ -127,8 +128,34 @@ pub(crate) fn answer_read(
     requests: &mut RequestRouter,
     context: &mut NodeContext,
 ) {
-    if let Some(response) = compute_response(range, request_number, requests, context) {
+    if let Some(input) = find_view_input(range, request_number, requests, context) {
+        // Without views the replica is executing a closing, after which the request starts again.
+        if range.data.queues.has_views {
+            let event = ViewEvent { range: range.data.id, release, input };
+            context.events.get_state_sink().push_view_event(event);
+        }
+    } else if let Some(response) = compute_response(range, request_number, requests, context) {
         requests.finish_request(request_number, response, release, context);
+    }
+}
+
+/// Returns what the views need to answer a confirmed read, if that may depend on queued commands.
+fn find_view_input(
+    range: &Range,
+    request_number: u64,
+    requests: &RequestRouter,
+    context: &NodeContext,
+) -> Option<ViewInput> {
+    let store =
+        range.data.durable.state.find_store().filter(|store| store.get_unsettled_bytes() > 0)?;
+    match requests.find_request(request_number)? {
+        Request::Get(key) => {
+            store.find_queue_end(key).map(|_| ViewInput::Get { key: key.clone(), request_number })
+        }
+        Request::Scan(scan) if requests.has_response_room(request_number, context) => {
+            Some(ViewInput::Scan { request_number, page: scan_records(range, store, scan) })
+        }
+        _ => None,
     }
 }
 
@@ -141,7 +168,9 @@ fn compute_response(
 ) -> Option<Response> {
     let contents = &range.data.durable.state.contents;
     let response = match (requests.find_request(request_number), contents) {
-        (Some(request), Contents::Keys(store)) if is_blocked(request, store) => {
+        (Some(Request::Copy(_)), Contents::Keys(store))
+            if store.iter_queued_keys().next().is_some() =>
+        {
             Response::Refused(Refusal::Unavailable)
         }
         (Some(Request::Get(key)), Contents::Keys(store)) => Response::Get(store.get(key)),
@@ -149,9 +178,7 @@ fn compute_response(
             Response::Refused(Refusal::Overloaded)
         }
         (Some(Request::Scan(scan)), Contents::Keys(store)) => {
-            let mut page = store.scan(scan);
-            page.next_start = page.next_start.or_else(|| find_next_range_start(range, scan));
-            Response::Scan(page)
+            Response::Scan(scan_records(range, store, scan))
         }
         (Some(Request::Write(command)), Contents::Keys(store)) => {
             let refusal = requests.find_deferred_refusal(request_number)?;
@@ -162,9 +189,21 @@ fn compute_response(
             {
                 return Some(Response::Refused(Refusal::Unavailable));
             }
-            store
-                .find_result(command, time_s)
-                .map_or_else(|| Response::Refused(refusal.clone()), Response::Write)
+            match store.find_result(command, time_s) {
+                result
+                    if depends_on_queue(
+                        store,
+                        &command.key,
+                        &command.request_id,
+                        result.as_ref(),
+                    ) =>
+                {
+                    Response::Refused(Refusal::Unavailable)
+                }
+                result => {
+                    result.map_or_else(|| Response::Refused(refusal.clone()), Response::Write)
+                }
+            }
         }
         (Some(Request::Query(query)), Contents::Configuration(state)) => {
             Response::Query(Box::new(state.query(query)))
@@ -183,17 +222,27 @@ fn compute_response(
     Some(response)
 }
 
-/// Returns whether the answer to `request` depends on queued commands, which the records of `store` lack.
-fn is_blocked(request: &Request, store: &Store) -> bool {
-    match request {
-        Request::Get(key) | Request::Write(Command { key, .. }) => {
+/// Returns whether a queued command may change the `result` that the records of `store` have for `request_id` on `key`.
+fn depends_on_queue(
+    store: &Store,
+    key: &[u8],
+    request_id: &Bytes,
+    result: Option<&WriteResult>,
+) -> bool {
+    match result.map(|result| result.status) {
+        None => store.is_id_queued(key, request_id),
+        // These two are not stored, and describe the key's present state.
+        Some(WriteStatus::IdExpired | WriteStatus::IdMismatch) => {
             store.find_queue_end(key).is_some()
         }
-        Request::Scan(scan) => store
-            .iter_queued_keys()
-            .any(|key| key >= scan.start && scan.end.as_ref().is_none_or(|end| key < end)),
-        _ => store.iter_queued_keys().next().is_some(),
+        Some(_) => false,
     }
+}
+
+fn scan_records(range: &Range, store: &Store, scan: &Scan) -> ScanPage {
+    let mut page = store.scan(scan);
+    page.next_start = page.next_start.or_else(|| find_next_range_start(range, scan));
+    page
 }
 
 fn find_next_range_start(range: &Range, scan: &Scan) -> Option<Bytes> {
@@ -203,58 +252,4 @@ fn find_next_range_start(range: &Range, scan: &Scan) -> Option<Bytes> {
         .end
         .clone()
         .filter(|next_start| scan.end.as_ref().is_none_or(|end| next_start < end))
-}
-
-#[cfg(test)]
-mod tests {
-    use epochkv_consensus::{BootId, NodeId, Timestamp};
-    use epochkv_kv::{
-        Attempt, CommandTime, Condition, DiscardingSink, Operation, Transaction,
-        TransactionOperation, encode_part,
-    };
-
-    use super::*;
-
-    impl StateSet for StateMachine {
-        fn get_state(&self, _: RangeId) -> &StateMachine {
-            self
-        }
-
-        fn get_state_mut(&mut self, _: RangeId) -> &mut StateMachine {
-            self
-        }
-    }
-
-    #[test]
-    fn reads_of_a_key_with_a_queue_are_blocked() {
-        let operations = ["b", "z"].map(|key| TransactionOperation {
-            key: key.into(),
-            operation: Operation::Delete { condition: Condition::Always },
-            is_required: false,
-        });
-        let transaction = Transaction {
-            request_id: "id".into(),
-            operations: operations.into(),
-            returns_values: false,
-        };
-        let attempt =
-            Attempt { stamp: Timestamp(1), origin_node: NodeId(1), boot: BootId(1), counter: 0 };
-        let (mut store, mut payload) = (Store::new(0), Vec::new());
-        encode_part(&transaction.create_parts(attempt)[0], &mut payload);
-        store
-            .apply_command(&payload, CommandTime::with_first_use(0, 0), &mut DiscardingSink)
-            .unwrap();
-        for (key, end, expected) in [("a", "b", false), ("b", "c", true), ("c", "d", false)] {
-            let scan =
-                Scan { start: key.into(), end: Some(end.into()), limit: 1, omits_values: false };
-            assert_eq!(is_blocked(&Request::Scan(scan), &store), expected);
-            assert_eq!(is_blocked(&Request::Get(key.into()), &store), expected);
-            let work = Work::Get { request_number: 1, key: key.as_bytes().into() };
-            let execution = Execution { range: RangeId(1), work, release: Release::Immediately };
-            let mut state = StateMachine { contents: Contents::Keys(store.clone()), horizon_s: 0 };
-            let mut completions = Vec::new();
-            run_batch(&[execution], &mut state, &mut completions, &mut DiscardingSink);
-            assert_eq!(matches!(completions[0].answer, Answer::Deferred), expected);
-        }
-    }
 }

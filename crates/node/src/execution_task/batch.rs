@@ -4,11 +4,12 @@
 
 use bytes::Bytes;
 use epochkv_consensus::{RangeId, Release};
-use epochkv_kv::{ACCESS_GROUP_SIZE, Access, ApplySink, ReadResult, prefetch_accesses};
+use epochkv_kv::{ACCESS_GROUP_SIZE, Access, ReadResult, prefetch_accesses};
 use rustc_hash::FxHashSet;
 
 use crate::SMALL_PAYLOAD_BYTES;
 use crate::events::{Execution, Work};
+use crate::state_events::StateEvents;
 use crate::state_machine::{Outcome, StateMachine, find_command};
 
 /// The total size of a batch's large values, above which it leaves them to the node's response budget.
@@ -45,7 +46,7 @@ pub(crate) fn run_batch(
     executions: &[Execution],
     states: &mut impl StateSet,
     completions: &mut Vec<Completion>,
-    sink: &mut impl ApplySink,
+    events: &mut StateEvents,
 ) {
     let (mut large_bytes, first_index) = (0, completions.len());
     for group in executions.chunks(ACCESS_GROUP_SIZE) {
@@ -60,7 +61,9 @@ pub(crate) fn run_batch(
         for &Execution { range, ref work, release } in group {
             let (request_number, answer) = match work {
                 Work::Command { instance, is_origin } => {
-                    let outcome = states.get_state_mut(range).apply(range, instance, sink);
+                    let request_number = is_origin.then_some(instance.proposal.request_number);
+                    let mut sink = events.create_sink(Some(range), release, request_number);
+                    let outcome = states.get_state_mut(range).apply(range, instance, &mut sink);
                     if !is_origin {
                         continue;
                     }

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use epochkv_consensus::NodeId;
-use epochkv_kv::{Attempt, AttemptStatus, Vote, WriteResult};
+use epochkv_kv::{Attempt, AttemptOutcome, AttemptStatus, Vote, WriteResult};
 use serde::{Deserialize, Serialize};
 
 use super::relay::RelayPath;
@@ -25,9 +25,13 @@ pub(crate) enum TransactionMessage {
     /// To the origin. Several replicas may report the same part.
     Report(PartReport),
     /// Asks a replica of `key` about its part of `attempt`.
-    Inquiry { attempt: Attempt, key: Bytes },
+    Inquiry { attempt: Attempt, part_index: u8, key: Bytes },
     /// Answers an `Inquiry` from the replicated state of `key`.
-    Status { attempt: Attempt, key: Bytes, status: AttemptStatus },
+    Status { attempt: Attempt, part_index: u8, key: Bytes, status: AttemptStatus },
+    /// From a coordinator that has heard `Missing`: propose a fence at `attempt` on `key`.
+    Fence { attempt: Attempt, key: Bytes },
+    /// To the replicas of the other keys: the part's key has logged `outcome`, and so will never ask for it.
+    Logged { attempt: Attempt, part_index: u8, outcome: AttemptOutcome },
 }
 
 /// What a replica tells the origin about one part.

@@ -359,6 +359,20 @@ impl Node {
             && self.configuration.holds_assigned_ranges(&self.ranges, &self.context)
     }
 
+    /// Returns the count of each kind of state that transactions leave on this node until they are settled. It visits
+    /// every replica.
+    pub fn count_transaction_state(&self) -> Vec<(&'static str, usize)> {
+        let stores = self.ranges.iter().filter_map(|range| range.data.durable.state.find_store());
+        let mut counts = self.transactions.count_items();
+        counts
+            .push(("unsettled_keys", stores.map(|store| store.list_unsettled_keys().len()).sum()));
+        counts.push((
+            "stalled_keys",
+            self.ranges.iter().map(|range| range.data.queues.get_stalls().len()).sum(),
+        ));
+        counts
+    }
+
     /// Returns the state of every replica, by range ID.
     pub fn get_replica_statuses(&self) -> Vec<ReplicaStatus> {
         let mut ids = self.list_range_ids();

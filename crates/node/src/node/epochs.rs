@@ -283,6 +283,8 @@ impl Node {
 
     /// Logs and executes the chosen `closing` of range `id`, and opens its successors.
     pub(super) fn log_and_apply_closing(&mut self, id: RangeId, closing: Arc<Closing>) {
+        // A donor's closing can arrive while a task runs, whose queue events precede those of the closing.
+        self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
         let own_id = self.context.get_own_id();
         let own_member = closing.successors[0].members.iter().find(|member| member.node == own_id);
         let named_boot = own_member.and_then(|member| member.boot);
@@ -306,8 +308,13 @@ impl Node {
         {
             range.data.end_streams(context);
         }
-        let (now_us, sink) = (context.get_time_us(), context.events.get_state_sink());
-        for (request_number, outcome) in range.execute_closing(&closing, now_us, sink) {
+        let now_us = context.get_time_us();
+        let outcomes = range.execute_closing(
+            &closing,
+            now_us,
+            &mut range.create_sink(context.events.get_state_sink()),
+        );
+        for (request_number, outcome) in outcomes {
             if let Some(latency_us) =
                 self.requests.finish_command(request_number, outcome, Release::AfterSync, context)
             {

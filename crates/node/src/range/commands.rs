@@ -7,7 +7,7 @@ use epochkv_kv::ApplySink;
 use super::role::Role;
 use super::{Range, RangeData};
 use crate::context::NodeContext;
-use crate::state_machine::{HORIZON_REQUEST_NUMBER, Outcome, find_command};
+use crate::state_machine::{HORIZON_REQUEST_NUMBER, Outcome, SETTLE_REQUEST_NUMBER, find_command};
 
 impl Range {
     /// Orders a payload of the range's state machine. The replica must be voting.
@@ -80,7 +80,8 @@ impl RangeData {
     /// Counts `instance` for the splits by load, if it writes a key.
     pub fn sample_write(&mut self, instance: &Instance, now_us: u64) {
         if self.id != RangeId::CONFIGURATION
-            && instance.proposal.request_number != HORIZON_REQUEST_NUMBER
+            && ![HORIZON_REQUEST_NUMBER, SETTLE_REQUEST_NUMBER]
+                .contains(&instance.proposal.request_number)
         {
             let get_key = || find_command(instance).map_or(&[][..], epochkv_kv::get_encoded_key);
             self.volatile.sampler.record(now_us, get_key);

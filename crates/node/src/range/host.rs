@@ -10,7 +10,7 @@ use crate::context::NodeContext;
 use crate::events::{Execution, Work};
 use crate::format::{LogRecord, PeerMessage, StreamItem};
 use crate::network::AwaitedSync;
-use crate::state_machine::{HORIZON_REQUEST_NUMBER, find_command};
+use crate::state_machine::{HORIZON_REQUEST_NUMBER, SETTLE_REQUEST_NUMBER, find_command};
 
 pub(crate) struct RangeHost<'a> {
     pub data: &'a mut RangeData,
@@ -59,11 +59,14 @@ impl RangeHost<'_> {
             let (volatile, now_us) = (&mut self.data.volatile, self.context.get_time_us());
             volatile.last_request_us = now_us;
             volatile.coordination.horizon.has_new_writes = true;
-            volatile.policy.record_write(
-                now_us,
-                instance.proposal.origin,
-                instance.proposal.key_hash,
-            );
+            // A `Settle` comes from the coordinator, wherever the clients are.
+            if instance.proposal.request_number != SETTLE_REQUEST_NUMBER {
+                volatile.policy.record_write(
+                    now_us,
+                    instance.proposal.origin,
+                    instance.proposal.key_hash,
+                );
+            }
         }
     }
 }
@@ -175,11 +178,9 @@ impl Application for RangeHost<'_> {
     fn execute_instance(&mut self, instance: &Instance, release: Release) {
         // The replica reads the horizon in the same poll, and nothing else of the state.
         if instance.proposal.request_number == HORIZON_REQUEST_NUMBER {
-            self.data.execute_instance(
-                instance,
-                self.context.get_time_us(),
-                self.context.events.get_state_sink(),
-            );
+            let now_us = self.context.get_time_us();
+            let mut sink = self.context.events.get_state_sink().create_sink(None, release, None);
+            self.data.execute_instance(instance, now_us, &mut sink);
             return;
         }
         let is_origin = self.data.role.find_named_index() == Some(instance.proposal.origin);

@@ -17,6 +17,7 @@ mod membership;
 mod peer_events;
 mod planned_changes;
 mod purge;
+mod queues;
 mod ready_learners;
 mod role;
 mod slack;
@@ -49,6 +50,7 @@ pub(crate) use self::later_epochs::{EpochCheck, PeerBoots, agrees_with_later_epo
 pub(crate) use self::membership::{
     has_majority_of_peers, is_bare_majority_draining, may_need_replacement,
 };
+pub(crate) use self::queues::KeyStall;
 pub(crate) use self::role::Role;
 pub(crate) use self::snapshot::*;
 use self::table::TableMarks;
@@ -112,6 +114,7 @@ pub(crate) struct RangeData {
     pub has_fenced_keys: bool,
     pub volatile: VolatileState,
     pub supervision: Supervision,
+    pub queues: queues::QueueState,
     slack: slack::Slack,
     /// The oldest log position that a restart needs, if the snapshot file is not current.
     pub dirty_since: Option<LogPosition>,
@@ -191,6 +194,7 @@ impl Range {
             volatile,
             slack: slack::Slack::new(epoch),
             supervision: Supervision::new(context.get_time_us()),
+            queues: Default::default(),
             dirty_since: None,
             is_quarantined: false,
             remnant_end: Default::default(),

@@ -99,6 +99,7 @@ impl Range {
         // No boot of this node can have voted in the epoch before, so its report is complete whatever the disk has lost.
         assert_eq!(trust, DiskTrust::Trusted, "range {id} opens epoch {epoch_number} untrusted");
         self.data.role.start_voting();
+        self.open_views(context);
         self.run(context, |replica, host| replica.start_voting(host));
     }
 

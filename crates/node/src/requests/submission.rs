@@ -94,7 +94,10 @@ impl RequestRouter {
                 unreachable!("the router admits only the steps of a request on a hold")
             }
             Request::Configure(_) => self.configuration_entries.add_request(request_number),
-            Request::Get(key) => read(range, Some(xxh3_64(key)), context)?,
+            Request::Get(key) => {
+                range.check_stall(key)?;
+                read(range, Some(xxh3_64(key)), context)?
+            }
             Request::Scan(_) | Request::Query(_) => read(range, None, context)?,
             Request::Copy(copy) => {
                 // The read must also cover the writes that were acknowledged before those that have executed here.
@@ -220,6 +223,7 @@ impl RequestRouter {
         if !Admission::admits_write(range.replica.get_log(), context.get_settings()) {
             return Err(Refusal::Overloaded);
         }
+        range.check_queue(&command.key)?;
         self.check_capacity(range, command, context)
     }
 

@@ -370,7 +370,9 @@ fn follow_record(
     // The replica may have learned the closing before the donor, and executed the rest by itself.
     if range.data.epoch_number == epoch_number {
         range.run(context, |_, host| host.append_record(&record));
-        range.replay_record(record, context.events.get_state_sink());
+        // The donor's records have no `Release`, so they reach no view.
+        range.data.queues.has_views = false;
+        range.replay_record(record, &mut range.create_sink(context.events.get_state_sink()));
     }
     Ok(())
 }

@@ -1,0 +1,95 @@
+//! What a replica knows about the queues of its keys. The views themselves are in `transactions`.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use epochkv_consensus::Release;
+use epochkv_kv::{ApplySink, Settle};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Range;
+use crate::Refusal;
+use crate::context::NodeContext;
+use crate::state_events::{StateEvents, UnsettledKey, ViewEvent, ViewInput};
+use crate::state_machine::{SETTLE_REQUEST_NUMBER, encode_settle};
+
+/// Why a key makes no progress.
+#[derive(Clone, Debug)]
+#[allow(dead_code, reason = "the status will use it")]
+pub(crate) struct KeyStall {
+    /// The key whose vote is missing.
+    pub awaited_key: Bytes,
+    pub since_us: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct QueueState {
+    /// The replica has opened its epoch as a voter, and the views have got all its queue events since.
+    pub has_views: bool,
+    /// The queues and the retained outcomes have reached their limit.
+    pub is_full: bool,
+    stalls: BTreeMap<Bytes, KeyStall>,
+}
+
+impl QueueState {
+    pub fn set_stall(&mut self, key: &Bytes, stall: Option<KeyStall>) {
+        match stall {
+            Some(stall) => self.stalls.insert(key.clone(), stall),
+            None => self.stalls.remove(key),
+        };
+    }
+
+    pub fn get_stalls(&self) -> &BTreeMap<Bytes, KeyStall> {
+        &self.stalls
+    }
+}
+
+impl Range {
+    /// Gives the views the queues with which the epoch opens.
+    pub(super) fn open_views(&mut self, context: &mut NodeContext) {
+        let Some(store) = self.data.durable.state.find_store() else { return };
+        let keys = store.list_unsettled_keys().into_iter().map(|key| UnsettledKey {
+            queue: store.copy_queue(&key),
+            retained: store.list_retained_outcomes(&key),
+            key,
+        });
+        let input = ViewInput::EpochOpened(keys.collect());
+        let event = ViewEvent { range: self.data.id, release: Release::AfterSync, input };
+        context.events.get_state_sink().push_view_event(event);
+        self.data.queues.has_views = true;
+    }
+
+    /// Returns the sink for the commands that this replica executes outside a poll.
+    pub fn create_sink<'a>(&self, events: &'a mut StateEvents) -> impl ApplySink + use<'a> {
+        events.create_sink(
+            self.data.queues.has_views.then_some(self.data.id),
+            Release::AfterSync,
+            None,
+        )
+    }
+
+    /// Refuses a read of `key` while that waits for a stalled range. Waiting requests would use up the node's admission.
+    pub fn check_stall(&self, key: &[u8]) -> Result<(), Refusal> {
+        if self.data.queues.stalls.contains_key(key) { Err(Refusal::Unavailable) } else { Ok(()) }
+    }
+
+    /// Refuses a command that would join a stalled queue of `key`, or any queue of a range that has reached its limit.
+    pub fn check_queue(&self, key: &[u8]) -> Result<(), Refusal> {
+        self.check_stall(key)?;
+        let find_queue_end = || self.data.durable.state.find_store()?.find_queue_end(key);
+        if self.data.queues.is_full && find_queue_end().is_some() {
+            return Err(Refusal::Overloaded);
+        }
+        Ok(())
+    }
+
+    /// Orders `settle` on `key`. The replica must be voting.
+    pub fn submit_settle(&mut self, key: &[u8], settle: &Settle, context: &mut NodeContext) {
+        self.submit_payload(
+            SETTLE_REQUEST_NUMBER,
+            xxh3_64(key),
+            encode_settle(key, settle),
+            context,
+        );
+    }
+}

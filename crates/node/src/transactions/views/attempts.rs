@@ -1,0 +1,160 @@
+//! What this node has heard about each attempt, for all its views together.
+
+use std::collections::hash_map::Entry;
+
+use epochkv_kv::{Attempt, AttemptKnowledge, AttemptOutcome, ViewPosition, Vote};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::ViewId;
+
+/// How long the votes of an attempt stay while no view has a part of it.
+const UNUSED_LIFETIME_US: u64 = 2_000_000;
+const SWEEP_INTERVAL_US: u64 = 1_000_000;
+
+/// A set of the parts of one attempt, by index.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PartSet(u128);
+
+const _: () = assert!(epochkv_kv::MAX_TRANSACTION_OPERATION_COUNT <= u128::BITS as usize);
+
+impl PartSet {
+    /// It ignores an `index` that no part has.
+    pub fn insert(&mut self, index: u8) {
+        self.0 |= 1u128.checked_shl(index.into()).unwrap_or(0);
+    }
+
+    pub fn contains(self, index: u8) -> bool {
+        self.0.checked_shr(index.into()).is_some_and(|bits| bits & 1 == 1)
+    }
+
+    /// Iterates over the indexes below `part_count` that it lacks, except `own_index`.
+    pub fn iter_missing(self, part_count: u8, own_index: u8) -> impl Iterator<Item = u8> {
+        (0..part_count).filter(move |&index| index != own_index && !self.contains(index))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct AttemptState {
+    /// The parts that have voted yes or no.
+    pub voted_parts: PartSet,
+    failed_parts: PartSet,
+    /// The parts whose keys can no longer ask for the outcome.
+    pub settled_parts: PartSet,
+    /// 0 until a view has had a part.
+    part_count: u8,
+    /// From a void vote, or from the log of any key.
+    outcome: Option<AttemptOutcome>,
+    /// A key has answered that the attempt is void or forgotten.
+    pub is_unclear: bool,
+    /// The views with a part, each with its position while that is queued.
+    pub holders: SmallVec<[(ViewId, Option<ViewPosition>); 1]>,
+    /// When a view of this node first had a part.
+    pub executed_at_us: u64,
+    /// The start of [`UNUSED_LIFETIME_US`].
+    used_at_us: u64,
+    pub next_inquiry_us: u64,
+    /// The rounds of inquiries so far.
+    pub inquiry_count: u32,
+}
+
+impl AttemptState {
+    pub fn record_vote(&mut self, part_index: u8, vote: Vote) {
+        let earlier_vote = (self.voted_parts.contains(part_index))
+            .then(|| if self.failed_parts.contains(part_index) { Vote::No } else { Vote::Yes });
+        debug_assert_eq!(earlier_vote.unwrap_or(vote), vote, "part {part_index} has two votes");
+        match vote {
+            Vote::Void => return self.record_outcome(AttemptOutcome::Void),
+            Vote::No => self.failed_parts.insert(part_index),
+            Vote::Yes => {}
+        }
+        self.voted_parts.insert(part_index);
+    }
+
+    pub fn record_outcome(&mut self, outcome: AttemptOutcome) {
+        let earlier_outcome = self.get_knowledge().find_outcome();
+        debug_assert_eq!(earlier_outcome.unwrap_or(outcome), outcome, "there are two outcomes");
+        self.outcome = Some(outcome);
+    }
+
+    pub fn get_knowledge(&self) -> AttemptKnowledge {
+        let find_vote = |index| match self.failed_parts.contains(index) {
+            true => Some(Vote::No),
+            false => self.voted_parts.contains(index).then_some(Vote::Yes),
+        };
+        match self.outcome {
+            Some(outcome) => AttemptKnowledge::Decided(outcome),
+            None if self.part_count == 0 => AttemptKnowledge::Undecided,
+            None => AttemptKnowledge::from_votes((0..self.part_count).map(find_vote)),
+        }
+    }
+
+    /// Notes that the view `holder` has one of `part_count` parts.
+    pub fn add_holder(
+        &mut self,
+        holder: (ViewId, Option<ViewPosition>),
+        part_count: u8,
+        now_us: u64,
+    ) {
+        if std::mem::replace(&mut self.part_count, part_count) == 0 {
+            self.executed_at_us = now_us;
+        }
+        self.holders.retain(|other| other.0 != holder.0);
+        self.holders.push(holder);
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct AttemptTable {
+    states: FxHashMap<Attempt, AttemptState>,
+    next_sweep_us: u64,
+}
+
+impl AttemptTable {
+    pub fn get_count(&self) -> usize {
+        self.states.len()
+    }
+
+    pub fn find_mut(&mut self, attempt: Attempt) -> Option<&mut AttemptState> {
+        self.states.get_mut(&attempt)
+    }
+
+    /// Returns the state of `attempt`, of which a view has a part.
+    pub fn get_mut(&mut self, attempt: Attempt) -> &mut AttemptState {
+        self.find_mut(attempt).expect("an attempt stays while a view holds it")
+    }
+
+    pub fn get_or_insert(&mut self, attempt: Attempt, now_us: u64) -> &mut AttemptState {
+        (self.states.entry(attempt))
+            .or_insert_with(|| AttemptState { used_at_us: now_us, ..Default::default() })
+    }
+
+    /// Notes that `view` has finished its part of `attempt`.
+    pub fn remove_holder(&mut self, attempt: Attempt, view: ViewId) {
+        if let Entry::Occupied(mut entry) = self.states.entry(attempt) {
+            entry.get_mut().holders.retain(|holder| holder.0 != view);
+            if entry.get().holders.is_empty() {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Notes that `view` has ended with its epoch. The votes stay for the view of the next one.
+    pub fn keep_for_successor(&mut self, attempt: Attempt, view: ViewId, now_us: u64) {
+        let state = self.get_mut(attempt);
+        state.holders.retain(|holder| holder.0 != view);
+        state.used_at_us = now_us;
+    }
+
+    /// Runs at each tick.
+    pub fn remove_unused(&mut self, now_us: u64) {
+        if now_us < self.next_sweep_us {
+            return;
+        }
+        self.next_sweep_us = now_us + SWEEP_INTERVAL_US;
+        self.states.retain(|_, state| {
+            !state.holders.is_empty() || now_us < state.used_at_us + UNUSED_LIFETIME_US
+        });
+        self.states.shrink_to(4 * self.states.len());
+    }
+}

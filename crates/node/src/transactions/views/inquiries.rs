@@ -1,0 +1,220 @@
+//! Asks the replicas of other keys for votes and outcomes that have not arrived, answers such inquiries, and fences the
+//! parts that are missing.
+
+use bytes::Bytes;
+use epochkv_consensus::NodeId;
+use epochkv_kv::{Attempt, AttemptStatus, Settle, ViewPosition, Vote};
+
+use super::attempts::{AttemptState, PartSet};
+use super::key_view::QueuedPart;
+use super::receivers::{NodeList, find_members};
+use super::settlement::{is_serving, submit_settle};
+use super::{ViewId, Views};
+use crate::format::TransactionMessage;
+use crate::transactions::NodeParts;
+
+/// The time from the execution of a part to the first inquiry about a missing vote, and from that to the second.
+pub(super) const INQUIRY_DELAY_US: u64 = 250_000;
+/// The longest time between two inquiries about one attempt.
+const MAX_INQUIRY_INTERVAL_US: u64 = 1_000_000;
+
+/// Returns the key of the part `index`, from the `other_keys` of the part `own_index`.
+pub(super) fn find_other_key(other_keys: &[Bytes], own_index: u8, index: u8) -> Option<&Bytes> {
+    other_keys.get(usize::from(index - u8::from(index > own_index)))
+}
+
+/// Asks one replica of each key of `attempt` whose part is not among `known_parts`. Each round takes the next nearest one.
+fn send_inquiries(
+    attempt: Attempt,
+    state: &mut AttemptState,
+    known_parts: PartSet,
+    (key, other_keys): (&[u8], &[Bytes]),
+    parts: &mut NodeParts,
+) {
+    let QueuedPart { index: own_index, count, .. } = QueuedPart::from_other_keys(key, other_keys);
+    for part_index in known_parts.iter_missing(count, own_index) {
+        let Some(key) = find_other_key(other_keys, own_index, part_index).cloned() else {
+            continue;
+        };
+        let context = &mut *parts.context;
+        let members = find_members(&key, parts.ranges, context).iter().copied();
+        let mut members =
+            NodeList::from_iter(members.filter(|&node| !context.links.is_suspected(node)));
+        members.sort_by_key(|&node| context.get_distance(node));
+        let round = state.inquiry_count as usize;
+        if round >= members.len() {
+            context.events.report_stale_directory();
+            let position = context.get_route_position(&key);
+            context.events.report_unrouted_key(position, &key);
+        }
+        if let Some(index) = round.checked_rem(members.len()) {
+            context.count_event("inquiry_sent");
+            let inquiry = TransactionMessage::Inquiry { attempt, part_index, key };
+            context.send_transaction_message(members[index], &inquiry);
+        }
+    }
+    let interval_us = INQUIRY_DELAY_US.saturating_mul(1 + u64::from(state.inquiry_count));
+    state.next_inquiry_us = parts.context.get_time_us() + interval_us.min(MAX_INQUIRY_INTERVAL_US);
+    state.inquiry_count += 1;
+}
+
+impl Views {
+    /// Asks for the overdue votes of the `undecided` parts of the view `id`.
+    pub(super) fn ask_for_votes(
+        &mut self,
+        id: ViewId,
+        undecided: &[ViewPosition],
+        parts: &mut NodeParts,
+    ) {
+        let (view, now_us) = (&self.views[id], parts.context.get_time_us());
+        for &position in undecided {
+            let attempt = view.queue.get_entry(position).number.attempt;
+            let state = self.attempts.get_mut(attempt);
+            if now_us >= state.next_inquiry_us.max(state.executed_at_us + INQUIRY_DELAY_US) {
+                let keys = (&view.key[..], &view.list_other_keys(position)[..]);
+                send_inquiries(attempt, state, state.voted_parts, keys, parts);
+            }
+        }
+    }
+
+    /// Asks the other keys of the retained `attempts`, which are in ascending order, whether they have logged the outcome.
+    pub(super) fn ask_for_logged_outcomes(
+        &mut self,
+        id: ViewId,
+        attempts: &[Attempt],
+        parts: &mut NodeParts,
+    ) {
+        let view = &self.views[id];
+        let store =
+            parts.ranges.find(view.range).and_then(|range| range.data.durable.state.find_store());
+        for (attempt, retained) in
+            store.map(|store| store.list_retained_outcomes(&view.key)).unwrap_or_default()
+        {
+            if attempts.binary_search(&attempt).is_ok() {
+                let state = self.attempts.get_mut(attempt);
+                send_inquiries(
+                    attempt,
+                    state,
+                    state.settled_parts,
+                    (&view.key, &retained.other_keys),
+                    parts,
+                );
+            }
+        }
+    }
+
+    /// Tells `asker` what this node's replica of `key` knows about its part of `attempt`. Without one, it does not answer.
+    pub fn handle_inquiry(
+        &mut self,
+        asker: NodeId,
+        (attempt, part_index): (Attempt, u8),
+        key: Bytes,
+        parts: &mut NodeParts,
+    ) {
+        let range = parts.ranges.find_id_by_key(&key).and_then(|id| parts.ranges.find(id));
+        let Some(range) = range.filter(|range| range.data.queues.has_views) else { return };
+        let view = self.find_view(range.data.id, &key).map(|id| &self.views[id]);
+        if let Some((view, position)) =
+            view.and_then(|view| Some((view, view.queue.find_position(attempt)?)))
+        {
+            if let Some(report) =
+                view.create_report(position).filter(|_| asker == attempt.origin_node)
+            {
+                parts.context.send_transaction_message(asker, &TransactionMessage::Report(report));
+            }
+            let entry = view.queue.get_entry(position);
+            if let (Some(vote), None) = (entry.evaluation.vote, entry.entry.get_logged_outcome()) {
+                let message = TransactionMessage::Vote { attempt, part_index, vote };
+                return parts.context.send_transaction_message(asker, &message);
+            }
+        }
+        let Some(store) = range.data.durable.state.find_store() else { return };
+        let status = store.get_attempt_status(&key, attempt);
+        // In dependency order a closing can drop an executed `Settle` whose record was not synced, after the asker has
+        // forgotten its own outcome.
+        let log = &mut parts.context.log;
+        log.request_sync();
+        let answer = TransactionMessage::Status { attempt, part_index, key, status };
+        self.held_answers.push_back((log.get_appended_position(), asker, answer));
+    }
+
+    /// Takes the answer of `source` to an inquiry.
+    pub fn handle_status(
+        &mut self,
+        source: NodeId,
+        (attempt, part_index): (Attempt, u8),
+        (key, status): (Bytes, AttemptStatus),
+        parts: &mut NodeParts,
+    ) {
+        let Some(state) = self.attempts.find_mut(attempt) else { return };
+        match status {
+            AttemptStatus::Queued => {}
+            AttemptStatus::Logged(outcome) => {
+                self.handle_logged_outcome(attempt, part_index, outcome)
+            }
+            AttemptStatus::Void => {
+                self.update_attempt(attempt, |state| state.record_vote(part_index, Vote::Void))
+            }
+            AttemptStatus::Unclear => {
+                parts.context.count_event("attempt_unclear");
+                state.is_unclear = true;
+                state.settled_parts.insert(part_index);
+            }
+            AttemptStatus::Missing => {
+                let is_coordinator = |&(id, position): &(ViewId, Option<ViewPosition>)| {
+                    position.is_some() && self.ranges[&self.views[id].range].is_coordinator
+                };
+                if state.holders.iter().any(is_coordinator) {
+                    parts.context.send_transaction_message(
+                        source,
+                        &TransactionMessage::Fence { attempt, key },
+                    );
+                }
+                // The fence takes one write, so the next inquiry need not back off.
+                state.next_inquiry_us =
+                    state.next_inquiry_us.min(parts.context.get_time_us() + INQUIRY_DELAY_US);
+            }
+        }
+    }
+
+    /// Makes `key` reject its part of `attempt`, unless that is ordered first.
+    pub fn handle_fence(&mut self, attempt: Attempt, key: Bytes) {
+        let highest = self.fences.entry(key).or_insert(attempt);
+        *highest = attempt.max(*highest);
+    }
+
+    pub(super) fn propose_fences(&mut self, parts: &mut NodeParts) {
+        for (key, attempt) in std::mem::take(&mut self.fences) {
+            if let Some(range) =
+                parts.ranges.find_id_by_key(&key).filter(|&id| is_serving(id, parts))
+            {
+                parts.context.count_event("fence_proposed");
+                submit_settle(
+                    range,
+                    &key,
+                    &Settle { fence: Some(attempt), ..Settle::default() },
+                    parts,
+                );
+            }
+        }
+    }
+
+    /// Tells the replicas of `keys` that the part `part_index` of `attempt` will never be proposed.
+    #[allow(dead_code, reason = "the origin will use it")]
+    pub fn announce_void<'a>(
+        attempt: Attempt,
+        part_index: u8,
+        keys: impl Iterator<Item = &'a [u8]>,
+        parts: &mut NodeParts,
+    ) {
+        let mut targets = Vec::from_iter(
+            keys.flat_map(|key| find_members(key, parts.ranges, parts.context)).copied(),
+        );
+        targets.sort_unstable();
+        targets.dedup();
+        let message = TransactionMessage::Vote { attempt, part_index, vote: Vote::Void };
+        targets
+            .into_iter()
+            .for_each(|target| parts.context.send_transaction_message(target, &message));
+    }
+}

@@ -1,0 +1,371 @@
+//! The view of one key, and the votes and reports that follow from its evaluations.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use epochkv_consensus::RangeId;
+use epochkv_kv::{
+    Attempt, AttemptKnowledge, AttemptOutcome, CommandOutcome, DrainedEntry, EntryNumber,
+    PartHeader, QueueEntry, QueueView, ReadResult, ViewPosition, Vote, WriteResult,
+};
+
+use super::attempts::AttemptState;
+use super::receivers::NodeList;
+use super::settlement::{RetainedPart, Schedule};
+use super::waiters::Waiter;
+use super::{ViewId, Views};
+use crate::context::NodeContext;
+use crate::format::{PartId, PartReport, PartStatus, TransactionMessage};
+use crate::transactions::NodeParts;
+
+/// How much of a part's evaluation has been announced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum ReportStage {
+    #[default]
+    Nothing,
+    /// The origin still waits for the result.
+    Vote,
+    Complete,
+}
+
+/// What a view keeps for an entry that has an attempt.
+#[derive(Debug, Default)]
+pub(super) struct QueuedPart {
+    pub index: u8,
+    /// The count of the attempt's parts.
+    pub count: u8,
+    pub is_read_part: bool,
+    returns_values: bool,
+    stage: ReportStage,
+    /// The replicas of the other keys to which this one sends.
+    targets: NodeList,
+    /// When this replica has last proposed the outcome, or 0.
+    pub proposed_at_us: u64,
+}
+
+impl QueuedPart {
+    pub fn from_other_keys(key: &[u8], other_keys: &[Bytes]) -> Self {
+        let index = other_keys.partition_point(|other| &other[..] < key) as u8;
+        Self { index, count: (other_keys.len() + 1) as u8, ..Self::default() }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct KeyView {
+    pub range: RangeId,
+    pub key: Bytes,
+    pub queue: QueueView<Option<QueuedPart>>,
+    /// The requests that wait until the cursor has passed a position, in ascending order.
+    pub waiters: VecDeque<(ViewPosition, Waiter)>,
+    /// The key's retained outcomes, in ascending order. Only the coordinator has them.
+    pub retained: Vec<RetainedPart>,
+    pub schedule: Schedule,
+    /// Whether it is in [`Views::changed_views`].
+    is_changed: bool,
+}
+
+impl KeyView {
+    pub fn new(range: RangeId, key: Bytes, state: ReadResult) -> Self {
+        let (waiters, retained, schedule) = Default::default();
+        let queue = QueueView::new(state);
+        Self { range, key, queue, waiters, retained, schedule, is_changed: false }
+    }
+
+    pub fn restart_queue(&mut self, state: ReadResult) {
+        let positions = self.queue.get_positions();
+        assert!(positions.is_empty(), "the queue of {:?} starts at {positions:?}", self.key);
+        self.queue = QueueView::new(state);
+    }
+
+    /// Returns the entry at `position`, if it is a part that votes.
+    pub fn find_voting_part(&self, position: ViewPosition) -> Option<(Attempt, &QueuedPart)> {
+        let entry = self.queue.get_entry(position);
+        Some((entry.number.attempt, entry.data.as_ref().filter(|part| !part.is_read_part)?))
+    }
+
+    pub fn get_part_mut(&mut self, position: ViewPosition) -> &mut QueuedPart {
+        self.queue.get_data_mut(position).as_mut().expect("the entry is a part")
+    }
+
+    /// Returns the keys of the other parts of the part at `position`.
+    pub fn list_other_keys(&self, position: ViewPosition) -> Vec<Bytes> {
+        let header = self.queue.get_entry(position).entry.find_part_header();
+        header.expect("the entry is a part").other_keys
+    }
+
+    /// Iterates over the attempts of the queued parts that vote, and of the retained outcomes.
+    pub fn iter_attempts(&self) -> impl Iterator<Item = Attempt> {
+        let queued =
+            self.queue.get_positions().filter_map(|position| self.find_voting_part(position));
+        queued.map(|(attempt, _)| attempt).chain(self.retained.iter().map(|part| part.attempt))
+    }
+
+    /// Returns how far the evaluation of the entry at `position` has come, if that is a part with an attempt.
+    fn find_stage(&self, position: ViewPosition) -> Option<ReportStage> {
+        let entry = self.queue.get_entry(position);
+        let (part, evaluation) = (entry.data.as_ref()?, &entry.evaluation);
+        Some(match evaluation.vote {
+            _ if evaluation.outcome.is_some() || evaluation.tentative_result.is_some() => {
+                ReportStage::Complete
+            }
+            None => ReportStage::Nothing,
+            Some(Vote::Yes | Vote::No) if !part.returns_values => ReportStage::Complete,
+            Some(_) => ReportStage::Vote,
+        })
+    }
+
+    /// Returns what the origin needs to know about the part at `position`, once there is anything.
+    pub fn create_report(&self, position: ViewPosition) -> Option<PartReport> {
+        let entry = self.queue.get_entry(position);
+        let (part, evaluation) = (entry.data.as_ref()?, &entry.evaluation);
+        let find_result = || evaluation.outcome.clone().and_then(CommandOutcome::into_write_result);
+        let status = match (evaluation.vote, &evaluation.tentative_result) {
+            (None, _) => PartStatus::Evaluated(find_result().filter(|_| part.is_read_part)?),
+            (Some(Vote::Void), _) => find_result().map_or(PartStatus::UsedId, PartStatus::Stored),
+            (Some(vote), Some(result)) if part.returns_values || vote == Vote::No => {
+                PartStatus::Evaluated(result.clone())
+            }
+            (Some(Vote::Yes), _) => PartStatus::Yes,
+            (Some(Vote::No), _) => {
+                PartStatus::No { failed_index: self.queue.find_failed_operation(position)? as u8 }
+            }
+        };
+        let part_id = if part.is_read_part {
+            PartId::Key(self.key.clone())
+        } else {
+            PartId::Index(part.index)
+        };
+        Some(PartReport { attempt: entry.number.attempt, part: part_id, status })
+    }
+}
+
+fn send_to_all(targets: &NodeList, message: &TransactionMessage, context: &mut NodeContext) {
+    targets.iter().for_each(|&target| context.send_transaction_message(target, message));
+}
+
+impl Views {
+    pub(super) fn mark_changed(&mut self, id: ViewId) {
+        if !std::mem::replace(&mut self.views[id].is_changed, true) {
+            self.changed_views.push(id);
+        }
+    }
+
+    fn list_targets(&mut self, range: RangeId, keys: &[Bytes], parts: &NodeParts) -> NodeList {
+        let keys = keys.iter().map(|key| &key[..]);
+        self.get_range_mut(range).receivers.list_members(keys, parts.ranges, parts.context)
+    }
+
+    /// Appends `entry` to the view `id`. Returns whether it has an attempt, whose origin then gets the result.
+    pub(super) fn push_entry(
+        &mut self,
+        id: ViewId,
+        number: EntryNumber,
+        entry: QueueEntry,
+        parts: &NodeParts,
+    ) -> bool {
+        let part = entry.find_part_header().map(|header| QueuedPart {
+            is_read_part: header.is_read_part,
+            returns_values: header.returns_values,
+            targets: self.list_targets(self.views[id].range, &header.other_keys, parts),
+            ..QueuedPart::from_other_keys(&self.views[id].key, &header.other_keys)
+        });
+        let (has_attempt, outcome) = (part.is_some(), entry.get_logged_outcome());
+        let (view, now_us) = (&mut self.views[id], parts.context.get_time_us());
+        let position = view.queue.push_entry(number, entry, part);
+        if let Some((attempt, &QueuedPart { count, .. })) = view.find_voting_part(position) {
+            self.attempts.get_or_insert(attempt, now_us).add_holder(
+                (id, Some(position)),
+                count,
+                now_us,
+            );
+            self.update_attempt(attempt, |state| {
+                outcome.into_iter().for_each(|outcome| state.record_outcome(outcome))
+            });
+        }
+        self.mark_changed(id);
+        self.schedule_new_entry(id, now_us);
+        has_attempt
+    }
+
+    /// Changes the state of `attempt`, if there is one, and tells the views with its parts.
+    pub(super) fn update_attempt(
+        &mut self,
+        attempt: Attempt,
+        update: impl FnOnce(&mut AttemptState),
+    ) {
+        let Some(state) = self.attempts.find_mut(attempt) else { return };
+        update(state);
+        let knowledge = state.get_knowledge();
+        if knowledge == AttemptKnowledge::Undecided {
+            return;
+        }
+        for &(id, position) in &state.holders {
+            let view = &mut self.views[id];
+            if position.is_some_and(|position| view.queue.set_knowledge(position, knowledge))
+                && !std::mem::replace(&mut view.is_changed, true)
+            {
+                self.changed_views.push(id);
+            }
+        }
+    }
+
+    /// Takes the vote of the part `part_index` of `attempt`, which may precede this node's own parts.
+    pub fn handle_vote(&mut self, attempt: Attempt, part_index: u8, vote: Vote, now_us: u64) {
+        self.attempts.get_or_insert(attempt, now_us);
+        self.update_attempt(attempt, |state| state.record_vote(part_index, vote));
+    }
+
+    /// Notes that the key of the part `part_index` has logged `outcome`.
+    pub fn handle_logged_outcome(
+        &mut self,
+        attempt: Attempt,
+        part_index: u8,
+        outcome: AttemptOutcome,
+    ) {
+        self.update_attempt(attempt, |state| {
+            state.record_outcome(outcome);
+            state.settled_parts.insert(part_index);
+        });
+    }
+
+    /// Evaluates what has become possible in the view `id`, if it still exists, and announces the results.
+    pub(super) fn update_view(&mut self, id: ViewId, parts: &mut NodeParts) {
+        if !self.views.get(id).is_some_and(|view| view.is_changed) {
+            return;
+        }
+        while let Some(position) = self.views[id].queue.evaluate_next_entry() {
+            self.announce_part(id, position, parts.context);
+        }
+        self.views[id].is_changed = false;
+        self.answer_waiters(id, parts);
+    }
+
+    /// Sends the vote and the report of the entry at `position`, as far as they are new.
+    fn announce_part(&mut self, id: ViewId, position: ViewPosition, context: &mut NodeContext) {
+        let view = &mut self.views[id];
+        let Some(stage) = view.find_stage(position) else { return };
+        let part = view.get_part_mut(position);
+        let previous_stage = part.stage;
+        if stage <= previous_stage {
+            return;
+        }
+        part.stage = stage;
+        let entry = view.queue.get_entry(position);
+        let (attempt, range) = (entry.number.attempt, view.range);
+        let receivers = &mut self.ranges.get_mut(&range).expect("a view has a range").receivers;
+        if receivers.contains(attempt.origin_node, context)
+            && let Some(report) = view.create_report(position)
+        {
+            context
+                .send_transaction_message(attempt.origin_node, &TransactionMessage::Report(report));
+        }
+        if let (Some(part), Some(vote), ReportStage::Nothing) =
+            (&entry.data, entry.evaluation.vote, previous_stage)
+        {
+            let part_index = part.index;
+            send_to_all(
+                &part.targets,
+                &TransactionMessage::Vote { attempt, part_index, vote },
+                context,
+            );
+            self.update_attempt(attempt, |state| state.record_vote(part_index, vote));
+        }
+    }
+
+    /// Announces the parts without a logged outcome again, to the receivers that this replica has now.
+    pub(super) fn repeat_votes(&mut self, id: ViewId, parts: &mut NodeParts) {
+        for position in self.views[id].queue.get_positions() {
+            let view = &self.views[id];
+            let entry = view.queue.get_entry(position);
+            if entry.data.is_some() && entry.entry.get_logged_outcome().is_none() {
+                let targets = self.list_targets(view.range, &view.list_other_keys(position), parts);
+                let part = self.views[id].get_part_mut(position);
+                (part.targets, part.stage) = (targets, ReportStage::Nothing);
+                self.announce_part(id, position, parts.context);
+            }
+        }
+    }
+
+    fn send_report(&mut self, range: RangeId, report: PartReport, context: &mut NodeContext) {
+        let origin = report.attempt.origin_node;
+        if self.get_range_mut(range).receivers.contains(origin, context) {
+            context.send_transaction_message(origin, &TransactionMessage::Report(report));
+        }
+    }
+
+    pub(super) fn report_read(
+        &mut self,
+        range: RangeId,
+        key: &[u8],
+        attempt: Attempt,
+        result: WriteResult,
+        parts: &mut NodeParts,
+    ) {
+        let (part, status) =
+            (PartId::Key(Bytes::copy_from_slice(key)), PartStatus::Evaluated(result));
+        self.send_report(range, PartReport { attempt, part, status }, parts.context);
+    }
+
+    pub(super) fn announce_rejection(
+        &mut self,
+        range: RangeId,
+        key: &[u8],
+        header: &PartHeader,
+        key_timestamp: Attempt,
+        parts: &mut NodeParts,
+    ) {
+        parts.context.count_event("part_rejected");
+        let (attempt, part_index) =
+            (header.attempt, QueuedPart::from_other_keys(key, &header.other_keys).index);
+        let part = match header.is_read_part {
+            true => PartId::Key(Bytes::copy_from_slice(key)),
+            false => PartId::Index(part_index),
+        };
+        let status = PartStatus::Rejected { key_timestamp };
+        self.send_report(range, PartReport { attempt, part, status }, parts.context);
+        let targets = self.list_targets(range, &header.other_keys, parts);
+        let message = TransactionMessage::Vote { attempt, part_index, vote: Vote::Void };
+        send_to_all(&targets, &message, parts.context);
+    }
+
+    /// Follows the log of the view's key, and tells the other keys that this one will not ask them for the `outcome`.
+    pub(super) fn record_logged_outcome(
+        &mut self,
+        id: ViewId,
+        attempt: Attempt,
+        outcome: AttemptOutcome,
+        parts: &mut NodeParts,
+    ) {
+        let view = &mut self.views[id];
+        let position = view.queue.find_position(attempt).expect("the view has each queued part");
+        view.queue.set_logged_outcome(position, outcome);
+        if let Some((_, &QueuedPart { index: part_index, ref targets, .. })) =
+            view.find_voting_part(position)
+        {
+            let message = TransactionMessage::Logged { attempt, part_index, outcome };
+            send_to_all(targets, &message, parts.context);
+            self.handle_logged_outcome(attempt, part_index, outcome);
+        }
+        self.mark_changed(id);
+    }
+
+    /// Removes the entries that the store has `drained`, after their requests are answered.
+    pub(super) fn pop_entries(
+        &mut self,
+        id: ViewId,
+        drained: &[DrainedEntry],
+        parts: &mut NodeParts,
+    ) {
+        self.update_view(id, parts);
+        for drained in drained {
+            let entry = self.views[id].queue.pop_entry(drained);
+            let Some(part) = entry.data.filter(|part| !part.is_read_part) else { continue };
+            let (attempt, now_us) = (entry.number.attempt, parts.context.get_time_us());
+            let is_void = entry.entry.get_logged_outcome() == Some(AttemptOutcome::Void);
+            if is_void || !self.retain_part(id, attempt, &part, now_us) {
+                self.attempts.remove_holder(attempt, id);
+            }
+        }
+        self.mark_changed(id);
+    }
+}

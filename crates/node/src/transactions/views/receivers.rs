@@ -1,0 +1,102 @@
+//! Decides to which nodes one replica sends its votes. All members compute the same votes, so each node needs them from
+//! only one: a member in its own region, or else the two nearest ones, because the members' estimates can disagree.
+
+use epochkv_consensus::{MAX_MEMBERS, NodeId};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::context::NodeContext;
+use crate::range::{Range, RangeTable};
+
+/// The count of members that send to a region without one.
+const REMOTE_SENDER_COUNT: usize = 2;
+/// How long a decision is kept. Round trips and regions become known after the first one.
+const DECISION_LIFETIME_US: u64 = 1_000_000;
+
+pub(super) type NodeList = SmallVec<[NodeId; 4]>;
+
+#[derive(Debug, Default)]
+pub(super) struct Receivers {
+    /// The named members that this node does not suspect.
+    senders: SmallVec<[NodeId; MAX_MEMBERS]>,
+    decisions: FxHashMap<NodeId, bool>,
+    decided_at_us: u64,
+}
+
+/// Returns the latest known members of the range of `key`.
+pub(super) fn find_members<'a>(
+    key: &[u8],
+    ranges: &'a RangeTable,
+    context: &'a NodeContext,
+) -> &'a [NodeId] {
+    let route = context.find_route(key);
+    let is_local = route.is_none_or(|route| route.nodes.contains(&context.get_own_id()));
+    let local = is_local.then(|| ranges.find(ranges.find_id_by_key(key)?)).flatten();
+    match (local, route) {
+        (Some(range), Some(route)) if route.number > range.get_epoch().route_number => &route.nodes,
+        (Some(range), _) => &range.data.nodes,
+        (None, route) => route.map_or(&[], |route| &route.nodes),
+    }
+}
+
+impl Receivers {
+    /// Runs at each tick. Returns whether a member has stopped sending, whose receivers may lack recent votes.
+    pub fn update_senders(&mut self, range: &Range, context: &NodeContext) -> bool {
+        let named =
+            range.data.named_members.iter().map(|index| range.data.nodes[usize::from(index)]);
+        let senders = SmallVec::from_iter(named.filter(|&node| !context.links.is_suspected(node)));
+        let has_lost_sender = self.senders.iter().any(|node| !senders.contains(node));
+        let now_us = context.get_time_us();
+        if senders != self.senders || now_us > self.decided_at_us + DECISION_LIFETIME_US {
+            self.decisions.clear();
+            (self.senders, self.decided_at_us) = (senders, now_us);
+        }
+        has_lost_sender
+    }
+
+    /// Returns whether this replica sends to `target`.
+    pub fn contains(&mut self, target: NodeId, context: &NodeContext) -> bool {
+        *self.decisions.entry(target).or_insert_with(|| is_sender(&self.senders, target, context))
+    }
+
+    /// Returns the members of the ranges of `keys` to which this replica sends, each once.
+    pub fn list_members<'a>(
+        &mut self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) -> NodeList {
+        let mut targets = NodeList::new();
+        for &node in keys.flat_map(|key| find_members(key, ranges, context)) {
+            if !targets.contains(&node) && self.contains(node, context) {
+                targets.push(node);
+            }
+        }
+        targets
+    }
+}
+
+/// Returns whether this node is among those of `senders` that send to `target`.
+fn is_sender(senders: &[NodeId], target: NodeId, context: &NodeContext) -> bool {
+    let (own_id, region) = (context.get_own_id(), context.get_region(target));
+    if target == own_id || senders.contains(&target) {
+        return target == own_id;
+    }
+    let is_in_region = |node: &NodeId| context.get_region(*node) == region;
+    let local_senders = NodeList::from_iter(senders.iter().copied().filter(is_in_region));
+    if let Some(index) = (target.0 as usize).checked_rem(local_senders.len()) {
+        return local_senders[index] == own_id;
+    }
+    let get_rank = |sender: NodeId| {
+        let neighbors = context.links.iter_peers().map(|(node, _)| node).filter(is_in_region);
+        let mut nodes = [target].into_iter().chain(neighbors);
+        (
+            nodes
+                .find_map(|node| context.links.find_round_trip_us(sender, node))
+                .unwrap_or(u32::MAX),
+            sender,
+        )
+    };
+    let own_rank = get_rank(own_id);
+    senders.iter().filter(|&&sender| get_rank(sender) < own_rank).count() < REMOTE_SENDER_COUNT
+}
