@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use epochkv_history_checker::{self as checker, CheckOptions, History, Outcome};
 use epochkv_kv::{
-    Batch, Command, Operation, Scan, ScanPage, Transaction, TransactionStatus, WriteStatus,
-    get_request_expiry_s,
+    Batch, Command, Operation, Scan, ScanPage, TransactionStatus, WriteStatus, get_request_expiry_s,
 };
 use epochkv_node::{Refusal, Request, Response};
 
@@ -16,7 +15,7 @@ use crate::batches::{Batches, split_batch};
 use crate::faults::REMOVAL_KEY;
 use crate::process::Input;
 use crate::simulation::{Event, Simulation};
-use crate::transactions::{Transactions, is_removable};
+use crate::transactions::{Transactions, find_request_id, find_status, is_removable};
 use crate::workload::Workload;
 use crate::{Failure, FailureKind, Scenario};
 
@@ -177,11 +176,10 @@ impl Clients {
         if !is_valid {
             return Err(format!("{page:?} is no page of {scan:?}"));
         }
-        let listed = page
-            .entries
-            .iter()
-            .filter(|entry| entry.key != REMOVAL_KEY)
-            .map(|entry| (&entry.key[..], Outcome::from_scan_entry(entry, scan.omits_values)));
+        let listed = page.entries.iter().filter(|entry| entry.key != REMOVAL_KEY).map(|entry| {
+            let is_hold_key = self.workload.transaction_keys.is_hold_key(&entry.key);
+            (&entry.key[..], Outcome::from_scan_entry(entry, scan.omits_values || is_hold_key))
+        });
         let covered_keys =
             self.workload.iter_all_keys().filter(|key| is_covered(key)).map(|key| &key[..]);
         self.history.record_scan(listed, covered_keys, invoked_us, now_us);
@@ -201,7 +199,7 @@ impl Clients {
             {
                 return Err(format!("{attempt:?} had a result, and now gets {response:?}"));
             }
-            (request, _) if self.transactions.find_transaction(request).is_some() => self
+            (request, _) if self.transactions.find_subject(request).is_some() => self
                 .transactions
                 .record_response(request, response, [attempt.invoked_us, now_us])?,
             (_, Response::Refused(_)) => self.record_attempt(attempt, Outcome::Refused, now_us),
@@ -366,8 +364,13 @@ impl Simulation {
         self.backups.record_request(&request, invoked_us);
         let attempt = Attempt { request: request.clone(), machine_index, invoked_us, is_duplicate };
         // The history keeps the lower-case ID, so a second execution in upper case is a violation.
-        if let Request::Write(Command { request_id, .. })
-        | Request::Transaction(Transaction { request_id, .. }) = &mut request
+        let request_id = match &mut request {
+            Request::Write(command) => Some(&mut command.request_id),
+            Request::Transaction(transaction) => Some(&mut transaction.request_id),
+            Request::Hold(hold) => Some(&mut hold.request_id),
+            _ => None,
+        };
+        if let Some(request_id) = request_id
             && get_request_expiry_s(request_id).is_some()
             && call_id.is_multiple_of(5)
         {
@@ -418,18 +421,9 @@ impl Simulation {
 
     /// Checks that a request ID is remembered for as long as the interface promises.
     fn check_expiry(&self, request: &Request, response: &Response) -> Result<(), String> {
-        let request_id = match (request, response) {
-            (Request::Write(command), Response::Write(result))
-                if result.status == WriteStatus::IdExpired && command.key != REMOVAL_KEY =>
-            {
-                &command.request_id
-            }
-            (Request::Transaction(transaction), Response::Transaction(result))
-                if result.status == TransactionStatus::IdExpired =>
-            {
-                &transaction.request_id
-            }
-            _ => return Ok(()),
+        let is_expired = find_status(response) == Some(TransactionStatus::IdExpired);
+        let Some(request_id) = find_request_id(request).filter(|_| is_expired) else {
+            return Ok(());
         };
         let latest_ms = self.get_wall_ms() + self.scenario.max_skew_ms;
         // Expiry follows a majority of the clocks.
@@ -438,8 +432,8 @@ impl Simulation {
         }
         let may_have_expired = get_request_expiry_s(request_id)
             .is_some_and(|expiry_s| u64::from(expiry_s) * 1000 <= latest_ms);
-        let may_be_removed =
-            self.clients.transactions.find_transaction(request).is_some_and(is_removable);
+        let may_be_removed = request.find_written_key().is_some_and(|key| key == REMOVAL_KEY)
+            || self.clients.transactions.find_subject(request).is_some_and(is_removable);
         if !may_have_expired && !may_be_removed {
             return Err(format!(
                 "the request ID of {request:?} expired early, before {latest_ms} ms"
@@ -463,8 +457,8 @@ impl Simulation {
 
     /// Follows a result by a read elsewhere, which exposes a stale replica, and retries writes.
     fn schedule_reaction(&mut self, request: Request, response: &Response) {
-        if let Some(transaction) = self.clients.transactions.find_transaction(&request).cloned() {
-            return self.react_to_transaction(&transaction, response);
+        if let Some(subject) = self.clients.transactions.find_subject(&request).cloned() {
+            return self.react_to_transaction(&subject, response);
         }
         let (key, read_probability) = match (request, response) {
             (Request::Get(key), Response::Get(_)) => {

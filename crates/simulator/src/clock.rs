@@ -43,6 +43,11 @@ impl Clock {
         }
     }
 
+    /// Returns whether the wall clock has advanced by a time that was not simulated.
+    pub fn has_skipped_time(&self) -> bool {
+        self.start_wall_ms != START_WALL_MS
+    }
+
     /// Returns the simulated time from now until the monotonic clock reads `deadline_us`, if it keeps running.
     pub fn get_delay_us(&self, now_us: u64, deadline_us: u64) -> u64 {
         let remaining_us = deadline_us.saturating_sub(self.read_time(now_us).monotonic_us);

@@ -51,6 +51,9 @@ pub enum Family {
     /// Transactions in timestamp order without faults, which must be strictly serializable.
     #[value(hide = true)]
     TransactionOrder,
+    /// Holds and keys with deadlines, in the scenarios of the four families of transactions.
+    #[value(hide = true)]
+    Holds,
 }
 
 impl Scenario {
@@ -77,6 +80,7 @@ impl Scenario {
             Family::Transactions => Self::draw_transactions(seed, random),
             Family::TransactionFaults => Self::draw_transactions_in_family(seed, random),
             Family::TransactionRecovery => Self::draw_transaction_recovery(seed, random),
+            Family::Holds => Self::draw_holds(seed, random),
             Family::TransactionOrder => Self::draw_transaction_order(seed, random),
         }
     }

@@ -340,6 +340,7 @@ impl Simulation {
 
 fn has_write_result(responses: &[(u64, Response)]) -> bool {
     responses.iter().any(|(_, response)| {
-        matches!(response, Response::Transaction(_)) || !response.get_write_results().is_empty()
+        matches!(response, Response::Transaction(_) | Response::Hold(_))
+            || !response.get_write_results().is_empty()
     })
 }

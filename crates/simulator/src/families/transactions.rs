@@ -87,6 +87,23 @@ impl Scenario {
         scenario.with_delmora_regions(1).with_transactions(random)
     }
 
+    pub(super) fn draw_holds(seed: u64, random: &mut Random) -> Self {
+        let mut scenario = match random.draw_index(0..10) {
+            0..4 => Self::draw_transactions(seed, random),
+            4..8 => Self::draw_transaction_recovery(seed, random),
+            8 => Self::draw_transactions_in_family(seed, random),
+            _ => Self::draw_transaction_order(seed, random),
+        };
+        // A large skew leaves nothing of a short lifetime to check.
+        scenario.max_skew_ms = scenario.max_skew_ms.min(random.choose_item(&[5, 5, 900]));
+        let other_count = scenario.transactions.len();
+        scenario.transactions.push(TransactionKind::Restock);
+        for kind in [TransactionKind::Hold, TransactionKind::ExpiringWrite] {
+            scenario.transactions.extend(vec![kind; random.draw_index(1..other_count)]);
+        }
+        scenario
+    }
+
     fn with_transactions(mut self, random: &mut Random) -> Self {
         self.transactions = vec![TransactionKind::Booking, TransactionKind::Read];
         self.transactions.extend(draw_subset(random, &TransactionKind::ALL, 0.5));

@@ -2,20 +2,24 @@
 
 use bytes::Bytes;
 use epochkv_history_checker::{
-    CheckOptions, TransactionEvent, TransactionMethod, TransactionStatus, check_history,
+    Action, CheckOptions, Expiry, TransactionEvent, TransactionMethod, TransactionStatus,
+    check_history,
 };
-use epochkv_kv::Transaction;
 use epochkv_node::{Request, Response};
 
+use super::requests::has_steps;
 use crate::simulation::Simulation;
 use crate::{Failure, FailureKind};
 
 /// The steps of the search for a serial order. A history that needs more is checked by the constraints alone.
 const STEP_LIMIT: usize = 3_000_000;
 
-/// An attempt at a transaction, or a resolve of one.
+/// The time after its deadline by which a hold must have expired in a run without faults.
+const MAX_EXPIRY_DELAY_US: u64 = 3_000_000;
+
+/// An attempt at `subject`, or a resolve of it.
 pub(super) struct RecordedCall {
-    transaction: Transaction,
+    subject: Request,
     resolved_key: Option<Bytes>,
     response: Response,
     /// The times of the invocation and the completion.
@@ -24,26 +28,36 @@ pub(super) struct RecordedCall {
 
 impl RecordedCall {
     pub(super) fn new(
-        transaction: Transaction,
+        subject: Request,
         request: &Request,
         response: &Response,
         times_us: [u64; 2],
     ) -> Self {
-        let resolved_key = match request {
-            Request::Write(command) => Some(command.key.clone()),
-            _ => None,
-        };
-        Self { transaction, resolved_key, response: response.clone(), times_us }
+        let resolved_key = request.find_written_key().filter(|_| !has_steps(request)).cloned();
+        Self { subject, resolved_key, response: response.clone(), times_us }
     }
 
     fn create_event(&self) -> TransactionEvent<'_> {
-        let (transaction, [invoked_us, completed_us]) = (&self.transaction, self.times_us);
-        let event = TransactionEvent::from_transaction(transaction, invoked_us, completed_us);
+        let [invoked_us, completed_us] = self.times_us;
+        let event = match &self.subject {
+            Request::Transaction(transaction) => {
+                TransactionEvent::from_transaction(transaction, invoked_us, completed_us)
+            }
+            Request::Hold(request) => {
+                TransactionEvent::from_hold(request, invoked_us, completed_us)
+            }
+            Request::Write(command) => {
+                TransactionEvent::from_command(command, invoked_us, completed_us)
+            }
+            request => unreachable!("{request:?} has no steps"),
+        };
+        let key = self.resolved_key.as_deref().unwrap_or(event.steps[0].key);
         let event = if self.resolved_key.is_some() { event.into_resolve() } else { event };
-        match (&self.response, &self.resolved_key) {
-            (Response::Transaction(result), _) => event.with_result(result),
-            (Response::Write(result), Some(key)) => event.with_resolved_result(key, result),
-            (Response::Refused(_), _) => {
+        match &self.response {
+            Response::Transaction(result) => event.with_result(result),
+            Response::Hold(result) => event.with_hold_result(result),
+            Response::Write(result) => event.with_write_result(key, result),
+            Response::Refused(_) => {
                 TransactionEvent { status: TransactionStatus::Refused, ..event }
             }
             _ => event,
@@ -52,10 +66,19 @@ impl RecordedCall {
 }
 
 impl Simulation {
-    /// Adds the calls of transactions to the history.
+    /// Adds the calls of transactions to the history, with the durations that the run's clocks can guarantee.
     pub(crate) fn record_transaction_events(&mut self) {
         for call in std::mem::take(&mut self.clients.transactions.calls) {
-            self.clients.history.record_transaction(&call.create_event());
+            let mut event = call.create_event();
+            for step in &mut event.steps {
+                if let Action::CreateHold { ttl_us, .. }
+                | Action::ExtendHold { ttl_us, .. }
+                | Action::WithExpiry(_, Expiry::After(ttl_us)) = &mut step.action
+                {
+                    *ttl_us = self.get_min_lifetime_us(*ttl_us);
+                }
+            }
+            self.clients.history.record_transaction(&event);
         }
     }
 
@@ -71,6 +94,7 @@ impl Simulation {
             step_limit: Some(STEP_LIMIT),
             transaction_method: TransactionMethod::Search,
             is_strict,
+            max_expiry_delay_us: is_strict.then_some(MAX_EXPIRY_DELAY_US),
             ..CheckOptions::default()
         };
         let report = check_history(&self.clients.history, &options);

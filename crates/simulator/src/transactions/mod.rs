@@ -1,146 +1,142 @@
-//! The clients of transactions. A run has them if [`Scenario::transactions`](crate::Scenario::transactions) is not empty.
+//! The clients of transactions, holds and deadlines. A run has them if [`Scenario::transactions`](crate::Scenario::transactions)
+//! is not empty.
 //!
 //! They retry through other nodes, resolve through any key, and follow an answer by reads of the other keys. `completion` finally
 //! fetches every stored result, whose versions make the search for a serial order nearly linear.
 
 mod completion;
 mod history;
+mod lifetimes;
+mod requests;
 mod workload;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_kv::{
-    Command, Operation, OperationResult, Transaction, TransactionResult, TransactionStatus,
-    WriteStatus, is_permanent_id,
-};
+use epochkv_kv::{Transaction, TransactionStatus};
 use epochkv_node::{Refusal, Request, Response};
 
 use self::history::RecordedCall;
+use self::lifetimes::HoldEndings;
+use self::requests::{
+    check_result_form, create_resolve, create_retry, has_steps, is_permanent, is_retry, list_keys,
+};
+pub(crate) use self::requests::{find_request_id, is_removable};
 pub(crate) use self::workload::TransactionKeys;
 pub use self::workload::TransactionKind;
-use self::workload::{REMOVAL_LEG, create_read};
 use crate::clients::ClientEvent;
 use crate::simulation::{Event, Simulation};
 
 /// The search is exponential in the count of transactions whose results may be lost.
 const MAX_UNCERTAIN_COUNT: usize = 6;
 
-/// The first transaction with a request ID, and what the clients know about it.
-struct SentTransaction {
-    transaction: Transaction,
+/// The first request with a request ID, and what the clients know about it.
+struct SentRequest {
+    request: Request,
     /// The status that its keys store.
     status: Option<TransactionStatus>,
     /// Whether no retry can reveal anything further.
     is_complete: bool,
 }
 
+impl SentRequest {
+    fn has_executed(&self) -> bool {
+        matches!(self.status, Some(TransactionStatus::Applied | TransactionStatus::Aborted))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Transactions {
     /// By request ID.
-    sent: BTreeMap<Bytes, SentTransaction>,
+    sent: BTreeMap<Bytes, SentRequest>,
     calls: Vec<RecordedCall>,
+    hold_endings: HoldEndings,
 }
 
-/// Returns whether an operator may remove a request record of `transaction`.
-pub(crate) fn is_removable(transaction: &Transaction) -> bool {
-    transaction.operations.iter().any(|item| item.key == REMOVAL_LEG)
-}
-
-/// Returns whether all keys of `transaction` keep its result until the end of the run.
-fn is_permanent(transaction: &Transaction) -> bool {
-    is_permanent_id(&transaction.request_id) && !is_removable(transaction)
-}
-
-/// Checks that `result` has the detail that `transaction` asks for.
-fn check_result_form(transaction: &Transaction, result: &TransactionResult) -> Result<(), String> {
-    let has_executed =
-        matches!(result.status, TransactionStatus::Applied | TransactionStatus::Aborted);
-    let mut pairs = transaction.operations.iter().zip(&result.operations);
-    let is_valid = result.operations.len()
-        == if has_executed { transaction.operations.len() } else { 0 }
-        && pairs.all(|(item, result)| match result {
-            OperationResult::Exact(_) => true,
-            _ if item.key == REMOVAL_LEG => true,
-            _ if !is_permanent_id(&transaction.request_id) && !transaction.is_read_only() => true,
-            OperationResult::Status(_) => !transaction.has_exact_results(),
-            OperationResult::Unreported => !transaction.has_exact_results() && !item.is_required,
-        });
-    is_valid.then_some(()).ok_or_else(|| format!("{result:?} does not answer {transaction:?}"))
+/// Returns what `response` says about the request ID of a write, a transaction or a hold.
+pub(crate) fn find_status(response: &Response) -> Option<TransactionStatus> {
+    match response {
+        Response::Transaction(result) => Some(result.status),
+        Response::Hold(result) => Some(TransactionStatus::from_part_status(result.status)),
+        Response::Write(result) => Some(TransactionStatus::from_part_status(result.status)),
+        _ => None,
+    }
 }
 
 impl Transactions {
-    /// Returns the transaction that `request` executes or resolves.
-    pub fn find_transaction<'a>(&'a self, request: &'a Request) -> Option<&'a Transaction> {
-        match request {
-            Request::Transaction(transaction) => Some(transaction),
-            Request::Write(command) => Some(&self.sent.get(&command.request_id)?.transaction),
-            _ => None,
+    /// Returns the request of this module that `request` is, or resolves.
+    pub fn find_subject<'a>(&'a self, request: &'a Request) -> Option<&'a Request> {
+        match has_steps(request) {
+            true => Some(request),
+            false => self.find_sent(request).map(|sent| &sent.request),
         }
     }
 
-    /// Notes that `request` is sent. Returns whether it repeats a transaction whose result is stored.
+    fn find_sent(&self, request: &Request) -> Option<&SentRequest> {
+        self.sent.get(find_request_id(request)?)
+    }
+
+    /// Notes that `request` is sent. Returns whether it repeats a request whose result is stored.
     pub fn record_request(&mut self, request: &Request) -> bool {
-        let Request::Transaction(transaction) = request else { return false };
-        if transaction.is_read_only() {
+        let Some(request_id) = find_request_id(request).filter(|_| has_steps(request)) else {
             return false;
-        }
-        let sent = self.sent.entry(transaction.request_id.clone()).or_insert_with(|| {
-            SentTransaction { transaction: transaction.clone(), status: None, is_complete: false }
+        };
+        let sent = self.sent.entry(request_id.clone()).or_insert_with(|| SentRequest {
+            request: request.clone(),
+            status: None,
+            is_complete: false,
         });
-        sent.status.is_some()
-            && sent.transaction.operations == transaction.operations
-            && is_permanent(transaction)
+        sent.has_executed() && is_retry(&sent.request, request) && is_permanent(request)
     }
 
-    /// Adds the `response` to a request for which [`Self::find_transaction`] gives a transaction.
+    /// Adds the `response` to a request for which [`Self::find_subject`] gives one.
     pub fn record_response(
         &mut self,
         request: &Request,
         response: &Response,
         times_us: [u64; 2],
     ) -> Result<(), String> {
-        let transaction = self.find_transaction(request).expect("the caller has found it").clone();
-        let (status, is_complete) = match (request, response) {
-            (_, Response::Refused(_) | Response::Unknown) => (None, false),
-            (Request::Transaction(_), Response::Transaction(result)) => {
-                check_result_form(&transaction, result)?;
-                let mut results = result.operations.iter();
-                (Some(result.status), results.all(|result| result.find_exact().is_some()))
+        let subject = self.find_subject(request).expect("the caller has found it").clone();
+        let status = find_status(response);
+        let is_complete = match (request, response) {
+            (_, Response::Refused(_) | Response::Unknown) => false,
+            (Request::Transaction(transaction), Response::Transaction(result)) => {
+                check_result_form(transaction, result)?;
+                result.operations.iter().all(|result| result.find_exact().is_some())
             }
-            (Request::Write(_), Response::Write(result)) => (
-                Some(TransactionStatus::from_part_status(result.status)),
-                result.status == WriteStatus::Cancelled,
-            ),
+            (Request::Hold(_), Response::Hold(_)) | (Request::Write(_), Response::Write(_)) => {
+                status == Some(TransactionStatus::Cancelled) || list_keys(&subject).len() == 1
+            }
             _ => return Err(format!("{response:?} does not answer {request:?}")),
         };
-        if let Some(sent) = self.sent.get_mut(&transaction.request_id)
-            && sent.transaction.operations == transaction.operations
+        if let Some(sent) = find_request_id(&subject).and_then(|id| self.sent.get_mut(id))
+            && is_retry(&sent.request, &subject)
             && status.is_some_and(|status| status != TransactionStatus::IdExpired)
         {
             (sent.status, sent.is_complete) = (status, sent.is_complete || is_complete);
         }
-        self.calls.push(RecordedCall::new(transaction, request, response, times_us));
-        Ok(())
+        self.calls.push(RecordedCall::new(subject, request, response, times_us));
+        self.hold_endings.record_response(request, response)
     }
 
     /// Returns the transactions that have executed, and whose results stay.
     fn list_permanent_results(&self) -> Vec<&Transaction> {
-        let executed = self.sent.values().filter(|sent| {
-            matches!(sent.status, Some(TransactionStatus::Applied | TransactionStatus::Aborted))
+        let executed = self.sent.values().filter(|sent| sent.has_executed());
+        let transactions = executed.filter_map(|sent| match &sent.request {
+            Request::Transaction(transaction) if is_permanent(&sent.request) => Some(transaction),
+            _ => None,
         });
-        executed.map(|sent| &sent.transaction).filter(|sent| is_permanent(sent)).collect()
+        transactions.collect()
     }
 
     fn count_uncertain(&self) -> usize {
-        let incomplete = self.sent.values().filter(|sent| !sent.is_complete);
-        incomplete.filter(|sent| !is_permanent(&sent.transaction)).count()
+        self.sent.values().filter(|sent| !sent.is_complete && !is_permanent(&sent.request)).count()
     }
 
     /// Returns whether every retry of `request` may get `refusal`.
     pub fn is_final_refusal(&self, request: &Request, refusal: &Refusal) -> bool {
         matches!(refusal, Refusal::Invalid(_))
-            && self.find_transaction(request).is_some_and(is_removable)
+            && self.find_subject(request).is_some_and(is_removable)
     }
 }
 
@@ -149,43 +145,42 @@ impl Simulation {
     pub(crate) fn start_transactions(&mut self) {
         if !self.scenario.transactions.is_empty() {
             let restock = self.draw_transaction(TransactionKind::Restock, 0, false);
-            self.send_to_any_node(Request::Transaction(restock));
+            self.send_to_any_node(restock);
         }
     }
 
-    /// Returns a new transaction of one of the scenario's kinds, and sometimes schedules a concurrent retry.
+    /// Returns a new request of one of the scenario's kinds, and sometimes schedules a concurrent retry.
     pub(crate) fn draw_transaction_request(&mut self, wall_ms: u64) -> Request {
         let may_expire = self.clients.transactions.count_uncertain() < MAX_UNCERTAIN_COUNT;
         let kind = match self.random.choose_item(&self.scenario.transactions) {
             TransactionKind::RemovableBooking if !may_expire => TransactionKind::Booking,
             kind => kind,
         };
-        let transaction = self.draw_transaction(kind, wall_ms, may_expire);
+        let request = self.draw_transaction(kind, wall_ms, may_expire);
         if self.random.draw_bool(0.15) {
-            self.schedule_transaction_retry(&transaction, 1_000_000);
+            self.schedule_transaction_retry(&request, 1_000_000);
         }
-        Request::Transaction(transaction)
+        request
     }
 
-    /// Retries a transaction, and reads keys that its answer has changed or may have.
-    pub(crate) fn react_to_transaction(&mut self, transaction: &Transaction, response: &Response) {
-        let has_result = matches!(response, Response::Transaction(_) | Response::Write(_));
-        let is_complete = (self.clients.transactions.sent.get(&transaction.request_id))
-            .is_none_or(|sent| sent.is_complete);
-        let (retry_probability, max_delay_us) = match (has_result, is_permanent(transaction)) {
+    /// Retries `request`, and reads keys that it has changed or may have.
+    pub(crate) fn react_to_transaction(&mut self, request: &Request, response: &Response) {
+        let has_result = find_status(response).is_some();
+        let sent = self.clients.transactions.find_sent(request);
+        let (retry_probability, max_delay_us) = match (has_result, is_permanent(request)) {
             (false, _) => (0.5, 2_000_000),
             // The exact results must be fetched before the ID expires.
-            (true, false) if !is_complete => (0.7, 500_000),
+            (true, false) if sent.is_some_and(|sent| !sent.is_complete) => (0.7, 500_000),
             (true, false) => (0.4, 8_000_000),
             (true, true) => (0.1, 8_000_000),
         };
         if self.random.draw_bool(retry_probability) {
-            self.schedule_transaction_retry(transaction, max_delay_us);
+            self.schedule_transaction_retry(request, max_delay_us);
         }
         if has_result && self.random.draw_bool(0.5) {
-            let keys = Vec::from_iter(transaction.operations.iter().map(|item| &item.key));
+            let keys = list_keys(request);
             let read = match self.random.draw_bool(0.3) {
-                true => Request::Transaction(create_read(keys)),
+                true => self.clients.workload.transaction_keys.create_read(keys),
                 false => Request::Get(self.random.choose_item(&keys).clone()),
             };
             self.queue.schedule_event(1, Event::Client(ClientEvent::Send(read)));
@@ -200,28 +195,22 @@ impl Simulation {
         }
     }
 
-    fn schedule_transaction_retry(&mut self, transaction: &Transaction, max_delay_us: u64) {
-        if transaction.is_read_only() {
+    fn schedule_transaction_retry(&mut self, request: &Request, max_delay_us: u64) {
+        if find_request_id(request).is_none() {
             return;
         }
-        // A resolve concerns the first transaction with its ID.
-        let first = self.clients.transactions.sent.get(&transaction.request_id);
-        let is_first =
-            first.is_none_or(|first| first.transaction.operations == transaction.operations);
-        let request = match is_first && self.random.draw_bool(0.3) {
-            true => self.draw_resolve(transaction),
-            false => {
-                let returns_values = self.random.draw_bool(0.7);
-                Request::Transaction(Transaction { returns_values, ..transaction.clone() })
-            }
+        // A resolve concerns the first request with its ID.
+        let first = self.clients.transactions.find_sent(request);
+        let is_first = first.is_none_or(|first| is_retry(&first.request, request));
+        let retry = match is_first && self.random.draw_bool(0.3) {
+            true => self.draw_resolve(request),
+            false => create_retry(request, self.random.draw_bool(0.7)),
         };
-        self.schedule_request(request, max_delay_us);
+        self.schedule_request(retry, max_delay_us);
     }
 
-    /// Returns a resolve of `transaction` through any of its keys.
-    fn draw_resolve(&mut self, transaction: &Transaction) -> Request {
-        let key = self.random.choose_item(&transaction.operations).key;
-        let request_id = transaction.request_id.clone();
-        Request::Write(Command { key, request_id, operation: Operation::Resolve })
+    /// Returns a resolve of `request` through any of its keys.
+    fn draw_resolve(&mut self, request: &Request) -> Request {
+        Request::Write(create_resolve(request, self.random.choose_item(&list_keys(request))))
     }
 }

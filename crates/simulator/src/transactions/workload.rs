@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochkv_kv::{
-    Command, Condition, Operation, Transaction, TransactionOperation,
+    Command, Condition, LifetimeOperation, Operation, Transaction, TransactionOperation,
     format_request_id_with_lifetime,
 };
 use epochkv_node::Request;
@@ -10,7 +10,8 @@ use epochkv_node::Request;
 use crate::random::Random;
 use crate::simulation::Simulation;
 
-const RECORD_COUNT: usize = 4;
+const RECORD_COUNT: usize = 3;
+const HOLD_COUNT: usize = 3;
 /// A counter whose request records an operator removes, while the other keys of its transactions keep theirs.
 pub(super) const REMOVAL_LEG: &[u8] = b"key-00/removed/leg";
 const LONG_LIFETIME_S: u32 = 86_400;
@@ -36,10 +37,14 @@ pub enum TransactionKind {
     ReusedId,
     /// A booking that includes a leg whose request records an operator removes.
     RemovableBooking,
+    /// A hold, which is later confirmed, released, extended or abandoned, often near its deadline.
+    Hold,
+    /// A write that sets, keeps or removes a deadline.
+    ExpiringWrite,
 }
 
 impl TransactionKind {
-    /// Every kind that needs no particular fault.
+    /// Every kind that needs no particular fault and no deadline.
     pub const ALL: [Self; 8] = [
         Self::Booking,
         Self::Cancellation,
@@ -57,6 +62,7 @@ impl TransactionKind {
 pub(crate) struct TransactionKeys {
     pub(super) legs: Vec<Bytes>,
     pub(super) records: Vec<Bytes>,
+    pub(super) holds: Vec<Bytes>,
     removal_leg: Option<Bytes>,
 }
 
@@ -75,13 +81,35 @@ impl TransactionKeys {
         Self {
             legs: create_keys("leg", leg_count),
             records: create_keys("booking", RECORD_COUNT),
+            holds: create_keys(
+                "hold",
+                if kinds.contains(&TransactionKind::Hold) { HOLD_COUNT } else { 0 },
+            ),
             removal_leg: (kinds.contains(&TransactionKind::RemovableBooking))
                 .then_some(Bytes::from_static(REMOVAL_LEG)),
         }
     }
 
     pub fn iter_keys(&self) -> impl Iterator<Item = &Bytes> {
-        self.legs.iter().chain(&self.records).chain(&self.removal_leg)
+        self.legs.iter().chain(&self.records).chain(&self.holds).chain(&self.removal_leg)
+    }
+
+    /// Returns whether `key` can be a hold, which its value alone does not show.
+    pub fn is_hold_key(&self, key: &Bytes) -> bool {
+        self.holds.contains(key)
+    }
+
+    /// Returns a transaction that reads `keys`, and in a run with holds also their deadlines.
+    pub(super) fn create_read<'a>(&self, keys: impl IntoIterator<Item = &'a Bytes>) -> Request {
+        let mut reads = vec![Operation::Get];
+        reads.extend((!self.holds.is_empty()).then(|| LifetimeOperation::GetLifetime.into()));
+        let read_key = |key| reads.iter().map(move |read| require_operation(key, read.clone()));
+        let operations = keys.into_iter().flat_map(read_key).collect();
+        Request::Transaction(Transaction {
+            request_id: Bytes::new(),
+            operations,
+            returns_values: true,
+        })
     }
 }
 
@@ -97,12 +125,6 @@ fn create_put(value: u64, condition: Condition) -> Operation {
     Operation::Put { value: value.to_string().into(), condition, returns_previous: false }
 }
 
-/// Returns a transaction that reads `keys`.
-pub(super) fn create_read<'a>(keys: impl IntoIterator<Item = &'a Bytes>) -> Transaction {
-    let operations = keys.into_iter().map(|key| require_operation(key, Operation::Get)).collect();
-    Transaction { request_id: Bytes::new(), operations, returns_values: true }
-}
-
 impl Simulation {
     /// Draws a transaction of `kind`. Its request ID expires within the run only if `may_expire`.
     pub(super) fn draw_transaction(
@@ -110,8 +132,11 @@ impl Simulation {
         kind: TransactionKind,
         wall_ms: u64,
         may_expire: bool,
-    ) -> Transaction {
+    ) -> Request {
         let workload = &mut self.clients.workload;
+        // The search would have to guess the versions of a hold whose records have expired.
+        let may_expire =
+            may_expire && (kind != TransactionKind::Hold || self.random.draw_bool(0.2));
         let mut request_id =
             workload.draw_request_id(&self.scenario, wall_ms, may_expire, &mut self.random);
         let operations = match kind {
@@ -132,7 +157,11 @@ impl Simulation {
                 operations.iter_mut().for_each(|operation| operation.key = key.clone());
                 operations
             }
-            TransactionKind::ReusedId => return self.draw_reused_id(request_id),
+            TransactionKind::ReusedId => {
+                return Request::Transaction(self.draw_reused_id(request_id));
+            }
+            TransactionKind::Hold => return self.draw_hold(request_id),
+            TransactionKind::ExpiringWrite => return self.draw_expiring_write(request_id),
             TransactionKind::RemovableBooking => {
                 if self.random.draw_bool(0.5) {
                     let bits = self.random.draw_bits().into();
@@ -144,7 +173,8 @@ impl Simulation {
                 operations
             }
         };
-        Transaction { request_id, operations, returns_values: self.random.draw_bool(0.3) }
+        let returns_values = self.random.draw_bool(0.3);
+        Request::Transaction(Transaction { request_id, operations, returns_values })
     }
 
     /// Sometimes moves a single-key request to a leg or a record.
@@ -157,6 +187,11 @@ impl Simulation {
             Request::Get(key)
             | Request::Write(Command { key, operation: Operation::Add { .. }, .. }) => {
                 (key, &keys.legs)
+            }
+            Request::Write(Command { key, operation: Operation::Delete { .. }, .. })
+                if !keys.holds.is_empty() && self.random.draw_bool(0.5) =>
+            {
+                (key, &keys.holds)
             }
             Request::Write(Command { key, .. }) => (key, &keys.records),
             _ => return,
@@ -218,15 +253,16 @@ impl Simulation {
         operations.map(|(leg, operation)| require_operation(leg, operation)).collect()
     }
 
-    fn draw_multi_key_read(&mut self) -> Transaction {
+    fn draw_multi_key_read(&mut self) -> Request {
         let workload = &self.clients.workload;
         if self.random.draw_bool(0.5) {
-            return create_read(&workload.transaction_keys.legs);
+            let keys = &workload.transaction_keys;
+            return keys.create_read(keys.legs.iter().chain(&keys.holds));
         }
         let mut keys = Vec::from_iter(workload.iter_reused_keys());
         self.random.shuffle_items(&mut keys);
         keys.truncate(self.random.draw_index(1..6));
-        create_read(keys)
+        workload.transaction_keys.create_read(keys)
     }
 
     fn draw_mixed_operations(&mut self, wall_ms: u64) -> Vec<TransactionOperation> {

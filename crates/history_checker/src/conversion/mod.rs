@@ -1,11 +1,21 @@
 //! Field-by-field conversions from the store's types, for recorders.
 
+mod transactions;
+
 use epochkv_kv as kv;
 
-use crate::{
-    Action, Call, Condition, Event, Operation, Outcome, Status, Step, StepResult, TransactionEvent,
-    TransactionStatus, Value, WriteResult, hash_request_id,
-};
+use crate::{Condition, Event, Operation, Outcome, Status, Value, WriteResult, hash_request_id};
+
+fn convert_hold_id(hold_id: &[u8]) -> u64 {
+    hash_request_id(&kv::normalize_request_id(&hold_id.to_vec().into()))
+}
+
+fn convert_read_value(result: &kv::ReadResult) -> Option<Value> {
+    match kv::Hold::from_state(result) {
+        Some((hold, _)) => Some(Value::Hold(convert_hold_id(&hold.hold_id))),
+        None => result.value.as_deref().map(Value::from_bytes),
+    }
+}
 
 impl Event {
     /// Returns the event of a get.
@@ -90,8 +100,8 @@ impl From<kv::WriteStatus> for Status {
             kv::WriteStatus::Cancelled => Self::Cancelled,
             kv::WriteStatus::IdExpired => Self::IdExpired,
             kv::WriteStatus::IdMismatch => Self::IdMismatch,
-            kv::WriteStatus::KeyIsHold
-            | kv::WriteStatus::HoldMismatch
+            kv::WriteStatus::KeyIsHold => Self::KeyIsHold,
+            kv::WriteStatus::HoldMismatch
             | kv::WriteStatus::HoldConfirmed
             | kv::WriteStatus::HoldReleased
             | kv::WriteStatus::HoldExpired => Self::ConditionFailed,
@@ -113,95 +123,6 @@ impl From<&kv::WriteResult> for Outcome {
 
 impl From<&kv::ReadResult> for Outcome {
     fn from(result: &kv::ReadResult) -> Self {
-        Self::Read {
-            value: result.value.as_deref().map(Value::from_bytes),
-            version: result.version,
-        }
-    }
-}
-
-impl From<kv::TransactionStatus> for TransactionStatus {
-    fn from(status: kv::TransactionStatus) -> Self {
-        match status {
-            kv::TransactionStatus::Applied => Self::Applied,
-            kv::TransactionStatus::Aborted => Self::Aborted,
-            kv::TransactionStatus::Cancelled => Self::Cancelled,
-            kv::TransactionStatus::IdExpired => Self::IdExpired,
-            kv::TransactionStatus::IdMismatch => Self::IdMismatch,
-        }
-    }
-}
-
-impl<'a> TransactionEvent<'a> {
-    /// Returns the event of an attempt without an answer. [`Self::with_result`] adds one, and a refusal sets `status`.
-    pub fn from_transaction(
-        transaction: &'a kv::Transaction,
-        invoked_us: u64,
-        completed_us: u64,
-    ) -> Self {
-        let create_step = |item: &'a kv::TransactionOperation| Step {
-            key: &item.key,
-            action: match &item.operation {
-                kv::Operation::Get => Action::Plain(Operation::Get),
-                kv::Operation::Check { condition } => Action::Check(condition.into()),
-                operation => Action::Plain(operation.into()),
-            },
-            is_required: item.is_required,
-            result: StepResult::Unreported,
-        };
-        Self {
-            call: Call::Execute,
-            request_id: (!transaction.is_read_only())
-                .then(|| hash_request_id(&transaction.request_id)),
-            steps: transaction.operations.iter().map(create_step).collect(),
-            status: TransactionStatus::Unknown,
-            invoked_us,
-            completed_us,
-        }
-    }
-
-    /// Returns the event with the answer `result`.
-    pub fn with_result(self, result: &kv::TransactionResult) -> Self {
-        self.with_step_results(result, |_| true)
-    }
-
-    /// Returns the event of a resolve of this transaction, without an answer.
-    pub fn into_resolve(self) -> Self {
-        Self { call: Call::Resolve, ..self }
-    }
-
-    /// Returns the event of a resolve through `key`, with the answer `result`.
-    pub fn with_resolved_result(self, key: &[u8], result: &kv::WriteResult) -> Self {
-        let result = kv::TransactionResult::from_resolved_part(result).unwrap_or_else(|| {
-            let status = kv::TransactionStatus::from_part_status(result.status);
-            kv::TransactionResult { status, operations: Vec::new() }
-        });
-        self.into_resolve().with_step_results(&result, |step| step.key == key)
-    }
-
-    fn with_step_results(
-        mut self,
-        result: &kv::TransactionResult,
-        is_answered: impl Fn(&Step) -> bool,
-    ) -> Self {
-        self.status = result.status.into();
-        let steps = self.steps.iter_mut().filter(|step| is_answered(step));
-        for (step, result) in steps.zip(&result.operations) {
-            step.result = convert_operation_result(step.action, result);
-        }
-        self
-    }
-}
-
-fn convert_operation_result(action: Action, result: &kv::OperationResult) -> StepResult {
-    match (action, result.find_exact(), result.find_status()) {
-        (Action::Plain(Operation::Get), Some(result), _) => StepResult::Exact(Outcome::Read {
-            value: result.previous_value.as_deref().map(Value::from_bytes),
-            version: result.version,
-        }),
-        (Action::Plain(_), Some(result), _) => StepResult::Exact(result.into()),
-        (_, _, Some(kv::WriteStatus::Applied)) => StepResult::Succeeded,
-        (_, _, Some(_)) => StepResult::Failed,
-        (_, _, None) => StepResult::Unreported,
+        Self::Read { value: convert_read_value(result), version: result.version }
     }
 }
