@@ -51,6 +51,7 @@ impl Simulation {
         let epochs = self.wait_for_epochs(|simulation, epochs| simulation.check_members(epochs))?;
         self.check_digests(&epochs)?;
         self.wait_until(STEP_TIMEOUT_US, |simulation| simulation.check_directories())?;
+        self.wait_until(STEP_TIMEOUT_US, |simulation| simulation.check_idle_members())?;
         self.wait_until(STEP_TIMEOUT_US, |simulation| simulation.clients.check_all_answered())
     }
 

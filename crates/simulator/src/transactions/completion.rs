@@ -66,6 +66,21 @@ impl Simulation {
         self.execute_requests(vec![read]).map(drop)
     }
 
+    /// Checks that no member keeps a queue, an outcome, a vote or any other state of transactions.
+    pub(crate) fn check_idle_members(&self) -> Result<(), String> {
+        let members = self.machines.iter().filter(|machine| machine.is_member());
+        for (machine, process) in
+            members.filter_map(|machine| Some((machine, machine.process.as_ref()?)))
+        {
+            let mut counts = process.node.count_transaction_state();
+            counts.retain(|&(_, count)| count > 0);
+            if !counts.is_empty() {
+                return Err(format!("the idle node {} keeps {counts:?}", machine.config.info.id));
+            }
+        }
+        Ok(())
+    }
+
     /// Waits until no key has a deadline. Wrong clocks can have given one in the distant future.
     fn wait_for_expiries(&mut self) -> Result<(), Failure> {
         if self.clients.workload.transaction_keys.holds.is_empty() || !self.has_reliable_clocks() {
